@@ -1,0 +1,1 @@
+//! Malicious miners and signers for the simulator and test networks.

@@ -1,0 +1,64 @@
+//! Accounts, stake and transactions as the RPC returns them.
+
+use pawl_certificate::{Address, Amount, Hash, PublicKey, Seats};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum StateSelector {
+    Latest,
+    Finalized,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountInfo {
+    pub balance: Amount,
+    pub nonce: u64,
+    /// The nonce for a new transaction, counting this node's pending ones.
+    pub next_nonce: u64,
+    /// The total of `stakes`, without forfeited ones.
+    pub stake: Amount,
+    pub stakes: Vec<StakeInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StakeInfo {
+    pub public_key: PublicKey,
+    pub owner: Address,
+    pub amount: Amount,
+    /// Seats in the current committee.
+    pub seats: Seats,
+    pub is_suspended: bool,
+    pub is_forfeited: bool,
+    /// After `unlock_stake`: the term at whose start it is free, if it wins no further seat.
+    pub release_term: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum TransactionStatus {
+    Pending,
+    Mined,
+    Final,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionInfo {
+    pub transaction_hash: Hash,
+    pub status: TransactionStatus,
+    /// While `mined`.
+    pub block_hash: Option<Hash>,
+    /// Once `final`.
+    pub checkpoint_height: Option<u64>,
+}
+
+/// A transfer that is not final and must not be credited. Its fields differ from a deposit's on purpose.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnfinalizedTransfer {
+    pub transaction_hash: Hash,
+    pub status: TransactionStatus,
+    pub recipient: Address,
+    pub unconfirmed_amount: Amount,
+    pub memo: String,
+}

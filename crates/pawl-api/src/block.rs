@@ -1,0 +1,44 @@
+//! Blocks as the RPC returns them.
+
+use pawl_certificate::{Hash, Header};
+use serde::{Deserialize, Serialize};
+
+/// In JSON: a hash, a pivot height, `"latest"` or `"finalized"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlockSelector {
+    Hash(Hash),
+    PivotHeight(u64),
+    Latest,
+    Finalized,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockInfo {
+    pub hash: Hash,
+    #[serde(flatten)]
+    pub header: Header,
+    pub is_final: bool,
+    pub is_pivot: bool,
+    /// The checkpoint that made it final.
+    pub checkpoint_height: Option<u64>,
+    pub transaction_count: u32,
+}
+
+/// An announced chain that does not pass through the checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusedFork {
+    pub tip_hash: Hash,
+    pub tip_height: u64,
+    /// This node's pivot height and finalized height at the time.
+    pub own_tip_height: u64,
+    pub finalized_height: u64,
+}
+
+/// The result of `pawl_getDag`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DagView {
+    /// The epochs of the requested pivot heights, in ledger order.
+    pub blocks: Vec<BlockInfo>,
+    /// The most recently refused forks, oldest first.
+    pub refused_forks: Vec<RefusedFork>,
+}

@@ -1,0 +1,123 @@
+//! Fixed-size values, their text forms and domain-separated hashing.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use sha2::{Digest, Sha256};
+
+/// Implements serde through `Display` and `FromStr`.
+macro_rules! impl_text_serde {
+    ($name:ident) => {
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                <String as Deserialize>::deserialize(deserializer)?
+                    .parse()
+                    .map_err(de::Error::custom)
+            }
+        }
+    };
+}
+
+macro_rules! define_hex_bytes {
+    ($(#[$documentation:meta])* $name:ident, $length:literal) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize)]
+        pub struct $name(pub [u8; $length]);
+
+        impl $name {
+            /// All bytes zero.
+            pub const ZERO: Self = Self([0; $length]);
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(const_hex::Buffer::<$length, true>::new().format(&self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{self:.14}")
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                const_hex::decode_to_array(text).map(Self).map_err(|error| {
+                    format!("expected 0x and {} hexadecimal digits: {error}", 2 * $length)
+                })
+            }
+        }
+
+        impl_text_serde!($name);
+    };
+}
+
+define_hex_bytes!(
+    /// A SHA-256 digest.
+    Hash, 32
+);
+define_hex_bytes!(
+    /// An account: its Ed25519 public key.
+    Address, 32
+);
+define_hex_bytes!(
+    /// A compressed BLS12-381 G1 point, not necessarily valid.
+    PublicKey, 48
+);
+define_hex_bytes!(
+    /// A compressed BLS12-381 G2 point, not necessarily valid.
+    Signature, 96
+);
+
+/// A number of currency units. A decimal string in JSON, where numbers lose precision above 2^53.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Amount(pub u64);
+
+impl fmt::Display for Amount {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FromStr for Amount {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.parse().map(Self).map_err(|error| format!("expected a decimal integer: {error}"))
+    }
+}
+
+impl_text_serde!(Amount);
+
+/// Returns the Borsh encoding of `value`.
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to a vector cannot fail")
+}
+
+/// Returns SHA-256 of the Borsh encoding of `(domain, value)`.
+pub fn hash_value(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash {
+    Hash(Sha256::digest(encode(&(domain, value))).into())
+}

@@ -1,0 +1,73 @@
+//! A checkpoint with a quorum of Sign signatures.
+
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Checkpoint, Committee, FORMAT_VERSION, Hash, Signature, SignatureScheme, SignerSet,
+    VerifyError, error::require_hash,
+};
+
+/// Certificates for one checkpoint may differ in `signers`; derive nothing from those bytes.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Certificate {
+    pub checkpoint: Checkpoint,
+    pub checkpoint_hash: Hash,
+    pub signers: SignerSet,
+    pub signature: Signature,
+}
+
+/// A certificate that has passed [`Certificate::verify`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct VerifiedCertificate(Certificate);
+
+impl Certificate {
+    /// Checks the hash, chain, term, weight and signature against `committee`.
+    pub fn verify(
+        self,
+        scheme: &dyn SignatureScheme,
+        committee: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
+        let (checkpoint, record) = (&self.checkpoint, committee.get_record());
+        if checkpoint.version != FORMAT_VERSION {
+            return Err(VerifyError::UnsupportedVersion(checkpoint.version));
+        }
+        require_hash("checkpoint_hash", self.checkpoint_hash, checkpoint.compute_hash())?;
+        require_hash("chain_id", checkpoint.chain_id, record.chain_id)?;
+        if !committee.covers_height(checkpoint.height) {
+            let (first, last) = (record.first_height, record.last_height);
+            return Err(VerifyError::WrongTerm { height: checkpoint.height, first, last });
+        }
+        require_hash("committee_hash", checkpoint.committee_hash, committee.get_hash())?;
+        committee.verify_quorum(scheme, &self.signers, &self.checkpoint_hash, &self.signature)?;
+        Ok(VerifiedCertificate(self))
+    }
+}
+
+impl VerifiedCertificate {
+    /// Checks that this certificate directly extends `parent`.
+    pub fn verify_parent(&self, parent: &Checkpoint) -> Result<(), VerifyError> {
+        let (actual, expected) = (self.checkpoint.height, parent.height.saturating_add(1));
+        if actual != expected {
+            return Err(VerifyError::WrongHeight { actual, expected });
+        }
+        require_hash("parent_hash", self.checkpoint.parent_hash, parent.compute_hash())?;
+        require_hash("committee_hash", self.checkpoint.committee_hash, parent.next_committee_hash)
+    }
+
+    pub fn into_inner(self) -> Certificate {
+        self.0
+    }
+}
+
+impl Deref for VerifiedCertificate {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}

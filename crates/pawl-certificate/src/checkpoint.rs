@@ -1,0 +1,93 @@
+//! The value that the committee certifies at one height.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockId, FORMAT_VERSION, Hash, Signature, SignerSet, compute_receipts_root, hash_value,
+};
+
+/// One step of finality: everything in the past of `pivot_hash` is final.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Checkpoint {
+    pub version: u16,
+    pub chain_id: Hash,
+    pub height: u64,
+    /// Hash of the checkpoint at `height - 1`.
+    pub parent_hash: Hash,
+    pub pivot_hash: Hash,
+    pub pivot_height: u64,
+    /// Number of blocks that this checkpoint adds to the final ledger.
+    pub block_count: u32,
+    pub receipt_count: u32,
+    pub receipts_root: Hash,
+    /// Hash of the committee record for `height`.
+    pub committee_hash: Hash,
+    /// Hash of the committee record for `height + 1`.
+    pub next_committee_hash: Hash,
+    /// The round whose proposer created this checkpoint.
+    pub round: u32,
+    /// That proposer's signature on [`Checkpoint::compute_vrf_input`].
+    pub vrf_proof: Signature,
+    /// The parent's seed combined with `vrf_proof`.
+    pub seed: Hash,
+    pub participation: Option<Participation>,
+    /// The block that fork choice must include, while a requirement is open.
+    pub required_block: Option<Hash>,
+}
+
+/// An aggregate of Sign signatures on an earlier checkpoint of the same term, of any weight.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Participation {
+    pub height: u64,
+    pub signers: SignerSet,
+    pub signature: Signature,
+}
+
+impl Checkpoint {
+    /// Returns checkpoint 0, which has no certificate. The genesis block's hash is `chain_id`.
+    pub fn create_genesis(chain_id: Hash, committee_hash: Hash) -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            chain_id,
+            height: 0,
+            parent_hash: Hash::ZERO,
+            pivot_hash: chain_id,
+            pivot_height: 0,
+            block_count: 0,
+            receipt_count: 0,
+            receipts_root: compute_receipts_root(&[]),
+            committee_hash,
+            next_committee_hash: committee_hash,
+            round: 0,
+            vrf_proof: Signature::ZERO,
+            seed: chain_id,
+            participation: None,
+            required_block: None,
+        }
+    }
+
+    /// Returns the 32 bytes that a Sign signature covers.
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("pawl/checkpoint", self)
+    }
+
+    pub fn get_pivot(&self) -> BlockId {
+        BlockId { height: self.pivot_height, hash: self.pivot_hash }
+    }
+
+    /// Returns the message of a proposer's VRF proof. It omits the round and the value, so that a
+    /// proposer has exactly one possible output per height.
+    pub fn compute_vrf_input(chain_id: &Hash, height: u64) -> Hash {
+        hash_value("pawl/vrf", &(chain_id, height))
+    }
+
+    /// Returns the seed of a child of this checkpoint whose proposer gave `vrf_proof`.
+    pub fn compute_child_seed(&self, vrf_proof: &Signature) -> Hash {
+        hash_value("pawl/seed", &(self.seed, vrf_proof))
+    }
+}

@@ -1,0 +1,157 @@
+//! Committee records and the one quorum check.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    FORMAT_VERSION, Hash, MemberIndex, PublicKey, Signature, SignatureScheme, SignerSet,
+    VerifyError, hash_value,
+};
+
+/// Voting weight.
+pub type Seats = u32;
+
+/// Upper bound on the seats, and therefore the members, of a committee.
+pub const MAX_SEATS: Seats = 1024;
+
+/// Returns the least weight that is more than two thirds of `total`: 201 of 300.
+pub fn compute_quorum(total: Seats) -> Seats {
+    2 * total / 3 + 1
+}
+
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Member {
+    pub public_key: PublicKey,
+    pub seats: Seats,
+}
+
+/// The committee of one term: all that an outsider needs to check that term's certificates.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct CommitteeRecord {
+    pub version: u16,
+    pub chain_id: Hash,
+    pub term: u64,
+    pub first_height: u64,
+    pub last_height: u64,
+    /// In strictly ascending order of `public_key`.
+    pub members: Vec<Member>,
+    /// The holder of each seat, oldest cohort first.
+    pub seat_holders: Vec<MemberIndex>,
+    /// Seats per cohort. The last `cohort_size` seats were drawn for this term.
+    pub cohort_size: Seats,
+    /// Seed of that draw and of this term's proposer schedule.
+    pub seed: Hash,
+    /// Hash of the stake table of that draw.
+    pub stake_table_hash: Hash,
+}
+
+/// A well-formed committee record with its hash.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Committee {
+    record: CommitteeRecord,
+    hash: Hash,
+}
+
+impl Committee {
+    /// Checks the structure of `record`. Whether to trust it is the caller's decision.
+    pub fn new(record: CommitteeRecord) -> Result<Self, VerifyError> {
+        let refuse = |reason: String| Err(VerifyError::InvalidCommittee(reason));
+        if record.version != FORMAT_VERSION {
+            return Err(VerifyError::UnsupportedVersion(record.version));
+        }
+        let seat_count = record.seat_holders.len();
+        if !(1..=MAX_SEATS as usize).contains(&seat_count) {
+            return refuse(format!("seat_holders has {seat_count} entries, not 1 to {MAX_SEATS}"));
+        }
+        if !(1..=seat_count).contains(&(record.cohort_size as usize)) {
+            return refuse(format!("cohort_size is {}, not 1 to {seat_count}", record.cohort_size));
+        }
+        if !record.members.is_sorted_by(|left, right| left.public_key < right.public_key) {
+            return refuse("members are not in strictly ascending order of public_key".into());
+        }
+        let mut seat_counts = vec![0; record.members.len()];
+        for &holder in &record.seat_holders {
+            match seat_counts.get_mut(usize::from(holder)) {
+                Some(count) => *count += 1,
+                None => return refuse(format!("seat holder {holder} is not a member index")),
+            }
+        }
+        for (index, (member, count)) in record.members.iter().zip(seat_counts).enumerate() {
+            if member.seats != count || count == 0 {
+                let seats = member.seats;
+                return refuse(format!("member {index} lists {seats} seats and holds {count}"));
+            }
+        }
+        Ok(Self { hash: hash_value("pawl/committee", &record), record })
+    }
+
+    pub fn get_record(&self) -> &CommitteeRecord {
+        &self.record
+    }
+
+    pub fn get_hash(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn get_total_seats(&self) -> Seats {
+        self.record.seat_holders.len() as Seats
+    }
+
+    pub fn get_quorum(&self) -> Seats {
+        compute_quorum(self.get_total_seats())
+    }
+
+    pub fn covers_height(&self, height: u64) -> bool {
+        (self.record.first_height..=self.record.last_height).contains(&height)
+    }
+
+    pub fn find_member(&self, key: &PublicKey) -> Option<MemberIndex> {
+        let index = self.record.members.binary_search_by_key(&key, |member| &member.public_key);
+        index.ok().map(|index| index as MemberIndex)
+    }
+
+    pub fn get_member(&self, index: MemberIndex) -> Result<&Member, VerifyError> {
+        let members = &self.record.members;
+        let error = VerifyError::UnknownSigner { index: index.into(), member_count: members.len() };
+        members.get(usize::from(index)).ok_or(error)
+    }
+
+    pub fn count_seats(&self, signers: &SignerSet) -> Result<Seats, VerifyError> {
+        signers.iter().map(|index| Ok(self.get_member(index)?.seats)).sum()
+    }
+
+    /// Checks that `signature` aggregates the signatures of `signers` on `message`, of any weight.
+    pub fn verify_aggregate(
+        &self,
+        scheme: &dyn SignatureScheme,
+        signers: &SignerSet,
+        message: &Hash,
+        signature: &Signature,
+    ) -> Result<(), VerifyError> {
+        let keys = signers.iter().map(|index| Ok(&self.get_member(index)?.public_key));
+        if scheme.verify_aggregate(&keys.collect::<Result<Vec<_>, _>>()?, &message.0, signature) {
+            Ok(())
+        } else {
+            Err(VerifyError::InvalidSignature("the aggregate signature"))
+        }
+    }
+
+    /// Checks weight and signature. Every path that accepts a quorum calls this.
+    pub fn verify_quorum(
+        &self,
+        scheme: &dyn SignatureScheme,
+        signers: &SignerSet,
+        message: &Hash,
+        signature: &Signature,
+    ) -> Result<(), VerifyError> {
+        let (actual, quorum) = (self.count_seats(signers)?, self.get_quorum());
+        if actual < quorum {
+            return Err(VerifyError::BelowQuorum { actual, quorum });
+        }
+        self.verify_aggregate(scheme, signers, message, signature)
+    }
+}

@@ -1,0 +1,42 @@
+//! Reasons for refusing a certificate, committee record or proof.
+
+use crate::{Hash, Seats};
+
+/// Why verification failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyError {
+    #[error("format version is {0}, but this release supports version {v}", v = crate::FORMAT_VERSION)]
+    UnsupportedVersion(u16),
+    #[error("{field} is {actual}, expected {expected}")]
+    HashMismatch { field: &'static str, actual: Hash, expected: Hash },
+    #[error("checkpoint height {height} is outside the committee's heights {first} to {last}")]
+    WrongTerm { height: u64, first: u64, last: u64 },
+    #[error("checkpoint height is {actual}, expected {expected}")]
+    WrongHeight { actual: u64, expected: u64 },
+    #[error("signer index {index} is outside the {member_count} members")]
+    UnknownSigner { index: u64, member_count: usize },
+    #[error("signer index {0} is repeated")]
+    RepeatedSigner(u64),
+    #[error("the signers hold {actual} seats, but the quorum is {quorum}")]
+    BelowQuorum { actual: Seats, quorum: Seats },
+    #[error("{0} does not verify")]
+    InvalidSignature(&'static str),
+    #[error("invalid committee record: {0}")]
+    InvalidCommittee(String),
+    #[error("the receipt, its index and its path do not lead to the checkpoint's receipts_root")]
+    InvalidPath,
+    #[error("the checkpoints must differ and have the same chain_id and height")]
+    NoConflict,
+}
+
+pub(crate) fn require_hash(
+    field: &'static str,
+    actual: Hash,
+    expected: Hash,
+) -> Result<(), VerifyError> {
+    if actual == expected {
+        Ok(())
+    } else {
+        Err(VerifyError::HashMismatch { field, actual, expected })
+    }
+}

@@ -1,0 +1,58 @@
+//! Work-chain headers, which an outsider needs to check the ancestry of pivot blocks.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, hash_value};
+
+/// Upper bound on a header's `references`.
+pub const MAX_REFERENCES: usize = 32;
+
+/// A block's hash and its distance from genesis by parent edges.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    Copy,
+    PartialOrd,
+    Ord,
+)]
+pub struct BlockId {
+    pub height: u64,
+    pub hash: Hash,
+}
+
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Header {
+    pub version: u16,
+    pub parent_hash: Hash,
+    pub height: u64,
+    /// Other tips, in strictly ascending order and without the parent.
+    pub references: Vec<Hash>,
+    pub transactions_root: Hash,
+    /// Chosen freely by the miner, so that two miners never produce the same block.
+    pub miner_tag: u32,
+    /// Unix time as claimed by the miner. No rule reads it.
+    pub timestamp_ms: u64,
+    /// Below 2^53 in blocks that this implementation mines, so that JSON carries it exactly.
+    pub nonce: u64,
+}
+
+impl Header {
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("pawl/header", self)
+    }
+
+    /// Yields the parent, then the references.
+    pub fn iter_dependencies(&self) -> impl Iterator<Item = &Hash> {
+        std::iter::once(&self.parent_hash).chain(&self.references)
+    }
+}

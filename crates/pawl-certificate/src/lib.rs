@@ -1,0 +1,31 @@
+//! Checkpoints, certificates, committee records and deposit proofs, and their offline verification.
+//!
+//! An outsider needs this crate and one trusted [`CommitteeRecord`]; no node is involved.
+
+mod bls;
+mod bytes;
+mod certificate;
+mod checkpoint;
+mod committee;
+mod error;
+mod header;
+pub mod merkle;
+mod receipt;
+mod signer_set;
+mod stake;
+
+pub use bls::{Bls, POSSESSION_CIPHERSUITE, SIGNATURE_CIPHERSUITE, SignatureScheme};
+pub use bytes::{Address, Amount, Hash, PublicKey, Signature, encode, hash_value};
+pub use certificate::{Certificate, VerifiedCertificate};
+pub use checkpoint::{Checkpoint, Participation};
+pub use committee::{Committee, CommitteeRecord, MAX_SEATS, Member, Seats, compute_quorum};
+pub use error::VerifyError;
+pub use header::{BlockId, Header, MAX_REFERENCES};
+pub use receipt::{DepositProof, MAX_MEMO_BYTES, Receipt, compute_receipts_root};
+pub use signer_set::{MemberIndex, SignerSet};
+pub use stake::{
+    DoubleSignEvidence, StakeEntry, StakeRegistration, StakeTable, compute_resume_hash,
+};
+
+/// Version of the checkpoint, committee record, header and transaction formats.
+pub const FORMAT_VERSION: u16 = 1;

@@ -1,0 +1,102 @@
+//! Statements about stake that both the ledger and the gadget read.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, Amount, Checkpoint, Hash, PublicKey, Signature, SignatureScheme, VerifyError,
+    error::require_hash, hash_value,
+};
+
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct StakeEntry {
+    pub public_key: PublicKey,
+    pub amount: Amount,
+}
+
+/// The stake that one draw reads, in strictly ascending order of `public_key`.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    Default,
+)]
+pub struct StakeTable {
+    pub entries: Vec<StakeEntry>,
+}
+
+impl StakeTable {
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("pawl/stake-table", self)
+    }
+}
+
+/// A signing key's consent to be staked by one account.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct StakeRegistration {
+    pub public_key: PublicKey,
+    pub proof_of_possession: Signature,
+    /// Signature on [`Self::compute_owner_hash`]. Without it, anyone could copy a pending proof of
+    /// possession and register the key first. It omits the chain id, which depends on genesis stake.
+    pub owner_proof: Signature,
+}
+
+impl StakeRegistration {
+    pub fn compute_owner_hash(owner: &Address) -> Hash {
+        hash_value("pawl/stake-owner", owner)
+    }
+
+    pub fn verify(&self, scheme: &dyn SignatureScheme, owner: &Address) -> Result<(), VerifyError> {
+        if !scheme.verify_possession(&self.public_key, &self.proof_of_possession) {
+            return Err(VerifyError::InvalidSignature("proof_of_possession"));
+        }
+        let message = Self::compute_owner_hash(owner);
+        if !scheme.verify_signature(&self.public_key, &message.0, &self.owner_proof) {
+            return Err(VerifyError::InvalidSignature("owner_proof"));
+        }
+        Ok(())
+    }
+}
+
+/// Returns what a signing key signs to end the suspension that it incurred in `suspended_term`.
+pub fn compute_resume_hash(chain_id: &Hash, suspended_term: u64) -> Hash {
+    hash_value("pawl/resume", &(chain_id, suspended_term))
+}
+
+/// One key's Sign signatures on two different checkpoints of one height.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct DoubleSignEvidence {
+    pub public_key: PublicKey,
+    pub first: Checkpoint,
+    pub first_signature: Signature,
+    pub second: Checkpoint,
+    pub second_signature: Signature,
+}
+
+impl DoubleSignEvidence {
+    pub fn verify(&self, scheme: &dyn SignatureScheme, chain_id: &Hash) -> Result<(), VerifyError> {
+        if self.first == self.second || self.first.height != self.second.height {
+            return Err(VerifyError::NoConflict);
+        }
+        let votes = [(&self.first, &self.first_signature), (&self.second, &self.second_signature)];
+        for (checkpoint, signature) in votes {
+            require_hash("chain_id", checkpoint.chain_id, *chain_id)?;
+            if !scheme.verify_signature(&self.public_key, &checkpoint.compute_hash().0, signature) {
+                return Err(VerifyError::InvalidSignature("a signature in the evidence"));
+            }
+        }
+        Ok(())
+    }
+}

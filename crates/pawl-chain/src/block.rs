@@ -1,0 +1,36 @@
+//! Blocks and their proof of work.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{Hash, Header, merkle};
+
+use crate::Transaction;
+
+/// Upper bound on the encoded size of a block's transactions: about 13,000 plain transfers.
+pub const MAX_BLOCK_TRANSACTION_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub header: Header,
+    pub transactions: Vec<Transaction>,
+}
+
+pub fn compute_transactions_root(transactions: &[Transaction]) -> Hash {
+    merkle::compute_root(transactions.iter().map(Transaction::get_hash).collect())
+}
+
+/// Returns whether `block_hash` meets `difficulty`, the expected number of hashes per block.
+pub fn has_valid_work(block_hash: &Hash, difficulty: u64) -> bool {
+    let prefix = block_hash.0.first_chunk().expect("a hash has more than 8 bytes");
+    u64::from_be_bytes(*prefix) <= u64::MAX / difficulty
+}
+
+/// Increments `header.nonce` until the header meets `difficulty`, and returns its hash.
+pub fn solve_work(header: &mut Header, difficulty: u64) -> Hash {
+    loop {
+        let hash = header.compute_hash();
+        if has_valid_work(&hash, difficulty) {
+            return hash;
+        }
+        header.nonce += 1;
+    }
+}

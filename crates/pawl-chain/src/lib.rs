@@ -1,0 +1,15 @@
+//! The work chain: block DAG, fork choice, ledger and mempool.
+//!
+//! This crate knows nothing of voting: it is told a checkpoint. It has no sockets, disk or clock.
+
+mod block;
+pub mod dag;
+mod genesis;
+pub mod ledger;
+mod transaction;
+
+pub use block::{
+    Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, has_valid_work, solve_work,
+};
+pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisStake, Parameters};
+pub use transaction::{AccountKey, Action, Transaction, TransactionBody, TransactionError};

@@ -1,0 +1,141 @@
+//! Signed transactions and account keys.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_zebra::{SigningKey, VerificationKeyBytes};
+use pawl_certificate::{
+    Address, Amount, DoubleSignEvidence, FORMAT_VERSION, Hash, PublicKey, Signature,
+    StakeRegistration, encode, hash_value,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    Transfer {
+        recipient: Address,
+        amount: Amount,
+        memo: String,
+    },
+    /// Moves `amount` from the sender's balance to the stake of a signing key.
+    LockStake {
+        amount: Amount,
+        registration: Box<StakeRegistration>,
+    },
+    /// Leaves the draws. The stake returns to its owner's balance after the lock period.
+    UnlockStake {
+        public_key: PublicKey,
+    },
+    /// Ends a suspension. `proof` authorizes it, so the sender's account and nonce are not read.
+    ResumeStake {
+        public_key: PublicKey,
+        suspended_term: u64,
+        proof: Box<Signature>,
+    },
+    /// Forfeits a double signer's stake. The sender's account and nonce are not read.
+    SubmitEvidence(Box<DoubleSignEvidence>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct TransactionBody {
+    pub version: u16,
+    pub sender: Address,
+    pub nonce: u64,
+    pub action: Action,
+}
+
+impl TransactionBody {
+    /// Returns the message that the sender signs.
+    pub fn compute_signing_hash(&self, chain_id: &Hash) -> Hash {
+        hash_value("pawl/transaction-body", &(chain_id, self))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct SignedBody {
+    hash: Hash,
+    byte_count: usize,
+    body: TransactionBody,
+    signature: [u8; 64],
+}
+
+/// A body and an Ed25519 signature, not necessarily valid. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Transaction(Arc<SignedBody>);
+
+impl Transaction {
+    pub fn new(body: TransactionBody, signature: [u8; 64]) -> Self {
+        let bytes = encode(&(&body, &signature));
+        let hash = hash_value("pawl/transaction", &bytes);
+        Self(Arc::new(SignedBody { hash, byte_count: bytes.len(), body, signature }))
+    }
+
+    /// Returns the hash of body and signature.
+    pub fn get_hash(&self) -> Hash {
+        self.0.hash
+    }
+
+    /// Returns the length of the Borsh encoding.
+    pub fn get_byte_count(&self) -> usize {
+        self.0.byte_count
+    }
+
+    pub fn get_body(&self) -> &TransactionBody {
+        &self.0.body
+    }
+
+    pub fn get_signature(&self) -> &[u8; 64] {
+        &self.0.signature
+    }
+}
+
+impl BorshSerialize for Transaction {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.0.body, &self.0.signature).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Transaction {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (body, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::new(body, signature))
+    }
+}
+
+/// Why a transaction was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransactionError {
+    /// Invalid in every state. A peer that relays it, alone or in a block, is at fault.
+    #[error("invalid transaction: {0}")]
+    Invalid(String),
+    /// Cannot take effect in this node's state: nonce already used, balance too low, and so on.
+    #[error("transaction cannot take effect: {0}")]
+    Inapplicable(String),
+    #[error("the mempool is full; retry later")]
+    MempoolFull,
+}
+
+/// The secret key of an account.
+#[derive(Clone)]
+pub struct AccountKey(SigningKey);
+
+impl AccountKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from(seed))
+    }
+
+    /// Returns the key of test account `index`. Anyone can derive it.
+    pub fn derive_test_key(index: u64) -> Self {
+        Self::from_seed(hash_value("pawl/test-account", &index).0)
+    }
+
+    pub fn get_address(&self) -> Address {
+        Address(VerificationKeyBytes::from(&self.0).into())
+    }
+
+    pub fn sign_transaction(&self, chain_id: &Hash, nonce: u64, action: Action) -> Transaction {
+        let sender = self.get_address();
+        let body = TransactionBody { version: FORMAT_VERSION, sender, nonce, action };
+        let signature = self.0.sign(&body.compute_signing_hash(chain_id).0);
+        Transaction::new(body, signature.into())
+    }
+}

@@ -1,0 +1,1 @@
+//! Typed RPC client and verified deposit stream.

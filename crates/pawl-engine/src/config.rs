@@ -1,0 +1,57 @@
+//! What a host supplies to start an engine.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use pawl_certificate::SignatureScheme;
+use pawl_finality::voter::VoterConfig;
+use pawl_signer::Signer;
+use pawl_store::Store;
+
+use crate::NodeId;
+
+/// Local settings. None affects safety.
+#[derive(Clone, Debug)]
+pub struct EngineConfig {
+    pub node_id: NodeId,
+    /// Where other nodes can dial this one.
+    pub advertised_address: SocketAddr,
+    pub bootstrap_addresses: Vec<SocketAddr>,
+    /// Simulated hashes per second; blocks per second times the difficulty. Zero does not mine.
+    pub hash_rate: f64,
+    /// Outbound relay links to maintain.
+    pub outbound_peer_count: usize,
+    /// Upper bound on inbound links, not counting those of committee members.
+    pub max_inbound_peer_count: usize,
+    /// How long relayed transactions wait to share a frame.
+    pub transaction_batch_delay: Duration,
+    pub voter: VoterConfig,
+    /// Seeds mining times and peer selection. Must differ between nodes and between starts.
+    pub random_seed: [u8; 32],
+    /// Unix time at monotonic time zero. Used for block timestamps only.
+    pub unix_time_origin: Duration,
+}
+
+impl EngineConfig {
+    /// Returns the defaults for a node that does not mine and has no bootstrap address.
+    pub fn new(node_id: NodeId, advertised_address: SocketAddr, random_seed: [u8; 32]) -> Self {
+        Self {
+            node_id,
+            advertised_address,
+            bootstrap_addresses: Vec::new(),
+            hash_rate: 0.0,
+            outbound_peer_count: 4,
+            max_inbound_peer_count: 32,
+            transaction_batch_delay: Duration::from_millis(100),
+            voter: VoterConfig::default(),
+            random_seed,
+            unix_time_origin: Duration::ZERO,
+        }
+    }
+}
+
+/// The host's implementations of storage and signatures.
+pub struct Resources {
+    pub store: Arc<dyn Store>,
+    pub scheme: Arc<dyn SignatureScheme>,
+    pub signer: Option<Signer>,
+}

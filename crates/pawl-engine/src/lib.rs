@@ -1,0 +1,19 @@
+//! A complete node as a state machine without IO: peers, relay, sync, mining and finalization.
+//!
+//! The node and the simulator both drive an [`Engine`] through the [`Protocol`] trait.
+
+mod address_record;
+mod config;
+mod engine;
+mod event;
+mod message;
+mod protocol;
+mod query;
+
+pub use address_record::{AddressRecord, SignedAddressRecord};
+pub use config::{EngineConfig, Resources};
+pub use engine::Engine;
+pub use event::Event;
+pub use message::*;
+pub use protocol::{ConnectionId, EngineError, Input, NodeId, Output, Protocol};
+pub use query::Queries;

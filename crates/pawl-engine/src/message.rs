@@ -1,0 +1,137 @@
+//! The peer-to-peer wire format. A frame is the Borsh encoding of a list of messages.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{BlockId, Certificate, CommitteeRecord, Hash, Header, PublicKey, encode};
+use pawl_chain::Transaction;
+use pawl_finality::voter::VoterMessage;
+
+use crate::SignedAddressRecord;
+
+/// Version of the messages in this module.
+pub const WIRE_VERSION: u16 = 1;
+/// Upper bound on an encoded frame.
+pub const MAX_FRAME_BYTES: usize = 4 << 20;
+/// Upper bound on the messages of a frame.
+pub const MAX_FRAME_MESSAGES: usize = 64;
+
+/// A request's id, chosen by the requester and repeated in the response.
+pub type RequestId = u32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Sent first by both sides, and repeated until the peer's `Hello` confirms it. Until a node has
+    /// the peer's `Hello`, it ignores all other messages.
+    Hello(Box<Hello>),
+    /// Sent on every link every few seconds. It repairs lost announcements and proves liveness.
+    Status(PeerStatus),
+    /// A new live block.
+    Announce(Arc<Announcement>),
+    Transactions(Vec<Transaction>),
+    /// The sender's newest certificate.
+    Certificate(Arc<Certificate>),
+    /// Listening addresses of other nodes. Sent to a new peer, and before refusing one.
+    Addresses(Vec<SocketAddr>),
+    AddressRecords(Vec<SignedAddressRecord>),
+    /// Asks for `AddressRecords` with at least these sequences.
+    GetAddressRecords(Vec<(PublicKey, u64)>),
+    Request {
+        id: RequestId,
+        request: Request,
+    },
+    Response {
+        id: RequestId,
+        response: Response,
+    },
+    Voter(Arc<VoterMessage>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    pub wire_version: u16,
+    pub chain_id: Hash,
+    pub advertised_address: SocketAddr,
+    /// From the dialer: whether blocks, transactions and certificates are relayed on this link.
+    /// A link that is not for relay joins two signers and carries votes and requests.
+    pub is_relay: bool,
+    /// The sender's own record, if it has a signing key.
+    pub address_record: Option<SignedAddressRecord>,
+    /// Whether the sender has the receiver's `Hello`. If not, the receiver sends it again.
+    pub has_peer_hello: bool,
+    pub status: PeerStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Copy)]
+pub struct PeerStatus {
+    /// The newest checkpoint whose certificate and blocks the sender can serve.
+    pub checkpoint_height: u64,
+    pub checkpoint_hash: Hash,
+    pub tip: BlockId,
+    /// Changes when the sender's address records change.
+    pub address_digest: u64,
+}
+
+/// A header, with the first 8 bytes, big-endian, of each transaction's hash. A receiver that holds
+/// all the transactions needs no round trip.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    pub header: Header,
+    pub short_ids: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Consecutive certificates from this height.
+    Certificates { height: u64 },
+    /// The epochs on the parent chain of `target`, forward from the first block of `locator` that is
+    /// on that chain. `locator` runs from new to old and ends with the requester's checkpoint.
+    Epochs { target: Hash, locator: Vec<BlockId> },
+    /// The part of this block's past that is not final for the responder; for a required block.
+    Past { target: Hash },
+    /// The transactions of a prefix of these blocks.
+    Bodies { hashes: Vec<Hash> },
+    /// The transactions at these positions of one block.
+    BlockTransactions { hash: Hash, indexes: Vec<u32> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// `committees` has the record of each term that starts among `certificates`.
+    Certificates {
+        certificates: Vec<Certificate>,
+        committees: Vec<CommitteeRecord>,
+    },
+    /// For `Epochs`, whole epochs in ledger order; for `Past`, a topological order. At most
+    /// `max_epoch_blocks` headers, all in the past of the last.
+    Headers(Vec<Header>),
+    /// No block of the locator is on the parent chain of the target: it forks below the checkpoint.
+    NoCommonAncestor,
+    Bodies(Vec<Vec<Transaction>>),
+    BlockTransactions(Vec<Transaction>),
+    /// The responder does not hold what was asked for.
+    Unavailable,
+}
+
+impl Announcement {
+    pub fn new(header: Header, transactions: &[Transaction]) -> Self {
+        let compute_short_id = |transaction: &Transaction| {
+            u64::from_be_bytes(*transaction.get_hash().0.first_chunk().expect("32 exceeds 8"))
+        };
+        Self { header, short_ids: transactions.iter().map(compute_short_id).collect() }
+    }
+}
+
+pub fn encode_frame(messages: &[Message]) -> Vec<u8> {
+    encode(messages)
+}
+
+/// Decodes a frame. On an error the host closes the connection.
+pub fn decode_frame(bytes: &[u8]) -> io::Result<Vec<Message>> {
+    let message_count = <u32 as BorshDeserialize>::deserialize(&mut &*bytes)? as usize;
+    if message_count > MAX_FRAME_MESSAGES {
+        let reason = format!("frame has {message_count} messages, above {MAX_FRAME_MESSAGES}");
+        return Err(io::Error::other(reason));
+    }
+    borsh::from_slice(bytes)
+}

@@ -1,0 +1,59 @@
+//! What the gadget needs of a proof-of-work node.
+
+use std::time::Duration;
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_store::StoreResult;
+
+/// A block as seen from the newest executed checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum BlockState {
+    /// The block or a part of its past is not held.
+    Missing,
+    /// Held, but not a strict descendant of the checkpoint.
+    NotLive,
+    /// A strict descendant of the checkpoint, which is eligible after a further `remaining_delay`
+    /// on this node's pivot chain. Zero means eligible.
+    Live { height: u64, remaining_delay: Duration },
+}
+
+/// The outcome of executing the blocks that a checkpoint would finalize.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Execution {
+    pub block_count: u32,
+    pub receipt_count: u32,
+    pub receipts_root: Hash,
+}
+
+/// The work chain above the newest executed checkpoint. Every error is fatal to the node.
+pub trait WorkChain {
+    fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState>;
+
+    /// Returns the newest eligible block on the pivot chain, above the checkpoint.
+    fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>>;
+
+    /// Returns how long it takes until the next pivot block is eligible, if the pivot chain stays.
+    fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>>;
+
+    /// Returns the ancestor at `height` of a live block, or the block itself at its own height.
+    fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>>;
+
+    /// Returns the newest ancestor of a live block, or the block itself, that one checkpoint may cover.
+    fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>>;
+
+    /// Executes up to `pivot`, which is live and within [`Self::limit_checkpoint`].
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<Execution>;
+
+    /// Returns whether the held block `hash` is final once `pivot` is.
+    fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool>;
+
+    /// Returns the block that a proposal for `pivot` should require, if blocks are overdue.
+    fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>>;
+
+    /// Returns whether a proposal for `pivot` may open a requirement for the held block `required`.
+    fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool>;
+
+    /// Makes every held block and certificate durable, and keeps `required` and its past until the
+    /// next checkpoint.
+    fn make_durable(&mut self, required: Option<Hash>) -> StoreResult<()>;
+}

@@ -1,0 +1,1 @@
+//! The record of a test run and the checkers of the promises.

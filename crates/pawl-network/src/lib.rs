@@ -1,0 +1,1 @@
+//! Authenticated, framed peer connections over TCP and TLS.

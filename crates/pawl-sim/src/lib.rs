@@ -1,0 +1,1 @@
+//! Deterministic simulator of networks of production engines.

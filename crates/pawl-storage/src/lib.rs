@@ -1,0 +1,1 @@
+//! SQLite implementations of the chain store and the signing guard's store.

@@ -1,0 +1,1 @@
+//! Process launcher, load generator and fault scenarios.

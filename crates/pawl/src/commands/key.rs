@@ -1,0 +1,10 @@
+//! `pawl key`.
+
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Arguments {}
+
+pub fn run(_arguments: Arguments) -> anyhow::Result<ExitCode> {
+    todo!()
+}
