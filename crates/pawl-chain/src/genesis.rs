@@ -1,12 +1,20 @@
 //! The genesis file: a network's parameters, balances and stake.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Address, Amount, Hash, Seats, SignatureScheme, StakeRegistration, StakeTable, hash_value,
+    Address, Amount, FORMAT_VERSION, Hash, MAX_SEATS, Seats, SignatureScheme, StakeEntry,
+    StakeRegistration, StakeTable, hash_value,
 };
 use serde::{Deserialize, Serialize};
+
+const MAX_NAME_BYTES: usize = 64;
+/// 30 days. Keeps sums of durations far from overflow.
+const MAX_DURATION_MS: u64 = 30 * 24 * 3600 * 1000;
+/// Keeps sums and products of heights and terms far from overflow.
+const MAX_COUNT: u64 = u32::MAX as u64;
+const SUPPLY_OVERFLOW: &str = "the total of balances and stakes exceeds 2^64 - 1";
 
 /// Rules that all nodes of a network share.
 #[derive(
@@ -54,6 +62,29 @@ impl Parameters {
     pub fn get_inclusion_grace(&self) -> Duration {
         Duration::from_millis(self.inclusion_grace_ms)
     }
+
+    fn validate(&self) -> Result<(), GenesisError> {
+        let ranges = [
+            ("difficulty", self.difficulty, 1..=u64::MAX),
+            ("confirmation_delay_ms", self.confirmation_delay_ms, 0..=MAX_DURATION_MS),
+            ("inclusion_grace_ms", self.inclusion_grace_ms, 0..=MAX_DURATION_MS),
+            ("max_epoch_blocks", self.max_epoch_blocks.into(), 2..=1 << 16),
+            ("seat_count", self.seat_count.into(), 1..=MAX_SEATS.into()),
+            ("cohort_count", self.cohort_count.into(), 1..=self.seat_count.into()),
+            ("term_length", self.term_length, 2..=MAX_COUNT),
+            ("evidence_terms", self.evidence_terms, 0..=MAX_COUNT),
+            ("minimum_stake", self.minimum_stake.0, 1..=u64::MAX),
+        ];
+        for (name, value, range) in ranges {
+            check_range(&format!("parameters.{name}"), value, range)?;
+        }
+        let Self { seat_count, cohort_count, .. } = *self;
+        if !seat_count.is_multiple_of(cohort_count) {
+            let reason = format!("{cohort_count} does not divide seat_count {seat_count}");
+            return Err(GenesisError::new("parameters.cohort_count", reason));
+        }
+        Ok(())
+    }
 }
 
 #[derive(
@@ -96,23 +127,89 @@ pub struct GenesisError {
     pub reason: String,
 }
 
+impl GenesisError {
+    fn new(field: impl Into<String>, reason: impl Into<String>) -> Self {
+        Self { field: field.into(), reason: reason.into() }
+    }
+}
+
+fn check_range(field: &str, value: u64, range: RangeInclusive<u64>) -> Result<(), GenesisError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let (minimum, maximum) = range.into_inner();
+    Err(GenesisError::new(field, format!("{value} is outside the range {minimum} to {maximum}")))
+}
+
 impl Genesis {
     /// Returns the chain id, which is also the hash of the genesis block.
     pub fn compute_chain_id(&self) -> Hash {
         hash_value("pawl/genesis", self)
     }
 
-    /// Checks ranges, duplicates and the total supply. Costs no pairing.
+    /// Checks ranges, duplicates and the total supply. Costs no pairing. Rule L1.
     pub fn validate(&self) -> Result<(), GenesisError> {
-        todo!()
+        let version = u64::from(FORMAT_VERSION);
+        check_range("version", self.version.into(), version..=version)?;
+        let is_printable = !self.name.chars().any(char::is_control);
+        if !is_printable || !(1..=MAX_NAME_BYTES).contains(&self.name.len()) {
+            let reason = format!("expected 1 to {MAX_NAME_BYTES} bytes without control characters");
+            return Err(GenesisError::new("name", reason));
+        }
+        self.parameters.validate()?;
+        if self.stakes.is_empty() {
+            return Err(GenesisError::new(
+                "stakes",
+                "the first committee needs at least one stake",
+            ));
+        }
+
+        let mut supply = 0u64;
+        let mut addresses = BTreeSet::new();
+        for (index, account) in self.accounts.iter().enumerate() {
+            let refuse =
+                |field, reason| GenesisError::new(format!("accounts[{index}].{field}"), reason);
+            if !addresses.insert(account.address) {
+                return Err(refuse("address", format!("{} is listed twice", account.address)));
+            }
+            let total = supply.checked_add(account.balance.0);
+            supply = total.ok_or_else(|| refuse("balance", SUPPLY_OVERFLOW.into()))?;
+        }
+        let mut keys = BTreeSet::new();
+        for (index, stake) in self.stakes.iter().enumerate() {
+            let refuse =
+                |field, reason| GenesisError::new(format!("stakes[{index}].{field}"), reason);
+            let (key, minimum) = (stake.registration.public_key, self.parameters.minimum_stake);
+            if !keys.insert(key) {
+                return Err(refuse("registration.public_key", format!("{key} is listed twice")));
+            }
+            if stake.amount < minimum {
+                let reason = format!("{} is below minimum_stake {minimum}", stake.amount);
+                return Err(refuse("amount", reason));
+            }
+            let total = supply.checked_add(stake.amount.0);
+            supply = total.ok_or_else(|| refuse("amount", SUPPLY_OVERFLOW.into()))?;
+        }
+        Ok(())
     }
 
     /// Checks every stake's registration, at two pairings each.
     pub fn verify_registrations(&self, scheme: &dyn SignatureScheme) -> Result<(), GenesisError> {
-        todo!()
+        self.stakes.iter().enumerate().try_for_each(|(index, stake)| {
+            stake.registration.verify(scheme, &stake.owner).map_err(|error| {
+                GenesisError::new(format!("stakes[{index}].registration"), error.to_string())
+            })
+        })
     }
 
+    /// Returns the stake that the draws for terms 0 and 1 read.
     pub fn get_stake_table(&self) -> StakeTable {
-        todo!()
+        let create_entry = |stake: &GenesisStake| StakeEntry {
+            public_key: stake.registration.public_key,
+            amount: stake.amount,
+        };
+        let mut entries: Vec<_> = self.stakes.iter().map(create_entry).collect();
+        entries.sort_by_key(|entry| entry.public_key);
+        StakeTable { entries }
     }
 }
