@@ -4,10 +4,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Certificate, Checkpoint, Committee, CommitteeRecord, SignatureScheme, VerifiedCertificate,
-    VerifyError,
+    Certificate, Checkpoint, Committee, CommitteeRecord, Member, Seats, SignatureScheme,
+    VerifiedCertificate, VerifyError,
 };
-use pawl_store::{Store, StoreResult};
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
+
+use crate::election::restore_committee;
+
+const NEWEST_HEIGHT_KEY: &[u8] = b"certificate_chain/v1/newest_height";
+const CONFLICT_KEY: &[u8] = b"certificate_chain/v1/conflict";
 
 /// Two valid certificates that cannot both be on one chain.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -17,6 +22,40 @@ pub struct Conflict {
     pub other: Certificate,
     /// The committee that signed `other`.
     pub committee: CommitteeRecord,
+}
+
+/// The members that signed two different checkpoints of one height.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DoubleSigners {
+    pub members: Vec<Member>,
+    /// Their total weight: at least 102 of 300 seats.
+    pub seats: Seats,
+}
+
+impl Conflict {
+    /// Returns the members that signed both certificates.
+    ///
+    /// Empty if the heights differ, because an honest member may have signed `own` and then
+    /// followed the other certificate of that height. The chain replaces such a conflict when it
+    /// is offered that certificate.
+    pub fn find_double_signers(&self) -> DoubleSigners {
+        // Rule C12.
+        if !self.has_equal_heights() {
+            return DoubleSigners::default();
+        }
+        let members: Vec<Member> = (0..)
+            .zip(&self.committee.members)
+            .filter(|&(index, _)| self.own.signers.contains(index))
+            .filter(|&(index, _)| self.other.signers.contains(index))
+            .map(|(_, member)| member.clone())
+            .collect();
+        DoubleSigners { seats: members.iter().map(|member| member.seats).sum(), members }
+    }
+
+    /// Returns whether both certificates are for one height, and so prove double signing.
+    pub fn has_equal_heights(&self) -> bool {
+        self.own.checkpoint.height == self.other.checkpoint.height
+    }
 }
 
 /// What became of an offered certificate.
@@ -33,7 +72,17 @@ pub enum Outcome {
     Conflict,
 }
 
-pub struct CertificateChain {}
+/// An append-only chain of certificates, with the committee record of each term.
+pub struct CertificateChain {
+    store: Arc<dyn Store>,
+    scheme: Arc<dyn SignatureScheme>,
+    genesis_checkpoint: Checkpoint,
+    genesis_committee: Arc<Committee>,
+    newest_certificate: Option<Certificate>,
+    /// The record of the newest term that is held.
+    newest_committee: Arc<Committee>,
+    conflict: Option<Conflict>,
+}
 
 impl CertificateChain {
     /// Resumes from `store`, or starts at checkpoint 0.
@@ -42,44 +91,172 @@ impl CertificateChain {
         scheme: Arc<dyn SignatureScheme>,
         genesis_committee: Arc<Committee>,
     ) -> StoreResult<Self> {
-        todo!()
+        let chain_id = genesis_committee.get_record().chain_id;
+        let height: u64 = store.load(Table::Metadata, NEWEST_HEIGHT_KEY)?.unwrap_or(0);
+        let mut chain = Self {
+            genesis_checkpoint: Checkpoint::create_genesis(chain_id, genesis_committee.get_hash()),
+            newest_certificate: store.load(Table::Certificates, &height.to_be_bytes())?,
+            newest_committee: genesis_committee.clone(),
+            conflict: store.load(Table::Metadata, CONFLICT_KEY)?,
+            store,
+            scheme,
+            genesis_committee,
+        };
+        if chain.get_newest().height != height {
+            return Err(StoreError(format!("the certificate at height {height} is missing")));
+        }
+        for height in [height, height + 1] {
+            if let Some(committee) = chain.load_committee(chain.compute_term(height))? {
+                chain.newest_committee = committee;
+            }
+        }
+        Ok(chain)
     }
 
     /// Verifies and, if it is the next, stores `certificate` without a sync. A conflict is made durable.
     pub fn add_certificate(&mut self, certificate: Certificate) -> StoreResult<Outcome> {
-        todo!()
+        let committee = match self.select_committee(&certificate.checkpoint)? {
+            Ok(committee) => committee,
+            Err(outcome) => return Ok(outcome),
+        };
+        match certificate.verify(&*self.scheme, &committee) {
+            Ok(certificate) => self.insert_certificate(certificate, &committee),
+            Err(error) => Ok(Outcome::Invalid(error)),
+        }
     }
 
     /// As [`Self::add_certificate`], without repeating the pairing.
     pub fn add_verified(&mut self, certificate: VerifiedCertificate) -> StoreResult<Outcome> {
-        todo!()
+        let committee = match self.select_committee(&certificate.checkpoint)? {
+            Ok(committee) => committee,
+            Err(outcome) => return Ok(outcome),
+        };
+        let (actual, expected) = (certificate.checkpoint.committee_hash, committee.get_hash());
+        if actual != expected {
+            let error = VerifyError::HashMismatch { field: "committee_hash", actual, expected };
+            return Ok(Outcome::Invalid(error));
+        }
+        self.insert_certificate(certificate, &committee)
     }
 
     /// Stores `committee` if it is the missing one that the newest checkpoint names as next.
     pub fn add_committee(&mut self, committee: Arc<Committee>) -> StoreResult<bool> {
-        todo!()
+        // Rule C7.
+        let term = committee.get_record().term;
+        let is_expected = self.is_committee_missing()
+            && committee.get_hash() == self.get_newest().next_committee_hash
+            && term == self.compute_term(self.get_newest().height + 1);
+        if is_expected {
+            let mut batch = Batch::default();
+            batch.put(Table::Committees, &term.to_be_bytes(), committee.get_record());
+            self.store.write(batch)?;
+            self.newest_committee = committee;
+        }
+        Ok(is_expected)
+    }
+
+    /// Returns whether the next certificate cannot be checked before [`Self::add_committee`].
+    pub fn is_committee_missing(&self) -> bool {
+        self.newest_committee.get_record().term < self.compute_term(self.get_newest().height + 1)
     }
 
     pub fn get_newest(&self) -> &Checkpoint {
-        todo!()
+        let newest = self.newest_certificate.as_ref();
+        newest.map_or(&self.genesis_checkpoint, |certificate| &certificate.checkpoint)
     }
 
     /// `None` at height 0 and above the newest.
     pub fn get_certificate(&self, height: u64) -> StoreResult<Option<Certificate>> {
-        todo!()
+        if height == self.get_newest().height {
+            return Ok(self.newest_certificate.clone());
+        }
+        self.store.load(Table::Certificates, &height.to_be_bytes())
     }
 
     /// Returns up to `limit` consecutive certificates from `height`, which is at least 1.
     pub fn scan_certificates(&self, height: u64, limit: usize) -> StoreResult<Vec<Certificate>> {
-        todo!()
+        let entries = self.store.scan(Table::Certificates, &height.to_be_bytes(), limit)?;
+        entries.iter().map(|(_, bytes)| decode_value(Table::Certificates, bytes)).collect()
     }
 
     /// Returns the committee for any checkpoint height in a term whose record is held. Height 0 is in term 0.
     pub fn get_committee(&self, height: u64) -> StoreResult<Option<Arc<Committee>>> {
-        todo!()
+        let term = self.compute_term(height);
+        if term == self.newest_committee.get_record().term {
+            return Ok(Some(self.newest_committee.clone()));
+        }
+        self.load_committee(term)
     }
 
     pub fn get_conflict(&self) -> Option<&Conflict> {
-        todo!()
+        self.conflict.as_ref()
+    }
+
+    fn compute_term(&self, height: u64) -> u64 {
+        // Rule C1. The last height of term 0 equals `term_length`.
+        height.saturating_sub(1) / self.genesis_committee.get_record().last_height
+    }
+
+    fn load_committee(&self, term: u64) -> StoreResult<Option<Arc<Committee>>> {
+        if term == 0 {
+            return Ok(Some(self.genesis_committee.clone()));
+        }
+        self.store.load(Table::Committees, &term.to_be_bytes())?.map(restore_committee).transpose()
+    }
+
+    /// Returns the committee that must have signed `checkpoint`, or the outcome if no signature
+    /// can change it.
+    fn select_committee(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> StoreResult<Result<Arc<Committee>, Outcome>> {
+        // Rule C10.
+        let (height, next_height) = (checkpoint.height, self.get_newest().height + 1);
+        if height == 0 {
+            let error = VerifyError::WrongHeight { actual: height, expected: next_height };
+            return Ok(Err(Outcome::Invalid(error)));
+        }
+        if height > next_height {
+            return Ok(Err(Outcome::Ahead));
+        }
+        if height < next_height
+            && self.get_certificate(height)?.is_some_and(|own| own.checkpoint == *checkpoint)
+        {
+            return Ok(Err(Outcome::Known));
+        }
+        if let Some(conflict) = &self.conflict
+            && (conflict.has_equal_heights() || height == next_height)
+        {
+            return Ok(Err(Outcome::Conflict));
+        }
+        Ok(self.get_committee(height)?.ok_or(Outcome::Ahead))
+    }
+
+    /// Takes a certificate by `committee` for an unknown checkpoint, at or below the next height.
+    fn insert_certificate(
+        &mut self,
+        certificate: VerifiedCertificate,
+        committee: &Committee,
+    ) -> StoreResult<Outcome> {
+        let height = certificate.checkpoint.height;
+        let mut batch = Batch::default();
+        let Err(error) = certificate.verify_parent(self.get_newest()) else {
+            batch.put(Table::Certificates, &height.to_be_bytes(), &*certificate);
+            batch.put(Table::Metadata, NEWEST_HEIGHT_KEY, &height);
+            self.store.write(batch)?;
+            self.newest_certificate = Some(certificate.into_inner());
+            return Ok(Outcome::Appended);
+        };
+        // Rule C11. Checkpoint 0 has no certificate, so nothing conflicts with it.
+        let Some(own) = self.get_certificate(height.min(self.get_newest().height))? else {
+            return Ok(Outcome::Invalid(error));
+        };
+        let committee = committee.get_record().clone();
+        let conflict = Conflict { own, other: certificate.into_inner(), committee };
+        batch.put(Table::Metadata, CONFLICT_KEY, &conflict);
+        self.store.write(batch)?;
+        self.store.sync()?;
+        self.conflict = Some(conflict);
+        Ok(Outcome::Conflict)
     }
 }

@@ -2,8 +2,19 @@
 
 use std::sync::Arc;
 
-use pawl_certificate::{Checkpoint, Committee, Hash, PublicKey, Seats, SignerSet, StakeTable};
-use pawl_store::{Batch, Store, StoreResult};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{
+    Checkpoint, Committee, CommitteeRecord, FORMAT_VERSION, Hash, Member, MemberIndex, PublicKey,
+    Seats, SignerSet, StakeTable,
+};
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
+
+use crate::sortition::{apportion_seats, draw_cohort, list_seat_keys};
+
+/// Key of [`Progress`], which every checkpoint rewrites.
+const PROGRESS_KEY: &[u8] = b"election/v1/progress";
+/// Key of the current committee record and the optional upcoming one.
+const COMMITTEES_KEY: &[u8] = b"election/v1/committees";
 
 /// Term `t` covers checkpoint heights `t * term_length + 1` to `(t + 1) * term_length`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -14,12 +25,72 @@ pub struct ElectionParameters {
 }
 
 /// Apportions the seats of term 0 in proportion to genesis stake, by largest remainder.
+///
+/// # Panics
+/// If `parameters` or `stake_table` would not pass genesis validation.
 pub fn create_genesis_committee(
     chain_id: Hash,
     parameters: &ElectionParameters,
     stake_table: &StakeTable,
 ) -> Committee {
-    todo!()
+    let cohort_size = parameters.seat_count / parameters.cohort_count;
+    let seat_keys = apportion_seats(parameters.seat_count, cohort_size, stake_table);
+    create_committee(chain_id, parameters, 0, chain_id, stake_table, &seat_keys)
+}
+
+/// Returns the successor of `committee`, in which a new draw replaces the oldest cohort.
+pub fn elect_next_committee(
+    committee: &Committee,
+    parameters: &ElectionParameters,
+    seed: Hash,
+    stake_table: &StakeTable,
+) -> Committee {
+    // Rule C6.
+    let record = committee.get_record();
+    let term = record.term + 1;
+    let mut seat_keys = list_seat_keys(committee);
+    seat_keys.rotate_left(record.cohort_size as usize);
+    let cohort = draw_cohort(&seed, term, record.cohort_size, stake_table);
+    seat_keys.truncate(seat_keys.len() - cohort.len());
+    seat_keys.extend(cohort);
+    create_committee(record.chain_id, parameters, term, seed, stake_table, &seat_keys)
+}
+
+fn create_committee(
+    chain_id: Hash,
+    parameters: &ElectionParameters,
+    term: u64,
+    seed: Hash,
+    stake_table: &StakeTable,
+    seat_keys: &[PublicKey],
+) -> Committee {
+    let mut sorted_keys = seat_keys.to_vec();
+    sorted_keys.sort_unstable();
+    let members: Vec<Member> = sorted_keys
+        .chunk_by(PartialEq::eq)
+        .map(|keys| Member { public_key: keys[0], seats: keys.len() as Seats })
+        .collect();
+    let find_member =
+        |key: &PublicKey| members.partition_point(|member| member.public_key < *key) as MemberIndex;
+    let record = CommitteeRecord {
+        version: FORMAT_VERSION,
+        chain_id,
+        term,
+        first_height: term * parameters.term_length + 1,
+        last_height: (term + 1).saturating_mul(parameters.term_length),
+        seat_holders: seat_keys.iter().map(find_member).collect(),
+        members,
+        cohort_size: parameters.seat_count / parameters.cohort_count,
+        seed,
+        stake_table_hash: stake_table.compute_hash(),
+    };
+    Committee::new(record).expect("a valid genesis has stake and 1 to MAX_SEATS seats")
+}
+
+/// Checks a committee record that was read from the store.
+pub(crate) fn restore_committee(record: CommitteeRecord) -> StoreResult<Arc<Committee>> {
+    let committee = Committee::new(record).map_err(|error| StoreError(error.to_string()))?;
+    Ok(Arc::new(committee))
 }
 
 /// What the last checkpoint of a term tells the ledger.
@@ -45,7 +116,22 @@ pub struct HeightContext {
     pub credited_members: SignerSet,
 }
 
-pub struct Election {}
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Progress {
+    /// `None` at genesis.
+    parent: Option<Checkpoint>,
+    credited_members: SignerSet,
+}
+
+/// Derives each term's committee from the executed checkpoints and the final stake.
+pub struct Election {
+    store: Arc<dyn Store>,
+    parameters: ElectionParameters,
+    context: HeightContext,
+    upcoming_committee: Option<Arc<Committee>>,
+    /// The final stake at the start of the current term, until the draw has read it.
+    pending_stake: Option<StakeTable>,
+}
 
 impl Election {
     /// Resumes from `store`, or starts at genesis.
@@ -55,35 +141,162 @@ impl Election {
         genesis_committee: Arc<Committee>,
         genesis_stake: &StakeTable,
     ) -> StoreResult<Self> {
-        todo!()
+        let Progress { parent, credited_members } =
+            store.load(Table::Metadata, PROGRESS_KEY)?.unwrap_or_default();
+        let parent = match parent {
+            Some(parent) => parent,
+            None => {
+                let mut batch = Batch::default();
+                batch.put(Table::StakeTables, &0u64.to_be_bytes(), genesis_stake);
+                batch.put(Table::StakeTables, &1u64.to_be_bytes(), genesis_stake);
+                store.write(batch)?;
+                let chain_id = genesis_committee.get_record().chain_id;
+                Checkpoint::create_genesis(chain_id, genesis_committee.get_hash())
+            }
+        };
+        let records: Option<(CommitteeRecord, Option<CommitteeRecord>)> =
+            store.load(Table::Metadata, COMMITTEES_KEY)?;
+        let (committee, upcoming_committee) = match records {
+            Some((current, upcoming)) => {
+                (restore_committee(current)?, upcoming.map(restore_committee).transpose()?)
+            }
+            None => (genesis_committee, None),
+        };
+        let next_term = committee.get_record().term + 1;
+        let context = HeightContext {
+            parent_hash: parent.compute_hash(),
+            parent,
+            next_committee_hash: committee.get_hash(),
+            committee,
+            credited_members,
+        };
+        let mut election =
+            Self { store, parameters, context, upcoming_committee, pending_stake: None };
+        if election.upcoming_committee.is_none() {
+            election.pending_stake = election.get_stake_table(next_term)?;
+        }
+        election.update_next_committee_hash();
+        Ok(election)
     }
 
     pub fn get_context(&self) -> &HeightContext {
-        todo!()
+        &self.context
     }
 
     /// Returns the next term's committee, from the middle of the current term.
     pub fn get_upcoming_committee(&self) -> Option<&Arc<Committee>> {
-        todo!()
+        self.upcoming_committee.as_ref()
     }
 
     /// Returns the handoff that the child `checkpoint` causes, if it is the last of its term.
     pub fn get_handoff(&self, checkpoint: &Checkpoint) -> Option<Handoff> {
-        todo!()
+        let committee = &self.context.committee;
+        if checkpoint.height != committee.get_record().last_height {
+            return None;
+        }
+        let upcoming_members = &self.upcoming_committee.as_ref()?.get_record().members;
+        let seated_keys = upcoming_members.iter().map(|member| member.public_key).collect();
+
+        // Rule C9. A quorum signed every checkpoint, so evidence of less is incomplete.
+        let credited_members = self.credit_participation(checkpoint);
+        let is_complete = committee
+            .count_seats(&credited_members)
+            .is_ok_and(|seats| seats >= committee.get_quorum());
+        let absent_keys = (0..)
+            .zip(&committee.get_record().members)
+            .filter(|&(index, _)| is_complete && !credited_members.contains(index))
+            .map(|(_, member)| member.public_key)
+            .collect();
+        Some(Handoff { seated_keys, absent_keys })
     }
 
     /// Advances to the child `checkpoint`. `stake_table` is the final stake after a handoff.
+    ///
+    /// Fails, and changes nothing, if `checkpoint` contradicts the committees derived so far.
     pub fn apply_checkpoint(
         &mut self,
         checkpoint: &Checkpoint,
         stake_table: Option<StakeTable>,
         batch: &mut Batch,
     ) -> StoreResult<()> {
-        todo!()
+        self.check_child(checkpoint)?;
+        let height = checkpoint.height;
+        let record = self.context.committee.get_record();
+        let (term, last_height) = (record.term, record.last_height);
+        let seed_height = record.first_height - 1 + self.parameters.term_length / 2;
+        let report_missing = |name| StoreError(format!("no {name} at checkpoint height {height}"));
+
+        let mut credited_members = self.credit_participation(checkpoint);
+        if height == seed_height {
+            // Rule C4.
+            let stake = self.pending_stake.take().ok_or_else(|| report_missing("stake table"))?;
+            let (committee, seed) = (&self.context.committee, checkpoint.seed);
+            let upcoming = elect_next_committee(committee, &self.parameters, seed, &stake);
+            self.upcoming_committee = Some(Arc::new(upcoming));
+            self.save_committees(batch);
+        } else if height == last_height {
+            // Rule C3.
+            let stake = stake_table.ok_or_else(|| report_missing("stake table"))?;
+            self.context.committee =
+                self.upcoming_committee.take().ok_or_else(|| report_missing("next committee"))?;
+            batch.put(Table::StakeTables, &(term + 2).to_be_bytes(), &stake);
+            self.pending_stake = Some(stake);
+            credited_members = SignerSet::default();
+            self.save_committees(batch);
+        }
+        let progress = Progress { parent: Some(checkpoint.clone()), credited_members };
+        batch.put(Table::Metadata, PROGRESS_KEY, &progress);
+        self.context.credited_members = progress.credited_members;
+        self.context.parent = checkpoint.clone();
+        self.context.parent_hash = checkpoint.compute_hash();
+        self.update_next_committee_hash();
+        Ok(())
     }
 
     /// Returns the stake table that the draw for `term` reads.
     pub fn get_stake_table(&self, term: u64) -> StoreResult<Option<StakeTable>> {
-        todo!()
+        self.store.load(Table::StakeTables, &term.to_be_bytes())
+    }
+
+    fn check_child(&self, checkpoint: &Checkpoint) -> StoreResult<()> {
+        // Rule C7.
+        let context = &self.context;
+        let hashes = [
+            ("parent_hash", checkpoint.parent_hash, context.parent_hash),
+            ("committee_hash", checkpoint.committee_hash, context.committee.get_hash()),
+            ("next_committee_hash", checkpoint.next_committee_hash, context.next_committee_hash),
+        ];
+        match hashes.iter().find(|(_, actual, expected)| actual != expected) {
+            None => Ok(()),
+            Some((field, actual, expected)) => Err(StoreError(format!(
+                "{field} of checkpoint {} is {actual}, but the executed chain gives {expected}",
+                checkpoint.height
+            ))),
+        }
+    }
+
+    /// Returns the members that are credited once the child `checkpoint` is applied.
+    fn credit_participation(&self, checkpoint: &Checkpoint) -> SignerSet {
+        // Rule C8. Signer indexes of another term name other members.
+        let mut credited_members = self.context.credited_members.clone();
+        if let Some(participation) = &checkpoint.participation
+            && self.context.committee.covers_height(participation.height)
+        {
+            credited_members.extend(participation.signers.iter());
+        }
+        credited_members
+    }
+
+    fn update_next_committee_hash(&mut self) {
+        let context = &mut self.context;
+        let upcoming = self.upcoming_committee.as_ref();
+        let upcoming = upcoming.filter(|next| next.covers_height(context.parent.height + 2));
+        context.next_committee_hash = upcoming.unwrap_or(&context.committee).get_hash();
+    }
+
+    fn save_committees(&self, batch: &mut Batch) {
+        let upcoming = self.upcoming_committee.as_deref().map(Committee::get_record);
+        let records = (self.context.committee.get_record(), upcoming);
+        batch.put(Table::Metadata, COMMITTEES_KEY, &records);
     }
 }

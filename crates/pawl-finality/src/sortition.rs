@@ -1,6 +1,8 @@
 //! Stake-weighted draws, which anyone can repeat.
 
-use pawl_certificate::{Committee, Hash, PublicKey, Seats, StakeTable};
+use std::{cmp::Reverse, iter};
+
+use pawl_certificate::{Committee, Hash, PublicKey, Seats, StakeTable, hash_value};
 
 /// Draws `seat_count` independent seats. Empty if `stake_table` holds no stake.
 pub fn draw_cohort(
@@ -9,10 +11,105 @@ pub fn draw_cohort(
     seat_count: Seats,
     stake_table: &StakeTable,
 ) -> Vec<PublicKey> {
-    todo!()
+    // Rule C5. Entry `i` owns the tickets from `range_ends[i - 1]` up to, excluding, `range_ends[i]`.
+    let mut total_stake = 0;
+    let mut range_ends = Vec::with_capacity(stake_table.entries.len());
+    for entry in &stake_table.entries {
+        total_stake += u128::from(entry.amount.0);
+        range_ends.push(total_stake);
+    }
+    if total_stake == 0 {
+        return Vec::new();
+    }
+    let draw_seat = |seat: Seats| {
+        let samples = (0u32..).map(|attempt| {
+            let hash = hash_value("pawl/seat", &(seed, term, seat, attempt));
+            u128::from_be_bytes(*hash.0.first_chunk().expect("a hash has more than 16 bytes"))
+        });
+        let ticket = select_ticket(samples, total_stake);
+        stake_table.entries[range_ends.partition_point(|&end| end <= ticket)].public_key
+    };
+    (0..seat_count).map(draw_seat).collect()
+}
+
+/// Returns a uniform value below `total_stake`, by rejection sampling of uniform `samples`.
+fn select_ticket(mut samples: impl Iterator<Item = u128>, total_stake: u128) -> u128 {
+    let sample_limit = u128::MAX - u128::MAX % total_stake;
+    let sample = samples.find(|&sample| sample < sample_limit);
+    sample.expect("each sample is accepted with a probability above one half") % total_stake
+}
+
+/// Returns the seat holders of term 0, oldest cohort first. Empty if `stake_table` holds no stake.
+pub fn apportion_seats(
+    seat_count: Seats,
+    cohort_size: Seats,
+    stake_table: &StakeTable,
+) -> Vec<PublicKey> {
+    // Rule C2.
+    let entries = &stake_table.entries;
+    let total_stake: u128 = entries.iter().map(|entry| u128::from(entry.amount.0)).sum();
+    if total_stake == 0 {
+        return Vec::new();
+    }
+    let scale_stake = |index: usize| u128::from(entries[index].amount.0) * u128::from(seat_count);
+    let mut indexes: Vec<usize> = (0..entries.len()).collect();
+    let mut holders: Vec<usize> = indexes
+        .iter()
+        .flat_map(|&index| iter::repeat_n(index, (scale_stake(index) / total_stake) as usize))
+        .collect();
+    indexes.sort_by_key(|&index| Reverse(scale_stake(index) % total_stake));
+    holders.extend_from_slice(&indexes[..seat_count as usize - holders.len()]);
+    holders.sort_unstable();
+
+    let cohort_count = seat_count.div_ceil(cohort_size) as usize;
+    (0..cohort_count)
+        .flat_map(|cohort| holders.iter().skip(cohort).step_by(cohort_count))
+        .map(|&index| entries[index].public_key)
+        .collect()
+}
+
+/// Returns the key that holds each seat of `committee`, oldest cohort first.
+pub fn list_seat_keys(committee: &Committee) -> Vec<PublicKey> {
+    let record = committee.get_record();
+    let get_key = |&holder| record.members[usize::from(holder)].public_key;
+    record.seat_holders.iter().map(get_key).collect()
 }
 
 /// Repeats the draw of the newest cohort of `committee` and explains any difference.
+///
+/// For term 0 it repeats the apportionment of all seats. A table without stake draws no seat, so
+/// only its hash is checked.
 pub fn verify_draw(committee: &Committee, stake_table: &StakeTable) -> Result<(), String> {
-    todo!()
+    let record = committee.get_record();
+    let (table_hash, expected_hash) = (stake_table.compute_hash(), record.stake_table_hash);
+    if table_hash != expected_hash {
+        return Err(format!(
+            "the stake table's hash is {table_hash}, but stake_table_hash is {expected_hash}"
+        ));
+    }
+    let expected_keys = match record.term {
+        0 => apportion_seats(committee.get_total_seats(), record.cohort_size, stake_table),
+        term => draw_cohort(&record.seed, term, record.cohort_size, stake_table),
+    };
+    let seat_keys = list_seat_keys(committee);
+    let first_seat = seat_keys.len() - expected_keys.len();
+    for (seat, expected) in (first_seat..).zip(expected_keys) {
+        let actual = seat_keys[seat];
+        if actual != expected {
+            return Err(format!("seat {seat} is held by {actual}, but the draw gives {expected}"));
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::select_ticket;
+
+    #[test]
+    fn samples_in_the_incomplete_last_range_are_rejected() {
+        // 2^128 = 10 * n + 6, so the six largest samples would favor tickets 0 to 5.
+        let samples = (0..7).map(|offset| u128::MAX - offset);
+        assert_eq!(select_ticket(samples, 10), 9);
+    }
 }
