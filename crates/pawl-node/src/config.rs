@@ -1,0 +1,267 @@
+//! The node's TOML file. `docs/configuration.md` is its reference.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::{self, Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use pawl_engine::{EngineConfig, NodeId};
+use serde::{Deserialize, Serialize};
+
+pub const CONFIG_VERSION: u32 = 1;
+pub const DEFAULT_RPC_ADDRESS: SocketAddr = get_loopback_address(7401);
+const DEFAULT_PEER_ADDRESS: SocketAddr = get_loopback_address(7400);
+const MAX_PEER_COUNT: usize = 1024;
+const MAX_DELAY: Duration = Duration::from_secs(60);
+const MIN_PEER_BYTES_PER_SECOND: u32 = 1 << 20;
+
+const fn get_loopback_address(port: u16) -> SocketAddr {
+    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), port)
+}
+
+fn get_engine_defaults() -> EngineConfig {
+    EngineConfig::new(NodeId([0; 32]), DEFAULT_PEER_ADDRESS, [0; 32])
+}
+
+/// A node has the roles whose sections are present. Paths are relative to the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub version: u32,
+    pub genesis_file: PathBuf,
+    pub data_directory: PathBuf,
+    #[serde(default)]
+    pub network: NetworkConfig,
+    pub miner: Option<MinerConfig>,
+    pub signer: Option<SignerConfig>,
+    pub rpc: Option<RpcConfig>,
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    pub listen_address: SocketAddr,
+    /// Where other nodes dial this one. Defaults to the bound `listen_address`.
+    pub advertised_address: Option<SocketAddr>,
+    pub bootstrap_addresses: Vec<SocketAddr>,
+    pub outbound_peer_count: usize,
+    pub max_inbound_peer_count: usize,
+    #[serde(with = "humantime_serde")]
+    pub transaction_batch_delay: Duration,
+    /// The sustained rate at which the node reads from one connection.
+    pub max_peer_bytes_per_second: u32,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        let defaults = get_engine_defaults();
+        Self {
+            listen_address: DEFAULT_PEER_ADDRESS,
+            advertised_address: None,
+            bootstrap_addresses: Vec::new(),
+            outbound_peer_count: defaults.outbound_peer_count,
+            max_inbound_peer_count: defaults.max_inbound_peer_count,
+            transaction_batch_delay: defaults.transaction_batch_delay,
+            max_peer_bytes_per_second: 32 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MinerConfig {
+    /// Simulated hashes per second. SIGHUP reloads it.
+    pub hash_rate: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignerConfig {
+    pub keystore_file: PathBuf,
+    /// Without it, the node prompts on its terminal.
+    pub password_file: Option<PathBuf>,
+    pub guard_directory: PathBuf,
+    /// Defaults to the engine's.
+    #[serde(default, with = "humantime_serde")]
+    pub checkpoint_interval: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RpcConfig {
+    pub listen_address: SocketAddr,
+}
+
+impl Default for RpcConfig {
+    fn default() -> Self {
+        Self { listen_address: DEFAULT_RPC_ADDRESS }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    pub level: LogLevel,
+    pub format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+    Trace,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// Returns `path` with the symbolic links and `..` components of its existing part resolved.
+fn resolve_path(path: &Path) -> PathBuf {
+    let resolved = path.ancestors().find_map(|ancestor| {
+        Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
+    });
+    resolved.unwrap_or_else(|| path.to_owned())
+}
+
+impl NodeConfig {
+    /// Returns the configuration of a node with no role and default settings.
+    pub fn new(genesis_file: impl Into<PathBuf>, data_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            version: CONFIG_VERSION,
+            genesis_file: genesis_file.into(),
+            data_directory: data_directory.into(),
+            network: NetworkConfig::default(),
+            miner: None,
+            signer: None,
+            rpc: None,
+            log: LogConfig::default(),
+        }
+    }
+
+    /// Reads and validates the file at `path`. All paths in the result are absolute.
+    pub fn load(path: &Path) -> Result<Self> {
+        let load = || {
+            let path = path::absolute(path)?;
+            let mut config = Self::parse_toml(&fs::read_to_string(&path)?)?;
+            config.resolve_paths(&path)?;
+            anyhow::Ok(config)
+        };
+        load().with_context(|| format!("config file {}", path.display()))
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+
+    pub fn get_hash_rate(&self) -> f64 {
+        self.miner.as_ref().map_or(0.0, |miner| miner.hash_rate)
+    }
+
+    /// Overwrites the settings of `engine` that this file holds.
+    pub(crate) fn apply_settings(&self, engine: &mut EngineConfig) {
+        engine.bootstrap_addresses = self.network.bootstrap_addresses.clone();
+        engine.outbound_peer_count = self.network.outbound_peer_count;
+        engine.max_inbound_peer_count = self.network.max_inbound_peer_count;
+        engine.transaction_batch_delay = self.network.transaction_batch_delay;
+        engine.hash_rate = self.get_hash_rate();
+        if let Some(interval) = self.signer.as_ref().and_then(|signer| signer.checkpoint_interval) {
+            engine.voter.checkpoint_interval = interval;
+        }
+    }
+
+    fn parse_toml(text: &str) -> Result<Self> {
+        let table: toml::Table = text.parse()?;
+        // Checked first, because another version may have other fields.
+        let version = table.get("version").and_then(toml::Value::as_integer);
+        ensure!(version == Some(CONFIG_VERSION.into()), "version must be {CONFIG_VERSION}");
+        let config: Self =
+            serde_path_to_error::deserialize(table).map_err(|error| {
+                match error.path().to_string().as_str() {
+                    "." => anyhow!("{}", error.inner().message()),
+                    field => anyhow!("{field}: {}", error.inner().message()),
+                }
+            })?;
+        config.validate_values()?;
+        Ok(config)
+    }
+
+    fn validate_values(&self) -> Result<()> {
+        let network = &self.network;
+        ensure!(
+            network.advertised_address.is_some() || !network.listen_address.ip().is_unspecified(),
+            "network.advertised_address is required when network.listen_address is {}",
+            network.listen_address
+        );
+        for (field, addresses) in [
+            ("network.advertised_address", network.advertised_address.as_slice()),
+            ("network.bootstrap_addresses", &network.bootstrap_addresses),
+        ] {
+            for address in addresses {
+                let is_dialable = address.port() != 0 && !address.ip().is_unspecified();
+                ensure!(is_dialable, "{field}: {address} needs a specific IP address and port");
+            }
+        }
+        for (field, count) in [
+            ("network.outbound_peer_count", network.outbound_peer_count),
+            ("network.max_inbound_peer_count", network.max_inbound_peer_count),
+        ] {
+            ensure!(count <= MAX_PEER_COUNT, "{field} is {count}, above {MAX_PEER_COUNT}");
+        }
+        let checkpoint_interval =
+            self.signer.as_ref().and_then(|signer| signer.checkpoint_interval);
+        for (field, delay) in [
+            ("network.transaction_batch_delay", network.transaction_batch_delay),
+            ("signer.checkpoint_interval", checkpoint_interval.unwrap_or_default()),
+        ] {
+            ensure!(delay <= MAX_DELAY, "{field} is {delay:?}, above {MAX_DELAY:?}");
+        }
+        ensure!(
+            network.max_peer_bytes_per_second >= MIN_PEER_BYTES_PER_SECOND,
+            "network.max_peer_bytes_per_second is {}, below {MIN_PEER_BYTES_PER_SECOND}",
+            network.max_peer_bytes_per_second
+        );
+        let hash_rate = self.get_hash_rate();
+        ensure!(
+            hash_rate.is_finite() && hash_rate >= 0.0,
+            "miner.hash_rate is {hash_rate}, expected a finite number that is at least 0"
+        );
+        Ok(())
+    }
+
+    /// Makes paths absolute, and checks that deleting `data_directory` loses nothing irreplaceable.
+    fn resolve_paths(&mut self, config_path: &Path) -> Result<()> {
+        let base_directory = config_path.parent().context("the path has no parent directory")?;
+        self.data_directory = resolve_path(&base_directory.join(&self.data_directory));
+        let mut config_path = config_path.to_owned();
+        let mut paths =
+            vec![("the config file", &mut config_path), ("genesis_file", &mut self.genesis_file)];
+        if let Some(signer) = &mut self.signer {
+            paths.push(("signer.keystore_file", &mut signer.keystore_file));
+            paths.push(("signer.guard_directory", &mut signer.guard_directory));
+            paths.extend(signer.password_file.as_mut().map(|path| ("signer.password_file", path)));
+        }
+        for (field, path) in paths {
+            *path = resolve_path(&base_directory.join(&*path));
+            ensure!(
+                !path.starts_with(&self.data_directory),
+                "{field} must be outside data_directory {}",
+                self.data_directory.display()
+            );
+        }
+        Ok(())
+    }
+}

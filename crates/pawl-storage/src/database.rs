@@ -1,0 +1,46 @@
+//! What the two SQLite databases have in common.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
+
+use rusqlite::Connection;
+
+use crate::sync_directory;
+
+pub(crate) type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+pub(crate) fn get_wal_path(database_path: &Path) -> PathBuf {
+    database_path.with_extension("sqlite-wal")
+}
+
+/// Opens a database in WAL mode. Exclusive locking avoids the shared-memory index and all lock
+/// system calls after the first.
+pub(crate) fn open_database(path: &Path) -> Result<Connection> {
+    let connection = Connection::open(path)?;
+    connection.execute_batch(
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;",
+    )?;
+    Ok(connection)
+}
+
+pub(crate) fn read_format_version(connection: &Connection) -> Result<u32> {
+    Ok(connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}
+
+pub(crate) fn check_format_version(connection: &Connection, expected: u32) -> Result<()> {
+    match read_format_version(connection)? {
+        version if version == expected => Ok(()),
+        version => Err(format!("format version is {version}, expected {expected}").into()),
+    }
+}
+
+/// Syncs and returns the write-ahead log of an open database. A killed process can leave commits
+/// that are readable but not durable, and nothing may be derived from those.
+pub(crate) fn sync_wal(directory: &Path, database_path: &Path) -> Result<File> {
+    let wal = File::open(get_wal_path(database_path))?;
+    wal.sync_data()?;
+    sync_directory(directory)?;
+    Ok(wal)
+}
