@@ -16,13 +16,24 @@ pub const MAX_FRAME_BYTES: usize = 4 << 20;
 /// Upper bound on the messages of a frame.
 pub const MAX_FRAME_MESSAGES: usize = 64;
 
+/// Upper bound on the addresses of one message.
+pub const MAX_ADDRESSES: usize = 16;
+/// Upper bound on the address records of one message; each can cost the receiver a pairing.
+pub const MAX_ADDRESS_RECORDS: usize = 64;
+/// Upper bound on the entries of a locator.
+pub const MAX_LOCATOR_BLOCKS: usize = 80;
+/// Upper bound on the certificates of one response.
+pub const MAX_RESPONSE_CERTIFICATES: usize = 256;
+/// Upper bound on the bodies of one request or response.
+pub const MAX_BODIES: usize = 2048;
+
 /// A request's id, chosen by the requester and repeated in the response.
 pub type RequestId = u32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Sent first by both sides, and repeated until the peer's `Hello` confirms it. Until a node has
-    /// the peer's `Hello`, it ignores all other messages.
+    /// The dialer repeats it until the acceptor answers with its own, or with `Full`. Until a node
+    /// has the peer's `Hello`, it ignores all other messages.
     Hello(Box<Hello>),
     /// Sent on every link every few seconds. It repairs lost announcements and proves liveness.
     Status(PeerStatus),
@@ -31,10 +42,15 @@ pub enum Message {
     Transactions(Vec<Transaction>),
     /// The sender's newest certificate.
     Certificate(Arc<Certificate>),
-    /// Listening addresses of other nodes. Sent to a new peer, and before refusing one.
-    Addresses(Vec<SocketAddr>),
-    AddressRecords(Vec<SignedAddressRecord>),
-    /// Asks for `AddressRecords` with at least these sequences.
+    /// Listening addresses of the sender's peers.
+    Addresses(#[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESSES>")] Vec<SocketAddr>),
+    /// The acceptor has no room for this link, and suggests other addresses.
+    Full(#[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESSES>")] Vec<SocketAddr>),
+    AddressRecords(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESS_RECORDS>")]
+        Vec<SignedAddressRecord>,
+    ),
+    /// The key and sequence of each record that the sender holds. Answered with those that it lacks.
     GetAddressRecords(Vec<(PublicKey, u64)>),
     Request {
         id: RequestId,
@@ -57,8 +73,8 @@ pub struct Hello {
     pub is_relay: bool,
     /// The sender's own record, if it has a signing key.
     pub address_record: Option<SignedAddressRecord>,
-    /// Whether the sender has the receiver's `Hello`. If not, the receiver sends it again.
-    pub has_peer_hello: bool,
+    /// Random per start, so that a link to a restarted node replaces the one to its predecessor.
+    pub instance_id: u64,
     pub status: PeerStatus,
 }
 
@@ -86,11 +102,18 @@ pub enum Request {
     Certificates { height: u64 },
     /// The epochs on the parent chain of `target`, forward from the first block of `locator` that is
     /// on that chain. `locator` runs from new to old and ends with the requester's checkpoint.
-    Epochs { target: Hash, locator: Vec<BlockId> },
+    Epochs {
+        target: Hash,
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_LOCATOR_BLOCKS>")]
+        locator: Vec<BlockId>,
+    },
     /// The part of this block's past that is not final for the responder; for a required block.
     Past { target: Hash },
     /// The transactions of a prefix of these blocks.
-    Bodies { hashes: Vec<Hash> },
+    Bodies {
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
+        hashes: Vec<Hash>,
+    },
     /// The transactions at these positions of one block.
     BlockTransactions { hash: Hash, indexes: Vec<u32> },
 }
@@ -99,7 +122,9 @@ pub enum Request {
 pub enum Response {
     /// `committees` has the record of each term that starts among `certificates`.
     Certificates {
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_RESPONSE_CERTIFICATES>")]
         certificates: Vec<Certificate>,
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_RESPONSE_CERTIFICATES>")]
         committees: Vec<CommitteeRecord>,
     },
     /// For `Epochs`, whole epochs in ledger order; for `Past`, a topological order. At most
@@ -107,7 +132,7 @@ pub enum Response {
     Headers(Vec<Header>),
     /// No block of the locator is on the parent chain of the target: it forks below the checkpoint.
     NoCommonAncestor,
-    Bodies(Vec<Vec<Transaction>>),
+    Bodies(#[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")] Vec<Vec<Transaction>>),
     BlockTransactions(Vec<Transaction>),
     /// The responder does not hold what was asked for.
     Unavailable,
@@ -127,11 +152,21 @@ pub fn encode_frame(messages: &[Message]) -> Vec<u8> {
 }
 
 /// Decodes a frame. On an error the host closes the connection.
-pub fn decode_frame(bytes: &[u8]) -> io::Result<Vec<Message>> {
-    let message_count = <u32 as BorshDeserialize>::deserialize(&mut &*bytes)? as usize;
-    if message_count > MAX_FRAME_MESSAGES {
-        let reason = format!("frame has {message_count} messages, above {MAX_FRAME_MESSAGES}");
-        return Err(io::Error::other(reason));
+pub fn decode_frame(mut bytes: &[u8]) -> io::Result<Vec<Message>> {
+    let messages = decode_list::<_, _, MAX_FRAME_MESSAGES>(&mut bytes)?;
+    match bytes.len() {
+        0 => Ok(messages),
+        byte_count => Err(io::Error::other(format!("frame has {byte_count} trailing bytes"))),
     }
-    borsh::from_slice(bytes)
+}
+
+/// Decodes a Borsh list, refusing more than `LIMIT` items before it reads any.
+fn decode_list<R: io::Read, T: BorshDeserialize, const LIMIT: usize>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let item_count = u32::deserialize_reader(reader)? as usize;
+    if item_count > LIMIT {
+        return Err(io::Error::other(format!("list has {item_count} items; the limit is {LIMIT}")));
+    }
+    (0..item_count).map(|_| T::deserialize_reader(reader)).collect()
 }
