@@ -1,24 +1,87 @@
 //! Dispatches inputs to the parts of a node.
 
-use std::time::Duration;
+use std::{mem, sync::Arc, time::Duration};
 
-use pawl_chain::{Genesis, Transaction, TransactionError, dag::Dag, ledger::Ledger};
-use pawl_finality::{certificate_chain::CertificateChain, election::Election};
+use pawl_chain::{
+    Block, Genesis, Transaction, TransactionError, compute_transactions_root,
+    dag::{Dag, check_header},
+    ledger::{Admission, Ledger, Origin},
+};
+use pawl_finality::{
+    WorkChain, certificate_chain::CertificateChain, election::Election, voter::Voter,
+};
+use pawl_store::StoreResult;
+use rand::{SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
 
-use crate::{EngineConfig, EngineError, Input, Output, Protocol, Queries, Resources};
+use crate::{
+    ConnectionId, EngineConfig, EngineError, Input, Message, Output, Protocol, Queries, Resources,
+    finalizer::Finalizer,
+    miner::Miner,
+    peers::{LinkChange, LinkManager, Peers},
+    signing::Signing,
+    state::ChainState,
+    sync::{Context, Provenance, Synchronizer, serve},
+};
+
+/// Time between rounds of periodic work, normally and while links are being opened.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const CONNECTING_TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Transactions that stay pending are sent to one peer this often, this many at a time (rule S3).
+const REBROADCAST_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_REBROADCAST_TRANSACTIONS: usize = 512;
 
 /// One node.
-pub struct Engine {}
+pub struct Engine {
+    pub(crate) state: ChainState,
+    pub(crate) peers: Peers,
+    pub(crate) sync: Synchronizer,
+    pub(crate) finalizer: Finalizer,
+    pub(crate) signing: Option<Signing>,
+    pub(crate) started_at: Duration,
+    links: LinkManager,
+    miner: Miner,
+    rng: ChaCha8Rng,
+    transaction_batch_delay: Duration,
+    /// The time of the newest call.
+    now: Duration,
+    tick_at: Duration,
+    rebroadcast_at: Duration,
+}
 
 impl Engine {
     /// Resumes from the store, or starts at genesis. The engine keeps no reference to `genesis`.
     pub fn open(
         config: EngineConfig,
         genesis: &Genesis,
-        resources: Resources,
+        Resources { store, scheme, signer }: Resources,
         now: Duration,
     ) -> Result<Self, EngineError> {
-        todo!()
+        let state = ChainState::open(genesis, store, scheme.clone(), now)?;
+        // A killed process can leave writes that are readable and not yet durable.
+        state.store.sync()?;
+        let mut rng = ChaCha8Rng::from_seed(config.random_seed);
+        let mut miner = Miner::new(state.parameters.difficulty, config.unix_time_origin, &mut rng);
+        miner.set_hash_rate(now, config.hash_rate);
+        let create_voter = |signer| Voter::new(config.voter.clone(), signer, scheme, now);
+        let mut engine = Self {
+            peers: Peers::default(),
+            sync: Synchronizer::default(),
+            finalizer: Finalizer::new(),
+            signing: signer.map(create_voter).map(Signing::new),
+            started_at: now,
+            transaction_batch_delay: config.transaction_batch_delay,
+            links: LinkManager::open(config, &state, &mut rng, now)?,
+            state,
+            miner,
+            rng,
+            now,
+            tick_at: now,
+            rebroadcast_at: now,
+        };
+        // Signs the address record, which the first `Hello` needs.
+        engine.handle_tick()?;
+        Ok(engine)
     }
 
     /// Admits and relays clients' transactions. The accepted ones are durable on return, at the cost
@@ -28,46 +91,309 @@ impl Engine {
         now: Duration,
         transactions: &[Transaction],
     ) -> Result<Vec<Result<(), TransactionError>>, EngineError> {
-        todo!()
+        self.set_time(now);
+        let results = self.admit_transactions(transactions, Origin::Client, None)?;
+        self.state.store.sync()?;
+        self.flush_links();
+        Ok(results)
+    }
+
+    /// Stores and announces an external miner's block. Ignores it unless it is valid, its past is
+    /// stored and its parent is live or the checkpoint.
+    pub fn submit_block(&mut self, now: Duration, block: &Block) -> Result<(), EngineError> {
+        self.set_time(now);
+        let header = &block.header;
+        if check_header(header, &header.compute_hash(), self.state.parameters.difficulty).is_ok()
+            && compute_transactions_root(&block.transactions) == header.transactions_root
+            && self.state.is_extendable(&header.parent_hash)? == Some(true)
+        {
+            let context =
+                &mut Context { now: self.now, state: &mut self.state, peers: &mut self.peers };
+            self.sync.import_local_block(context, block.clone(), Provenance::Peer)?;
+            self.flush_links();
+        }
+        Ok(())
+    }
+
+    /// Follows a change of the wall clock, which only block timestamps read.
+    pub fn set_unix_time_origin(&mut self, origin: Duration) {
+        self.miner.unix_time_origin = origin;
+    }
+
+    /// Returns the chain as the voter sees it.
+    pub fn get_work_chain(&mut self) -> impl WorkChain + '_ {
+        self.state.split_for_voter().0
     }
 
     pub fn set_hash_rate(&mut self, now: Duration, hash_rate: f64) {
-        todo!()
+        self.miner.set_hash_rate(now, hash_rate);
     }
 
     /// Returns a read-only view for answering clients.
     pub fn query(&mut self, now: Duration) -> Result<Queries<'_>, EngineError> {
-        todo!()
+        self.set_time(now);
+        self.update_latest()?;
+        let ChainState { dag, ledger, certificates, election, .. } = &self.state;
+        let (status, refused_forks) =
+            (self.create_status(self.now)?, self.sync.get_refused_forks());
+        Ok(Queries { status, dag, ledger, certificates, election, refused_forks })
     }
 
     pub fn get_dag(&self) -> &Dag {
-        todo!()
+        &self.state.dag
     }
 
     pub fn get_ledger(&self) -> &Ledger {
-        todo!()
+        &self.state.ledger
     }
 
     pub fn get_certificates(&self) -> &CertificateChain {
-        todo!()
+        &self.state.certificates
     }
 
     pub fn get_election(&self) -> &Election {
-        todo!()
+        &self.state.election
+    }
+
+    fn set_time(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+        self.state.dag.advance_clock(self.now);
+    }
+
+    fn update_latest(&mut self) -> StoreResult<()> {
+        self.state.ledger.update_latest(&self.state.dag)
+    }
+
+    /// Offers `transactions` to the mempool and relays the new ones.
+    fn admit_transactions(
+        &mut self,
+        transactions: &[Transaction],
+        origin: Origin,
+        source: Option<ConnectionId>,
+    ) -> StoreResult<Vec<Result<(), TransactionError>>> {
+        self.update_latest()?;
+        let results = self.state.ledger.submit_transactions(transactions, origin)?;
+        let added = transactions
+            .iter()
+            .zip(&results)
+            .filter(|(_, result)| **result == Ok(Admission::Added));
+        let added = Vec::from_iter(added.map(|(transaction, _)| transaction.clone()));
+        // The first hop does not wait: until then only this node has the transaction.
+        let delay = if source.is_some() { self.transaction_batch_delay } else { Duration::ZERO };
+        self.peers.relay_transactions(&added, source, self.now + delay);
+        Ok(results.into_iter().map(|result| result.map(drop)).collect())
+    }
+
+    fn handle_message(&mut self, connection: ConnectionId, message: Message) -> StoreResult<()> {
+        let Self { state, peers, sync, links, signing, now, .. } = self;
+        let now = *now;
+        match &message {
+            Message::Hello(hello) => links.handle_hello(now, connection, hello, peers, state)?,
+            Message::Full(addresses) => links.handle_full(now, connection, addresses, peers),
+            _ => {}
+        }
+        let Some(peer) = peers.get_mut(connection) else { return Ok(()) };
+        peer.last_received_at = now;
+        let sender = peer.signer;
+        if let Message::Addresses(addresses) = &message {
+            links.handle_addresses(now, peer, addresses);
+        }
+        let context = &mut Context { now, state, peers };
+        match message {
+            Message::Hello(hello) => sync.handle_status(context, connection, &hello.status)?,
+            Message::Status(status) => sync.handle_status(context, connection, &status)?,
+            Message::Announce(block) => sync.handle_announcement(context, connection, block)?,
+            Message::Certificate(certificate) => {
+                sync.handle_certificate(context, Some(connection), certificate)?
+            }
+            Message::Response { id, response } => {
+                sync.handle_response(context, connection, id, response)?
+            }
+            Message::Request { id, request } => {
+                if peers.charge_peer(now, connection, Duration::ZERO) {
+                    let response = serve::answer_request(request, state)?;
+                    peers.charge_peer(now, connection, serve::estimate_cost(&response));
+                    peers.send(connection, Message::Response { id, response });
+                }
+            }
+            Message::Transactions(transactions) => {
+                self.handle_transactions(connection, &transactions)?
+            }
+            Message::AddressRecords(records) => {
+                links.handle_records(now, connection, records, peers, state)?
+            }
+            Message::GetAddressRecords(sequences) => {
+                links.serve_records(now, connection, sequences, peers)
+            }
+            Message::Voter(message) => {
+                if let (Some(signing), Some(sender)) = (signing, sender) {
+                    signing.handle_message(context, sync, sender, Arc::unwrap_or_clone(message))?;
+                }
+            }
+            Message::Addresses(_) | Message::Full(_) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_transactions(
+        &mut self,
+        connection: ConnectionId,
+        transactions: &[Transaction],
+    ) -> StoreResult<()> {
+        // A node that is far behind cannot tell which transactions apply, and mines none.
+        if self.state.get_certified_height() > self.state.get_checkpoint().height + 16 {
+            return Ok(());
+        }
+        self.peers.unqueue_transactions(connection, transactions);
+        let results = self.admit_transactions(transactions, Origin::Peer, Some(connection))?;
+        let mut errors = results.into_iter().filter_map(Result::err);
+        if let Some(error) = errors.find(|error| matches!(error, TransactionError::Invalid(_))) {
+            self.peers.disconnect(connection, error.to_string());
+        }
+        Ok(())
+    }
+
+    fn handle_timer(&mut self) -> StoreResult<()> {
+        let now = self.now;
+        // Execution and its sync wait for a timer, so that the host first relays the certificate.
+        if self.finalizer.finalize(now, &mut self.state, &mut self.peers)? {
+            self.sync.note_new_data();
+            self.need_required_block()?;
+        }
+        if let Some(block) = self.miner.mine_block(now, &mut self.state)? {
+            let context = &mut Context { now, state: &mut self.state, peers: &mut self.peers };
+            self.sync.import_local_block(context, block, Provenance::Mined)?;
+        }
+        if now >= self.tick_at {
+            self.handle_tick()?;
+        }
+        Ok(())
+    }
+
+    /// Fetches the block of the open requirement if it is missing.
+    fn need_required_block(&mut self) -> StoreResult<()> {
+        if let Some(hash) = self.state.get_checkpoint().required_block
+            && !self.state.is_behind()
+            && !self.state.has_block(&hash)?
+        {
+            self.sync.need_block(self.now, hash, None);
+        }
+        Ok(())
+    }
+
+    fn handle_tick(&mut self) -> StoreResult<()> {
+        let now = self.now;
+        self.need_required_block()?;
+        self.sync.wake();
+        if !self.state.is_behind() {
+            // The mempool takes back the transactions of a block before its body is deleted.
+            self.update_latest()?;
+            let mut pinned = self.sync.list_pinned_blocks();
+            pinned.extend(self.state.voted_blocks.get_hashes());
+            self.state.dag.discard_dead_blocks(&pinned)?;
+        }
+        if now >= self.rebroadcast_at {
+            self.rebroadcast_at = now + REBROADCAST_INTERVAL;
+            let stale = self.state.ledger.collect_stale_transactions(MAX_REBROADCAST_TRANSACTIONS);
+            if !stale.is_empty()
+                && let Some((connection, _)) = self.peers.iter_relay().choose(&mut self.rng)
+            {
+                self.peers.send(connection, Message::Transactions(stale));
+            }
+        }
+        if let Some(signing) = &mut self.signing {
+            self.state.dag.save_clock()?;
+            signing.resume_stake(now, &self.state)?;
+        }
+        let signing = self.signing.as_ref();
+        let wanted =
+            signing.map(|signing| signing.list_wanted_signers(&self.state)).unwrap_or_default();
+        let signer = signing.map(|signing| signing.voter.get_signer());
+        self.links.handle_tick(now, &mut self.peers, &self.state, signer, &wanted)?;
+        self.tick_at =
+            now + if self.links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };
+        Ok(())
+    }
+
+    /// Lets each part react to what the input, or another part, has changed.
+    fn propagate_changes(&mut self) -> StoreResult<()> {
+        let Self { state, peers, sync, signing, finalizer, now, .. } = self;
+        let context = &mut Context { now: *now, state, peers };
+        sync.advance(context)?;
+        while let Some(change) = context.peers.poll_change() {
+            match (change, &mut *signing) {
+                (LinkChange::Closed(connection), _) => sync.remove_source(connection),
+                (LinkChange::Reachability { signer, is_reachable }, Some(signing)) => {
+                    signing.voter.set_reachable(signer, is_reachable);
+                    signing.is_stale = true;
+                }
+                (LinkChange::Reachability { .. }, None) => {}
+            }
+        }
+        let mut has_new_data = sync.take_new_data();
+        if let Some(signing) = signing {
+            signing.is_stale |= has_new_data;
+            signing.advance(context, sync)?;
+            signing.is_stale = sync.take_new_data();
+            has_new_data |= signing.is_stale;
+        }
+        finalizer.is_due |= has_new_data && context.state.is_behind();
+        finalizer.observe_state(context.now, context.state, context.peers);
+        let created = self.signing.as_mut().map(|signing| mem::take(&mut signing.transactions));
+        if let Some(transactions) = created.filter(|transactions| !transactions.is_empty()) {
+            self.admit_transactions(&transactions, Origin::Client, None)?;
+        }
+        Ok(())
+    }
+
+    fn flush_links(&mut self) {
+        let Self { peers, links, state, now, .. } = self;
+        peers.flush(*now, |peer| links.piggyback_status(*now, peer, state));
     }
 }
 
 impl Protocol for Engine {
     fn handle_input(&mut self, now: Duration, input: Input) -> Result<(), EngineError> {
-        todo!()
+        self.set_time(now);
+        let Self { links, peers, state, now, .. } = self;
+        match input {
+            Input::Connected { connection, node_id, address, is_outbound } => {
+                links.handle_connected(
+                    *now,
+                    (connection, node_id, address, is_outbound),
+                    peers,
+                    state,
+                );
+            }
+            Input::DialFailed { address } => links.handle_dial_failure(*now, address),
+            Input::Disconnected { connection } => {
+                links.handle_disconnected(*now, connection, peers)
+            }
+            Input::Received { connection, messages } => {
+                for message in messages {
+                    self.handle_message(connection, message)?;
+                }
+            }
+            Input::Timer => self.handle_timer()?,
+        }
+        self.propagate_changes()?;
+        self.flush_links();
+        Ok(())
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        todo!()
+        self.peers.poll_output()
     }
 
     fn get_deadline(&self) -> Duration {
-        todo!()
+        let deadlines = [
+            self.finalizer.is_due.then_some(self.now),
+            self.miner.get_deadline(&self.state),
+            self.sync.get_deadline(),
+            self.peers.get_batch_deadline(),
+            self.signing.as_ref().and_then(|signing| signing.get_deadline(&self.state)),
+        ];
+        deadlines.into_iter().flatten().fold(self.tick_at, Duration::min).max(self.now)
     }
 
     fn get_engine(&mut self) -> &mut Engine {

@@ -6,9 +6,17 @@ mod address_record;
 mod config;
 mod engine;
 mod event;
+mod finalizer;
 mod message;
+mod miner;
+mod peers;
 mod protocol;
 mod query;
+mod signing;
+mod state;
+mod status;
+mod sync;
+mod work_chain;
 
 pub use address_record::{AddressRecord, SignedAddressRecord};
 pub use config::{EngineConfig, Resources};

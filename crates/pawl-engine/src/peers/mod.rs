@@ -1,0 +1,254 @@
+//! The open links, their outgoing queues, and the outputs for the host.
+
+mod directory;
+mod discovery;
+mod handshake;
+mod manager;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    net::SocketAddr,
+    time::Duration,
+};
+
+pub(crate) use manager::LinkManager;
+use pawl_certificate::{Hash, PublicKey};
+use pawl_chain::Transaction;
+
+use crate::{ConnectionId, Event, MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, Message, NodeId, Output};
+
+/// At most 1.7 KiB each, so one `Transactions` message stays below half a frame.
+const MAX_BATCH_TRANSACTIONS: usize = 1024;
+
+/// A link whose handshake is complete.
+pub(crate) struct Peer {
+    pub node_id: NodeId,
+    pub instance_id: u64,
+    /// The address that was dialed, or else the one that the peer advertises.
+    pub address: SocketAddr,
+    pub is_outbound: bool,
+    pub is_relay: bool,
+    /// The signing key whose address record names this peer.
+    pub signer: Option<PublicKey>,
+    /// The newest checkpoint that the peer claims to have. Not verified.
+    pub certified_height: u64,
+    pub address_digest: u64,
+    pub last_received_at: Duration,
+    pub status_sent_at: Duration,
+    /// When the peer's next `Addresses` message is accepted.
+    pub addresses_due_at: Duration,
+    /// The peer has used its share of this node's time until then. See `charge_peer`.
+    busy_until: Duration,
+    outbox: Vec<Message>,
+    /// Transactions that wait for the batch timer or for another message to share a frame with.
+    transaction_queue: Vec<Transaction>,
+}
+
+/// A change that other parts of the engine must hear of.
+pub(crate) enum LinkChange {
+    Closed(ConnectionId),
+    Reachability { signer: PublicKey, is_reachable: bool },
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    links: BTreeMap<ConnectionId, Peer>,
+    relay_links: BTreeSet<ConnectionId>,
+    signer_links: BTreeMap<PublicKey, Vec<ConnectionId>>,
+    /// The links whose outbox is not empty.
+    flushable_links: Vec<ConnectionId>,
+    /// When queued transactions are sent at the latest.
+    batch_deadline: Option<Duration>,
+    changes: VecDeque<LinkChange>,
+    outputs: VecDeque<Output>,
+}
+
+impl Peers {
+    pub fn get(&self, connection: ConnectionId) -> Option<&Peer> {
+        self.links.get(&connection)
+    }
+
+    pub fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Peer> {
+        self.links.get_mut(&connection)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Peer)> {
+        self.links.iter().map(|(connection, peer)| (*connection, peer))
+    }
+
+    pub fn iter_relay(&self) -> impl Iterator<Item = (ConnectionId, &Peer)> {
+        self.relay_links.iter().map(|connection| (*connection, &self.links[connection]))
+    }
+
+    pub fn count_links(&self) -> usize {
+        self.links.len()
+    }
+
+    /// Returns the links to the node or nodes that hold `signer`, oldest first.
+    pub fn get_signer_links(&self, signer: &PublicKey) -> &[ConnectionId] {
+        self.signer_links.get(signer).map_or(&[], Vec::as_slice)
+    }
+
+    fn insert(&mut self, connection: ConnectionId, peer: Peer) {
+        if peer.is_relay {
+            self.relay_links.insert(connection);
+        }
+        if let Some(signer) = peer.signer {
+            self.signer_links.entry(signer).or_default().push(connection);
+            // Also for a second link: the first may lead to a process that has since restarted.
+            self.changes.push_back(LinkChange::Reachability { signer, is_reachable: true });
+        }
+        self.links.insert(connection, peer);
+    }
+
+    /// Forgets a link that is closed.
+    pub fn remove(&mut self, connection: ConnectionId) {
+        let Some(peer) = self.links.remove(&connection) else { return };
+        self.relay_links.remove(&connection);
+        self.changes.push_back(LinkChange::Closed(connection));
+        let Some(signer) = peer.signer else { return };
+        let links = self.signer_links.entry(signer).or_default();
+        links.retain(|link| *link != connection);
+        if links.is_empty() {
+            self.signer_links.remove(&signer);
+            self.changes.push_back(LinkChange::Reachability { signer, is_reachable: false });
+        }
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId, reason: impl Into<String>) {
+        self.remove(connection);
+        self.outputs.push_back(Output::Disconnect { connection, reason: reason.into() });
+    }
+
+    /// Counts `cost` of this node's time against a peer, and returns whether the peer is still within
+    /// its share: half of the time, with a burst of two seconds (rule S9).
+    pub fn charge_peer(&mut self, now: Duration, connection: ConnectionId, cost: Duration) -> bool {
+        let Some(peer) = self.links.get_mut(&connection) else { return false };
+        let is_within_share = peer.busy_until < now + Duration::from_secs(4);
+        if is_within_share {
+            peer.busy_until = peer.busy_until.max(now) + 2 * cost;
+        }
+        is_within_share
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, message: Message) {
+        let Some(peer) = self.links.get_mut(&connection) else { return };
+        if peer.outbox.is_empty() {
+            self.flushable_links.push(connection);
+        }
+        // Queued transactions go first, so that the receiver can rebuild an announced block.
+        peer.drain_transactions();
+        peer.outbox.push(message);
+    }
+
+    pub fn send_to_signer(&mut self, signer: &PublicKey, message: &Message) {
+        for index in 0..self.get_signer_links(signer).len() {
+            self.send(self.signer_links[signer][index], message.clone());
+        }
+    }
+
+    /// Sends `message` on every relay link for which `is_recipient` holds.
+    pub fn relay(
+        &mut self,
+        message: &Message,
+        mut is_recipient: impl FnMut(ConnectionId, &mut Peer) -> bool,
+    ) {
+        for connection in Vec::from_iter(self.relay_links.iter().copied()) {
+            if self.links.get_mut(&connection).is_some_and(|peer| is_recipient(connection, peer)) {
+                self.send(connection, message.clone());
+            }
+        }
+    }
+
+    /// Queues `transactions` on every relay link but `source`, to be sent by `deadline` (rule S3).
+    pub fn relay_transactions(
+        &mut self,
+        transactions: &[Transaction],
+        source: Option<ConnectionId>,
+        deadline: Duration,
+    ) {
+        if transactions.is_empty() {
+            return;
+        }
+        for connection in self.relay_links.iter().filter(|link| Some(**link) != source) {
+            let peer = self.links.get_mut(connection).expect("relay links are links");
+            peer.transaction_queue.extend_from_slice(transactions);
+        }
+        self.batch_deadline = Some(self.batch_deadline.map_or(deadline, |due| due.min(deadline)));
+    }
+
+    /// Drops from a link's queue the transactions that its peer has just sent.
+    pub fn unqueue_transactions(&mut self, connection: ConnectionId, received: &[Transaction]) {
+        let Some(peer) = self.links.get_mut(&connection) else { return };
+        if !peer.transaction_queue.is_empty() {
+            let hashes: BTreeSet<Hash> = received.iter().map(Transaction::get_hash).collect();
+            peer.transaction_queue.retain(|transaction| !hashes.contains(&transaction.get_hash()));
+        }
+    }
+
+    pub fn get_batch_deadline(&self) -> Option<Duration> {
+        self.batch_deadline
+    }
+
+    /// Turns the outboxes, and the transaction queues if they are due, into frames.
+    /// `decorate` may add messages to a link that is written to in any case.
+    pub fn flush(&mut self, now: Duration, mut decorate: impl FnMut(&mut Peer) -> Option<Message>) {
+        if self.batch_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            for connection in &self.relay_links {
+                let peer = self.links.get_mut(connection).expect("relay links are links");
+                if peer.outbox.is_empty() && !peer.transaction_queue.is_empty() {
+                    self.flushable_links.push(*connection);
+                }
+                peer.drain_transactions();
+            }
+        }
+        for connection in self.flushable_links.drain(..) {
+            let Some(peer) = self.links.get_mut(&connection) else { continue };
+            let mut outbox = mem::take(&mut peer.outbox);
+            outbox.extend(decorate(peer));
+            while !outbox.is_empty() {
+                let rest = outbox.split_off(count_frame_messages(&outbox));
+                let messages = mem::replace(&mut outbox, rest);
+                self.outputs.push_back(Output::Send { connection, messages });
+            }
+        }
+    }
+
+    pub fn push_output(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn poll_change(&mut self) -> Option<LinkChange> {
+        self.changes.pop_front()
+    }
+}
+
+impl Peer {
+    fn drain_transactions(&mut self) {
+        let transactions = mem::take(&mut self.transaction_queue);
+        let batches = transactions.chunks(MAX_BATCH_TRANSACTIONS);
+        self.outbox.extend(batches.map(|batch| Message::Transactions(batch.to_vec())));
+    }
+}
+
+/// Returns how many of `messages`, at least one, fit in a frame.
+fn count_frame_messages(messages: &[Message]) -> usize {
+    if messages.len() == 1 {
+        return 1;
+    }
+    let mut byte_count = size_of::<u32>();
+    let fitting = messages.iter().take(MAX_FRAME_MESSAGES).take_while(|message| {
+        byte_count += borsh::object_length(message).expect("counting bytes cannot fail");
+        byte_count <= MAX_FRAME_BYTES
+    });
+    fitting.count().max(1)
+}

@@ -1,0 +1,203 @@
+//! Connects the voter to the chain and the links.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use pawl_certificate::{Certificate, PublicKey, hash_value};
+use pawl_chain::{AccountKey, Action, Transaction, ledger::StateView};
+use pawl_finality::{
+    certificate_chain::Outcome,
+    voter::{Environment, Voter, VoterMessage, VoterOutput, VoterState},
+};
+use pawl_store::StoreResult;
+
+use crate::{
+    Event, Message,
+    state::ChainState,
+    sync::{Context, Synchronizer, relay_certificate},
+};
+
+/// Time between attempts to end a suspension.
+const RESUME_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Signing {
+    pub voter: Voter,
+    /// Whether the voter's environment has changed since it last ran.
+    pub is_stale: bool,
+    /// Transactions that this signer has created, for the node to submit.
+    pub transactions: Vec<Transaction>,
+    resume_at: Duration,
+}
+
+impl Signing {
+    pub fn new(voter: Voter) -> Self {
+        Self { voter, is_stale: true, transactions: Vec::new(), resume_at: Duration::ZERO }
+    }
+
+    /// Returns the keys that the voter needs links to: the members, while it is one or is starting.
+    pub fn list_wanted_signers(&self, state: &ChainState) -> BTreeSet<PublicKey> {
+        let is_starting =
+            matches!(self.voter.get_status().state, VoterState::Starting | VoterState::Recovering);
+        if !is_starting && !state.is_member(&self.voter.get_signer().get_public_key()) {
+            return BTreeSet::new();
+        }
+        let members = state.iter_committees().flat_map(|committee| &committee.get_record().members);
+        members.map(|member| member.public_key).collect()
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        sync: &mut Synchronizer,
+        sender: PublicKey,
+        message: VoterMessage,
+    ) -> StoreResult<()> {
+        self.run_voter(context, sync, |voter, environment| {
+            voter.handle_message(environment, sender, message)
+        })
+    }
+
+    /// Runs the voter if its environment has changed or its deadline has passed.
+    pub fn advance(
+        &mut self,
+        context: &mut Context<'_>,
+        sync: &mut Synchronizer,
+    ) -> StoreResult<()> {
+        if self.is_stale
+            || self.voter.get_deadline().is_some_and(|deadline| deadline <= context.now)
+        {
+            self.is_stale = false;
+            self.run_voter(context, sync, Voter::advance)?;
+        }
+        Ok(())
+    }
+
+    /// A signer that has seen conflicting certificates signs nothing more (rule R3).
+    pub fn get_deadline(&self, state: &ChainState) -> Option<Duration> {
+        let deadline = if self.is_stale { Some(Duration::ZERO) } else { self.voter.get_deadline() };
+        deadline.filter(|_| !state.is_halted())
+    }
+
+    fn run_voter(
+        &mut self,
+        context: &mut Context<'_>,
+        sync: &mut Synchronizer,
+        call: impl FnOnce(&mut Voter, &mut Environment<'_>) -> StoreResult<()>,
+    ) -> StoreResult<()> {
+        if context.state.is_halted() {
+            return Ok(());
+        }
+        let (mut chain, height_context, certificates) = context.state.split_for_voter();
+        let mut environment = Environment {
+            now: context.now,
+            chain: &mut chain,
+            context: height_context,
+            certificates,
+        };
+        call(&mut self.voter, &mut environment)?;
+        while let Some(output) = self.voter.poll_output() {
+            self.perform_output(context, sync, output)?;
+        }
+        Ok(())
+    }
+
+    fn perform_output(
+        &mut self,
+        context: &mut Context<'_>,
+        sync: &mut Synchronizer,
+        output: VoterOutput,
+    ) -> StoreResult<()> {
+        let find_link = |context: &Context<'_>, member: Option<PublicKey>| {
+            member.and_then(|member| context.peers.get_signer_links(&member).last().copied())
+        };
+        match output {
+            VoterOutput::Send { recipients, message } => {
+                let message = Message::Voter(Arc::new(message));
+                for recipient in &recipients {
+                    context.peers.send_to_signer(recipient, &message);
+                }
+            }
+            VoterOutput::Certified(verified) => {
+                let certificate = Arc::new(Certificate::clone(&verified));
+                if context.state.certificates.add_verified(verified)? == Outcome::Appended {
+                    sync.note_new_data();
+                    send_to_members(context, certificate);
+                }
+            }
+            VoterOutput::CertificateSeen { source, certificate } => {
+                sync.handle_certificate(
+                    context,
+                    find_link(context, source),
+                    Arc::new(certificate),
+                )?;
+            }
+            VoterOutput::MemberBehind { member, height } => {
+                // The newest certificate makes the member fetch those in between.
+                let newest_height = context.state.get_certified_height();
+                if newest_height >= height
+                    && let Some(newest) =
+                        context.state.certificates.get_certificate(newest_height)?
+                {
+                    context.peers.send_to_signer(&member, &Message::Certificate(Arc::new(newest)));
+                }
+            }
+            VoterOutput::MemberAhead { member, height } => {
+                if let Some(connection) = find_link(context, Some(member)) {
+                    sync.note_certified_height(context, connection, height);
+                }
+            }
+            VoterOutput::FetchBlock { hash, source } => {
+                sync.need_block(context.now, hash, find_link(context, source));
+            }
+            VoterOutput::Misbehavior { member, reason } => {
+                for connection in context.peers.get_signer_links(&member).to_vec() {
+                    context.peers.disconnect(connection, format!("member {member}: {reason}"));
+                }
+            }
+            VoterOutput::DoubleSigned(evidence) => {
+                self.queue_transaction(context.state, Action::SubmitEvidence(evidence));
+            }
+            VoterOutput::Signed { kind, height, round, checkpoint_hash } => {
+                context.peers.emit(Event::Signed { kind, height, round, checkpoint_hash });
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues `resume_stake` if this signer is suspended and able to sign again.
+    pub fn resume_stake(&mut self, now: Duration, state: &ChainState) -> StoreResult<()> {
+        if now < self.resume_at || state.is_behind() {
+            return Ok(());
+        }
+        self.resume_at = now + RESUME_INTERVAL;
+        let signer = self.voter.get_signer();
+        let public_key = signer.get_public_key();
+        let stake = state.ledger.get_stake(&public_key, StateView::Final)?;
+        if let Some(suspended_term) = stake.and_then(|stake| stake.suspended_term)
+            && matches!(self.voter.get_status().state, VoterState::Active | VoterState::SignOnly)
+        {
+            let proof = Box::new(signer.sign_resume(suspended_term));
+            self.queue_transaction(
+                state,
+                Action::ResumeStake { public_key, suspended_term, proof },
+            );
+        }
+        Ok(())
+    }
+
+    /// Signs an action that carries its own authorization. The sender is derived from the action, so
+    /// that repeating it yields the same transaction.
+    fn queue_transaction(&mut self, state: &ChainState, action: Action) {
+        let sender = AccountKey::from_seed(hash_value("pawl/throwaway-account", &action).0);
+        self.transactions.push(sender.sign_transaction(&state.chain_id, 0, action));
+    }
+}
+
+/// Sends a certificate that this signer aggregated to every member, then to the other relay peers.
+fn send_to_members(context: &mut Context<'_>, certificate: Arc<Certificate>) {
+    let message = Message::Certificate(certificate.clone());
+    let signers = context.peers.iter().filter(|(_, peer)| !peer.is_relay);
+    for connection in Vec::from_iter(signers.map(|(connection, _)| connection)) {
+        context.peers.send(connection, message.clone());
+    }
+    relay_certificate(context.peers, certificate);
+}

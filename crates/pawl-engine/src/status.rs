@@ -1,0 +1,160 @@
+//! Works out what a node can say about finality (rule R4).
+
+use std::time::Duration;
+
+use pawl_api::{FinalityState, SignerState, SignerStatus, Status};
+use pawl_finality::voter::{Voter, VoterState};
+use pawl_store::StoreResult;
+
+use crate::{engine::Engine, peers::Peers, state::ChainState};
+
+/// Finality is paused once a block has been eligible, and no checkpoint executed, for this long.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
+/// A node is not syncing merely because it trails by this many checkpoints for this long.
+const TOLERATED_LAG_HEIGHTS: u64 = 2;
+const TOLERATED_LAG: Duration = Duration::from_secs(2);
+/// A peer that has been silent for this long is no evidence that the node is up to date.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(12);
+
+impl Engine {
+    pub(crate) fn create_status(&self, now: Duration) -> StoreResult<Status> {
+        let (state, context) = (&self.state, self.state.election.get_context());
+        let signer = self
+            .signing
+            .as_ref()
+            .map(|signing| create_signer_status(&signing.voter, state, &self.peers));
+        let checkpoint_age = now - self.finalizer.finalized_at.unwrap_or(self.started_at);
+        let (finality, reason) = if let Some(reason) = state.get_halt_reason() {
+            (FinalityState::Conflict, reason)
+        } else if let Some(reason) = self.find_sync_reason(now, signer.as_ref()) {
+            (FinalityState::Syncing, reason)
+        } else {
+            self.describe_progress(checkpoint_age, signer.as_ref())?
+        };
+        let tip = state.dag.get_tip();
+        Ok(Status {
+            finality,
+            reason,
+            chain_id: state.chain_id,
+            checkpoint_height: context.parent.height,
+            checkpoint_hash: context.parent_hash,
+            finalized_hash: context.parent.pivot_hash,
+            finalized_height: context.parent.pivot_height,
+            certified_height: state.get_certified_height(),
+            checkpoint_age_ms: checkpoint_age.as_millis() as u64,
+            tip_hash: tip.hash,
+            tip_height: tip.height,
+            term: state.get_term(),
+            term_length: state.parameters.term_length,
+            confirmation_delay_ms: state.parameters.confirmation_delay_ms,
+            required_block: context.parent.required_block,
+            peer_count: self.peers.count_links(),
+            unfinalized_block_count: state.dag.count_unfinalized_blocks(),
+            pending_transaction_count: state.ledger.count_pending_transactions(),
+            signer,
+        })
+    }
+
+    /// Returns why the node may be behind the network, if it may be.
+    fn find_sync_reason(&self, now: Duration, signer: Option<&SignerStatus>) -> Option<String> {
+        let (height, certified_height) =
+            (self.state.get_checkpoint().height, self.state.get_certified_height());
+        if certified_height > height + TOLERATED_LAG_HEIGHTS
+            || self.finalizer.behind_since.is_some_and(|since| now > since + TOLERATED_LAG)
+        {
+            return Some(format!(
+                "at checkpoint {height}; fetching the blocks up to checkpoint {certified_height}"
+            ));
+        }
+        let mut peers = Vec::from_iter(
+            self.peers.iter().filter(|(_, peer)| now < peer.last_received_at + CONTACT_TIMEOUT),
+        );
+        let quorum = self.state.election.get_context().committee.get_quorum();
+        if peers.is_empty() && signer.is_none_or(|signer| signer.seats < quorum) {
+            return Some("no peer is in contact, so newer checkpoints may exist".into());
+        }
+        // Anyone can open an inbound link and claim any height.
+        if peers.iter().any(|(_, peer)| peer.is_outbound) {
+            peers.retain(|(_, peer)| {
+                peer.is_outbound || peer.signer.is_some_and(|key| self.state.is_member(&key))
+            });
+        }
+        peers.retain(|(connection, _)| self.sync.is_credible(*connection));
+        let claimed_height = peers.iter().map(|(_, peer)| peer.certified_height).max()?;
+        (claimed_height > height + TOLERATED_LAG_HEIGHTS)
+            .then(|| format!("at checkpoint {height}; a peer is at checkpoint {claimed_height}"))
+    }
+
+    fn describe_progress(
+        &self,
+        checkpoint_age: Duration,
+        signer: Option<&SignerStatus>,
+    ) -> StoreResult<(FinalityState, String)> {
+        let (dag, delay) = (&self.state.dag, self.state.parameters.get_confirmation_delay());
+        let oldest_pivot_time = match dag.get_pivot_hash(dag.get_checkpoint().height + 1)? {
+            Some(hash) => dag.get_pivot_time(&hash)?,
+            None => None,
+        };
+        let eligible_time = oldest_pivot_time.and_then(|time| time.checked_sub(delay));
+        if let Some(stall) = eligible_time.map(|time| time.min(checkpoint_age))
+            && stall > PAUSE_THRESHOLD
+        {
+            let committee = &self.state.election.get_context().committee;
+            let (quorum, total) = (committee.get_quorum(), committee.get_total_seats());
+            let mut reason = format!(
+                "no quorum of {quorum} of {total} seats has certified a block that has been eligible for {} s; mining continues",
+                stall.as_secs()
+            );
+            if let Some(signer) = signer.filter(|signer| signer.seats > 0) {
+                reason += &format!("; this signer reaches {} seats", signer.reachable_seats);
+                reason.extend(signer.reason.iter().map(|detail| format!("; {detail}")));
+            }
+            return Ok((FinalityState::Paused, reason));
+        }
+        if self.finalizer.finalized_at.is_some()
+            && (checkpoint_age <= PAUSE_THRESHOLD || eligible_time.is_some())
+        {
+            return Ok((FinalityState::Advancing, "certificates are arriving".into()));
+        }
+        let reason = match oldest_pivot_time {
+            Some(time) if time < delay => {
+                format!(
+                    "the oldest unfinalized block is eligible in {} s",
+                    (delay - time).as_secs() + 1
+                )
+            }
+            Some(_) => "a block has just become eligible".into(),
+            None => "no block has been mined above the checkpoint".into(),
+        };
+        Ok((FinalityState::Waiting, reason))
+    }
+}
+
+fn create_signer_status(voter: &Voter, state: &ChainState, peers: &Peers) -> SignerStatus {
+    let (status, public_key) = (voter.get_status(), voter.get_signer().get_public_key());
+    let (mut seats, mut reachable_seats) = (0, 0);
+    for member in &state.election.get_context().committee.get_record().members {
+        if member.public_key == public_key {
+            seats = member.seats;
+        }
+        if member.public_key == public_key || !peers.get_signer_links(&member.public_key).is_empty()
+        {
+            reachable_seats += member.seats;
+        }
+    }
+    SignerStatus {
+        public_key,
+        state: match status.state {
+            VoterState::Starting => SignerState::Starting,
+            VoterState::Recovering => SignerState::Recovering,
+            VoterState::SignOnly => SignerState::SignOnly,
+            VoterState::Active => SignerState::Active,
+            VoterState::Failed => SignerState::Failed,
+        },
+        reason: status.reason,
+        seats,
+        reachable_seats,
+        round: status.round,
+        last_signed_height: status.last_signed_height,
+    }
+}

@@ -1,0 +1,365 @@
+//! One fetch from one peer: its requests, and what their responses lead to.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use pawl_certificate::{BlockId, Certificate, Committee, CommitteeRecord, Hash, Header};
+use pawl_chain::{
+    Block, Transaction, compute_transactions_root,
+    dag::{BlockError, BlockStatus},
+};
+use pawl_finality::certificate_chain::Outcome;
+use pawl_store::StoreResult;
+
+use super::{
+    Context, Synchronizer,
+    headers::{CheckedHeaders, HeadersError, check_headers, create_locator},
+    import::Provenance,
+    relay_certificate,
+};
+use crate::{Announcement, ConnectionId, Event, MAX_BODIES, Message, Request, RequestId, Response};
+
+/// A request is sent again, with the same id, after this long, and then at doubling intervals.
+const RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a peer is not asked after a fetch from it failed.
+const FAILURE_DELAY: Duration = Duration::from_millis(500);
+/// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
+const DEAD_BLOCK_QUOTA: Duration = Duration::from_millis(5);
+
+/// Why something is fetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    Certificates,
+    /// The past of a certified pivot block.
+    Certified(Hash),
+    /// A block that a proposal or requirement names.
+    Needed(Hash),
+    /// A block that the peer offers, which must be live.
+    Offered(BlockId),
+}
+
+/// What the outstanding request is for.
+pub(super) enum Step {
+    Certificates,
+    /// Headers that end above this height.
+    Headers {
+        above_height: u64,
+    },
+    Bodies(CheckedHeaders),
+    Transactions {
+        announcement: Arc<Announcement>,
+        slots: Vec<Option<Transaction>>,
+    },
+}
+
+pub(super) struct Fetch {
+    pub goal: Goal,
+    pub step: Step,
+    pub started_at: Duration,
+    pub requested_at: Duration,
+    id: RequestId,
+    request: Request,
+    retransmit_at: Duration,
+}
+
+/// What a response leads to.
+enum Progress {
+    Continue(Step, Request),
+    Complete,
+    /// The peer could not deliver, which can happen to an honest one.
+    Failed,
+    /// The peer is at fault.
+    Invalid(String),
+}
+
+impl Goal {
+    pub fn get_target(&self) -> Option<Hash> {
+        match self {
+            Self::Certificates => None,
+            Self::Certified(hash) | Self::Needed(hash) => Some(*hash),
+            Self::Offered(block) => Some(block.hash),
+        }
+    }
+}
+
+impl Fetch {
+    pub fn get_dependencies(&self) -> &[Hash] {
+        match &self.step {
+            Step::Bodies(headers) => &headers.dependencies,
+            Step::Transactions { announcement, .. } => &announcement.header.references,
+            Step::Certificates | Step::Headers { .. } => &[],
+        }
+    }
+}
+
+/// Returns the request for the next epochs toward `target`, after the stored block `hint` if it is on the way.
+pub(super) fn request_epochs(
+    context: &Context<'_>,
+    target: Hash,
+    hint: Option<BlockId>,
+) -> StoreResult<(Step, Request)> {
+    let step = Step::Headers { above_height: hint.map_or(0, |hint| hint.height) };
+    Ok((step, Request::Epochs { target, locator: create_locator(&context.state.dag, hint)? }))
+}
+
+impl Synchronizer {
+    pub(super) fn start_fetch(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        goal: Goal,
+        (step, request): (Step, Request),
+    ) {
+        self.sources.entry(connection).or_default().last_fetch_at = context.now;
+        self.send_request(context, connection, goal, step, request);
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        goal: Goal,
+        step: Step,
+        request: Request,
+    ) {
+        let (now, id) = (context.now, self.next_request_id);
+        self.next_request_id = id.wrapping_add(1);
+        if let Request::Bodies { hashes } = &request {
+            context.peers.emit(Event::BodiesRequested { hashes: hashes.clone() });
+        }
+        context.peers.send(connection, Message::Request { id, request: request.clone() });
+        let source = self.sources.entry(connection).or_default();
+        let (started_at, retransmit_at) = (source.last_fetch_at, now + RETRANSMIT_DELAY);
+        source.fetch =
+            Some(Fetch { goal, step, started_at, requested_at: now, id, request, retransmit_at });
+        self.wake_at(retransmit_at);
+    }
+
+    /// Repeats or abandons the outstanding request to `connection` if it is late.
+    pub(super) fn check_request(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        let now = context.now;
+        let Some(source) = self.sources.get_mut(&connection) else { return };
+        let Some(fetch) = &mut source.fetch else { return };
+        let timeout_at = fetch.requested_at + REQUEST_TIMEOUT;
+        if now >= timeout_at {
+            let goal = fetch.goal;
+            return self.fail_fetch(context, connection, goal);
+        }
+        if now >= fetch.retransmit_at {
+            fetch.retransmit_at = timeout_at.min(now + (now - fetch.requested_at));
+            context.peers.send(
+                connection,
+                Message::Request { id: fetch.id, request: fetch.request.clone() },
+            );
+        }
+        let retransmit_at = fetch.retransmit_at;
+        self.wake_at(retransmit_at);
+    }
+
+    fn fail_fetch(&mut self, context: &mut Context<'_>, connection: ConnectionId, goal: Goal) {
+        let Some(source) = self.sources.get_mut(&connection) else { return };
+        (source.fetch, source.retry_at) = (None, context.now + FAILURE_DELAY);
+        match goal {
+            Goal::Offered(block) => source.offers.retain(|offer| offer.block != block),
+            Goal::Certificates => {
+                source.has_overclaimed = true;
+                if let Some(peer) = context.peers.get_mut(connection) {
+                    peer.certified_height = 0;
+                }
+            }
+            Goal::Certified(_) | Goal::Needed(_) => {}
+        }
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        id: RequestId,
+        response: Response,
+    ) -> StoreResult<()> {
+        let source = self.sources.get_mut(&connection);
+        let Some(Fetch { goal, step, request, .. }) =
+            source.and_then(|source| source.fetch.take_if(|fetch| fetch.id == id))
+        else {
+            return Ok(());
+        };
+        let progress = match (step, response) {
+            (Step::Certificates, Response::Certificates { certificates, committees })
+                if certificates.first().is_some_and(|first| {
+                    request == Request::Certificates { height: first.checkpoint.height }
+                }) =>
+            {
+                self.receive_certificates(context, connection, certificates, committees)?
+            }
+            (Step::Headers { above_height }, Response::Headers(headers)) => {
+                self.receive_headers(context, connection, goal, above_height, headers)?
+            }
+            (Step::Headers { .. }, Response::NoCommonAncestor | Response::Unavailable)
+                if matches!((goal, &request), (Goal::Needed(_), Request::Epochs { .. })) =>
+            {
+                let target = goal.get_target().expect("a needed block is a target");
+                Progress::Continue(Step::Headers { above_height: 0 }, Request::Past { target })
+            }
+            (Step::Headers { .. }, Response::NoCommonAncestor) => match goal {
+                Goal::Offered(tip) => {
+                    self.refuse_fork(context, connection, tip);
+                    Progress::Complete
+                }
+                _ => Progress::Failed,
+            },
+            (Step::Bodies(headers), Response::Bodies(bodies)) if !bodies.is_empty() => {
+                self.receive_bodies(context, connection, goal, headers, bodies.into())?
+            }
+            (Step::Transactions { announcement, slots }, Response::BlockTransactions(received)) => {
+                let hash = goal.get_target().expect("an offered block is a target");
+                let mut received = received.into_iter();
+                let body =
+                    slots.into_iter().map_while(|slot| slot.or_else(|| received.next())).collect();
+                if self.complete_offer(context, connection, hash, &announcement, body)? {
+                    Progress::Complete
+                } else {
+                    let (step, request) = request_epochs(context, hash, None)?;
+                    Progress::Continue(step, request)
+                }
+            }
+            (_, Response::Unavailable) => Progress::Failed,
+            _ => Progress::Invalid("a response does not match its request".into()),
+        };
+        match progress {
+            _ if context.peers.get(connection).is_none() => {}
+            Progress::Continue(step, request) => {
+                self.send_request(context, connection, goal, step, request)
+            }
+            Progress::Complete => {}
+            Progress::Failed => self.fail_fetch(context, connection, goal),
+            Progress::Invalid(reason) => context.peers.disconnect(connection, reason),
+        }
+        self.wake();
+        Ok(())
+    }
+
+    fn receive_certificates(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        certificates: Vec<Certificate>,
+        committees: Vec<CommitteeRecord>,
+    ) -> StoreResult<Progress> {
+        let mut committees = committees.into_iter().peekable();
+        let (mut progress, mut newest) = (Progress::Failed, None);
+        for certificate in certificates {
+            let height = certificate.checkpoint.height;
+            if let Some(record) = committees.next_if(|record| record.first_height == height) {
+                match Committee::new(record) {
+                    Ok(committee) => {
+                        context.state.certificates.add_committee(Arc::new(committee))?
+                    }
+                    Err(error) => return Ok(Progress::Invalid(error.to_string())),
+                };
+            }
+            match self.import_certificate(context, Some(connection), certificate.clone())? {
+                Outcome::Appended => newest = Some(certificate),
+                Outcome::Known => {}
+                Outcome::Ahead | Outcome::Invalid(_) | Outcome::Conflict => break,
+            }
+            progress = Progress::Complete;
+        }
+        if let Some(certificate) = newest {
+            self.sources.entry(connection).or_default().has_overclaimed = false;
+            relay_certificate(context.peers, Arc::new(certificate));
+        }
+        Ok(progress)
+    }
+
+    fn receive_headers(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        goal: Goal,
+        above_height: u64,
+        headers: Vec<Header>,
+    ) -> StoreResult<Progress> {
+        let headers = match check_headers(headers, context.state)? {
+            Ok(headers) => headers,
+            Err(HeadersError::Invalid(reason)) => return Ok(Progress::Invalid(reason)),
+            Err(HeadersError::Incomplete) => return Ok(Progress::Failed),
+        };
+        let is_complete = goal.get_target() == Some(headers.last.hash);
+        let is_acceptable = match goal {
+            // The target was chosen so that its past fits one response.
+            Goal::Certified(_) => is_complete,
+            Goal::Needed(_) if is_complete => true,
+            Goal::Offered(tip) if !headers.is_live && !headers.missing.is_empty() => {
+                self.refuse_fork(context, connection, tip);
+                return Ok(Progress::Complete);
+            }
+            _ => headers.is_live && headers.last.height > above_height,
+        };
+        if !is_acceptable {
+            return Ok(Progress::Failed);
+        }
+        self.receive_bodies(context, connection, goal, headers, VecDeque::new())
+    }
+
+    /// Stores the missing blocks in order, for as long as their bodies are empty or in `bodies`.
+    fn receive_bodies(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        goal: Goal,
+        mut headers: CheckedHeaders,
+        mut bodies: VecDeque<Vec<Transaction>>,
+    ) -> StoreResult<Progress> {
+        let provenance = match goal {
+            Goal::Certified(_) => Provenance::Certified,
+            _ if context.state.is_behind() => return Ok(Progress::Failed),
+            _ => Provenance::Peer,
+        };
+        let has_body = |header: &Header| header.transactions_root != compute_transactions_root(&[]);
+        while let Some((hash, header)) = headers.missing.pop_front() {
+            let body = if has_body(&header) { bodies.pop_front() } else { Some(Vec::new()) };
+            if context.state.has_block(&hash)? {
+                headers.dependencies.push(hash);
+                continue;
+            }
+            let Some(transactions) = body else {
+                headers.missing.push_front((hash, header));
+                let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
+                let hashes = with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash).collect();
+                return Ok(Progress::Continue(Step::Bodies(headers), Request::Bodies { hashes }));
+            };
+            if compute_transactions_root(&transactions) != header.transactions_root {
+                return Ok(Progress::Invalid(format!(
+                    "the body of block {hash} does not match its header"
+                )));
+            }
+            let block = Block { header, transactions };
+            match self.import_block(context, hash, &block, provenance)? {
+                Ok(BlockStatus::Live)
+                    if provenance == Provenance::Peer && goal.get_target() == Some(hash) =>
+                {
+                    let announcement = Announcement::new(block.header, &block.transactions);
+                    self.announce_block(context.peers, hash, Arc::new(announcement));
+                }
+                Ok(BlockStatus::Dead) => {
+                    headers.dependencies.push(hash);
+                    if let (Goal::Offered(_), Some(source)) =
+                        (goal, self.sources.get_mut(&connection))
+                    {
+                        source.quota_at = source.quota_at.max(context.now) + DEAD_BLOCK_QUOTA;
+                    }
+                }
+                Ok(_) => {}
+                Err(BlockError::MissingDependency(_)) => return Ok(Progress::Failed),
+                Err(error) => return Ok(Progress::Invalid(error.to_string())),
+            }
+        }
+        let target = goal.get_target().expect("headers are fetched for a target");
+        if context.state.has_block(&target)? {
+            return Ok(Progress::Complete);
+        }
+        let (step, request) = request_epochs(context, target, Some(headers.last))?;
+        Ok(Progress::Continue(step, request))
+    }
+}

@@ -1,0 +1,223 @@
+//! Blocks that peers announce: refuses forks below the checkpoint and rebuilds bodies from the mempool.
+
+use std::{sync::Arc, time::Duration};
+
+use pawl_api::RefusedFork;
+use pawl_certificate::{BlockId, Hash};
+use pawl_chain::{
+    Block, MAX_BLOCK_TRANSACTION_BYTES, Transaction, compute_transactions_root,
+    dag::{BlockError, BlockStatus, check_header},
+};
+use pawl_store::StoreResult;
+
+use super::{Context, Source, Synchronizer, import::Provenance};
+use crate::{Announcement, ConnectionId, Event, PeerStatus};
+
+/// Per peer. An offer that is dropped is found again in the past of a later one.
+const MAX_OFFERS: usize = 8;
+const MAX_REFUSED_BLOCKS: usize = 8;
+const MAX_REPORTED_FORKS: usize = 16;
+/// No transaction is shorter than 100 bytes, so a peer's offers hold at most 1.3 MiB.
+const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
+/// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
+const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
+
+#[derive(Clone)]
+pub(super) struct Offer {
+    pub block: BlockId,
+    /// `None` if the block was only named in a `Status`.
+    pub announcement: Option<Arc<Announcement>>,
+    pub fetchable_at: Duration,
+}
+
+/// What an offer needs next.
+pub(super) enum OfferState {
+    /// Stored, refused or invalid.
+    Settled,
+    /// The past is stored, and these transactions are not in the mempool.
+    MissingTransactions(Vec<Option<Transaction>>),
+    MissingPast,
+}
+
+impl Source {
+    pub(super) fn has_offered(&self, hash: &Hash) -> bool {
+        self.offers.iter().any(|offer| offer.block.hash == *hash)
+    }
+}
+
+impl Synchronizer {
+    pub fn handle_status(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        status: &PeerStatus,
+    ) -> StoreResult<()> {
+        let Some(peer) = context.peers.get_mut(connection) else { return Ok(()) };
+        peer.address_digest = status.address_digest;
+        self.note_certified_height(context, connection, status.checkpoint_height);
+        let (state, height) = (&context.state, status.checkpoint_height);
+        let own_hash = match height == state.get_checkpoint().height {
+            true => Some(state.election.get_context().parent_hash),
+            false => state.certificates.get_certificate(height)?.map(|own| own.checkpoint_hash),
+        };
+        if own_hash.is_some_and(|hash| hash != status.checkpoint_hash) && !state.is_halted() {
+            self.sources.entry(connection).or_default().disputed_height = Some(height);
+            self.wake();
+        }
+        let fetchable_at = context.now + STATUS_OFFER_DELAY;
+        self.add_offer(
+            context,
+            connection,
+            Offer { block: status.tip, announcement: None, fetchable_at },
+        )
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        announcement: Arc<Announcement>,
+    ) -> StoreResult<()> {
+        let header = &announcement.header;
+        let block = BlockId { height: header.height, hash: header.compute_hash() };
+        if let Err(error) = check_header(header, &block.hash, context.state.parameters.difficulty) {
+            context.peers.disconnect(connection, error.to_string());
+            return Ok(());
+        }
+        if announcement.short_ids.len() > MAX_SHORT_IDS {
+            context.peers.disconnect(connection, "an announcement lists too many transactions");
+            return Ok(());
+        }
+        let offer = Offer { block, announcement: Some(announcement), fetchable_at: context.now };
+        self.add_offer(context, connection, offer)
+    }
+
+    fn add_offer(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        offer: Offer,
+    ) -> StoreResult<()> {
+        if context.state.has_block(&offer.block.hash)? {
+            return Ok(());
+        }
+        let source = self.sources.entry(connection).or_default();
+        if source.refused_blocks.contains(&offer.block.hash)
+            || (offer.announcement.is_none() && source.has_offered(&offer.block.hash))
+        {
+            return Ok(());
+        }
+        source.offers.retain(|other| other.block.hash != offer.block.hash);
+        if source.offers.len() == MAX_OFFERS {
+            source.offers.pop_front();
+        }
+        source.offers.push_back(offer);
+        self.wake();
+        Ok(())
+    }
+
+    /// Stores or refuses an offered block if that needs no request (rules S4 and S5).
+    pub(super) fn settle_offer(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        offer: &Offer,
+    ) -> StoreResult<OfferState> {
+        let state = &*context.state;
+        if state.has_block(&offer.block.hash)? {
+            return Ok(OfferState::Settled);
+        }
+        let header = offer.announcement.as_ref().map(|announcement| &announcement.header);
+        let has_dead_parent = match header {
+            Some(header) => {
+                let source = self.sources.get(&connection);
+                source.is_some_and(|source| source.refused_blocks.contains(&header.parent_hash))
+                    || state.is_extendable(&header.parent_hash)? == Some(false)
+            }
+            None => false,
+        };
+        if has_dead_parent || offer.block.height <= state.dag.get_checkpoint().height {
+            self.refuse_fork(context, connection, offer.block);
+            return Ok(OfferState::Settled);
+        }
+        let Some(announcement) = &offer.announcement else { return Ok(OfferState::MissingPast) };
+        for dependency in announcement.header.iter_dependencies() {
+            if !state.has_block(dependency)? {
+                return Ok(OfferState::MissingPast);
+            }
+        }
+        let find = |short_id: &u64| state.ledger.find_by_short_id(*short_id);
+        let slots = Vec::from_iter(announcement.short_ids.iter().map(find));
+        if slots.iter().any(Option::is_none) {
+            return Ok(OfferState::MissingTransactions(slots));
+        }
+        let transactions = slots.into_iter().flatten().collect();
+        Ok(
+            match self.complete_offer(
+                context,
+                connection,
+                offer.block.hash,
+                announcement,
+                transactions,
+            )? {
+                true => OfferState::Settled,
+                // A short id matched another transaction; the body is fetched whole.
+                false => OfferState::MissingPast,
+            },
+        )
+    }
+
+    /// Stores and relays an announced block. Returns false if `transactions` is not its body.
+    pub(super) fn complete_offer(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        hash: Hash,
+        announcement: &Announcement,
+        transactions: Vec<Transaction>,
+    ) -> StoreResult<bool> {
+        if context.state.has_block(&hash)? {
+            return Ok(true);
+        }
+        if compute_transactions_root(&transactions) != announcement.header.transactions_root {
+            return Ok(false);
+        }
+        let block = Block { header: announcement.header.clone(), transactions };
+        match self.import_block(context, hash, &block, Provenance::Peer)? {
+            Ok(BlockStatus::Live) => {
+                let announcement = Announcement::new(block.header, &block.transactions);
+                self.announce_block(context.peers, hash, Arc::new(announcement));
+            }
+            Ok(_) | Err(BlockError::MissingDependency(_)) => {}
+            Err(error) => context.peers.disconnect(connection, error.to_string()),
+        }
+        Ok(true)
+    }
+
+    /// Records that `tip` does not descend from the checkpoint. Only this peer's offers are affected,
+    /// because the finding may rest on its word.
+    pub(super) fn refuse_fork(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        tip: BlockId,
+    ) {
+        let Some(source) = self.sources.get_mut(&connection) else { return };
+        source.refused_blocks.truncate(MAX_REFUSED_BLOCKS - 1);
+        source.refused_blocks.push_front(tip.hash);
+        source.offers.retain(|offer| offer.block.hash != tip.hash);
+        let fork = RefusedFork {
+            tip_hash: tip.hash,
+            tip_height: tip.height,
+            own_tip_height: context.state.dag.get_tip().height,
+            finalized_height: context.state.dag.get_checkpoint().height,
+        };
+        if !self.refused_forks.iter().any(|known| known.tip_hash == tip.hash) {
+            if self.refused_forks.len() == MAX_REPORTED_FORKS {
+                self.refused_forks.remove(0);
+            }
+            self.refused_forks.push(fork.clone());
+        }
+        context.peers.emit(Event::ForkRefused(fork));
+    }
+}

@@ -1,0 +1,271 @@
+//! Decides what to ask which peer for (rule S7).
+
+use std::{mem, time::Duration};
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_store::StoreResult;
+
+use super::{
+    Context, Synchronizer,
+    fetch::{Fetch, Goal, Step, request_epochs},
+    offer::{Offer, OfferState},
+};
+use crate::{ConnectionId, MAX_RESPONSE_CERTIFICATES, Request, peers::Peer};
+
+/// A second peer is asked for the same kind of data once the first has been silent this long.
+const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A fetch that keeps making progress holds back others of its kind for at most this long.
+const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
+/// Each holds at most `max_epoch_blocks` headers: 2.4 MiB at the default, and 0.4 MiB typically.
+const MAX_OFFER_FETCHES: usize = 8;
+/// Certificates are fetched at most this far ahead of execution.
+const MAX_CERTIFICATE_LEAD: u64 = 8 * MAX_RESPONSE_CERTIFICATES as u64;
+
+impl Synchronizer {
+    /// Starts the fetches that are possible now, and repeats or abandons late requests.
+    pub fn advance(&mut self, context: &mut Context<'_>) -> StoreResult<()> {
+        while self.deadline.take_if(|deadline| *deadline <= context.now).is_some() {
+            self.sources.retain(|connection, _| context.peers.get(*connection).is_some());
+            self.needs.retain(|need| need.expires_at > context.now);
+            let is_busy = |source: &super::Source| source.fetch.is_some();
+            let busy = self.sources.iter().filter(|(_, source)| is_busy(source));
+            for connection in Vec::from_iter(busy.map(|(connection, _)| *connection)) {
+                self.check_request(context, connection);
+            }
+            if !context.state.is_halted() {
+                self.schedule_certificates(context);
+                if context.state.is_behind() {
+                    // Rule S6: until the certified blocks are stored, no other block is fetched.
+                    self.schedule_certified_blocks(context)?;
+                    continue;
+                }
+            }
+            self.schedule_needs(context)?;
+            self.schedule_offers(context)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a fetch for which `is_rival` holds is recent enough to wait for.
+    fn is_held_back(&mut self, now: Duration, is_rival: impl Fn(&Fetch) -> bool) -> bool {
+        let fetches = self.sources.values().filter_map(|source| source.fetch.as_ref());
+        let get_end = |fetch: &Fetch| {
+            (fetch.requested_at + HEDGE_DELAY).min(fetch.started_at + MAX_EXCLUSIVE_TIME)
+        };
+        let end =
+            fetches.filter(|fetch| is_rival(fetch)).map(get_end).max().filter(|end| *end > now);
+        end.inspect(|end| self.wake_at(*end)).is_some()
+    }
+
+    /// Returns whether `connection` can be asked now.
+    fn is_available(&mut self, now: Duration, connection: ConnectionId) -> bool {
+        let Some(source) = self.sources.get(&connection) else { return true };
+        let (is_idle, retry_at) = (source.fetch.is_none(), source.retry_at);
+        if is_idle && now < retry_at {
+            self.wake_at(retry_at);
+        }
+        is_idle && now >= retry_at
+    }
+
+    /// Returns the available peer, of those that satisfy `is_candidate`, that was asked longest ago.
+    fn select_peer(
+        &mut self,
+        context: &Context<'_>,
+        is_candidate: impl Fn(&Peer) -> bool,
+    ) -> Option<ConnectionId> {
+        let candidates = context.peers.iter().filter(|(_, peer)| is_candidate(peer));
+        let mut connections = Vec::from_iter(candidates.map(|(connection, _)| connection));
+        connections.retain(|connection| self.is_available(context.now, *connection));
+        connections.into_iter().min_by_key(|connection| {
+            self.sources.get(connection).map(|source| source.last_fetch_at)
+        })
+    }
+
+    fn schedule_certificates(&mut self, context: &mut Context<'_>) {
+        let disputing = self.sources.iter().filter(|(_, source)| source.disputed_height.is_some());
+        for connection in Vec::from_iter(disputing.map(|(connection, _)| *connection)) {
+            if self.is_available(context.now, connection)
+                && let Some(height) =
+                    self.sources.entry(connection).or_default().disputed_height.take()
+            {
+                let request = (Step::Certificates, Request::Certificates { height });
+                self.start_fetch(context, connection, Goal::Certificates, request);
+            }
+        }
+        let certified_height = context.state.get_certified_height();
+        if self.claimed_height <= certified_height
+            || certified_height - context.state.get_checkpoint().height >= MAX_CERTIFICATE_LEAD
+            || self.is_held_back(context.now, |fetch| fetch.goal == Goal::Certificates)
+        {
+            return;
+        }
+        self.claimed_height =
+            context.peers.iter().map(|(_, peer)| peer.certified_height).max().unwrap_or(0);
+        if let Some(connection) =
+            self.select_peer(context, |peer| peer.certified_height > certified_height)
+        {
+            let request =
+                (Step::Certificates, Request::Certificates { height: certified_height + 1 });
+            self.start_fetch(context, connection, Goal::Certificates, request);
+            self.wake_at(context.now + HEDGE_DELAY);
+        }
+    }
+
+    fn schedule_certified_blocks(&mut self, context: &mut Context<'_>) -> StoreResult<()> {
+        let state = &*context.state;
+        let height = state.get_checkpoint().height + 1;
+        let next = state.certificates.get_certificate(height)?;
+        if next.map_or(Ok(true), |next| state.has_block(&next.checkpoint.pivot_hash))?
+            || self.is_held_back(context.now, |fetch| matches!(fetch.goal, Goal::Certified(_)))
+        {
+            return Ok(());
+        }
+        // A fetch of uncertified blocks gives way, or a peer could keep its link busy with them.
+        for source in self.sources.values_mut() {
+            source.fetch.take_if(|fetch| matches!(fetch.goal, Goal::Offered(_) | Goal::Needed(_)));
+        }
+        let connection = self.select_peer(context, |peer| peer.certified_height >= height);
+        let Some(connection) = connection.or_else(|| self.select_peer(context, |_| true)) else {
+            return Ok(());
+        };
+        let peer_height = context.peers.get(connection).map_or(0, |peer| peer.certified_height);
+        let limit =
+            (peer_height.saturating_sub(height) + 1).min(2 * MAX_RESPONSE_CERTIFICATES as u64);
+        let (mut target, mut block_count) = (None, 0_u32);
+        for certificate in state.certificates.scan_certificates(height, limit as usize)? {
+            block_count = block_count.saturating_add(certificate.checkpoint.block_count);
+            if target.is_some() && block_count > state.parameters.max_epoch_blocks {
+                break;
+            }
+            target = Some(certificate.checkpoint.pivot_hash);
+        }
+        if let Some(target) = target {
+            let request = request_epochs(context, target, None)?;
+            self.start_fetch(context, connection, Goal::Certified(target), request);
+            self.wake_at(context.now + HEDGE_DELAY);
+        }
+        Ok(())
+    }
+
+    fn schedule_needs(&mut self, context: &mut Context<'_>) -> StoreResult<()> {
+        for index in 0..self.needs.len() {
+            let hash = self.needs[index].hash;
+            if context.state.has_block(&hash)?
+                || self.is_held_back(context.now, |fetch| fetch.goal.get_target() == Some(hash))
+            {
+                continue;
+            }
+            let preferred = self.needs[index].connection.take().filter(|connection| {
+                context.peers.get(*connection).is_some()
+                    && self.is_available(context.now, *connection)
+            });
+            if let Some(connection) =
+                preferred.or_else(|| self.select_peer(context, |peer| peer.is_relay))
+            {
+                let request = request_epochs(context, hash, None)?;
+                self.start_fetch(context, connection, Goal::Needed(hash), request);
+                self.wake_at(context.now + HEDGE_DELAY);
+            }
+        }
+        Ok(())
+    }
+
+    fn schedule_offers(&mut self, context: &mut Context<'_>) -> StoreResult<()> {
+        let offering = self.sources.iter().filter(|(_, source)| !source.offers.is_empty());
+        let mut connections =
+            Vec::from_iter(offering.map(|(id, source)| (source.last_fetch_at, *id)));
+        connections.sort();
+        let mut open_offers = Vec::new();
+        for (_, connection) in connections {
+            for offer in self.sources[&connection].offers.clone() {
+                match self.settle_offer(context, connection, &offer)? {
+                    OfferState::Settled => {
+                        let offers = &mut self.sources.entry(connection).or_default().offers;
+                        offers.retain(|other| other.block != offer.block);
+                    }
+                    state => open_offers.push((connection, offer, state)),
+                }
+            }
+        }
+        // A stored block may settle more offers, so requests wait for a pass that stores none.
+        if self.deadline.is_some_and(|deadline| deadline <= context.now) {
+            return Ok(());
+        }
+        // Rebuilding a block costs one round trip, so it goes first; then the newest offer, whose
+        // past usually holds the peer's other offers.
+        let (rebuildable, mut others): (Vec<_>, Vec<_>) = mem::take(&mut open_offers)
+            .into_iter()
+            .partition(|(_, _, state)| matches!(state, OfferState::MissingTransactions(_)));
+        others.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::reverse);
+        for (connection, offer, state) in rebuildable.into_iter().chain(others) {
+            self.fetch_offer(context, connection, offer, state)?;
+        }
+        Ok(())
+    }
+
+    fn fetch_offer(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        Offer { block, announcement, fetchable_at }: Offer,
+        state: OfferState,
+    ) -> StoreResult<()> {
+        let now = context.now;
+        if context.peers.get(connection).is_none() || !self.is_available(now, connection) {
+            return Ok(());
+        }
+        let fetchable_at = fetchable_at.max(self.sources[&connection].quota_at);
+        if now < fetchable_at {
+            self.wake_at(fetchable_at);
+            return Ok(());
+        }
+        let header = announcement.as_ref().map(|announcement| &announcement.header);
+        let is_related = |hash: Hash| {
+            hash == block.hash
+                || header
+                    .is_some_and(|header| header.iter_dependencies().any(|other| *other == hash))
+        };
+        let is_missing_past = matches!(state, OfferState::MissingPast);
+        let is_rival = |fetch: &Fetch| {
+            let is_download = !matches!(fetch.step, Step::Transactions { .. } | Step::Certificates);
+            (is_missing_past && is_download) || fetch.goal.get_target().is_some_and(is_related)
+        };
+        if self.is_held_back(now, is_rival) {
+            return Ok(());
+        }
+        let request = match (state, announcement.clone()) {
+            (OfferState::MissingTransactions(slots), Some(announcement)) => {
+                let indexes =
+                    (0..).zip(&slots).filter(|(_, slot)| slot.is_none()).map(|(index, _)| index);
+                let request =
+                    Request::BlockTransactions { hash: block.hash, indexes: indexes.collect() };
+                (Step::Transactions { announcement, slots }, request)
+            }
+            _ => {
+                self.limit_offer_fetches();
+                let parent = header
+                    .map(|header| BlockId { height: block.height - 1, hash: header.parent_hash });
+                let hint = match parent {
+                    Some(parent) if context.state.has_block(&parent.hash)? => Some(parent),
+                    _ => None,
+                };
+                request_epochs(context, block.hash, hint)?
+            }
+        };
+        self.start_fetch(context, connection, Goal::Offered(block), request);
+        Ok(())
+    }
+
+    /// Makes room for one more fetch of headers by dropping the one that has waited longest.
+    fn limit_offer_fetches(&mut self) {
+        let holds_headers = |fetch: &Fetch| matches!((fetch.goal, &fetch.step), (Goal::Offered(_), Step::Bodies(headers)) if headers.missing.len() > 64);
+        let fetches = self.sources.values_mut().map(|source| &mut source.fetch);
+        let mut fetches =
+            Vec::from_iter(fetches.filter(|fetch| fetch.as_ref().is_some_and(holds_headers)));
+        fetches
+            .sort_by_key(|fetch| fetch.as_ref().map(|fetch| std::cmp::Reverse(fetch.requested_at)));
+        for fetch in fetches.into_iter().skip(MAX_OFFER_FETCHES - 1) {
+            *fetch = None;
+        }
+    }
+}
