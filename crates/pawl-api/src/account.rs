@@ -62,3 +62,17 @@ pub struct UnfinalizedTransfer {
     pub unconfirmed_amount: Amount,
     pub memo: String,
 }
+
+/// A transaction that the node has stored durably and will relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentTransaction {
+    pub transaction_hash: Hash,
+}
+
+/// The outcome of one entry of `pawl_sendTransactions`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendOutcome {
+    pub transaction_hash: Hash,
+    /// Null if the transaction was accepted.
+    pub error: Option<crate::RpcError>,
+}

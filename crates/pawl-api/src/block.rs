@@ -1,7 +1,8 @@
 //! Blocks as the RPC returns them.
 
 use pawl_certificate::{Hash, Header};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_json::Value;
 
 /// In JSON: a hash, a pivot height, `"latest"` or `"finalized"`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -10,6 +11,30 @@ pub enum BlockSelector {
     PivotHeight(u64),
     Latest,
     Finalized,
+}
+
+impl Serialize for BlockSelector {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Hash(hash) => hash.serialize(serializer),
+            Self::PivotHeight(height) => height.serialize(serializer),
+            Self::Latest => "latest".serialize(serializer),
+            Self::Finalized => "finalized".serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for BlockSelector {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let selector = match Value::deserialize(deserializer)? {
+            Value::String(text) if text == "latest" => Some(Self::Latest),
+            Value::String(text) if text == "finalized" => Some(Self::Finalized),
+            Value::String(text) => text.parse().ok().map(Self::Hash),
+            value => value.as_u64().map(Self::PivotHeight),
+        };
+        let reason = r#"expected a block hash, a pivot height, "latest" or "finalized""#;
+        selector.ok_or_else(|| de::Error::custom(reason))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

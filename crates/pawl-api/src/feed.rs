@@ -1,8 +1,14 @@
-//! The feed of final deposits.
+//! The feeds of final deposits and checkpoints.
 
-use pawl_certificate::Receipt;
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{Certificate, CommitteeRecord, Hash, Receipt, encode};
 use serde::{Deserialize, Serialize};
 
+use crate::FinalityState;
+
+const CURSOR_VERSION: u8 = 1;
+
+/// A final transfer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deposit {
     #[serde(flatten)]
@@ -10,4 +16,87 @@ pub struct Deposit {
     pub checkpoint_height: u64,
     /// Position among the receipts of its checkpoint.
     pub index: u32,
+}
+
+/// A position in the final ledger, valid on every node of its chain. An opaque string in JSON.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(into = "String", try_from = "String")]
+pub struct Cursor {
+    /// The first bytes of the chain id.
+    pub chain_prefix: [u8; 8],
+    pub checkpoint_height: u64,
+    /// The first bytes of the hash of that checkpoint; of the chain id at height 0.
+    pub checkpoint_prefix: [u8; 8],
+    /// The number of that checkpoint's receipts that precede the position.
+    pub receipt_count: u32,
+}
+
+impl Cursor {
+    pub fn new(chain_id: &Hash, height: u64, checkpoint_hash: &Hash, receipt_count: u32) -> Self {
+        let get_prefix = |hash: &Hash| *hash.0.first_chunk().expect("a hash has 32 bytes");
+        Self {
+            chain_prefix: get_prefix(chain_id),
+            checkpoint_height: height,
+            checkpoint_prefix: get_prefix(checkpoint_hash),
+            receipt_count,
+        }
+    }
+}
+
+impl From<Cursor> for String {
+    fn from(cursor: Cursor) -> Self {
+        const_hex::encode_prefixed(encode(&(CURSOR_VERSION, cursor)))
+    }
+}
+
+impl TryFrom<String> for Cursor {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        match const_hex::decode(text).ok().and_then(|bytes| borsh::from_slice(&bytes).ok()) {
+            Some((CURSOR_VERSION, cursor)) => Ok(cursor),
+            _ => Err("expected null or the next_cursor of an earlier page"),
+        }
+    }
+}
+
+/// Final transfers in ledger order. Empty only if the node is caught up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositPage {
+    pub deposits: Vec<Deposit>,
+    pub next_cursor: Cursor,
+    /// The newest checkpoint that the node reports final.
+    pub checkpoint_height: u64,
+    pub finality: FinalityState,
+}
+
+/// A certificate and the receipts under its `receipts_root`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointEntry {
+    pub certificate: Certificate,
+    /// All of them, unless they alone exceed a page; `pawl_getReceipts` returns the rest.
+    pub receipts: Vec<Receipt>,
+}
+
+/// Consecutive final checkpoints of one term. Empty only if the node is caught up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointPage {
+    pub checkpoints: Vec<CheckpointEntry>,
+    /// The committee of that term, if it was requested and `checkpoints` is not empty.
+    pub committee: Option<CommitteeRecord>,
+    /// The newest checkpoint that the node reports final.
+    pub checkpoint_height: u64,
+    pub finality: FinalityState,
+}
+
+/// Two valid certificates that cannot both be on one chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConflictEvidence {
+    /// The node's certificate, at the height of `other` or the height before.
+    pub own: Certificate,
+    pub other: Certificate,
+    /// The committee that signed `other`.
+    pub committee: CommitteeRecord,
 }

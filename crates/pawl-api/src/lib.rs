@@ -2,10 +2,14 @@
 
 mod account;
 mod block;
+mod error;
 mod feed;
+pub mod limits;
+pub mod methods;
 mod status;
 
 pub use account::*;
 pub use block::*;
+pub use error::*;
 pub use feed::*;
 pub use status::*;

@@ -1,1 +1,9 @@
-//! Typed RPC client and verified deposit stream.
+//! A typed client for a node's JSON-RPC, and a deposit stream that trusts no node.
+
+mod client;
+mod cursor;
+mod stream;
+
+pub use client::{Client, ClientError, Notifications};
+pub use cursor::StreamCursor;
+pub use stream::{DepositStream, NodeReport, StreamError, StreamHealth, VerifiedCheckpoint};

@@ -1,0 +1,337 @@
+//! Every final deposit, once and in order, from nodes that are not trusted.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use pawl_api::{
+    CheckpointEntry, CheckpointPage, Deposit, FinalityState,
+    methods::{GetCheckpoints, GetReceipts},
+};
+use pawl_certificate::{
+    Bls, Certificate, Committee, DepositProof, Receipt, compute_receipts_root, merkle,
+};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use crate::{Client, ClientError, StreamCursor};
+
+/// The number of nodes that are polled at once. The first valid answer is used.
+const CONCURRENT_POLL_COUNT: usize = 2;
+/// How long a node holds a poll while nothing new is final.
+const POLL_WAIT: Duration = Duration::from_millis(1000);
+/// A poll of this age no longer counts, so that another node is asked as well.
+const POLL_OVERDUE_AGE: Duration = Duration::from_millis(1500);
+/// The least time between two polls of a node that delivered nothing.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a node is left out after it has sent invalid data.
+const INVALID_DATA_PENALTY: Duration = Duration::from_secs(2);
+
+/// A checkpoint that extends the previous one, with all of its receipts.
+#[derive(Clone, Debug)]
+pub struct VerifiedCheckpoint {
+    pub certificate: Certificate,
+    /// The committee that signed it.
+    pub committee: Arc<Committee>,
+    /// Every transfer that it finalizes, to any recipient, in ledger order.
+    pub receipts: Vec<Receipt>,
+    /// Resumes the stream after this checkpoint.
+    pub cursor: StreamCursor,
+}
+
+impl VerifiedCheckpoint {
+    pub fn iter_deposits(&self) -> impl Iterator<Item = Deposit> + '_ {
+        let checkpoint_height = self.cursor.checkpoint_height;
+        (0..).zip(&self.receipts).map(move |(index, receipt)| Deposit {
+            receipt: receipt.clone(),
+            checkpoint_height,
+            index,
+        })
+    }
+
+    /// Returns the offline proof of the receipt at `index`, if there is one.
+    pub fn create_proof(&self, index: u32) -> Option<DepositProof> {
+        let receipt = self.receipts.get(index as usize)?.clone();
+        let leaves = self.receipts.iter().map(Receipt::compute_hash).collect();
+        let path = merkle::compute_path(leaves, index as usize);
+        Some(DepositProof { receipt, index, path, certificate: self.certificate.clone() })
+    }
+}
+
+/// Why a stream cannot start or continue. No failure of a node is one.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StreamError {
+    #[error("expected at least one node URL")]
+    NoNodes,
+    #[error(transparent)]
+    InvalidUrl(ClientError),
+    /// A quorum signed a checkpoint that contradicts a delivered one. Stop crediting.
+    #[error(
+        "the valid certificate {} at height {} contradicts the checkpoints before it",
+        .0.checkpoint_hash, .0.checkpoint.height
+    )]
+    Conflict(Box<Certificate>),
+}
+
+/// The outcome of the last poll of one node. Its claims are not verified.
+#[derive(Clone, Debug)]
+pub struct NodeReport {
+    pub url: String,
+    /// The node's finality state and checkpoint height, or why it failed. `None` before any answer.
+    pub outcome: Option<Result<(FinalityState, u64), String>>,
+}
+
+/// Tells a stall from a period without deposits, in which empty checkpoints keep arriving.
+#[derive(Clone, Debug)]
+pub struct StreamHealth {
+    /// Time since the stream last verified a checkpoint, or started.
+    pub checkpoint_age: Duration,
+    pub nodes: Vec<NodeReport>,
+}
+
+enum PollState {
+    Idle { next_poll_time: Instant },
+    Running { start_time: Instant },
+}
+
+struct Node {
+    client: Client,
+    state: PollState,
+    report: NodeReport,
+}
+
+/// Delivers each checkpoint after a cursor with its complete receipts, verified and in order.
+///
+/// A lying, lagging or silent node can delay the stream and never mislead it.
+pub struct DepositStream {
+    scheme: Arc<Bls>,
+    cursor: StreamCursor,
+    /// The newest record that matched a trusted hash.
+    committee: Option<Arc<Committee>>,
+    nodes: Vec<Node>,
+    /// The node that is considered first for the next poll.
+    next_node_index: usize,
+    polls: JoinSet<(usize, Result<CheckpointPage, String>)>,
+    /// The unverified rest of one page, and the node that sent it.
+    entries: VecDeque<CheckpointEntry>,
+    source_index: usize,
+    last_progress_time: Instant,
+    conflict: Option<StreamError>,
+}
+
+impl DepositStream {
+    /// Returns a stream of the checkpoints after `cursor`, from the nodes at the HTTP `urls`.
+    pub fn new(urls: &[impl AsRef<str>], cursor: StreamCursor) -> Result<Self, StreamError> {
+        let now = Instant::now();
+        let create_node = |url: &str| {
+            let client = Client::new(url).map_err(StreamError::InvalidUrl)?;
+            let report = NodeReport { url: url.into(), outcome: None };
+            Ok(Node { client, state: PollState::Idle { next_poll_time: now }, report })
+        };
+        if urls.is_empty() {
+            return Err(StreamError::NoNodes);
+        }
+        Ok(Self {
+            scheme: Arc::default(),
+            cursor,
+            committee: None,
+            nodes: urls.iter().map(|url| create_node(url.as_ref())).collect::<Result<_, _>>()?,
+            next_node_index: 0,
+            polls: JoinSet::new(),
+            entries: VecDeque::new(),
+            source_index: 0,
+            last_progress_time: now,
+            conflict: None,
+        })
+    }
+
+    pub fn get_cursor(&self) -> StreamCursor {
+        self.cursor
+    }
+
+    pub fn get_health(&self) -> StreamHealth {
+        StreamHealth {
+            checkpoint_age: self.last_progress_time.elapsed(),
+            nodes: self.nodes.iter().map(|node| node.report.clone()).collect(),
+        }
+    }
+
+    /// Waits, without a time limit, for the next checkpoint. Cancel-safe, so a caller may wrap it
+    /// in a timeout. The only error is [`StreamError::Conflict`], and it is permanent.
+    pub async fn receive_checkpoint(&mut self) -> Result<VerifiedCheckpoint, StreamError> {
+        loop {
+            if let Some(checkpoint) = self.take_received_checkpoint()? {
+                return Ok(checkpoint);
+            }
+            let wake_time = self.start_polls();
+            tokio::select! {
+                Some(result) = self.polls.join_next() => {
+                    let (node_index, result) = result.expect("a poll does not panic");
+                    self.finish_poll(node_index, result);
+                }
+                () = sleep_until(wake_time) => {}
+            }
+        }
+    }
+
+    /// Returns the next checkpoint if it has already been downloaded, as while catching up.
+    pub fn take_received_checkpoint(&mut self) -> Result<Option<VerifiedCheckpoint>, StreamError> {
+        if let Some(entry) = self.entries.pop_front() {
+            match self.verify_entry(entry) {
+                Ok(checkpoint) => {
+                    self.cursor = checkpoint.cursor;
+                    self.last_progress_time = Instant::now();
+                    return Ok(Some(checkpoint));
+                }
+                Err(reason) => self.penalize_node(self.source_index, reason),
+            }
+        }
+        self.conflict.clone().map_or(Ok(None), Err)
+    }
+
+    fn get_current_committee(&self) -> Option<Arc<Committee>> {
+        self.committee.clone().filter(|known| known.get_hash() == self.cursor.committee_hash)
+    }
+
+    /// Rules F12 and F13.
+    fn verify_entry(&mut self, entry: CheckpointEntry) -> Result<VerifiedCheckpoint, String> {
+        let committee = self.get_current_committee().ok_or("the committee record is missing")?;
+        let certificate = verify_certificate(&self.scheme, &committee, entry.certificate)?;
+        let (checkpoint, receipts) = (&certificate.checkpoint, entry.receipts);
+        let (height, expected_height) = (checkpoint.height, self.cursor.checkpoint_height + 1);
+        if height != expected_height {
+            return Err(format!("checkpoint height is {height}, expected {expected_height}"));
+        }
+        if self.cursor.checkpoint_hash.is_some_and(|hash| hash != checkpoint.parent_hash) {
+            let conflict = StreamError::Conflict(Box::new(certificate));
+            return Err(self.conflict.insert(conflict).to_string());
+        }
+        if receipts.len() != checkpoint.receipt_count as usize
+            || compute_receipts_root(&receipts) != checkpoint.receipts_root
+        {
+            return Err(format!(
+                "the receipts of checkpoint {height} differ from its receipts_root"
+            ));
+        }
+        let cursor = StreamCursor::from_checkpoint(checkpoint);
+        Ok(VerifiedCheckpoint { certificate, committee, receipts, cursor })
+    }
+
+    fn penalize_node(&mut self, node_index: usize, reason: String) {
+        let node = &mut self.nodes[node_index];
+        tracing::warn!(url = node.report.url, reason, "a node sent invalid data");
+        node.state = PollState::Idle { next_poll_time: Instant::now() + INVALID_DATA_PENALTY };
+        node.report.outcome = Some(Err(format!("invalid data: {reason}")));
+        self.entries.clear();
+    }
+
+    /// Polls idle nodes in rotation, so that no set of slow nodes can hold the stream back for long.
+    /// Returns when to call it again.
+    fn start_polls(&mut self) -> Instant {
+        let now = Instant::now();
+        let is_timely = |node: &&Node| matches!(node.state, PollState::Running { start_time } if now < start_time + POLL_OVERDUE_AGE);
+        let mut poll_count = self.nodes.iter().filter(is_timely).count();
+        let (first_index, node_count) = (self.next_node_index, self.nodes.len());
+        for index in (first_index..node_count).chain(0..first_index) {
+            if poll_count < CONCURRENT_POLL_COUNT
+                && matches!(self.nodes[index].state, PollState::Idle { next_poll_time } if next_poll_time <= now)
+            {
+                self.start_poll(index);
+                self.next_node_index = (index + 1) % node_count;
+                poll_count += 1;
+            }
+        }
+        let event_times = self.nodes.iter().map(|node| match node.state {
+            PollState::Idle { next_poll_time } => next_poll_time,
+            PollState::Running { start_time } => start_time + POLL_OVERDUE_AGE,
+        });
+        event_times.filter(|time| *time > now).min().unwrap_or(now + POLL_OVERDUE_AGE)
+    }
+
+    fn start_poll(&mut self, node_index: usize) {
+        let (scheme, cursor, committee) =
+            (self.scheme.clone(), self.cursor, self.get_current_committee());
+        let node = &mut self.nodes[node_index];
+        node.state = PollState::Running { start_time: Instant::now() };
+        let client = node.client.clone();
+        self.polls.spawn(async move {
+            (node_index, download_page(&client, &scheme, cursor, committee).await)
+        });
+    }
+
+    fn finish_poll(&mut self, node_index: usize, result: Result<CheckpointPage, String>) {
+        let node = &mut self.nodes[node_index];
+        let PollState::Running { start_time } = node.state else {
+            unreachable!("a node has at most one poll, and is penalized only while it has none");
+        };
+        node.state = PollState::Idle { next_poll_time: start_time + RETRY_INTERVAL };
+        let page = match result {
+            Ok(page) => page,
+            Err(reason) => return node.report.outcome = Some(Err(reason)),
+        };
+        node.report.outcome = Some(Ok((page.finality, page.checkpoint_height)));
+        // Another node may have delivered the start of the page first.
+        let delivered_height = self.cursor.checkpoint_height;
+        let is_delivered =
+            |entry: &CheckpointEntry| entry.certificate.checkpoint.height <= delivered_height;
+        self.entries = page.checkpoints.into_iter().skip_while(is_delivered).collect();
+        self.source_index = node_index;
+        if !self.entries.is_empty() {
+            node.state = PollState::Idle { next_poll_time: start_time };
+        }
+        if let Some(Ok(committee)) = page.committee.map(Committee::new)
+            && committee.get_hash() == self.cursor.committee_hash
+        {
+            self.committee = Some(Arc::new(committee));
+        }
+    }
+}
+
+fn verify_certificate(
+    scheme: &Bls,
+    committee: &Committee,
+    certificate: Certificate,
+) -> Result<Certificate, String> {
+    Ok(certificate.verify(scheme, committee).map_err(|error| error.to_string())?.into_inner())
+}
+
+/// Downloads the checkpoints after `cursor`, and all receipts of a first one that exceeds a page.
+async fn download_page(
+    client: &Client,
+    scheme: &Bls,
+    cursor: StreamCursor,
+    committee: Option<Arc<Committee>>,
+) -> Result<CheckpointPage, String> {
+    let height = cursor.checkpoint_height + 1;
+    let parameters = GetCheckpoints {
+        height,
+        limit: None,
+        include_committee: Some(committee.is_none()),
+        wait_ms: Some(POLL_WAIT.as_millis() as u64),
+    };
+    let mut page = client.call(parameters).await.map_err(|error| error.to_string())?;
+    let Some(CheckpointEntry { certificate, receipts }) = page.checkpoints.first_mut() else {
+        return Ok(page);
+    };
+    let receipt_count = certificate.checkpoint.receipt_count as usize;
+    if receipts.len() < receipt_count {
+        // Only a certified `receipt_count` may bound the download.
+        let committee = committee
+            .or_else(|| Committee::new(page.committee.clone()?).ok().map(Arc::new))
+            .filter(|committee| committee.get_hash() == cursor.committee_hash)
+            .ok_or("the committee record is missing or has another hash")?;
+        verify_certificate(scheme, &committee, certificate.clone())?;
+    }
+    while receipts.len() < receipt_count {
+        let parameters = GetReceipts { height, index: Some(receipts.len() as u32) };
+        let rest = client.call(parameters).await.map_err(|error| error.to_string())?;
+        if rest.is_empty() {
+            return Err(format!(
+                "checkpoint {height} lacks receipts from index {}",
+                receipts.len()
+            ));
+        }
+        receipts.extend(rest);
+    }
+    Ok(page)
+}

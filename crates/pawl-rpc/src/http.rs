@@ -1,0 +1,133 @@
+//! Connections, and the routes that are not JSON-RPC.
+
+use std::{sync::Arc, time::Duration};
+
+use http::{Method, StatusCode, header};
+use jsonrpsee::{
+    core::BoxError,
+    server::{
+        BatchRequestConfig, HttpRequest, HttpResponse, PingConfig, Server, ServerConfig, serve,
+        stop_channel, ws::is_upgrade_request,
+    },
+};
+use pawl_api::{FinalityState, RpcError, Status, limits::*};
+use serde_json::json;
+use tokio::{net::TcpListener, task::JoinSet};
+use tower::Service;
+
+use crate::{engine_handle::EngineHandle, methods::create_methods};
+
+/// Unsent messages, and running calls, per WebSocket connection.
+const MAX_BUFFERED_MESSAGES: u32 = 32;
+/// A WebSocket peer that stays silent, without even a pong, for two intervals is disconnected.
+const PING_INTERVAL: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    max_connections: u32,
+    handle: Arc<EngineHandle>,
+) {
+    let ping = PingConfig::new().ping_interval(PING_INTERVAL).inactive_limit(2 * PING_INTERVAL);
+    let config = ServerConfig::builder()
+        .max_request_body_size(MAX_REQUEST_BYTES)
+        .max_response_body_size(MAX_RESPONSE_BYTES)
+        .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH_CALLS))
+        .max_subscriptions_per_connection(MAX_SUBSCRIPTIONS_PER_CONNECTION)
+        .max_connections(max_connections)
+        .set_message_buffer_capacity(MAX_BUFFERED_MESSAGES)
+        .enable_ws_ping(ping)
+        .build();
+    let builder = Server::builder().set_config(config).to_service_builder();
+    let methods = create_methods(handle.clone());
+    // Dropping `_server_handle` with this task closes the WebSocket connections.
+    let (stop_handle, _server_handle) = stop_channel();
+    let mut connections = JoinSet::new();
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an RPC connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        while connections.try_join_next().is_some() {}
+        if connections.len() >= max_connections as usize || stream.set_nodelay(true).is_err() {
+            continue;
+        }
+        let rpc_service = builder.clone().build(methods.clone(), stop_handle.clone());
+        let handle = handle.clone();
+        let service = tower::service_fn(move |request: HttpRequest<_>| {
+            let (mut rpc_service, handle) = (rpc_service.clone(), handle.clone());
+            async move {
+                let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
+                if is_read && !is_upgrade_request(&request) {
+                    let path = request.uri().path().to_owned();
+                    Ok(serve_path(&path, &handle).await.unwrap_or_else(|error| {
+                        create_response(
+                            StatusCode::SERVICE_UNAVAILABLE,
+                            "text/plain",
+                            error.message,
+                        )
+                    }))
+                } else {
+                    rpc_service
+                        .call(request)
+                        .await
+                        .map_err(|error: BoxError| std::io::Error::other(error))
+                }
+            }
+        });
+        connections.spawn(async move { drop(serve(stream, service).await) });
+    }
+}
+
+async fn serve_path(path: &str, handle: &EngineHandle) -> Result<HttpResponse, RpcError> {
+    let get_status = || handle.run_query(|queries| Ok(queries.status.clone()));
+    Ok(match path {
+        "/" => {
+            let page = include_str!("../assets/index.html");
+            create_response(StatusCode::OK, "text/html; charset=utf-8", page.into())
+        }
+        "/metrics" => {
+            create_response(StatusCode::OK, OPENMETRICS_TYPE, handle.render_metrics().await?)
+        }
+        "/healthy" => {
+            let status = get_status().await?;
+            report_check(status.peer_count > 0, &status)
+        }
+        // A pause affects every node at once, so it must not take them out of a load balancer.
+        "/ready" => {
+            let status = get_status().await?;
+            let is_ready =
+                !matches!(status.finality, FinalityState::Syncing | FinalityState::Conflict);
+            report_check(is_ready, &status)
+        }
+        _ => create_response(StatusCode::NOT_FOUND, "text/plain", "not found\n".into()),
+    })
+}
+
+fn report_check(has_passed: bool, status: &Status) -> HttpResponse {
+    let body = json!({
+        "ok": has_passed,
+        "finality": status.finality,
+        "reason": status.reason,
+        "checkpoint_height": status.checkpoint_height,
+        "checkpoint_age_ms": status.checkpoint_age_ms,
+        "peer_count": status.peer_count,
+    });
+    let code = if has_passed { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    create_response(code, "application/json", format!("{body}\n"))
+}
+
+fn create_response(code: StatusCode, content_type: &'static str, body: String) -> HttpResponse {
+    HttpResponse::builder()
+        .status(code)
+        .header(header::CONTENT_TYPE, content_type)
+        .header(header::CACHE_CONTROL, "no-store")
+        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .body(body.into())
+        .expect("the headers are constants")
+}

@@ -1,0 +1,160 @@
+//! The side of the server that the node's event loop drives.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use pawl_api::{ErrorCode, FinalityState, RpcError, Status};
+use pawl_chain::TransactionError;
+use pawl_engine::{Engine, EngineError, Event};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, watch},
+    task::JoinSet,
+};
+
+use crate::{
+    answers::create_syncing_error,
+    engine_handle::{EngineHandle, Read, Submission},
+    http::accept_connections,
+};
+
+/// Requests that wait for the event loop. Further callers wait, without being read.
+const QUEUE_CAPACITY: usize = 1024;
+/// Queries per turn of the event loop, so that they cannot starve votes.
+const MAX_READS_PER_TURN: usize = 8;
+/// No submission joins a group that has this many transactions: about 30 ms of verification.
+const MAX_GROUP_TRANSACTIONS: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub struct RpcConfig {
+    pub listen_address: SocketAddr,
+    /// Upper bound on HTTP connections, and on WebSocket connections plus running HTTP requests.
+    pub max_connections: u32,
+}
+
+impl RpcConfig {
+    pub const DEFAULT_MAX_CONNECTIONS: u32 = 512;
+
+    pub fn new(listen_address: SocketAddr) -> Self {
+        Self { listen_address, max_connections: Self::DEFAULT_MAX_CONNECTIONS }
+    }
+}
+
+/// A listening server, which has no timer while it is idle. Dropping it closes every connection.
+pub struct RpcServer {
+    local_address: SocketAddr,
+    read_queue: mpsc::Receiver<Read>,
+    submission_queue: mpsc::Receiver<Submission>,
+    reads: Vec<Read>,
+    submissions: Vec<Submission>,
+    finality_changes: watch::Sender<()>,
+    _listener_task: JoinSet<()>,
+}
+
+impl RpcServer {
+    /// Binds the port and accepts connections on the current runtime.
+    pub async fn start(config: &RpcConfig) -> io::Result<Self> {
+        let listener = TcpListener::bind(config.listen_address).await?;
+        let local_address = listener.local_addr()?;
+        let (reads, read_queue) = mpsc::channel(QUEUE_CAPACITY);
+        let (submissions, submission_queue) = mpsc::channel(QUEUE_CAPACITY);
+        let (finality_changes, receiver) = watch::channel(());
+        let handle = Arc::new(EngineHandle { reads, submissions, finality_changes: receiver });
+        let mut listener_task = JoinSet::new();
+        listener_task.spawn(accept_connections(listener, config.max_connections, handle));
+        Ok(Self {
+            local_address,
+            read_queue,
+            submission_queue,
+            reads: Vec::new(),
+            submissions: Vec::new(),
+            finality_changes,
+            _listener_task: listener_task,
+        })
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Completes when [`Self::serve_requests`] has work. Cancel-safe.
+    pub async fn wait_for_requests(&mut self) {
+        if self.reads.is_empty() && self.submissions.is_empty() {
+            tokio::select! {
+                Some(read) = self.read_queue.recv() => self.reads.push(read),
+                Some(submission) = self.submission_queue.recv() => self.submissions.push(submission),
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Answers a bounded number of waiting requests. All waiting transactions share one sync.
+    /// `render_metrics` returns OpenMetrics text and is called only for `GET /metrics`.
+    /// The caller then performs the engine's outputs. An error is fatal to the node.
+    pub fn serve_requests(
+        &mut self,
+        engine: &mut Engine,
+        now: Duration,
+        mut render_metrics: impl FnMut(&Status) -> String,
+    ) -> Result<(), EngineError> {
+        self.serve_submissions(engine, now)?;
+        let waiting_reads = std::iter::from_fn(|| self.read_queue.try_recv().ok());
+        self.reads.extend(waiting_reads.take(MAX_READS_PER_TURN));
+        if self.reads.is_empty() {
+            return Ok(());
+        }
+        let queries = engine.query(now)?;
+        for read in self.reads.drain(..) {
+            match read {
+                Read::Query(answer) => answer(&queries)?,
+                Read::Metrics(reply) => drop(reply.send(render_metrics(&queries.status))),
+            }
+        }
+        Ok(())
+    }
+
+    /// Wakes the subscriptions and long polls that `event` concerns.
+    pub fn handle_event(&self, event: &Event) {
+        if matches!(event, Event::Finalized { .. } | Event::Conflict { .. }) {
+            self.finality_changes.send_replace(());
+        }
+    }
+
+    fn serve_submissions(&mut self, engine: &mut Engine, now: Duration) -> Result<(), EngineError> {
+        let mut transactions: Vec<_> =
+            self.submissions.iter().flat_map(|entry| entry.transactions.clone()).collect();
+        while transactions.len() < MAX_GROUP_TRANSACTIONS
+            && let Ok(submission) = self.submission_queue.try_recv()
+        {
+            transactions.extend_from_slice(&submission.transactions);
+            self.submissions.push(submission);
+        }
+        if self.submissions.is_empty() {
+            return Ok(());
+        }
+        let results = engine.submit_transactions(now, &transactions)?;
+        let status =
+            if results.iter().any(Result::is_err) { Some(engine.query(now)?.status) } else { None };
+        let convert_error = |error: TransactionError| match (&error, &status) {
+            // A stale state may refuse a transaction that the current one accepts.
+            (TransactionError::Inapplicable(_), Some(status))
+                if status.finality == FinalityState::Syncing =>
+            {
+                create_syncing_error(status)
+            }
+            (TransactionError::Inapplicable(_), _) => {
+                RpcError::new(ErrorCode::InapplicableTransaction, error.to_string())
+            }
+            (TransactionError::Invalid(_), _) => {
+                RpcError::new(ErrorCode::InvalidTransaction, error.to_string())
+            }
+            (TransactionError::MempoolFull, _) => {
+                RpcError::new(ErrorCode::MempoolFull, error.to_string())
+            }
+        };
+        let mut results = results.into_iter().map(|result| result.map_err(convert_error));
+        for Submission { transactions, reply } in self.submissions.drain(..) {
+            drop(reply.send(results.by_ref().take(transactions.len()).collect()));
+        }
+        Ok(())
+    }
+}
