@@ -1,5 +1,34 @@
 //! Malicious miners and signers for the simulator and test networks.
+//!
+//! Each adversary wraps an [`Engine`](pawl_engine::Engine), which follows the network, and is driven
+//! through [`Protocol`] like one. It has no sockets, disk or clock. Its [`Report`]s let a scenario
+//! prove that the fault happened.
 
 mod fake_signature;
+mod miner;
+mod report;
+mod signer;
+
+use std::time::Duration;
 
 pub use fake_signature::{FakeScheme, FakeSecretKey};
+pub use miner::{
+    ForkPoint, MaliciousMiner, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy,
+};
+use pawl_engine::Protocol;
+pub use report::{Activity, DoubleSpend, Release, Report};
+pub use signer::{Behavior, MaliciousSigner, SignerConfig};
+
+/// What the host gives every adversary.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    /// The host's monotonic time to which the times of configurations and reports are relative.
+    pub origin: Duration,
+    /// Seeds mining times and every other random choice.
+    pub random_seed: [u8; 32],
+}
+
+/// A malicious participant. The host drains [`Self::poll_report`] whenever it drains the outputs.
+pub trait Adversary: Protocol {
+    fn poll_report(&mut self) -> Option<Report>;
+}

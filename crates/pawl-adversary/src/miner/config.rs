@@ -1,0 +1,135 @@
+//! The description of a malicious miner in a scenario.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MinerConfig {
+    /// When the attack starts.
+    #[serde(default, with = "humantime_serde")]
+    pub start: Duration,
+    /// When the attack ends; never if absent. A private fork that is still withheld is released.
+    #[serde(default, with = "humantime_serde")]
+    pub end: Option<Duration>,
+    /// Whether the hash rate mines honestly before `start` and after the attack.
+    #[serde(default)]
+    pub mines_honestly_when_idle: bool,
+    pub strategy: Strategy,
+}
+
+impl MinerConfig {
+    /// Returns an attack that starts at the origin and never ends.
+    pub fn new(strategy: Strategy) -> Self {
+        Self { start: Duration::ZERO, end: None, mines_honestly_when_idle: false, strategy }
+    }
+}
+
+/// All strategies except `PrivateFork` mine empty blocks, and reference an honest block only when
+/// the inclusion rule makes that necessary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Strategy {
+    /// Mines a fork in private and then releases it.
+    PrivateFork(PrivateForkConfig),
+    /// Publishes one chain immediately.
+    Censor,
+    /// Releases one chain just before the first honest rival block becomes eligible.
+    Withhold,
+    /// Alternates between two forks, each time just before the leading one becomes eligible.
+    Flip,
+    /// Mines new forks from one block in advance, and releases each as late as possible.
+    Restart,
+    /// As `Withhold`, but releases one empty parent with many leaves.
+    Bush,
+    /// Publishes a chain early, and moves its blocks onto the pivot chain one per delay.
+    EarlyPublish,
+    /// As `Censor`, with blocks that reference everything from a parent that is about to be final.
+    Decoy,
+    /// As `Restart`, but also displaces the honest blocks on its own forks, so that it delays first
+    /// the opening of a requirement and then the entry block.
+    Stall,
+    /// As `Censor`, with blocks that pull a dead fork of `premined_block_count` blocks into the
+    /// past of honest blocks, so that those are too large to be required.
+    Flood { premined_block_count: u32 },
+}
+
+impl Strategy {
+    /// Returns every strategy that aims to keep deposits from becoming final, with its name.
+    pub fn list_censoring() -> Vec<(&'static str, Self)> {
+        vec![
+            ("censor", Self::Censor),
+            ("withhold", Self::Withhold),
+            ("flip", Self::Flip),
+            ("restart", Self::Restart),
+            ("bush", Self::Bush),
+            ("early_publish", Self::EarlyPublish),
+            ("decoy", Self::Decoy),
+            ("stall", Self::Stall),
+            ("flood", Self::Flood { premined_block_count: 10_000 }),
+        ]
+    }
+}
+
+/// Miners with equal configuration, seed and hash rate derive the same fork, provided that
+/// `fork_point` is a `Height` and the fork reads no public transaction. A pool of processes can
+/// thus release one fork to many nodes without a side channel.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PrivateForkConfig {
+    pub fork_point: ForkPoint,
+    pub release: ReleaseTrigger,
+    /// Empty blocks that the fork has from the start, in addition to those of its hash rate.
+    pub premined_block_count: u32,
+    /// Whether the fork repeats the public chain's transactions, except the double-spent ones.
+    pub copies_transactions: bool,
+    /// Validly signed transfers without effect that each block carries.
+    pub filler_transaction_count: u32,
+    /// Test accounts whose public transfers the fork replaces by transfers to the sender itself.
+    pub double_spend_accounts: Vec<u64>,
+    /// Subtracted from each block's timestamp.
+    #[serde(with = "humantime_serde")]
+    pub backdate: Duration,
+    /// How often a released fork is announced again.
+    pub replay_count: u32,
+    #[serde(with = "humantime_serde")]
+    pub replay_interval: Duration,
+    /// Whether a new fork starts after each release, until `end`.
+    pub repeats: bool,
+    /// Whether to answer with headers, instead of `NoCommonAncestor`, a peer whose checkpoint has
+    /// passed the fork point.
+    pub sends_dead_headers: bool,
+}
+
+/// The public pivot block from which a fork starts, read when it starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ForkPoint {
+    /// The fork falls below the checkpoint if it is withheld for longer than the delay.
+    #[default]
+    Tip,
+    /// This many blocks below the tip.
+    BelowTip(u64),
+    /// This many blocks below the newest checkpoint's pivot block.
+    BelowCheckpoint(u64),
+    /// At this pivot height, or at the tip if that is lower. Height 0 is genesis.
+    Height(u64),
+}
+
+/// When a fork is released before `end`. Every trigger but `AtEnd` also waits until the fork is
+/// heavier than its rival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReleaseTrigger {
+    #[default]
+    AtEnd,
+    /// Once the public pivot chain has this many blocks above the fork point.
+    Depth(u64),
+    /// Once the fork has been mined for this long.
+    After(#[serde(with = "humantime_serde")] Duration),
+    /// When the first rival block becomes eligible, so that the fork races its certificate.
+    RivalEligible,
+    /// As soon as a checkpoint has passed the fork point.
+    RivalCertified,
+}

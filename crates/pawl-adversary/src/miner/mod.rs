@@ -1,0 +1,203 @@
+//! Malicious miners: the mining schedule, and the dispatch to one strategy.
+
+mod bush;
+mod censor;
+mod config;
+mod context;
+mod decoy;
+mod flip;
+mod flood;
+mod payload;
+mod private_fork;
+mod release;
+mod restart;
+mod server;
+mod stall;
+
+use std::time::Duration;
+
+pub use config::{ForkPoint, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy};
+use context::Context;
+use pawl_chain::{Genesis, Transaction};
+use pawl_engine::{Engine, EngineError, Input, Output, Protocol};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Adversary, Report, Setup};
+
+/// How often a strategy reconsiders its releases, per confirmation delay.
+const POLLS_PER_DELAY: u32 = 360;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+type MinerResult<T = ()> = Result<T, EngineError>;
+
+/// The decisions of one [`Strategy`].
+trait Attack: Send {
+    /// Spends one block of the hash rate.
+    fn mine_block(&mut self, context: &mut Context) -> MinerResult;
+
+    /// Releases what is due. Called when the attack starts, after each block, and periodically.
+    fn release_blocks(&mut self, context: &mut Context) -> MinerResult;
+
+    /// Called once, at the configured end.
+    fn finish_attack(&mut self, _context: &mut Context) -> MinerResult {
+        Ok(())
+    }
+
+    /// Returns whether the attack is over before its configured end.
+    fn is_complete(&self) -> bool {
+        false
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Waiting,
+    Attacking,
+    Finished,
+}
+
+/// A node whose hash rate follows a [`Strategy`].
+///
+/// It announces its releases on every link, so a host reaches many nodes by giving the engine a
+/// large `outbound_peer_count`.
+pub struct MaliciousMiner {
+    context: Context,
+    attack: Box<dyn Attack>,
+    config: MinerConfig,
+    hash_rate: f64,
+    random: ChaCha8Rng,
+    phase: Phase,
+    next_block_time: Duration,
+    next_poll_time: Duration,
+}
+
+impl MaliciousMiner {
+    /// Wraps `engine`, whose own `hash_rate` is zero. `hash_rate` is in hashes per second.
+    pub fn new(
+        engine: Engine,
+        genesis: &Genesis,
+        config: MinerConfig,
+        hash_rate: f64,
+        setup: Setup,
+    ) -> Self {
+        let attack: Box<dyn Attack> = match config.strategy.clone() {
+            Strategy::PrivateFork(fork) => Box::new(private_fork::PrivateFork::new(fork)),
+            Strategy::Censor => Box::new(censor::Censor::new(false)),
+            Strategy::Withhold => Box::new(censor::Censor::new(true)),
+            Strategy::Flip => Box::<flip::Flip>::default(),
+            Strategy::Restart => Box::<restart::Restart>::default(),
+            Strategy::Bush => Box::new(bush::Bush::new(1)),
+            Strategy::EarlyPublish => Box::new(bush::Bush::new(bush::EARLY_CHAIN_LENGTH)),
+            Strategy::Decoy => Box::<decoy::Decoy>::default(),
+            Strategy::Stall => Box::<stall::Stall>::default(),
+            Strategy::Flood { premined_block_count } => {
+                Box::new(flood::Flood::new(premined_block_count))
+            }
+        };
+        let mut random = ChaCha8Rng::from_seed(setup.random_seed);
+        let mut context = Context::new(engine, genesis, hash_rate, setup.origin, random.random());
+        context.sends_dead_headers =
+            matches!(&config.strategy, Strategy::PrivateFork(fork) if fork.sends_dead_headers);
+        Self {
+            context,
+            attack,
+            config,
+            hash_rate,
+            random,
+            phase: Phase::Waiting,
+            next_block_time: Duration::MAX,
+            next_poll_time: Duration::ZERO,
+        }
+    }
+
+    /// Queues transactions for the next blocks of a private fork. They are never relayed, so they
+    /// exist only on that branch.
+    pub fn add_private_transactions(&mut self, transactions: Vec<Transaction>) {
+        self.context.private_transactions.extend(transactions);
+    }
+
+    fn schedule_block(&mut self, previous_time: Duration) {
+        let interval = -(1.0 - self.random.random::<f64>()).ln() / self.context.block_rate;
+        let interval = Duration::try_from_secs_f64(interval).unwrap_or(Duration::MAX);
+        self.next_block_time = previous_time.saturating_add(interval);
+    }
+
+    fn set_phase(&mut self, phase: Phase) {
+        self.phase = phase;
+        if self.config.mines_honestly_when_idle {
+            let hash_rate = if phase == Phase::Attacking { 0.0 } else { self.hash_rate };
+            self.context.engine.set_hash_rate(self.context.now, hash_rate);
+        }
+    }
+
+    fn advance_attack(&mut self) -> MinerResult {
+        let (now, origin) = (self.context.now, self.context.origin);
+        let start_time = origin + self.config.start;
+        let end_time = self.config.end.map_or(Duration::MAX, |end| origin + end);
+        if self.next_poll_time.is_zero() {
+            self.set_phase(Phase::Waiting);
+        }
+        if self.phase == Phase::Waiting && now >= start_time {
+            self.set_phase(Phase::Attacking);
+            self.context.start_attack(start_time);
+            self.schedule_block(start_time);
+        }
+        while self.phase == Phase::Attacking {
+            self.attack.release_blocks(&mut self.context)?;
+            if self.attack.is_complete() {
+                self.set_phase(Phase::Finished);
+            } else if self.next_block_time <= now.min(end_time) {
+                self.context.mining_time = self.next_block_time;
+                self.attack.mine_block(&mut self.context)?;
+                self.schedule_block(self.next_block_time);
+            } else if now >= end_time {
+                self.attack.finish_attack(&mut self.context)?;
+                self.set_phase(Phase::Finished);
+            } else {
+                break;
+            }
+        }
+        self.context.replay_releases();
+        let poll_time = now + (self.context.delay / POLLS_PER_DELAY).max(MIN_POLL_INTERVAL);
+        self.next_poll_time = match self.phase {
+            Phase::Waiting => start_time,
+            Phase::Attacking => poll_time.min(self.next_block_time).min(end_time),
+            Phase::Finished if self.context.has_pending_replays() => poll_time,
+            Phase::Finished => Duration::MAX,
+        };
+        Ok(())
+    }
+}
+
+impl Protocol for MaliciousMiner {
+    fn handle_input(&mut self, now: Duration, input: Input) -> MinerResult {
+        self.context.now = now;
+        let finalized_height = self.context.get_dag().get_checkpoint().height;
+        self.context.forward_input(input)?;
+        let has_checkpoint = self.context.get_dag().get_checkpoint().height > finalized_height;
+        if now >= self.next_poll_time || has_checkpoint {
+            self.advance_attack()?;
+        }
+        Ok(())
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.context.collect_outputs();
+        self.context.outputs.pop_front()
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.context.engine.get_deadline().min(self.next_poll_time)
+    }
+
+    fn get_engine(&mut self) -> &mut Engine {
+        &mut self.context.engine
+    }
+}
+
+impl Adversary for MaliciousMiner {
+    fn poll_report(&mut self) -> Option<Report> {
+        self.context.reports.pop_front()
+    }
+}

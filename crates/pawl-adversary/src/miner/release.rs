@@ -1,0 +1,128 @@
+//! Publishes the miner's blocks and measures the effect.
+
+use std::{collections::HashSet, mem, sync::Arc, time::Duration};
+
+use pawl_certificate::BlockId;
+use pawl_engine::{Announcement, MAX_FRAME_MESSAGES, Message, Output, Protocol};
+
+use super::{
+    MinerResult,
+    context::{Context, Fork},
+};
+use crate::{Activity, Release};
+
+/// Further announcements of a released tip.
+pub(super) struct Replay {
+    pub tip: BlockId,
+    pub next_time: Duration,
+    pub interval: Duration,
+    pub remaining_count: u32,
+}
+
+impl Context {
+    /// Publishes the blocks of `fork`, which then continues from its tip.
+    pub fn release_fork(&mut self, fork: &mut Fork) -> MinerResult {
+        let Fork { base, blocks } = mem::replace(fork, Fork::new(fork.get_tip()));
+        let (Some(first), Some(&tip)) = (blocks.first(), blocks.last()) else { return Ok(()) };
+        let (fork_point, branch_root) = self.find_fork_point(base)?;
+        let public_tip = self.get_dag().get_tip();
+        let rival_weight = self.measure_rival_weight(fork_point)?;
+        let is_live = self.is_extendable(base)?;
+
+        self.collect_outputs();
+        for id in &blocks {
+            let Some(own) = self.own_blocks.get_mut(&id.hash) else { continue };
+            own.is_released = true;
+            if is_live {
+                self.engine.submit_block(self.now, &own.block)?;
+            }
+        }
+        self.collect_outputs_without_announcements();
+        self.announce_blocks(&self.list_leaves(&blocks));
+
+        let block_count = blocks.len() as u64;
+        let branch_weight = self.get_weight(&branch_root.unwrap_or(first.hash))?;
+        let release = Release {
+            fork_point,
+            tip,
+            block_count,
+            fork_weight: branch_weight.max(block_count),
+            rival_weight,
+            rival_depth: public_tip.height.saturating_sub(fork_point.height),
+            displaced_depth: public_tip.height - self.find_fork_point(public_tip)?.0.height,
+            finalized_height: self.get_dag().get_checkpoint().height,
+            is_live,
+            peer_count: self.peers.len(),
+        };
+        self.report_activity(Activity::Released(release));
+        Ok(())
+    }
+
+    /// Returns [`Release::rival_weight`] for the pivot block `fork_point`.
+    pub fn measure_rival_weight(&self, fork_point: BlockId) -> MinerResult<u64> {
+        if self.is_extendable(fork_point)? {
+            return Ok(self.get_rival(fork_point)?.map_or(0, |rival| rival.weight));
+        }
+        let (dag, mut weight) = (self.get_dag(), 0);
+        for height in fork_point.height + 1..=dag.get_tip().height {
+            if let Some(hash) = dag.get_pivot_hash(height)? {
+                weight += dag.get_epoch(&hash)?.map_or(0, |epoch| epoch.len() as u64);
+            }
+        }
+        Ok(weight)
+    }
+
+    pub fn has_pending_replays(&self) -> bool {
+        !self.replays.is_empty()
+    }
+
+    pub fn replay_releases(&mut self) {
+        for mut replay in mem::take(&mut self.replays) {
+            if replay.next_time <= self.now && replay.remaining_count > 0 {
+                self.announce_blocks(&[replay.tip]);
+                let peer_count = self.peers.len();
+                self.report_activity(Activity::Replayed { tip: replay.tip, peer_count });
+                replay.next_time = self.now + replay.interval;
+                replay.remaining_count -= 1;
+            }
+            if replay.remaining_count > 0 {
+                self.replays.push(replay);
+            }
+        }
+    }
+
+    /// Returns the `blocks` that are not the parent of another. Peers fetch the rest.
+    fn list_leaves(&self, blocks: &[BlockId]) -> Vec<BlockId> {
+        let own_blocks = blocks.iter().filter_map(|id| self.own_blocks.get(&id.hash));
+        let parents: HashSet<_> = own_blocks.map(|own| own.block.header.parent_hash).collect();
+        let leaves: Vec<_> = blocks.iter().filter(|id| !parents.contains(&id.hash)).collect();
+        // Sibling leaves arrive without a fetch only if their parent is announced before them.
+        if leaves.len() > 1 { blocks.to_vec() } else { leaves.into_iter().copied().collect() }
+    }
+
+    fn announce_blocks(&mut self, blocks: &[BlockId]) {
+        let announcements: Vec<Message> = blocks
+            .iter()
+            .filter_map(|id| self.own_blocks.get(&id.hash))
+            .map(|own| Announcement::new(own.block.header.clone(), &own.block.transactions))
+            .map(|announcement| Message::Announce(Arc::new(announcement)))
+            .collect();
+        for &connection in &self.peers {
+            for frame in announcements.chunks(MAX_FRAME_MESSAGES) {
+                self.outputs.push_back(Output::Send { connection, messages: frame.to_vec() });
+            }
+        }
+    }
+
+    fn collect_outputs_without_announcements(&mut self) {
+        while let Some(mut output) = self.engine.poll_output() {
+            if let Output::Send { messages, .. } = &mut output {
+                messages.retain(|message| !matches!(message, Message::Announce(_)));
+                if messages.is_empty() {
+                    continue;
+                }
+            }
+            self.outputs.push_back(output);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! New forks of one block, each released just before the previous one becomes eligible.
+
+use std::collections::VecDeque;
+
+use pawl_certificate::BlockId;
+
+use super::{
+    Attack, MinerResult,
+    context::{Context, Fork},
+};
+
+/// Unreleased forks, in the order of their release.
+#[derive(Default)]
+pub(super) struct ForkQueue(pub VecDeque<Fork>);
+
+impl ForkQueue {
+    /// Extends the first fork that would be too light at its release. Returns whether there is one.
+    pub fn extend_light_fork(&mut self, context: &mut Context) -> MinerResult<bool> {
+        let Some(mut base) = self.0.front().map(|fork| fork.base) else { return Ok(false) };
+        let (rival_weight, mut remaining_delay) = match context.get_rival(base)? {
+            Some(rival) => (rival.weight, rival.remaining_delay),
+            None => (0, context.delay),
+        };
+        let mut target_weight = rival_weight as f64;
+        for fork in &mut self.0 {
+            if fork.base != base {
+                (base, target_weight) = (fork.base, 0.0);
+            }
+            // The margin is one standard deviation of the honest block count, plus those in transit.
+            let honest_count = context.estimate_honest_blocks(remaining_delay);
+            target_weight += honest_count + honest_count.sqrt() + 3.0;
+            if (context.count_effective_blocks(&fork.blocks)? as f64) < target_weight {
+                return context.extend_fork(fork).map(|()| true);
+            }
+            remaining_delay = context.delay;
+        }
+        Ok(false)
+    }
+
+    pub fn start_fork(&mut self, context: &mut Context, base: BlockId) -> MinerResult {
+        context.extend_fork(self.0.push_back_mut(Fork::new(base)))
+    }
+
+    /// Releases the first fork if it is due and heavier than its rival, and returns it as it was.
+    pub fn release_first_fork(&mut self, context: &mut Context) -> MinerResult<Option<Fork>> {
+        let Some(fork) = self.0.front() else { return Ok(None) };
+        let weight = context.count_effective_blocks(&fork.blocks)?;
+        let rival = context.get_rival(fork.base)?;
+        let is_due = rival.is_some_and(|rival| rival.is_due && weight > rival.weight);
+        let Some(fork) = self.0.pop_front_if(|_| is_due) else { return Ok(None) };
+        context.release_fork(&mut fork.clone())?;
+        Ok(Some(fork))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Restart {
+    root: Option<BlockId>,
+    forks: ForkQueue,
+}
+
+impl Attack for Restart {
+    fn mine_block(&mut self, context: &mut Context) -> MinerResult {
+        let root = match self.root {
+            Some(root) if context.is_extendable(root)? => root,
+            _ => {
+                self.forks.0.clear();
+                *self.root.insert(context.get_dag().get_tip())
+            }
+        };
+        if !self.forks.extend_light_fork(context)? {
+            self.forks.start_fork(context, root)?;
+        }
+        Ok(())
+    }
+
+    fn release_blocks(&mut self, context: &mut Context) -> MinerResult {
+        self.forks.release_first_fork(context).map(drop)
+    }
+}

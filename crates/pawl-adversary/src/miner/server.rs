@@ -1,0 +1,103 @@
+//! Answers requests for released blocks that the wrapped engine does not hold.
+
+use pawl_certificate::{BlockId, Hash, Header};
+use pawl_chain::{Block, MAX_BLOCK_TRANSACTION_BYTES, Transaction};
+use pawl_engine::{Input, Message, Output, Protocol, Request, Response};
+
+use super::{MinerResult, context::Context};
+use crate::Activity;
+
+impl Context {
+    /// Passes `input` to the engine, without the requests that the miner answers itself.
+    pub fn forward_input(&mut self, mut input: Input) -> MinerResult {
+        match &mut input {
+            Input::Disconnected { connection } => {
+                self.peers.remove(connection);
+            }
+            Input::Received { connection, messages } => {
+                for message in std::mem::take(messages) {
+                    if matches!(message, Message::Hello(_)) {
+                        self.peers.insert(*connection);
+                    }
+                    if let Message::Request { id, request } = &message
+                        && let Some(response) = self.answer_request(request)?
+                    {
+                        let messages = vec![Message::Response { id: *id, response }];
+                        self.outputs.push_back(Output::Send { connection: *connection, messages });
+                    } else {
+                        messages.push(message);
+                    }
+                }
+            }
+            _ => {}
+        }
+        self.engine.handle_input(self.now, input)
+    }
+
+    fn get_released_block(&self, hash: &Hash) -> Option<&Block> {
+        self.own_blocks.get(hash).filter(|own| own.is_released).map(|own| &own.block)
+    }
+
+    fn answer_request(&mut self, request: &Request) -> MinerResult<Option<Response>> {
+        let subject = match request {
+            Request::Certificates { .. } => None,
+            Request::Epochs { target, .. } | Request::Past { target } => Some(target),
+            Request::Bodies { hashes } => hashes.first(),
+            Request::BlockTransactions { hash, .. } => Some(hash),
+        };
+        let Some((hash, block)) =
+            subject.and_then(|hash| Some((hash, self.get_released_block(hash)?)))
+        else {
+            return Ok(None);
+        };
+        if self.get_dag().get_status(hash)?.is_some() {
+            return Ok(None);
+        }
+        Ok(match request {
+            Request::Certificates { .. } | Request::Past { .. } => None,
+            Request::Epochs { target, locator } => Some(self.answer_epochs(*target, locator)),
+            Request::Bodies { hashes } => Some(self.answer_bodies(hashes)),
+            Request::BlockTransactions { indexes, .. } => {
+                let get_transaction = |&index| block.transactions.get(index as usize).cloned();
+                let transactions: Option<_> = indexes.iter().map(get_transaction).collect();
+                self.report_activity(Activity::DeadBodiesServed { block_count: 1 });
+                Some(transactions.map_or(Response::Unavailable, Response::BlockTransactions))
+            }
+        })
+    }
+
+    fn answer_epochs(&self, target: Hash, locator: &[BlockId]) -> Response {
+        let is_known = |hash: Hash| locator.iter().any(|block| block.hash == hash);
+        let mut headers: Vec<&Header> = Vec::new();
+        let mut hash = target;
+        while let Some(block) = self.get_released_block(&hash).filter(|_| !is_known(hash)) {
+            headers.push(&block.header);
+            hash = block.header.parent_hash;
+        }
+        // The locator is sparse, so it can omit a fork point above the requester's checkpoint.
+        let is_above_checkpoint = headers
+            .last()
+            .zip(locator.last())
+            .is_some_and(|(first_header, checkpoint)| first_header.height > checkpoint.height + 1);
+        if !(is_known(hash) || is_above_checkpoint || self.sends_dead_headers) {
+            return Response::NoCommonAncestor;
+        }
+        let limit = self.parameters.max_epoch_blocks as usize;
+        Response::Headers(headers.into_iter().rev().take(limit).cloned().collect())
+    }
+
+    fn answer_bodies(&mut self, hashes: &[Hash]) -> Response {
+        let mut byte_count = 0;
+        let bodies: Vec<Vec<Transaction>> = hashes
+            .iter()
+            .map_while(|hash| self.get_released_block(hash))
+            .take_while(|block| {
+                byte_count += block.transactions.iter().map(|t| t.get_byte_count()).sum::<usize>();
+                byte_count <= MAX_BLOCK_TRANSACTION_BYTES
+            })
+            .map(|block| block.transactions.clone())
+            .collect();
+        self.report_activity(Activity::DeadBodiesServed { block_count: bodies.len() });
+        Response::Bodies(bodies)
+    }
+}

@@ -1,0 +1,64 @@
+//! The description of a malicious signer in a scenario.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Outside the interval from `start` to `end` the signer is honest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignerConfig {
+    #[serde(default, with = "humantime_serde")]
+    pub start: Duration,
+    /// Never if absent.
+    #[serde(default, with = "humantime_serde")]
+    pub end: Option<Duration>,
+    /// Of several behaviors that replace the same message, one is drawn for each height and round.
+    pub behaviors: Vec<Behavior>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Behavior {
+    /// Proposes two different valid checkpoints, each to one half of the members.
+    EquivocatingProposer,
+    /// Gives Prepare, Commit and Sign for every proposal that it sees, and for a made-up rival.
+    EquivocatingVoter,
+    /// Sends no proposal.
+    SilentProposer,
+    /// Sends nothing at all to other signers.
+    Silent,
+    /// Reports and proposes its pivot tip, and votes for every proposal, before the delay.
+    EarlySigner,
+    /// Sends votes whose signatures do not verify.
+    BadShares,
+    /// Reports blocks that do not exist, or none.
+    FalseReports,
+    /// Sends its messages of earlier rounds and heights again.
+    ReplayedVotes,
+    /// Shows each quorum and certificate that it aggregates to one signer only.
+    SelectiveCollector,
+    /// Opens no requirement, or one for the block that covers least.
+    UselessRequirement,
+    /// Proposes a pivot block that does not exist.
+    UnknownBlock,
+    /// Proposes a pivot block or required block that it has mined and never releases.
+    WithheldBlock,
+}
+
+impl Behavior {
+    pub const ALL: &[Self] = &[
+        Self::EquivocatingProposer,
+        Self::EquivocatingVoter,
+        Self::SilentProposer,
+        Self::Silent,
+        Self::EarlySigner,
+        Self::BadShares,
+        Self::FalseReports,
+        Self::ReplayedVotes,
+        Self::SelectiveCollector,
+        Self::UselessRequirement,
+        Self::UnknownBlock,
+        Self::WithheldBlock,
+    ];
+}
