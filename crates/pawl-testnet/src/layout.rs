@@ -1,0 +1,244 @@
+//! Derives a test network from a seed, and writes its genesis, keys, guards and configs.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use pawl_certificate::{Amount, Committee, FORMAT_VERSION, hash_value};
+use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake, Parameters};
+use pawl_finality::election::{ElectionParameters, create_genesis_committee};
+use pawl_node::{
+    NodeConfig,
+    config::{MinerConfig, RpcConfig, SignerConfig},
+    keystore::KdfCost,
+    signer_files::{create_signer_files, write_private_file},
+};
+use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::{
+    files::{create_directory, write_bytes, write_json},
+    hosts::{Hosts, get_listen_address},
+    manifest::{MANIFEST_FILE, MANIFEST_VERSION, Manifest, ManifestNode},
+};
+
+/// The genesis balance of each funded account.
+pub const ACCOUNT_BALANCE: u64 = 1_000_000_000_000;
+pub const DEFAULT_STAKE: u64 = 1_000_000_000;
+pub const MAX_NODE_COUNT: usize = 100_000;
+const MAX_ACCOUNT_COUNT: u64 = 1_000_000;
+const BOOTSTRAP_ADDRESS_COUNT: usize = 4;
+const GENESIS_FILE: &str = "genesis.json";
+const COMMITTEE_FILE: &str = "committee.json";
+const KEYSTORE_PASSWORD: &str = "test network";
+
+#[derive(Clone, Debug, Default)]
+pub struct NodeLayout {
+    /// `None` for a node without a signing key; zero for a key that has no stake yet.
+    pub stake: Option<u64>,
+    pub blocks_per_s: f64,
+    /// Nodes to dial in addition to the random ones.
+    pub extra_bootstrap_indexes: Vec<usize>,
+    pub outbound_peer_count: Option<usize>,
+}
+
+/// Everything that determines a network. Equal values give equal networks on every machine.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub seed: u64,
+    pub parameters: Parameters,
+    pub account_count: u64,
+    /// Accounts that are funded in addition to the test accounts.
+    pub extra_accounts: Vec<GenesisAccount>,
+    pub nodes: Vec<NodeLayout>,
+    pub hosts: Hosts,
+    pub base_port: u16,
+    pub checkpoint_interval: Option<Duration>,
+}
+
+/// A layout with its genesis.
+pub struct Network {
+    pub layout: Layout,
+    pub genesis: Genesis,
+    pub committee: Arc<Committee>,
+    pub manifest: Manifest,
+}
+
+/// Returns a random seed that JSON carries exactly.
+pub fn generate_seed() -> u64 {
+    rand::rng().random_range(0..1 << 53)
+}
+
+pub fn derive_signing_key(seed: u64, node_index: usize) -> BlsSecretKey {
+    BlsSecretKey::from_seed(&hash_value("pawl/test-signer", &(seed, node_index as u64)).0)
+}
+
+/// Returns the key of the funded account that owns a node's stake.
+pub fn derive_owner_key(seed: u64, node_index: usize) -> AccountKey {
+    AccountKey::from_seed(hash_value("pawl/test-owner", &(seed, node_index as u64)).0)
+}
+
+pub fn create_funded_account(key: &AccountKey) -> GenesisAccount {
+    GenesisAccount { address: key.get_address(), balance: Amount(ACCOUNT_BALANCE) }
+}
+
+pub fn format_node_name(node_index: usize) -> String {
+    format!("node-{node_index}")
+}
+
+/// Returns the directory of a node's files, relative to the network's.
+pub fn get_node_directory(node_index: usize) -> PathBuf {
+    Path::new("nodes").join(format_node_name(node_index))
+}
+
+impl Layout {
+    fn validate(&self) -> Result<()> {
+        let node_count = self.nodes.len();
+        let (base_port, port_count) = (self.base_port, self.hosts.count_ports(node_count));
+        ensure!(
+            base_port > 0 && usize::from(base_port) + port_count <= 1 << 16,
+            "base port {base_port} does not leave the {port_count} ports that each host needs"
+        );
+        ensure!(
+            self.account_count <= MAX_ACCOUNT_COUNT,
+            "the account count is {}, above {MAX_ACCOUNT_COUNT}",
+            self.account_count
+        );
+        ensure!(self.nodes.iter().any(|node| node.stake > Some(0)), "no node has stake");
+        Ok(())
+    }
+
+    fn create_genesis(&self) -> Genesis {
+        let test_keys = (0..self.account_count).into_par_iter().map(AccountKey::derive_test_key);
+        let mut accounts: Vec<_> = test_keys.map(|key| create_funded_account(&key)).collect();
+        accounts.extend_from_slice(&self.extra_accounts);
+        let signers = self.nodes.iter().enumerate();
+        let signers: Vec<_> = signers.filter_map(|(i, node)| Some((i, node.stake?))).collect();
+        let derive_owner = |node_index| derive_owner_key(self.seed, node_index);
+        accounts
+            .par_extend(signers.par_iter().map(|&(i, _)| create_funded_account(&derive_owner(i))));
+        let create_stake = |&(node_index, amount): &(usize, u64)| {
+            let owner = derive_owner(node_index).get_address();
+            let registration =
+                create_registration(&derive_signing_key(self.seed, node_index), &owner);
+            GenesisStake { owner, amount: Amount(amount), registration }
+        };
+        Genesis {
+            version: FORMAT_VERSION,
+            name: format!("testnet-{}", self.seed),
+            parameters: self.parameters.clone(),
+            accounts,
+            stakes: signers.par_iter().filter(|(_, stake)| *stake > 0).map(create_stake).collect(),
+        }
+    }
+
+    fn describe_node(&self, node_index: usize) -> ManifestNode {
+        let directory = get_node_directory(node_index);
+        let [peer_address, rpc_address] = self.hosts.get_node_addresses(node_index, self.base_port);
+        let stake = self.nodes[node_index].stake;
+        ManifestNode {
+            name: format_node_name(node_index),
+            host_index: self.hosts.get_host_index(node_index),
+            config_path: directory.join("config.toml"),
+            data_directory: directory.join("data"),
+            guard_directory: stake.map(|_| directory.join("guard")),
+            public_key: stake.map(|_| derive_signing_key(self.seed, node_index).get_public_key()),
+            log_path: directory.join("node.log"),
+            peer_address,
+            rpc_url: format!("http://{rpc_address}"),
+        }
+    }
+
+    /// Returns the previous node, which makes the network connected, and a few random ones.
+    fn select_bootstrap_indexes(&self, node_index: usize) -> Vec<usize> {
+        let node_count = self.nodes.len();
+        let seed = hash_value("pawl/test-bootstrap", &(self.seed, node_index as u64));
+        let mut random = ChaCha8Rng::from_seed(seed.0);
+        let mut indexes = self.nodes[node_index].extra_bootstrap_indexes.clone();
+        indexes.push((node_index + node_count - 1) % node_count);
+        indexes.extend((1..BOOTSTRAP_ADDRESS_COUNT).map(|_| random.random_range(0..node_count)));
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes.retain(|&index| index != node_index);
+        indexes
+    }
+
+    fn create_config(&self, node_index: usize) -> NodeConfig {
+        let node = &self.nodes[node_index];
+        let get_addresses = |index| self.hosts.get_node_addresses(index, self.base_port);
+        let [peer_address, rpc_address] = get_addresses(node_index);
+        let mut config = NodeConfig::new(Path::new("../..").join(GENESIS_FILE), "data");
+        config.network.listen_address = get_listen_address(peer_address);
+        config.network.advertised_address = Some(peer_address);
+        let bootstrap_indexes = self.select_bootstrap_indexes(node_index).into_iter();
+        config.network.bootstrap_addresses =
+            bootstrap_indexes.map(|index| get_addresses(index)[0]).collect();
+        if let Some(count) = node.outbound_peer_count {
+            config.network.outbound_peer_count = count;
+        }
+        let hash_rate = node.blocks_per_s * self.parameters.difficulty as f64;
+        config.miner = (hash_rate > 0.0).then_some(MinerConfig { hash_rate });
+        config.rpc = Some(RpcConfig { listen_address: get_listen_address(rpc_address) });
+        config.signer = node.stake.map(|_| SignerConfig {
+            keystore_file: "keystore.json".into(),
+            password_file: Some("password.txt".into()),
+            guard_directory: "guard".into(),
+            checkpoint_interval: self.checkpoint_interval,
+        });
+        config
+    }
+
+    fn write_node(&self, network_directory: &Path, node_index: usize) -> Result<()> {
+        let directory = network_directory.join(get_node_directory(node_index));
+        create_directory(&directory.join("data"))?;
+        write_bytes(&directory.join("config.toml"), self.create_config(node_index).to_toml()?)?;
+        if self.nodes[node_index].stake.is_some() {
+            write_private_file(&directory.join("password.txt"), KEYSTORE_PASSWORD.as_bytes())?;
+            let key = derive_signing_key(self.seed, node_index);
+            let [keystore, guard] = ["keystore.json", "guard"].map(|name| directory.join(name));
+            create_signer_files(&key, KEYSTORE_PASSWORD, KdfCost::Trivial, &keystore, &guard)?;
+        }
+        Ok(())
+    }
+}
+
+impl Network {
+    pub fn derive(layout: Layout) -> Result<Self> {
+        layout.validate()?;
+        let genesis = layout.create_genesis();
+        genesis.validate()?;
+        let chain_id = genesis.compute_chain_id();
+        let Parameters { seat_count, cohort_count, term_length, .. } = genesis.parameters;
+        let election = ElectionParameters { seat_count, cohort_count, term_length };
+        let committee = create_genesis_committee(chain_id, &election, &genesis.get_stake_table());
+        let node_indexes = (0..layout.nodes.len()).into_par_iter();
+        let manifest = Manifest {
+            version: MANIFEST_VERSION,
+            chain_id,
+            genesis_path: GENESIS_FILE.into(),
+            committee_path: COMMITTEE_FILE.into(),
+            account_count: layout.account_count,
+            nodes: node_indexes.map(|index| layout.describe_node(index)).collect(),
+        };
+        Ok(Self { layout, genesis, committee: Arc::new(committee), manifest })
+    }
+
+    /// Writes the files of one host's nodes, or of all. `directory` must be empty or missing.
+    pub fn write_files(&self, directory: &Path, host_index: Option<usize>) -> Result<()> {
+        create_directory(directory)?;
+        let mut entries = directory.read_dir().context("cannot list the network's directory")?;
+        ensure!(entries.next().is_none(), "{} is not empty", directory.display());
+        write_bytes(&directory.join(GENESIS_FILE), serde_json::to_vec(&self.genesis)?)?;
+        write_json(&directory.join(COMMITTEE_FILE), self.committee.get_record())?;
+        let nodes = self.manifest.nodes.par_iter().enumerate();
+        nodes
+            .filter(|(_, node)| host_index.is_none_or(|index| index == node.host_index))
+            .try_for_each(|(node_index, _)| self.layout.write_node(directory, node_index))?;
+        write_json(&directory.join(MANIFEST_FILE), &self.manifest)
+    }
+}

@@ -1,0 +1,175 @@
+//! Signs a trace and submits it to a running network.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    io::Write,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use pawl_api::StateSelector;
+use pawl_certificate::{Address, Amount, Hash};
+use pawl_chain::{AccountKey, Action, Transaction};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::{
+    clock::get_unix_time,
+    files::write_json_line,
+    manifest::Manifest,
+    rpc::FailoverClient,
+    submitter::{Outcome, Submission, Submitter},
+    trace::Transfer,
+};
+
+/// How long the first queries wait for a network that is starting.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a transfer is retried while no node accepts it.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(60);
+const CONCURRENT_QUERY_COUNT: usize = 16;
+
+/// The keys of a trace's accounts, and each sender's next nonce.
+pub struct Wallet {
+    chain_id: Hash,
+    keys: HashMap<u64, AccountKey>,
+    nonces: HashMap<u64, u64>,
+}
+
+/// One line of the output of `pawl testnet load`.
+#[derive(Serialize)]
+struct OutputLine {
+    transaction_hash: Hash,
+    recipient: Address,
+    amount: Amount,
+    /// The scheduled time, so that any delay of the generator or of a node counts as wait.
+    submitted_at_ms: u64,
+    accepted: bool,
+    is_deposit: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+pub struct LoadSummary {
+    pub accepted_count: usize,
+    pub first_error: Option<String>,
+    /// The longest time from a transfer's scheduled time to its acceptance.
+    pub max_acceptance_time: Duration,
+}
+
+impl Wallet {
+    /// Returns a wallet in which every nonce is zero.
+    pub fn new(chain_id: Hash, trace: &[Transfer]) -> Self {
+        let indexes = trace.iter().flat_map(|item| [item.sender_index, item.recipient_index]);
+        let indexes: BTreeSet<_> = indexes.collect();
+        let keys = indexes.into_par_iter().map(|index| (index, AccountKey::derive_test_key(index)));
+        let nonces = trace.iter().map(|transfer| (transfer.sender_index, 0)).collect();
+        Self { chain_id, keys: keys.collect(), nonces }
+    }
+
+    pub fn get_address(&self, account_index: u64) -> Address {
+        self.keys[&account_index].get_address()
+    }
+
+    /// Signs a transfer of the wallet's trace with its sender's next nonce.
+    pub fn sign_transfer(&mut self, transfer: &Transfer) -> Transaction {
+        let recipient = self.get_address(transfer.recipient_index);
+        let action =
+            Action::Transfer { recipient, amount: Amount(transfer.amount), memo: String::new() };
+        let nonce = self.nonces.entry(transfer.sender_index).or_default();
+        *nonce += 1;
+        self.keys[&transfer.sender_index].sign_transaction(&self.chain_id, *nonce - 1, action)
+    }
+
+    /// Signs each transfer shortly before it is due, `at_ms` after the Unix time `start`.
+    pub fn into_submissions(
+        mut self,
+        trace: &[Transfer],
+        start: Duration,
+    ) -> impl Iterator<Item = Submission> {
+        trace.iter().enumerate().map(move |(index, transfer)| Submission {
+            index,
+            unix_time: start + Duration::from_millis(transfer.at_ms),
+            transaction: self.sign_transfer(transfer),
+            entry_node_index: transfer.entry_node_index,
+        })
+    }
+
+    async fn fetch_nonces(&mut self, urls: &[&str]) -> Result<()> {
+        let mut nonces: Vec<_> = self.nonces.iter_mut().collect();
+        let chunk_size = nonces.len().div_ceil(CONCURRENT_QUERY_COUNT).max(1);
+        let (keys, chain_id) = (&self.keys, self.chain_id);
+        let fetch_chunk = async |(chunk_index, chunk): (usize, &mut [(&u64, &mut u64)])| {
+            let mut client = FailoverClient::new(urls, chunk_index)?;
+            let status =
+                client.call_any(QUERY_TIMEOUT, async |node| node.get_status().await).await?;
+            ensure!(
+                status.chain_id == chain_id,
+                "a node has the chain id {}, but the manifest has {chain_id}",
+                status.chain_id
+            );
+            for (account_index, nonce) in chunk {
+                let address = keys[account_index].get_address();
+                let account = client.call_any(QUERY_TIMEOUT, async |node| {
+                    node.get_account(address, StateSelector::Latest).await
+                });
+                **nonce = account.await?.next_nonce;
+            }
+            Ok(())
+        };
+        try_join_all(nonces.chunks_mut(chunk_size).enumerate().map(fetch_chunk)).await.map(drop)
+    }
+}
+
+/// Returns the recipient and amount of a transfer.
+pub fn get_transfer_fields(transaction: &Transaction) -> Option<(Address, Amount)> {
+    match transaction.get_body().action {
+        Action::Transfer { recipient, amount, .. } => Some((recipient, amount)),
+        _ => None,
+    }
+}
+
+/// Submits `trace` and writes one JSON line per transfer to `output`, in trace order.
+pub async fn submit_trace(
+    manifest: &Manifest,
+    trace: &[Transfer],
+    output: &mut impl Write,
+) -> Result<LoadSummary> {
+    let urls: Vec<_> = manifest.nodes.iter().map(|node| node.rpc_url.as_str()).collect();
+    let mut wallet = Wallet::new(manifest.chain_id, trace);
+    wallet.fetch_nonces(&urls).await?;
+    let submitter = Submitter::new(&urls, SUBMIT_TIMEOUT)?;
+    let mut summary =
+        LoadSummary { accepted_count: 0, first_error: None, max_acceptance_time: Duration::ZERO };
+    let (mut unwritten, mut written_count) = (BTreeMap::new(), 0);
+    let write_outcomes = |outcomes: Vec<Outcome>| {
+        for Outcome { submission, result } in outcomes {
+            let (recipient, amount) =
+                get_transfer_fields(&submission.transaction).expect("a trace holds transfers");
+            let line = OutputLine {
+                transaction_hash: submission.transaction.get_hash(),
+                recipient,
+                amount,
+                submitted_at_ms: submission.unix_time.as_millis() as u64,
+                accepted: result.is_ok(),
+                is_deposit: trace[submission.index].is_deposit,
+                error: result.err(),
+            };
+            if line.accepted {
+                let acceptance_time = get_unix_time().saturating_sub(submission.unix_time);
+                summary.max_acceptance_time = summary.max_acceptance_time.max(acceptance_time);
+                summary.accepted_count += 1;
+            } else if summary.first_error.is_none() {
+                summary.first_error = line.error.clone();
+            }
+            unwritten.insert(submission.index, line);
+        }
+        while let Some(line) = unwritten.remove(&written_count) {
+            write_json_line(output, &line)?;
+            written_count += 1;
+        }
+        Ok(output.flush()?)
+    };
+    submitter.submit_all(wallet.into_submissions(trace, get_unix_time()), write_outcomes).await?;
+    Ok(summary)
+}

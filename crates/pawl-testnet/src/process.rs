@@ -1,0 +1,116 @@
+//! Child processes that cannot outlive their launcher.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, Command, ExitStatus, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// How long a process may take to stop on SIGTERM before it is killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A child process. It is killed when dropped, and by the kernel when the thread that started it ends.
+pub struct Process(Child);
+
+impl Process {
+    /// Starts `command`, appending its output to `log_path`. Call it from the main thread.
+    #[allow(unsafe_code)]
+    pub fn spawn(mut command: Command, log_path: &Path) -> Result<Self> {
+        let log = File::options().create(true).append(true).open(log_path);
+        let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
+        // Its own process group keeps Ctrl-C from reaching the child before the launcher.
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let parent = process::getpid();
+        let bind_to_parent = move || {
+            process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            let is_parent_alive = process::getppid() == Some(parent);
+            if is_parent_alive { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+        };
+        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(bind_to_parent) };
+        let child = command.spawn();
+        Ok(Self(child.with_context(|| format!("cannot start {:?}", command.get_program()))?))
+    }
+
+    pub fn get_id(&self) -> u32 {
+        self.0.id()
+    }
+
+    pub fn get_exit_status(&mut self) -> Result<Option<ExitStatus>> {
+        Ok(self.0.try_wait()?)
+    }
+
+    /// Fails if the process has ended.
+    pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
+        if let Some(status) = self.get_exit_status()? {
+            bail!("process {} has already ended: {status}", self.get_id());
+        }
+        Ok(process::kill_process(Pid::from_child(&self.0), signal)?)
+    }
+
+    /// Sends SIGSTOP and returns once the process has stopped.
+    pub fn pause(&mut self) -> Result<()> {
+        self.send_signal(Signal::STOP)?;
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        let status = process::waitid(WaitId::Pid(Pid::from_child(&self.0)), options)?;
+        ensure!(status.is_some_and(|status| status.stopped()), "the process ended before SIGSTOP");
+        Ok(())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Both fail only if the process has already been reaped.
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Sends SIGTERM to all, and kills those that have not ended after [`STOP_TIMEOUT`].
+pub fn stop_processes(mut processes: Vec<Process>) {
+    processes.retain_mut(|process| {
+        process.send_signal(Signal::TERM).and_then(|()| process.send_signal(Signal::CONT)).is_ok()
+    });
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    while !processes.is_empty() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(20));
+        processes.retain_mut(|process| matches!(process.get_exit_status(), Ok(None)));
+    }
+}
+
+/// Installs handlers for SIGINT and SIGTERM, and returns a future that ends at the first signal.
+pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Runs `future` on the calling thread, with the soft limit on open files raised to the hard limit.
+pub fn run_to_completion<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let limit = process::getrlimit(process::Resource::Nofile);
+    let raised = process::Rlimit { current: limit.maximum, ..limit };
+    process::setrlimit(process::Resource::Nofile, raised).context("cannot raise the file limit")?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+    runtime?.block_on(future)
+}
+
+/// Returns the last line of a log, to explain why its process ended.
+pub fn read_last_log_line(log_path: &Path) -> String {
+    let bytes = fs::read(log_path).unwrap_or_default();
+    let text = String::from_utf8_lossy(&bytes);
+    let is_message = |line: &&str| !line.trim().is_empty() && !line.starts_with("note: run with");
+    text.lines().rfind(is_message).unwrap_or("no output").to_owned()
+}

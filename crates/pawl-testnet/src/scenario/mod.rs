@@ -1,0 +1,5 @@
+//! Scenarios.
+
+mod schema;
+
+pub use schema::*;

@@ -1,0 +1,186 @@
+//! The scenario file. `docs/testnet.md` is its reference. Times count from the start of the run.
+
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+
+use pawl_chain::Parameters;
+use serde::{Deserialize, Serialize};
+
+use crate::layout::DEFAULT_STAKE;
+
+pub const SCENARIO_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub version: u32,
+    pub description: String,
+    /// A run on one machine ends earlier, once all faults are over and all deposits are credited.
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+    /// How often each node records its resource usage.
+    #[serde(default = "get_default_sample_interval", with = "humantime_serde")]
+    pub sample_interval: Duration,
+    #[serde(default)]
+    pub chain: Chain,
+    #[serde(default)]
+    pub sites: Sites,
+    pub groups: BTreeMap<String, Group>,
+    pub traffic: Traffic,
+    pub consumer: Consumer,
+    #[serde(default)]
+    pub windows: BTreeMap<String, Window>,
+    /// Bounds on the report's numbers, by their dotted path.
+    #[serde(default)]
+    pub expectations: BTreeMap<String, Bounds>,
+}
+
+fn get_default_sample_interval() -> Duration {
+    Duration::from_secs(5)
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Chain {
+    #[serde(with = "humantime_serde")]
+    pub confirmation_delay: Duration,
+    #[serde(with = "humantime_serde")]
+    pub inclusion_grace: Duration,
+    #[serde(with = "humantime_serde")]
+    pub checkpoint_interval: Option<Duration>,
+    /// The rate of all miners together.
+    pub blocks_per_s: f64,
+    pub difficulty: u64,
+    pub max_epoch_blocks: u32,
+    pub seat_count: u32,
+    pub cohort_count: u32,
+    pub term_length: u64,
+    pub evidence_terms: u64,
+    pub account_count: u64,
+}
+
+impl Default for Chain {
+    fn default() -> Self {
+        let defaults = Parameters::default();
+        Self {
+            confirmation_delay: defaults.get_confirmation_delay(),
+            inclusion_grace: defaults.get_inclusion_grace(),
+            checkpoint_interval: None,
+            blocks_per_s: 2.0,
+            difficulty: defaults.difficulty,
+            max_epoch_blocks: defaults.max_epoch_blocks,
+            seat_count: defaults.seat_count,
+            cohort_count: defaults.cohort_count,
+            term_length: defaults.term_length,
+            evidence_terms: defaults.evidence_terms,
+            account_count: 10_000,
+        }
+    }
+}
+
+impl Chain {
+    pub fn to_parameters(&self) -> Parameters {
+        let to_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
+        Parameters {
+            difficulty: self.difficulty,
+            confirmation_delay_ms: to_ms(self.confirmation_delay),
+            inclusion_grace_ms: to_ms(self.inclusion_grace),
+            max_epoch_blocks: self.max_epoch_blocks,
+            seat_count: self.seat_count,
+            cohort_count: self.cohort_count,
+            term_length: self.term_length,
+            evidence_terms: self.evidence_terms,
+            ..Parameters::default()
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Sites {
+    pub names: Vec<String>,
+    /// A symmetric matrix in the order of `names`. Empty adds no latency.
+    pub round_trips_ms: Vec<Vec<u32>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Has a signing key.
+    Signer,
+    Relay,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    pub role: Role,
+    pub count: usize,
+    /// The nodes alternate between these sites; by default between all.
+    #[serde(default)]
+    pub sites: Vec<String>,
+    /// A signer's mean genesis stake. Zero gives a key that a `lock_stake` fault can register.
+    #[serde(default = "get_default_stake")]
+    pub stake: u64,
+    /// The Zipf exponent of the stake within the group. Zero is equal stake.
+    #[serde(default)]
+    pub stake_skew: f64,
+    /// The group's share of `chain.blocks_per_s`, split equally.
+    #[serde(default)]
+    pub hash_share: f64,
+    /// The nodes also bootstrap from this group.
+    pub bootstrap_group: Option<String>,
+    /// Relay links that each node dials; by default as many as `pawl node` does.
+    pub outbound_peer_count: Option<usize>,
+}
+
+fn get_default_stake() -> u64 {
+    DEFAULT_STAKE
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    /// The groups whose nodes receive the transfers.
+    pub entry_groups: Vec<String>,
+    /// Replaces generated traffic. Relative to the scenario file.
+    pub trace: Option<PathBuf>,
+    #[serde(default, with = "humantime_serde")]
+    pub duration: Duration,
+    #[serde(default)]
+    pub deposits_per_hour: f64,
+    pub peak: Option<Peak>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peak {
+    #[serde(with = "humantime_serde")]
+    pub start: Duration,
+    #[serde(with = "humantime_serde")]
+    pub end: Duration,
+    pub factor: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Consumer {
+    /// The exchange reads from the first node of this group, and fails over to the next ones.
+    pub group: String,
+}
+
+/// An interval for which the report repeats its measurements.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Window {
+    #[serde(with = "humantime_serde")]
+    pub start: Duration,
+    #[serde(with = "humantime_serde")]
+    pub end: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bounds {
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}

@@ -1,0 +1,272 @@
+//! Submits transactions on schedule, whatever the nodes' response times, and fails over.
+//!
+//! A lost transaction blocks all later nonces of its sender. So a node's acceptance is remembered
+//! until that node has had time to relay it, and is repeated elsewhere if the node fails before.
+
+use std::{collections::VecDeque, time::Duration};
+
+use anyhow::{Result, ensure};
+use pawl_api::{ErrorCode, RpcError, limits::MAX_SENT_TRANSACTIONS};
+use pawl_chain::Transaction;
+use pawl_client::{Client, ClientError};
+use tokio::task::JoinSet;
+
+use crate::clock::{get_unix_time, sleep_until};
+
+/// A node that takes longer to answer counts as down until it answers a probe.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node that still answers this long after an acceptance has relayed the transaction.
+const RELAY_TIME: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a transaction that cannot take effect is offered; the node may be behind.
+const MAX_INAPPLICABLE_COUNT: u32 = 40;
+
+#[derive(Clone)]
+pub struct Submission {
+    /// The caller's name for it.
+    pub index: usize,
+    pub unix_time: Duration,
+    pub transaction: Transaction,
+    /// Taken modulo the number of nodes.
+    pub entry_node_index: usize,
+}
+
+/// The one result of a submission.
+pub struct Outcome {
+    pub submission: Submission,
+    /// The index of the node that accepted it, or the last error.
+    pub result: Result<usize, String>,
+}
+
+struct Attempt {
+    submission: Submission,
+    /// The node to try next.
+    node_index: usize,
+    inapplicable_count: u32,
+    /// Whether its outcome has been reported.
+    was_accepted: bool,
+}
+
+struct Node {
+    client: Client,
+    queue: Vec<Attempt>,
+    /// One request at a time bounds the connections, and batches what arrives meanwhile.
+    is_busy: bool,
+    /// The error that took it out of use.
+    failure: Option<String>,
+    /// Accepted transactions that may not have left the node, with their acceptance times.
+    unrelayed: VecDeque<(Duration, Attempt)>,
+    has_probe_scheduled: bool,
+}
+
+struct Response {
+    node_index: usize,
+    request_time: Duration,
+    /// Empty for a probe.
+    attempts: Vec<Attempt>,
+    result: Result<Vec<Option<RpcError>>, ClientError>,
+}
+
+pub struct Submitter {
+    nodes: Vec<Node>,
+    /// How long after its scheduled time a transaction is given up.
+    timeout: Duration,
+    requests: JoinSet<Response>,
+    retries: VecDeque<(Duration, Attempt)>,
+    probes: VecDeque<(Duration, usize)>,
+    /// The nodes that may have something to send.
+    ready_indexes: Vec<usize>,
+    /// Attempts that are neither refused nor known to be relayed.
+    open_count: usize,
+    outcomes: Vec<Outcome>,
+}
+
+impl Submitter {
+    pub fn new(urls: &[&str], timeout: Duration) -> Result<Self> {
+        ensure!(!urls.is_empty(), "there is no entry node");
+        let create_node = |url: &&str| {
+            Ok(Node {
+                client: Client::with_timeout(url, REQUEST_TIMEOUT)?,
+                queue: Vec::new(),
+                is_busy: false,
+                failure: None,
+                unrelayed: VecDeque::new(),
+                has_probe_scheduled: false,
+            })
+        };
+        Ok(Self {
+            nodes: urls.iter().map(create_node).collect::<Result<_>>()?,
+            timeout,
+            requests: JoinSet::new(),
+            retries: VecDeque::new(),
+            probes: VecDeque::new(),
+            ready_indexes: Vec::new(),
+            open_count: 0,
+            outcomes: Vec::new(),
+        })
+    }
+
+    /// Submits each of `submissions`, which are sorted by time, and reports one outcome for each.
+    pub async fn submit_all(
+        mut self,
+        submissions: impl Iterator<Item = Submission>,
+        mut report_outcomes: impl FnMut(Vec<Outcome>) -> Result<()>,
+    ) -> Result<()> {
+        let mut submissions = submissions.peekable();
+        loop {
+            let now = get_unix_time();
+            while let Some(submission) = submissions.next_if(|next| next.unix_time <= now) {
+                let node_index = submission.entry_node_index % self.nodes.len();
+                self.open_count += 1;
+                let attempt =
+                    Attempt { submission, node_index, inapplicable_count: 0, was_accepted: false };
+                self.route_attempt(now, attempt);
+            }
+            self.start_requests(now);
+            if !self.outcomes.is_empty() {
+                report_outcomes(std::mem::take(&mut self.outcomes))?;
+            }
+            let next_time = submissions.peek().map(|next| next.unix_time);
+            if next_time.is_none() && self.open_count == 0 {
+                return Ok(());
+            }
+            let retry_time = self.retries.front().map(|(time, _)| *time);
+            let probe_time = self.probes.front().map(|(time, _)| *time);
+            let wake_time = [next_time, retry_time, probe_time].into_iter().flatten().min();
+            tokio::select! {
+                Some(response) = self.requests.join_next() => self.handle_response(response?),
+                () = sleep_until(wake_time.unwrap_or(now + RELAY_TIME)) => {}
+            }
+            while let Some(response) = self.requests.try_join_next() {
+                self.handle_response(response?);
+            }
+        }
+    }
+
+    /// Queues `attempt` at the first node, from its own, that is not down.
+    fn route_attempt(&mut self, now: Duration, mut attempt: Attempt) {
+        let node_count = self.nodes.len();
+        let mut indexes = (0..node_count).map(|step| (attempt.node_index + step) % node_count);
+        match indexes.find(|&index| self.nodes[index].failure.is_none()) {
+            Some(node_index) => {
+                attempt.node_index = node_index;
+                self.nodes[node_index].queue.push(attempt);
+                self.ready_indexes.push(node_index);
+            }
+            None => {
+                let error = self.nodes[attempt.node_index].failure.clone().unwrap_or_default();
+                self.retry_attempt(now, attempt, error);
+            }
+        }
+    }
+
+    fn retry_attempt(&mut self, now: Duration, mut attempt: Attempt, error: String) {
+        if now.saturating_sub(attempt.submission.unix_time) > self.timeout {
+            return self.refuse_attempt(attempt, error);
+        }
+        attempt.node_index = (attempt.node_index + 1) % self.nodes.len();
+        self.retries.push_back((now + RETRY_INTERVAL, attempt));
+    }
+
+    fn refuse_attempt(&mut self, attempt: Attempt, error: String) {
+        self.open_count -= 1;
+        if !attempt.was_accepted {
+            self.outcomes.push(Outcome { submission: attempt.submission, result: Err(error) });
+        }
+    }
+
+    fn start_requests(&mut self, now: Duration) {
+        while let Some((_, attempt)) = self.retries.pop_front_if(|(time, _)| *time <= now) {
+            self.route_attempt(now, attempt);
+        }
+        while let Some(node_index) = self.ready_indexes.pop() {
+            if !self.nodes[node_index].queue.is_empty() {
+                self.send_request(now, node_index);
+            }
+        }
+        while let Some((_, node_index)) = self.probes.pop_front_if(|(time, _)| *time <= now) {
+            self.nodes[node_index].has_probe_scheduled = false;
+            self.send_request(now, node_index);
+        }
+    }
+
+    /// Sends the node's queue, or a probe if it is empty, unless a request is in flight.
+    fn send_request(&mut self, request_time: Duration, node_index: usize) {
+        let node = &mut self.nodes[node_index];
+        if std::mem::replace(&mut node.is_busy, true) {
+            return;
+        }
+        let batch_size = node.queue.len().min(MAX_SENT_TRANSACTIONS);
+        let attempts: Vec<_> = node.queue.drain(..batch_size).collect();
+        let client = node.client.clone();
+        self.requests.spawn(async move {
+            let transactions: Vec<_> =
+                attempts.iter().map(|attempt| &attempt.submission.transaction).collect();
+            let result = if attempts.is_empty() {
+                client.get_status().await.map(|_| Vec::new())
+            } else {
+                let outcomes = client.send_transactions(&transactions).await;
+                outcomes.map(|outcomes| outcomes.into_iter().map(|outcome| outcome.error).collect())
+            };
+            Response { node_index, request_time, attempts, result }
+        });
+    }
+
+    fn handle_response(&mut self, response: Response) {
+        let Response { node_index, request_time, attempts, result } = response;
+        let now = get_unix_time();
+        let node = &mut self.nodes[node_index];
+        node.is_busy = false;
+        match result {
+            Ok(errors) if errors.len() == attempts.len() => {
+                node.failure = None;
+                let is_relayed = |(time, _): &mut (Duration, _)| *time + RELAY_TIME <= request_time;
+                while node.unrelayed.pop_front_if(is_relayed).is_some() {
+                    self.open_count -= 1;
+                }
+                for (attempt, error) in attempts.into_iter().zip(errors) {
+                    self.handle_answer(now, attempt, error);
+                }
+            }
+            result => {
+                let error =
+                    result.map_or_else(|error| error.to_string(), |_| "wrong length".into());
+                node.failure = Some(error.clone());
+                let unrelayed = node.unrelayed.drain(..).map(|(_, attempt)| attempt);
+                let attempts: Vec<_> =
+                    unrelayed.chain(attempts).chain(node.queue.drain(..)).collect();
+                for attempt in attempts {
+                    if now.saturating_sub(attempt.submission.unix_time) > self.timeout {
+                        self.refuse_attempt(attempt, error.clone());
+                    } else {
+                        self.route_attempt(now, attempt);
+                    }
+                }
+            }
+        }
+        self.ready_indexes.push(node_index);
+        let node = &mut self.nodes[node_index];
+        let needs_probe = node.failure.is_some() || !node.unrelayed.is_empty();
+        if needs_probe && !std::mem::replace(&mut node.has_probe_scheduled, true) {
+            self.probes.push_back((now + RELAY_TIME, node_index));
+        }
+    }
+
+    fn handle_answer(&mut self, now: Duration, mut attempt: Attempt, error: Option<RpcError>) {
+        let Some(error) = error else {
+            if !std::mem::replace(&mut attempt.was_accepted, true) {
+                let submission = attempt.submission.clone();
+                self.outcomes.push(Outcome { submission, result: Ok(attempt.node_index) });
+            }
+            return self.nodes[attempt.node_index].unrelayed.push_back((now, attempt));
+        };
+        attempt.inapplicable_count += u32::from(error.has_code(ErrorCode::InapplicableTransaction));
+        if error.has_code(ErrorCode::InvalidTransaction)
+            || attempt.inapplicable_count >= MAX_INAPPLICABLE_COUNT
+        {
+            self.refuse_attempt(attempt, error.to_string());
+        } else {
+            self.retry_attempt(now, attempt, error.to_string());
+        }
+    }
+}
