@@ -1,6 +1,6 @@
 //! Publishes the miner's blocks and measures the effect.
 
-use std::{collections::HashSet, mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::BlockId;
 use pawl_engine::{Announcement, MAX_FRAME_MESSAGES, Message, Output, Protocol};
@@ -38,7 +38,7 @@ impl Context {
             }
         }
         self.collect_outputs_without_announcements();
-        self.announce_blocks(&self.list_leaves(&blocks));
+        self.announce_blocks(self.select_announced(&blocks));
 
         let block_count = blocks.len() as u64;
         let branch_weight = self.get_weight(&branch_root.unwrap_or(first.hash))?;
@@ -91,13 +91,15 @@ impl Context {
         }
     }
 
-    /// Returns the `blocks` that are not the parent of another. Peers fetch the rest.
-    fn list_leaves(&self, blocks: &[BlockId]) -> Vec<BlockId> {
-        let own_blocks = blocks.iter().filter_map(|id| self.own_blocks.get(&id.hash));
-        let parents: HashSet<_> = own_blocks.map(|own| own.block.header.parent_hash).collect();
-        let leaves: Vec<_> = blocks.iter().filter(|id| !parents.contains(&id.hash)).collect();
-        // Sibling leaves arrive without a fetch only if their parent is announced before them.
-        if leaves.len() > 1 { blocks.to_vec() } else { leaves.into_iter().copied().collect() }
+    /// Returns the last of `blocks` if all others are in its past, because peers fetch those.
+    /// Otherwise returns all, so that sibling leaves arrive after their parent and need no fetch.
+    fn select_announced<'a>(&self, blocks: &'a [BlockId]) -> &'a [BlockId] {
+        let is_dependency = |pair: &[BlockId]| {
+            self.own_blocks.get(&pair[1].hash).is_some_and(|own| {
+                own.block.header.iter_dependencies().any(|hash| *hash == pair[0].hash)
+            })
+        };
+        if blocks.windows(2).all(is_dependency) { &blocks[blocks.len() - 1..] } else { blocks }
     }
 
     fn announce_blocks(&mut self, blocks: &[BlockId]) {

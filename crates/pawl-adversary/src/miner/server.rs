@@ -66,20 +66,38 @@ impl Context {
         })
     }
 
-    fn answer_epochs(&self, target: Hash, locator: &[BlockId]) -> Response {
-        let is_known = |hash: Hash| locator.iter().any(|block| block.hash == hash);
-        let mut headers: Vec<&Header> = Vec::new();
-        let mut hash = target;
-        while let Some(block) = self.get_released_block(&hash).filter(|_| !is_known(hash)) {
+    /// Returns the released blocks from `hash` back to, excluding, one of `locator` or of another
+    /// miner, and the hash of that block.
+    fn list_ancestors(&self, mut hash: Hash, locator: &[BlockId]) -> (Vec<&Header>, Hash) {
+        let mut headers = Vec::new();
+        while let Some(block) = self.get_released_block(&hash)
+            && locator.iter().all(|known| known.hash != hash)
+        {
             headers.push(&block.header);
             hash = block.header.parent_hash;
+        }
+        (headers, hash)
+    }
+
+    fn answer_epochs(&self, target: Hash, locator: &[BlockId]) -> Response {
+        let (headers, base_hash) = self.list_ancestors(target, locator);
+        let is_base_known = locator.iter().any(|known| known.hash == base_hash);
+        // A flood's carrier references a dead fork of the miner's own, and peers hold its parent.
+        if let [carrier, ..] = headers[..]
+            && let [reference] = carrier.references[..]
+            && let (segment, root_hash) = self.list_ancestors(reference, &[])
+            && root_hash == self.chain_id
+        {
+            return Response::Headers(
+                segment.into_iter().rev().chain([carrier]).cloned().collect(),
+            );
         }
         // The locator is sparse, so it can omit a fork point above the requester's checkpoint.
         let is_above_checkpoint = headers
             .last()
             .zip(locator.last())
             .is_some_and(|(first_header, checkpoint)| first_header.height > checkpoint.height + 1);
-        if !(is_known(hash) || is_above_checkpoint || self.sends_dead_headers) {
+        if !(is_base_known || is_above_checkpoint || self.sends_dead_headers) {
             return Response::NoCommonAncestor;
         }
         let limit = self.parameters.max_epoch_blocks as usize;

@@ -1,0 +1,6 @@
+//! Sortition, election and the certificate chain, with real signatures.
+
+mod certificate_chain;
+mod election;
+mod fixture;
+mod sortition;
