@@ -1,0 +1,94 @@
+//! P3: a certified block has been public for the confirmation delay; without a quorum, mining
+//! continues and finality does not.
+
+use std::collections::HashMap;
+
+use super::{Facts, PromiseChecker};
+use crate::{Event, Id, Promise::P3, Record, Report};
+
+#[derive(Default)]
+pub(super) struct DelayChecker {
+    mining_times_us: HashMap<Id, u64>,
+    release_times_us: HashMap<Id, u64>,
+    /// The start of each loss of quorum, with its `max_block_gap_ms`.
+    losses: Vec<(u64, u64)>,
+    restoration_times_us: Vec<u64>,
+    end_time_us: u64,
+}
+
+impl PromiseChecker for DelayChecker {
+    fn observe_record(
+        &mut self,
+        _: &Facts,
+        &Record { time_us, ref event }: &Record,
+        _: &mut Report,
+    ) {
+        self.end_time_us = self.end_time_us.max(time_us);
+        match *event {
+            Event::BlockMined { block, .. } => drop(self.mining_times_us.insert(block, time_us)),
+            Event::BlockReleased { block } => {
+                let earliest = self.release_times_us.entry(block).or_insert(time_us);
+                *earliest = time_us.min(*earliest);
+            }
+            Event::QuorumLost { max_block_gap_ms } => self.losses.push((time_us, max_block_gap_ms)),
+            Event::QuorumRestored => self.restoration_times_us.push(time_us),
+            _ => {}
+        }
+    }
+
+    fn check_history(&self, facts: &Facts, report: &mut Report) {
+        let delay_us = facts.header.confirmation_delay_ms * 1000;
+        for (&(height, _), certified) in &facts.checkpoints {
+            let Some(pivot) = certified.variants.first().map(|it| it.pivot) else { continue };
+            // The checker of P5 reports a pivot that was never mined.
+            let times = [&self.mining_times_us, &self.release_times_us];
+            let Some(&public_us) = times.iter().filter_map(|it| it.get(&pivot)).max() else {
+                continue;
+            };
+            if certified.time_us + facts.get_clock_error_us() < public_us + delay_us {
+                let age_ms = certified.time_us.saturating_sub(public_us) / 1000;
+                let message = format!(
+                    "pivot {pivot} at height {height} was certified {age_ms} ms after it became \
+                     public, below the delay of {} ms",
+                    facts.header.confirmation_delay_ms
+                );
+                report.add_violation(P3, message);
+            }
+        }
+        for &(start_us, max_block_gap_ms) in &self.losses {
+            let later = self.restoration_times_us.iter().filter(|&&time_us| time_us >= start_us);
+            let end_us = later.min().copied().unwrap_or(self.end_time_us);
+            check_pause(facts, start_us, end_us, report);
+            self.check_mining(start_us, end_us, max_block_gap_ms, report);
+        }
+    }
+}
+
+impl DelayChecker {
+    fn check_mining(&self, start_us: u64, end_us: u64, max_gap_ms: u64, report: &mut Report) {
+        let mining_times = self.mining_times_us.values().copied();
+        let mut times: Vec<u64> =
+            mining_times.filter(|it| (start_us..end_us).contains(it)).collect();
+        times.extend([start_us, end_us]);
+        times.sort_unstable();
+        if let Some(pair) = times.windows(2).find(|pair| pair[1] - pair[0] > max_gap_ms * 1000) {
+            let message = format!("no block was mined from {} us to {} us", pair[0], pair[1]);
+            report.add_violation(P3, message);
+        }
+    }
+}
+
+/// The height that was being signed when the quorum was lost may still be certified.
+fn check_pause(facts: &Facts, start_us: u64, end_us: u64, report: &mut Report) {
+    let find_height_at = |time_us: u64| {
+        let mut checkpoints = facts.checkpoints.iter().rev();
+        checkpoints.find(|(_, it)| it.time_us <= time_us).map_or(0, |(&(height, _), _)| height)
+    };
+    let before = find_height_at(start_us + facts.get_clock_error_us());
+    let after = find_height_at(end_us.saturating_sub(facts.get_clock_error_us()));
+    // A crash may have omitted the reports of one more height.
+    if after > before + 1 + u64::from(facts.header.may_omit_events) {
+        let message = format!("finality advanced from height {before} to {after} without a quorum");
+        report.add_violation(P3, message);
+    }
+}

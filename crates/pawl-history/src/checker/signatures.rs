@@ -1,0 +1,59 @@
+//! P4: an honest key signs one checkpoint per height, and votes for one per step of a round.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{Facts, PromiseChecker, facts::KeySet};
+use crate::{Event, Id, Promise::P4, Record, Report, VoteKind};
+
+type Step = (u64, Option<u32>, VoteKind);
+
+#[derive(Default)]
+pub(super) struct SignatureChecker {
+    votes: HashMap<Step, Vec<(Id, KeySet)>>,
+    /// Each conflict's time, key and description.
+    conflicts: Vec<(u64, Id, String)>,
+    conflicting_keys: HashSet<Id>,
+    rollback_times_us: HashMap<Id, u64>,
+}
+
+impl PromiseChecker for SignatureChecker {
+    fn observe_record(&mut self, facts: &Facts, record: &Record, _: &mut Report) {
+        match record.event {
+            Event::GuardRolledBack { key } => {
+                self.rollback_times_us.entry(key).or_insert(record.time_us);
+            }
+            Event::Signed { key, kind, height, round, checkpoint }
+                if !facts.malicious_keys.contains(&key) =>
+            {
+                let index = facts.get_key_index(key).expect("facts saw this record first");
+                let values = self.votes.entry((height, round, kind)).or_default();
+                let rival = values.iter().find(|it| it.0 != checkpoint && it.1.contains(index));
+                if let Some((rival, _)) = rival
+                    && self.conflicting_keys.insert(key)
+                {
+                    let message = format!(
+                        "key {key} released {kind:?} for {rival} and for {checkpoint} at height \
+                         {height}, round {round:?}"
+                    );
+                    self.conflicts.push((record.time_us, key, message));
+                }
+                let position = values.iter().position(|(value, _)| *value == checkpoint);
+                let position = position.unwrap_or_else(|| {
+                    values.push((checkpoint, KeySet::default()));
+                    values.len() - 1
+                });
+                values[position].1.insert(index);
+            }
+            _ => {}
+        }
+    }
+
+    fn check_history(&self, facts: &Facts, report: &mut Report) {
+        for (time_us, key, message) in &self.conflicts {
+            let latest_us = time_us + facts.get_clock_error_us();
+            if self.rollback_times_us.get(key).is_none_or(|&rollback_us| latest_us < rollback_us) {
+                report.add_violation(P4, message.clone());
+            }
+        }
+    }
+}

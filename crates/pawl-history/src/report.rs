@@ -1,0 +1,104 @@
+//! The checkers' verdict.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Id;
+
+/// At most this many violations of one promise are listed.
+const MAX_VIOLATIONS_PER_PROMISE: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Promise {
+    /// A block reported final is never reverted on an honest node.
+    P1,
+    /// A certificate has a quorum, extends the previous one, and an outsider can check it.
+    P2,
+    /// Only blocks confirmed for the delay are certified, and none without a quorum.
+    P3,
+    /// A signer never signs conflicting values.
+    P4,
+    /// Miners produce every block, and fork choice extends the newest checkpoint.
+    P5,
+    /// Every valid deposit becomes final.
+    P6,
+    /// A deposit is credited once, as it was sent, and only when final.
+    ExactlyOnce,
+    /// All nodes have the same committees, drawn from final stake.
+    CommitteeAgreement,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub message: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.promise, self.message)
+    }
+}
+
+/// Nearest-rank percentiles. JSON renders an infinite value as `null`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Percentiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl Percentiles {
+    /// All zero for no samples.
+    pub fn from_samples(samples: impl IntoIterator<Item = f64>) -> Self {
+        let mut sorted: Vec<f64> = samples.into_iter().collect();
+        sorted.sort_by(f64::total_cmp);
+        let get_percentile = |percent: usize| {
+            let rank = (sorted.len() * percent).div_ceil(100);
+            rank.checked_sub(1).map_or(0.0, |index| sorted[index])
+        };
+        Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Report {
+    pub violations: Vec<Violation>,
+    /// Checks that were skipped because a crash omitted an event.
+    pub unverified_count: u64,
+    pub record_count: u64,
+    pub block_count: u64,
+    pub checkpoint_height: u64,
+    pub handoff_count: u64,
+    /// Accepted deposits that were not double-spent.
+    pub deposit_count: u64,
+    /// Those of `deposit_count` that every consumer credited.
+    pub credited_count: u64,
+    pub double_spent_count: u64,
+    /// For each of `deposit_count`: the time of its first submission, and the seconds from then to
+    /// its first credit minus the confirmation delay, which are infinite without a credit.
+    pub excess_waits: Vec<(u64, f64)>,
+    /// The keys, with their seats, that signed both of the lowest pair of conflicting certificates.
+    pub guilty_members: Vec<(Id, u32)>,
+}
+
+impl Report {
+    pub fn has_passed(&self) -> bool {
+        self.violations.is_empty()
+    }
+
+    /// Returns the excess wait, in seconds, of the deposits submitted in `window_us`.
+    pub fn compute_excess_wait(&self, window_us: impl std::ops::RangeBounds<u64>) -> Percentiles {
+        let waits = self.excess_waits.iter().filter(|(time_us, _)| window_us.contains(time_us));
+        Percentiles::from_samples(waits.map(|&(_, wait)| wait))
+    }
+
+    pub(crate) fn add_violation(&mut self, promise: Promise, message: String) {
+        let listed = self.violations.iter().filter(|violation| violation.promise == promise);
+        let violation = Violation { promise, message };
+        if listed.count() < MAX_VIOLATIONS_PER_PROMISE && !self.violations.contains(&violation) {
+            self.violations.push(violation);
+        }
+    }
+}
