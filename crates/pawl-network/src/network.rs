@@ -1,0 +1,257 @@
+//! The set of a node's connections.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    io, mem,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use crate::{
+    TransportKey,
+    handshake::{Handshake, Handshakes},
+    link::{Link, PREFIX_BYTES},
+    ready_queue::ReadyQueue,
+};
+
+/// Bounds the work of one poll that finds no event.
+const MAX_LINKS_PER_POLL: usize = 256;
+
+/// Names one connection. Never reused.
+pub type LinkId = u64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub max_frame_bytes: usize,
+    /// A link whose unsent frames would exceed this is closed.
+    pub max_send_queue_bytes: usize,
+    /// While the unsent and partly received frames of all links exceed this, the link that holds
+    /// the most is closed.
+    pub max_buffered_bytes: usize,
+    /// The sustained rate at which one link is read. Above zero.
+    pub max_bytes_per_second: u32,
+    /// An inbound connection is refused while this many links exist.
+    pub max_link_count: usize,
+    pub max_inbound_handshake_count: usize,
+    /// Covers the TCP and the TLS handshake.
+    pub handshake_timeout: Duration,
+    /// How long a closed link may take to deliver its queued frames.
+    pub close_timeout: Duration,
+}
+
+impl Limits {
+    pub fn new(max_frame_bytes: usize, max_bytes_per_second: u32) -> Self {
+        Self {
+            max_frame_bytes,
+            max_send_queue_bytes: 4 * max_frame_bytes,
+            max_buffered_bytes: 32 * max_frame_bytes,
+            max_bytes_per_second,
+            max_link_count: 4096,
+            max_inbound_handshake_count: 512,
+            handshake_timeout: Duration::from_secs(4),
+            close_timeout: Duration::from_secs(1),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum NetworkEvent {
+    Connected {
+        link: LinkId,
+        peer_key: TransportKey,
+        address: SocketAddr,
+        is_outbound: bool,
+    },
+    DialFailed {
+        address: SocketAddr,
+        error: io::Error,
+    },
+    Received {
+        link: LinkId,
+        frame: Vec<u8>,
+    },
+    /// Never follows [`Network::close_link`].
+    Disconnected {
+        link: LinkId,
+        error: io::Error,
+    },
+}
+
+/// Totals over all links, with length prefixes and without TLS overhead.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub sent_frames: u64,
+    pub received_bytes: u64,
+    pub received_frames: u64,
+}
+
+pub struct Network {
+    limits: Limits,
+    handshakes: Handshakes,
+    links: HashMap<LinkId, Link>,
+    next_link_id: LinkId,
+    ready_queue: Arc<ReadyQueue>,
+    /// Links whose send queue has become non-empty since the last flush.
+    unflushed_links: Vec<LinkId>,
+    /// At most one per link.
+    disconnections: VecDeque<NetworkEvent>,
+    /// The sum of `Link::get_buffered_bytes`.
+    buffered_bytes: usize,
+    traffic: Traffic,
+}
+
+impl Network {
+    /// Listens on `address` with the Ed25519 key of `seed`. Needs a Tokio runtime.
+    pub fn bind(address: SocketAddr, seed: &[u8; 32], limits: Limits) -> io::Result<Self> {
+        Ok(Self {
+            limits,
+            handshakes: Handshakes::bind(address, seed, limits)?,
+            links: HashMap::new(),
+            next_link_id: 0,
+            ready_queue: Arc::default(),
+            unflushed_links: Vec::new(),
+            disconnections: VecDeque::new(),
+            buffered_bytes: 0,
+            traffic: Traffic::default(),
+        })
+    }
+
+    pub fn get_key(&self) -> TransportKey {
+        self.handshakes.identity.key
+    }
+
+    pub fn get_listen_address(&self) -> io::Result<SocketAddr> {
+        self.handshakes.listener.local_addr()
+    }
+
+    /// Counts closing links too.
+    pub fn get_link_count(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn get_traffic(&self) -> Traffic {
+        self.traffic
+    }
+
+    /// Yields `Connected` or `DialFailed` within `handshake_timeout`.
+    pub fn dial_address(&mut self, address: SocketAddr) {
+        self.handshakes.dial_address(address);
+    }
+
+    /// Queues `frame` until [`Self::flush_links`]. Does nothing if the link is closed.
+    pub fn send_frame(&mut self, id: LinkId, frame: &[u8]) {
+        let Some(link) = self.links.get(&id).filter(|link| !link.is_closing()) else { return };
+        if link.get_queued_bytes() == 0 {
+            self.unflushed_links.push(id);
+        }
+        self.traffic.sent_frames += 1;
+        self.traffic.sent_bytes += (PREFIX_BYTES + frame.len()) as u64;
+        self.use_link(id, |link, limits| {
+            let limit = limits.max_send_queue_bytes;
+            if link.get_queued_bytes() + frame.len() > limit {
+                return Err(io::Error::other(format!("send queue exceeds {limit} bytes")));
+            }
+            link.enqueue_frame(frame);
+            Ok(())
+        });
+    }
+
+    /// Writes each link's queued frames together, without blocking.
+    pub fn flush_links(&mut self) {
+        for id in mem::take(&mut self.unflushed_links) {
+            self.use_link(id, |link, _| link.write_queue());
+        }
+    }
+
+    /// Stops receiving on the link, and closes it once its queued frames are delivered.
+    pub fn close_link(&mut self, id: LinkId) {
+        if let Some(link) = self.links.get_mut(&id) {
+            link.start_closing(self.limits.close_timeout);
+        }
+        self.disconnections.retain(
+            |event| !matches!(event, NetworkEvent::Disconnected { link, .. } if *link == id),
+        );
+    }
+
+    /// Returns the next event. Links take turns, one frame each. Writing and closing also progress
+    /// only while this is polled.
+    pub fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<NetworkEvent> {
+        while let Poll::Ready(handshake) = self.handshakes.poll_handshake(context) {
+            if let Some(event) = self.finish_handshake(handshake) {
+                return Poll::Ready(event);
+            }
+        }
+        // While this call works through the queue, a link that joins it need not wake the task.
+        self.ready_queue.owner.take();
+        for _ in 0..MAX_LINKS_PER_POLL {
+            if let Some(event) = self.disconnections.pop_front() {
+                return Poll::Ready(event);
+            }
+            let Some(id) = self.ready_queue.pop_link().or_else(|| {
+                self.ready_queue.owner.register(context.waker());
+                self.ready_queue.pop_link()
+            }) else {
+                return Poll::Pending;
+            };
+            if let Some(frame) = self.use_link(id, Link::advance_io).flatten() {
+                self.traffic.received_frames += 1;
+                self.traffic.received_bytes += (PREFIX_BYTES + frame.len()) as u64;
+                return Poll::Ready(NetworkEvent::Received { link: id, frame });
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    fn finish_handshake(&mut self, handshake: Handshake) -> Option<NetworkEvent> {
+        let Handshake { address, is_outbound, result } = handshake;
+        match result {
+            Ok((stream, peer_key))
+                if is_outbound || self.links.len() < self.limits.max_link_count =>
+            {
+                let link = self.next_link_id;
+                self.next_link_id += 1;
+                self.links.insert(link, Link::new(stream, self.ready_queue.create_waker(link)));
+                return Some(NetworkEvent::Connected { link, peer_key, address, is_outbound });
+            }
+            Err(error) if is_outbound => return Some(NetworkEvent::DialFailed { address, error }),
+            Ok(_) => tracing::debug!(%address, "inbound connection refused at max_link_count"),
+            Err(error) => tracing::debug!(%address, %error, "inbound handshake failed"),
+        }
+        None
+    }
+
+    /// Runs `operation` on the link if it exists, drops the link on an error, and enforces
+    /// `max_buffered_bytes`.
+    fn use_link<T>(
+        &mut self,
+        id: LinkId,
+        operation: impl FnOnce(&mut Link, &Limits) -> io::Result<T>,
+    ) -> Option<T> {
+        let link = self.links.get_mut(&id)?;
+        self.buffered_bytes -= link.get_buffered_bytes();
+        let result = operation(link, &self.limits);
+        self.buffered_bytes += link.get_buffered_bytes();
+        let value = result.map_err(|error| self.drop_link(id, error)).ok();
+        let limit = self.limits.max_buffered_bytes;
+        while self.buffered_bytes > limit
+            && let Some((&largest, _)) =
+                self.links.iter().max_by_key(|(_, link)| link.get_buffered_bytes())
+        {
+            self.drop_link(largest, io::Error::other(format!("link buffers exceed {limit} bytes")));
+        }
+        value
+    }
+
+    fn drop_link(&mut self, id: LinkId, error: io::Error) {
+        let Some(link) = self.links.remove(&id) else { return };
+        self.buffered_bytes -= link.get_buffered_bytes();
+        if !link.is_closing() {
+            self.disconnections.push_back(NetworkEvent::Disconnected { link: id, error });
+            self.ready_queue.owner.wake();
+        }
+    }
+}
