@@ -120,6 +120,7 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn from_seed(seed: &[u8; 32]) -> Result<Self, Error> {
+        #[allow(deprecated, reason = "links carry public data and need no post-quantum secrecy")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![ring::kx_group::X25519],

@@ -1,11 +1,17 @@
 //! Runs the engine on sockets, disk and timers.
 
 pub mod config;
+mod event_loop;
 mod hooks;
+mod json_file;
 pub mod keystore;
+mod logging;
+mod metrics;
 pub mod signer_files;
 mod startup;
 
 pub use config::NodeConfig;
 pub use hooks::{NoHooks, NodeHooks, StartContext};
+pub use json_file::read_json_file;
+pub use logging::format_state;
 pub use startup::run_node;

@@ -1,7 +1,6 @@
 //! A signer's files: keystore, password and guard.
 
 use std::{
-    fs,
     io::Write,
     path::{self, Path},
 };
@@ -12,7 +11,11 @@ use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer};
 use pawl_storage::{SqliteGuardStore, create_private_directory, sync_directory};
 use zeroize::Zeroizing;
 
-use crate::keystore::{KdfCost, Keystore};
+use crate::{
+    json_file::read_text_file,
+    keystore::{KdfCost, Keystore},
+    read_json_file,
+};
 
 /// Durably and atomically creates a file that only its owner can access. Never overwrites.
 pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
@@ -57,10 +60,20 @@ pub fn create_signer_files(
 /// Reads `password_file`, or prompts on the terminal without one.
 pub fn read_password(password_file: Option<&Path>) -> Result<Zeroizing<String>> {
     let password = match password_file {
-        Some(path) => fs::read_to_string(path)
+        Some(path) => read_text_file(path)
             .with_context(|| format!("cannot read password_file {}", path.display())),
         None => rpassword::prompt_password("Keystore password: ")
             .context("no password_file is given, and the terminal cannot prompt for a password"),
     };
     password.map(Zeroizing::new)
+}
+
+/// Reads `keystore_file` and decrypts it with the password of [`read_password`].
+pub fn unlock_keystore(
+    keystore_file: &Path,
+    password_file: Option<&Path>,
+) -> Result<(Keystore, BlsSecretKey)> {
+    let keystore: Keystore = read_json_file(keystore_file)?;
+    let key = keystore.decrypt_key(&read_password(password_file)?);
+    Ok((keystore, key.with_context(|| format!("cannot decrypt {}", keystore_file.display()))?))
 }

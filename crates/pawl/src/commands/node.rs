@@ -1,10 +1,17 @@
 //! `pawl node`.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
+
+use pawl_node::{NoHooks, run_node};
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// The node's TOML file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
 
-pub fn run(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    todo!()
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    run_node(&arguments.config, NoHooks)?;
+    Ok(ExitCode::SUCCESS)
 }
