@@ -2,6 +2,12 @@
 
 mod guard;
 mod key;
+mod record;
+mod transfer;
+mod vote;
 
-pub use guard::{GuardStore, Signer};
+pub use guard::{GuardError, GuardStore, Signer};
 pub use key::{BlsSecretKey, KeyError, SecretKey, create_registration};
+pub use record::{GUARD_VERSION, GuardRecord, GuardStatus, Position, PreparedValue, TermSignature};
+pub use transfer::{TransferError, export_guard, import_guard};
+pub use vote::{Evidence, Phase, Quorum, Statement, VerifiedQuorum, Vote};

@@ -1,8 +1,93 @@
-//! Messages between signers.
+//! Messages between signers. Rule A2.
+//!
+//! Links are authenticated, so no message names its sender. Every message has a bounded size.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{BlockId, Certificate, Checkpoint, Signature};
+use pawl_signer::{Evidence, Quorum, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoterMessage {
-    Placeholder,
+    /// To a proposer of `height`: the sender's newest eligible pivot block.
+    Report {
+        height: u64,
+        eligible: BlockId,
+    },
+    Proposal(Box<Proposal>),
+    /// A Prepare, Commit or Timeout vote. A timeout and a retransmission carry the sender's highest
+    /// prepare quorum.
+    Vote {
+        vote: Vote,
+        prepared: Option<Box<Evidence>>,
+    },
+    /// A prepare or commit quorum, from its collector.
+    Quorum(Box<Evidence>),
+    /// The reason for the sender's round, to a member in an earlier round.
+    TimeoutQuorum(Box<Quorum>),
+    /// A retransmission carries the commit quorum.
+    Sign {
+        vote: Box<SignVote>,
+        commit_quorum: Option<Box<Quorum>>,
+    },
+    /// A Sign signature on the certified checkpoint at `height`, the first of the current term.
+    Participation {
+        height: u64,
+        signature: Signature,
+    },
+    /// From a signer that is starting or recovering.
+    Query {
+        nonce: u64,
+    },
+    Answer(Box<Answer>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub round: u32,
+    pub checkpoint: Checkpoint,
+    /// The proposer's Prepare vote for `checkpoint` in `round`.
+    pub signature: Signature,
+    /// The timeout quorum of `round - 1`, unless `round` is 0.
+    pub timeout_quorum: Option<Quorum>,
+    /// Present if `checkpoint` was created in an earlier round.
+    pub prepare_quorum: Option<Quorum>,
+}
+
+/// A signature on [`Checkpoint::compute_hash`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SignVote {
+    pub checkpoint: Checkpoint,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    /// The nonce of the query.
+    pub nonce: u64,
+    /// Whether the sender has a usable guard.
+    pub has_guard: bool,
+    /// The greatest height at which the sender has made a Sign signature.
+    pub last_signed_height: u64,
+    /// The sender's newest certificate, its guard's included.
+    pub certificate: Option<Certificate>,
+    /// The newest Prepare or Commit vote that the sender has from the recipient.
+    pub vote: Option<Vote>,
+    /// The newest Sign signature that the sender has from the recipient.
+    pub sign_vote: Option<SignVote>,
+}
+
+impl VoterMessage {
+    /// Returns the height that the recipient must have reached to use this message, if any.
+    pub fn get_height(&self) -> Option<u64> {
+        match self {
+            Self::Report { height, .. } => Some(*height),
+            Self::Proposal(proposal) => Some(proposal.checkpoint.height),
+            Self::Vote { vote, .. } => Some(vote.statement.height),
+            Self::Quorum(evidence) => Some(evidence.checkpoint.height),
+            Self::TimeoutQuorum(quorum) => Some(quorum.statement.height),
+            Self::Sign { vote, .. } => Some(vote.checkpoint.height),
+            Self::Participation { height, .. } => Some(height.saturating_add(1)),
+            Self::Query { .. } | Self::Answer(_) => None,
+        }
+    }
 }

@@ -1,15 +1,18 @@
 //! One signer's part in agreement.
 
 mod message;
+mod schedule;
 
 use std::{sync::Arc, time::Duration};
 
-pub use message::VoterMessage;
+pub use message::{Answer, Proposal, SignVote, VoterMessage};
 use pawl_certificate::{
     Certificate, DoubleSignEvidence, Hash, PublicKey, SignatureScheme, VerifiedCertificate,
 };
 use pawl_signer::Signer;
+pub use pawl_signer::{Evidence, Phase, Quorum, Statement, Vote};
 use pawl_store::StoreResult;
+pub use schedule::ProposerSchedule;
 
 use crate::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
 

@@ -1,0 +1,99 @@
+//! Export and import of a guard, for moving a signer to another machine. Rule G9.
+
+use pawl_certificate::{Hash, PublicKey};
+use pawl_store::StoreError;
+use serde::Deserialize;
+
+use crate::{GUARD_VERSION, GuardRecord, GuardStatus, GuardStore};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransferError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("there is no guard to export")]
+    Missing,
+    #[error("the guard is stale: its key has made a signature that it does not record")]
+    Stale,
+    #[error("invalid guard export: {0}")]
+    Malformed(String),
+    #[error("the guard export has version {0}, but this release supports version {GUARD_VERSION}")]
+    UnsupportedVersion(u16),
+    #[error("the guard export has public_key {actual}, expected {expected}")]
+    WrongKey { actual: Box<PublicKey>, expected: Box<PublicKey> },
+    #[error("the guard export has chain_id {actual}, but the existing guard has {expected}")]
+    WrongChain { actual: Hash, expected: Hash },
+    #[error(
+        "the existing guard, at height {existing}, records a vote that the export, at height {imported}, lacks"
+    )]
+    Outdated { existing: u64, imported: u64 },
+}
+
+/// Returns the guard as JSON, after marking the stored copy as exported so that it never signs
+/// again. Repeating the call returns the same text. [`import_guard`] reverses it.
+pub fn export_guard(
+    store: &mut dyn GuardStore,
+    public_key: &PublicKey,
+) -> Result<String, TransferError> {
+    let bytes = store.load_record()?.ok_or(TransferError::Missing)?;
+    let record = GuardRecord::from_bytes(&bytes, public_key)?;
+    if record.status == GuardStatus::Stale {
+        return Err(TransferError::Stale);
+    }
+    let exported = GuardRecord { status: GuardStatus::Exported, ..record };
+    store.save_record(&exported.to_bytes())?;
+    Ok(serde_json::to_string_pretty(&exported).expect("a guard record has no map"))
+}
+
+/// Installs the output of [`export_guard`], unless `store` holds a guard that is further ahead.
+pub fn import_guard(
+    store: &mut dyn GuardStore,
+    public_key: &PublicKey,
+    json: &str,
+) -> Result<(), TransferError> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u16,
+    }
+    let json = json.trim_start_matches('\u{feff}');
+    let describe = |error: serde_json::Error| TransferError::Malformed(error.to_string());
+    let Versioned { version } = serde_json::from_str(json).map_err(describe)?;
+    if version != GUARD_VERSION {
+        return Err(TransferError::UnsupportedVersion(version));
+    }
+    let imported: GuardRecord = serde_json::from_str(json).map_err(describe)?;
+    if imported.public_key != *public_key {
+        let (actual, expected) = (Box::new(imported.public_key), Box::new(*public_key));
+        return Err(TransferError::WrongKey { actual, expected });
+    }
+    if imported.status == GuardStatus::Stale {
+        return Err(TransferError::Stale);
+    }
+    if let Some(bytes) = store.load_record()? {
+        require_successor(&GuardRecord::from_bytes(&bytes, public_key)?, &imported)?;
+    }
+    Ok(store.save_record(&GuardRecord { status: GuardStatus::Usable, ..imported }.to_bytes())?)
+}
+
+/// Checks that `imported` forbids all that `existing` forbids.
+fn require_successor(existing: &GuardRecord, imported: &GuardRecord) -> Result<(), TransferError> {
+    if let (Some(expected), Some(actual)) = (existing.chain_id, imported.chain_id)
+        && expected != actual
+    {
+        return Err(TransferError::WrongChain { actual, expected });
+    }
+    let measure_progress = |record: &GuardRecord| {
+        let term_height = record.term_signature.map(|signature| signature.height);
+        let signed_height = record.signed.as_ref().map(|signed| signed.checkpoint.height);
+        (record.height, record.get_position(), signed_height, term_height)
+    };
+    let is_identical = existing.status != GuardStatus::Stale
+        && *existing == GuardRecord { status: existing.status, ..imported.clone() };
+    let is_newer = measure_progress(imported) > measure_progress(existing)
+        && imported.get_last_signed_height() >= existing.get_last_signed_height()
+        && imported.sign_only_height.max(imported.height) >= existing.sign_only_height;
+    if is_identical || is_newer {
+        Ok(())
+    } else {
+        Err(TransferError::Outdated { existing: existing.height, imported: imported.height })
+    }
+}
