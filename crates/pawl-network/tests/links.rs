@@ -1,0 +1,214 @@
+//! Networks on loopback sockets.
+
+use std::{future::poll_fn, io::ErrorKind, net::SocketAddr, time::Duration};
+
+use pawl_network::{Limits, LinkId, Network, NetworkEvent};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::{Instant, timeout},
+};
+
+const MAX_FRAME_BYTES: usize = 1 << 20;
+const EVENT_TIMEOUT: Duration = Duration::from_secs(60);
+
+fn create_limits() -> Limits {
+    let limits = Limits::new(MAX_FRAME_BYTES, u32::MAX);
+    Limits { handshake_timeout: EVENT_TIMEOUT * 2, close_timeout: EVENT_TIMEOUT * 2, ..limits }
+}
+
+fn bind_network(limits: Limits, seed: u8) -> Network {
+    Network::bind("127.0.0.1:0".parse().unwrap(), &[seed; 32], limits).unwrap()
+}
+
+fn get_address(network: &Network) -> SocketAddr {
+    network.get_listen_address().unwrap()
+}
+
+async fn receive_event(network: &mut Network) -> NetworkEvent {
+    timeout(EVENT_TIMEOUT, poll_fn(|context| network.poll_event(context))).await.unwrap()
+}
+
+/// Returns the next event of `network`, while polling `other`, which must have none.
+async fn receive_beside(network: &mut Network, other: &mut Network) -> NetworkEvent {
+    tokio::select! {
+        biased;
+        event = receive_event(network) => event,
+        event = receive_event(other) => panic!("unexpected {event:?}"),
+    }
+}
+
+/// Returns the link's ids at the dialer and at the listener.
+async fn connect_networks(dialer: &mut Network, listener: &mut Network) -> (LinkId, LinkId) {
+    dialer.dial_address(get_address(listener));
+    match tokio::join!(receive_event(dialer), receive_event(listener)) {
+        (
+            NetworkEvent::Connected { link: outbound, peer_key, address, is_outbound: true },
+            NetworkEvent::Connected {
+                link: inbound, peer_key: dialer_key, is_outbound: false, ..
+            },
+        ) => {
+            assert_eq!((peer_key, dialer_key), (listener.get_key(), dialer.get_key()));
+            assert_eq!(address, get_address(listener));
+            (outbound, inbound)
+        }
+        events => panic!("unexpected {events:?}"),
+    }
+}
+
+/// Returns a sender, its link, and a receiver.
+async fn create_pair(sender: Limits, receiver: Limits) -> (Network, LinkId, Network) {
+    let (mut sender, mut receiver) = (bind_network(sender, 1), bind_network(receiver, 2));
+    let (link, _) = connect_networks(&mut sender, &mut receiver).await;
+    (sender, link, receiver)
+}
+
+fn expect_frame(event: NetworkEvent) -> Vec<u8> {
+    let NetworkEvent::Received { frame, .. } = event else { panic!("unexpected {event:?}") };
+    frame
+}
+
+fn expect_disconnection(event: NetworkEvent, expected_reason: &str) -> LinkId {
+    let NetworkEvent::Disconnected { link, error } = event else { panic!("unexpected {event:?}") };
+    assert!(error.to_string().contains(expected_reason), "{error}");
+    link
+}
+
+async fn wait_until_closed(socket: &mut TcpStream, network: &mut Network) {
+    let mut received = Vec::new();
+    tokio::select! {
+        _ = socket.read_to_end(&mut received) => {}
+        event = receive_event(network) => panic!("unexpected {event:?}"),
+    }
+}
+
+#[tokio::test]
+async fn key_depends_on_the_seed_alone() {
+    let [first, same, other] = [1, 1, 2].map(|seed| bind_network(create_limits(), seed).get_key());
+    assert!(first == same && first != other);
+}
+
+#[tokio::test]
+async fn frames_queued_before_a_close_arrive_in_order() {
+    let (mut sender, link, mut receiver) = create_pair(create_limits(), create_limits()).await;
+    let lengths = [0, 1, 4, 16_380, 16_384, MAX_FRAME_BYTES, 5, MAX_FRAME_BYTES, 0];
+    let frames = lengths.map(|length| Vec::from_iter((0..length).map(|index| (index % 251) as u8)));
+    frames.iter().for_each(|frame| sender.send_frame(link, frame));
+    // Input that the sender has not read must not make its close reset the connection.
+    receiver.send_frame(0, &[1; 100_000]);
+    receiver.flush_links();
+    sender.close_link(link);
+    sender.send_frame(link, b"after the close");
+    for frame in frames {
+        assert!(expect_frame(receive_beside(&mut receiver, &mut sender).await) == frame);
+    }
+    expect_disconnection(receive_beside(&mut receiver, &mut sender).await, "closed by the peer");
+}
+
+#[tokio::test]
+async fn oversized_frame_costs_the_connection() {
+    let (mut sender, link, mut receiver) = create_pair(create_limits(), create_limits()).await;
+    sender.send_frame(link, &vec![0; MAX_FRAME_BYTES + 1]);
+    sender.flush_links();
+    expect_disconnection(receive_event(&mut receiver).await, "frame has 1048577 bytes");
+    assert_eq!(receiver.get_link_count(), 0);
+}
+
+#[tokio::test]
+async fn peer_that_does_not_read_overflows_its_send_queue() {
+    let (mut sender, link, _receiver) = create_pair(create_limits(), create_limits()).await;
+    for _ in 0..256 {
+        sender.send_frame(link, &vec![0; MAX_FRAME_BYTES]);
+        sender.flush_links();
+    }
+    assert_eq!(expect_disconnection(receive_event(&mut sender).await, "send queue"), link);
+}
+
+#[tokio::test]
+async fn total_buffer_limit_closes_the_largest_link() {
+    let limits = Limits { max_buffered_bytes: 1000, ..create_limits() };
+    let (mut sender, large_link, mut receiver) = create_pair(limits, create_limits()).await;
+    let (small_link, _) = connect_networks(&mut sender, &mut receiver).await;
+    sender.send_frame(large_link, &[0; 800]);
+    sender.send_frame(small_link, &[0; 300]);
+    assert_eq!(expect_disconnection(receive_event(&mut sender).await, "link buffers"), large_link);
+    assert_eq!(sender.get_link_count(), 1);
+}
+
+#[tokio::test]
+async fn flooding_link_does_not_starve_another() {
+    let (mut sender, busy_link, mut receiver) = create_pair(create_limits(), create_limits()).await;
+    let (quiet_link, _) = connect_networks(&mut sender, &mut receiver).await;
+    (0..2000).for_each(|_| sender.send_frame(busy_link, b"busy"));
+    sender.send_frame(quiet_link, b"quiet");
+    sender.flush_links();
+    let mut busy_count = 0;
+    while expect_frame(receive_event(&mut receiver).await) != b"quiet" {
+        busy_count += 1;
+        tokio::task::yield_now().await;
+    }
+    assert!(busy_count < 1000, "{busy_count} frames came first");
+}
+
+#[tokio::test]
+async fn rate_limit_delays_frames_and_loses_none() {
+    let limits = Limits { max_bytes_per_second: 1_000_000, ..create_limits() };
+    let (mut sender, link, mut receiver) = create_pair(create_limits(), limits).await;
+    let start = Instant::now();
+    (0..14).for_each(|_| sender.send_frame(link, &[0; 100_000]));
+    sender.flush_links();
+    for _ in 0..14 {
+        expect_frame(receive_beside(&mut receiver, &mut sender).await);
+    }
+    // The last frame waits for the cost of 13, minus a burst of one second.
+    assert!(start.elapsed() >= Duration::from_millis(300));
+}
+
+#[tokio::test]
+async fn silent_sockets_time_out_in_both_directions() {
+    let handshake_timeout = Duration::from_millis(50);
+    let mut network = bind_network(Limits { handshake_timeout, ..create_limits() }, 1);
+    let mut socket = TcpStream::connect(get_address(&network)).await.unwrap();
+    wait_until_closed(&mut socket, &mut network).await;
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    network.dial_address(listener.local_addr().unwrap());
+    let event = receive_event(&mut network).await;
+    let NetworkEvent::DialFailed { error, .. } = event else { panic!("unexpected {event:?}") };
+    assert_eq!(error.kind(), ErrorKind::TimedOut);
+}
+
+#[tokio::test]
+async fn plaintext_and_silent_sockets_do_not_keep_a_peer_out() {
+    let mut network = bind_network(Limits { max_inbound_handshake_count: 1, ..create_limits() }, 1);
+    let mut plaintext = TcpStream::connect(get_address(&network)).await.unwrap();
+    plaintext.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    wait_until_closed(&mut plaintext, &mut network).await;
+
+    let mut silent = TcpStream::connect(get_address(&network)).await.unwrap();
+    let mut peer = bind_network(create_limits(), 2);
+    connect_networks(&mut peer, &mut network).await;
+    wait_until_closed(&mut silent, &mut network).await;
+}
+
+#[tokio::test]
+async fn inbound_link_above_the_limit_is_refused() {
+    let limits = Limits { max_link_count: 1, ..create_limits() };
+    let (mut dialer, _, mut listener) = create_pair(create_limits(), limits).await;
+    dialer.dial_address(get_address(&listener));
+    // In TLS 1.3 the dialer finishes first.
+    let event = receive_beside(&mut dialer, &mut listener).await;
+    assert!(matches!(event, NetworkEvent::Connected { .. }), "{event:?}");
+    expect_disconnection(receive_beside(&mut dialer, &mut listener).await, "");
+    assert_eq!(listener.get_link_count(), 1);
+}
+
+#[tokio::test]
+async fn port_is_reusable_at_once() {
+    let (mut dialer, _, listener) = create_pair(create_limits(), create_limits()).await;
+    let address = get_address(&listener);
+    drop(listener);
+    let mut listener = Network::bind(address, &[2; 32], create_limits()).unwrap();
+    expect_disconnection(receive_event(&mut dialer).await, "");
+    connect_networks(&mut dialer, &mut listener).await;
+}

@@ -1,0 +1,117 @@
+//! The chain store against the in-memory reference, and across process ends.
+
+use std::path::Path;
+
+use pawl_storage::SqliteStore;
+use pawl_store::{Batch, MemoryStore, Store, Table, Write};
+use proptest::{collection::vec, option, prelude::*, sample::select};
+use tempfile::tempdir;
+
+use crate::copy_directory;
+
+fn put_value(store: &SqliteStore, key: &[u8], value: &[u8]) {
+    let write = Write { table: Table::Bodies, key: key.into(), value: Some(value.into()) };
+    store.write(Batch { writes: vec![write] }).unwrap();
+}
+
+fn list_keys(directory: &Path) -> Vec<Vec<u8>> {
+    let entries = SqliteStore::open(directory).unwrap().scan(Table::Bodies, &[], usize::MAX);
+    entries.unwrap().into_iter().map(|(key, _)| key).collect()
+}
+
+fn generate_write() -> impl Strategy<Value = Write> {
+    let key = vec(select(&[0, 1, 255][..]), 0..3);
+    let value = option::of(prop_oneof![vec(any::<u8>(), 0..40), vec(Just(7), 0..9000)]);
+    (select(&Table::ALL[..2]), key, value).prop_map(|(table, key, value)| Write {
+        table,
+        key,
+        value,
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn reads_match_the_memory_store(
+        steps in vec((vec(generate_write(), 0..8), generate_write(), 0..6usize), 1..30)
+    ) {
+        let directory = tempdir().unwrap();
+        let mut store = SqliteStore::open(directory.path()).unwrap();
+        let reference = MemoryStore::default();
+        for (writes, Write { table, key, .. }, limit) in steps {
+            store.write(Batch { writes: writes.clone() }).unwrap();
+            reference.write(Batch { writes }).unwrap();
+            if limit == 0 {
+                store.commit_writes().unwrap();
+                drop(store);
+                store = SqliteStore::open(directory.path()).unwrap();
+            }
+            prop_assert_eq!(store.get(table, &key), reference.get(table, &key));
+            prop_assert_eq!(store.scan(table, &key, limit), reference.scan(table, &key, limit));
+        }
+    }
+}
+
+#[test]
+fn killed_process_keeps_synced_and_committed_batches() {
+    let directory = tempdir().unwrap();
+    let store = SqliteStore::open(directory.path()).unwrap();
+    put_value(&store, b"a", b"synced");
+    store.sync().unwrap();
+    assert_eq!(store.get_commit_deadline(), None);
+    assert_eq!(list_keys(copy_directory(directory.path()).path()), [b"a"]);
+
+    put_value(&store, b"b", b"committed");
+    assert!(store.get_commit_deadline().is_some());
+    store.commit_writes().unwrap();
+    // These exceed the page cache, so part of the open transaction reaches the log.
+    for key in [b"c", b"d", b"e", b"f"] {
+        put_value(&store, key, &vec![1; 2 << 20]);
+    }
+    assert_eq!(store.get(Table::Bodies, b"c").unwrap(), Some(vec![1; 2 << 20]));
+    assert_eq!(list_keys(copy_directory(directory.path()).path()), [b"a", b"b"]);
+}
+
+#[test]
+fn second_store_on_one_directory_is_refused() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("missing/data");
+    let first = SqliteStore::open(&path).unwrap();
+    let error = SqliteStore::open(&path).err().unwrap();
+    assert!(error.0.contains("locked by another process"), "{error}");
+    drop(first);
+    SqliteStore::open(&path).unwrap();
+}
+
+#[test]
+fn other_format_version_is_refused() {
+    let directory = tempdir().unwrap();
+    drop(SqliteStore::open(directory.path()).unwrap());
+    let connection = rusqlite::Connection::open(directory.path().join("chain.sqlite")).unwrap();
+    connection.pragma_update(None, "user_version", 99).unwrap();
+    drop(connection);
+    let error = SqliteStore::open(directory.path()).err().unwrap();
+    assert!(error.0.contains("format version is 99"), "{error}");
+}
+
+#[test]
+fn failed_batch_is_never_committed_in_part() {
+    let directory = tempdir().unwrap();
+    drop(SqliteStore::open(directory.path()).unwrap());
+    let connection = rusqlite::Connection::open(directory.path().join("chain.sqlite")).unwrap();
+    let trigger =
+        "CREATE TRIGGER fail BEFORE INSERT ON Blocks BEGIN SELECT RAISE(FAIL, 'full'); END";
+    connection.execute_batch(trigger).unwrap();
+    drop(connection);
+
+    let store = SqliteStore::open(directory.path()).unwrap();
+    let mut batch = Batch::default();
+    batch.put(Table::Bodies, b"a", &1);
+    batch.put(Table::Blocks, b"a", &1);
+    let error = store.write(batch).unwrap_err();
+    assert_eq!(store.sync(), Err(error.clone()));
+    assert_eq!(store.get(Table::Bodies, b"a"), Err(error));
+    drop(store);
+    assert!(list_keys(directory.path()).is_empty());
+}
