@@ -3,7 +3,7 @@
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
-    path::{self, Path, PathBuf},
+    path::{self, Component, Path, PathBuf},
     time::Duration,
 };
 
@@ -129,12 +129,16 @@ pub enum LogFormat {
     Json,
 }
 
-/// Returns `path` with the symbolic links and `..` components of its existing part resolved.
+/// Resolves the symbolic links and `..` components of an absolute `path`, which need not exist.
 fn resolve_path(path: &Path) -> PathBuf {
-    let resolved = path.ancestors().find_map(|ancestor| {
-        Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
-    });
-    resolved.unwrap_or_else(|| path.to_owned())
+    path.components().fold(PathBuf::new(), |mut resolved, component| {
+        if component == Component::ParentDir {
+            resolved.pop();
+        } else {
+            resolved.push(component);
+        }
+        resolved.canonicalize().unwrap_or(resolved)
+    })
 }
 
 impl NodeConfig {

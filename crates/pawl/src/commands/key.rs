@@ -1,10 +1,134 @@
 //! `pawl key`.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use pawl_certificate::{Address, PublicKey};
+use pawl_node::{
+    keystore::{KdfCost, Keystore},
+    read_json_file,
+    signer_files::{
+        create_signer_files, export_guard, import_guard, read_new_password, unlock_keystore,
+        write_keystore, write_private_file,
+    },
+};
+use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The signer's ERC-2335 keystore
+    #[arg(long, global = true, value_name = "FILE", default_value = "keystore.json")]
+    keystore_file: PathBuf,
+}
 
-pub fn run(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    todo!()
+#[derive(clap::Args)]
+struct Password {
+    /// Read the keystore's password from this file instead of prompting
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct Guard {
+    /// The directory of the key's signing guard
+    #[arg(long, value_name = "DIRECTORY", default_value = "guard")]
+    guard_directory: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a signing key together with its guard, and print its public key
+    New {
+        #[command(flatten)]
+        password: Password,
+        #[command(flatten)]
+        guard: Guard,
+    },
+    /// Check and copy an existing keystore. Without a guard, its signer starts with recovery
+    Import {
+        /// The ERC-2335 keystore to read
+        input_file: PathBuf,
+        #[command(flatten)]
+        password: Password,
+    },
+    /// Print the public key of a keystore
+    Show,
+    /// Write the key's consent to be staked by an account, for `pawl stake lock` or `pawl genesis`
+    Register {
+        /// The address of the account that will own the stake
+        #[arg(long, value_name = "ADDRESS")]
+        owner: Address,
+        /// The registration file to create
+        #[arg(long, value_name = "FILE", default_value = "registration.json")]
+        output: PathBuf,
+        #[command(flatten)]
+        password: Password,
+    },
+    /// Write a stopped signer's guard to a file. Its directory never signs again
+    ExportGuard {
+        /// The file to create
+        output_file: PathBuf,
+        #[command(flatten)]
+        guard: Guard,
+    },
+    /// Install an exported guard in a directory that holds none
+    ImportGuard {
+        /// The file that `export-guard` wrote
+        input_file: PathBuf,
+        #[command(flatten)]
+        guard: Guard,
+    },
+}
+
+pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> {
+    let read_public_key = || -> Result<PublicKey> {
+        Ok(read_json_file::<Keystore>(&keystore_file)?.get_public_key())
+    };
+    match command {
+        Command::New { password, guard: Guard { guard_directory } } => {
+            let password = read_new_password(password.password_file.as_deref())?;
+            let key = BlsSecretKey::from_seed(&rand::random());
+            let cost = KdfCost::Standard;
+            create_signer_files(&key, &password, cost, &keystore_file, &guard_directory)?;
+            eprintln!("Created {} and {}.", keystore_file.display(), guard_directory.display());
+            println!("{}", key.get_public_key());
+        }
+        Command::Import { input_file, password } => {
+            let (keystore, key) = unlock_keystore(&input_file, password.password_file.as_deref())?;
+            write_keystore(&keystore_file, &keystore)?;
+            eprintln!(
+                "Created {} and no guard. Stop every other node that has this key, then either \
+                 run `pawl key import-guard` or let the signer recover when it starts.",
+                keystore_file.display()
+            );
+            println!("{}", key.get_public_key());
+        }
+        Command::Show => println!("{}", read_public_key()?),
+        Command::Register { owner, output, password } => {
+            let (_, key) = unlock_keystore(&keystore_file, password.password_file.as_deref())?;
+            let registration = create_registration(&key, &owner);
+            let file = serde_json::json!({ "owner": owner, "registration": registration });
+            write_private_file(&output, format!("{file:#}\n").as_bytes())?;
+            eprintln!("Created {}. It holds no secret.", output.display());
+        }
+        Command::ExportGuard { output_file, guard: Guard { guard_directory } } => {
+            export_guard(read_public_key()?, &guard_directory, &output_file)?;
+            eprintln!(
+                "Created {}; import it once. {} will not sign again.",
+                output_file.display(),
+                guard_directory.display()
+            );
+        }
+        Command::ImportGuard { input_file, guard: Guard { guard_directory } } => {
+            import_guard(read_public_key()?, &input_file, &guard_directory)?;
+            eprintln!(
+                "Created {}. Delete {}: it is stale once the signer runs.",
+                guard_directory.display(),
+                input_file.display()
+            );
+        }
+    }
+    Ok(ExitCode::SUCCESS)
 }
