@@ -20,12 +20,18 @@ define_tables! {
     Metadata,
 
     // Block DAG.
-    /// Block hash to header and DAG record.
+    /// Block hash to arrival index.
+    BlockIndex,
+    /// Arrival index to header and DAG record.
     Blocks,
-    /// Block hash to transactions.
+    /// Arrival index to transactions, if there are any.
     Bodies,
-    /// Pivot height to the pivot block and its epoch.
+    /// Pivot height to arrival index.
     Pivot,
+    /// Page of pivot heights to the number of blocks that branch off at each.
+    SideWeights,
+    /// Arrival indices of the blocks that are not in the past of the pivot tip.
+    UnmergedBlocks,
 
     // Ledger.
     /// Address to final account.

@@ -28,7 +28,7 @@ impl Attack for Decoy {
         let eligible = dag.get_newest_eligible()?.unwrap_or(dag.get_checkpoint());
         match context.get_pivot_block(eligible.height + PARENT_OFFSET)? {
             Some(base) if self.block_count.is_multiple_of(DECOY_PERIOD) => {
-                let decoy = context.mine_empty_block(base, dag.get_leaves(MAX_REFERENCES));
+                let decoy = context.mine_empty_block(base, dag.get_leaves(MAX_REFERENCES)?);
                 context.release_fork(&mut Fork { base, blocks: vec![decoy] })
             }
             _ => self.censor.mine_block(context),

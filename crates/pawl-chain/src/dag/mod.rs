@@ -1,11 +1,30 @@
 //! The block DAG: storage, liveness, epochs, fork choice, pivot times and the inclusion rule.
 
+mod ancestry;
+mod cache;
+mod discard;
+mod fork_choice;
+mod inclusion;
+mod pivot_time;
+mod record;
+mod side_weights;
+mod storage;
+mod template;
+
 use std::{sync::Arc, time::Duration};
 
-use pawl_certificate::{BlockId, Hash, Header};
-use pawl_store::{Batch, Store, StoreResult};
+use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
-use crate::{Block, Parameters, Transaction};
+use self::{
+    ancestry::PastQuery,
+    cache::CachedTable,
+    discard::DiscardProgress,
+    record::{Clock, Index, MAX_MERGERS, Record, State},
+    side_weights::SideWeights,
+    storage::Limits,
+};
+use crate::{Block, Parameters, Transaction, has_valid_work};
 
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -14,7 +33,8 @@ pub enum BlockStatus {
     Live,
     /// The checkpoint's pivot block, or in its past.
     Final,
-    /// Neither. Kept only while it is in the past of a live, required or pinned block.
+    /// Neither, or its epoch or that of an ancestor exceeds `max_epoch_blocks`.
+    /// Kept only while it is in the past of a live, required or pinned block.
     Dead,
 }
 
@@ -57,11 +77,44 @@ pub struct BlockTemplate {
 
 /// Checks all that can be checked of a header alone: version, reference list and work.
 pub fn check_header(header: &Header, hash: &Hash, difficulty: u64) -> Result<(), BlockError> {
-    todo!()
+    // Rule W1.
+    let reference_count = header.references.len();
+    let reason = if header.version != FORMAT_VERSION {
+        format!("version is {}, expected {FORMAT_VERSION}", header.version)
+    } else if header.height == 0 {
+        "height is 0, expected at least 1".to_owned()
+    } else if reference_count > MAX_REFERENCES {
+        format!("references has {reference_count} elements, expected at most {MAX_REFERENCES}")
+    } else if !header.references.is_sorted_by(|left, right| left < right) {
+        "references is not in strictly ascending order".to_owned()
+    } else if header.references.contains(&header.parent_hash) {
+        format!("references contains parent_hash {}", header.parent_hash)
+    } else if !has_valid_work(hash, difficulty) {
+        format!("hash {hash} does not meet difficulty {difficulty}")
+    } else {
+        return Ok(());
+    };
+    Err(BlockError::Invalid(reason))
 }
 
 /// Every block whose whole past, with bodies, is present. Memory is bounded; the rest is in the store.
-pub struct Dag {}
+pub struct Dag {
+    store: Arc<dyn Store>,
+    parameters: Parameters,
+    limits: Limits,
+    state: State,
+    records: CachedTable<Index, Record>,
+    indices: CachedTable<Hash, Index>,
+    /// Height to block, from genesis to the tip.
+    pivot_chain: CachedTable<u64, Index>,
+    side_weights: SideWeights,
+    /// Changes to the tables that have no cache.
+    pending: Batch,
+    /// The host time that corresponds to `state.clock`.
+    now: Duration,
+    next_deep_reorg: Clock,
+    discard: DiscardProgress,
+}
 
 impl Dag {
     /// Resumes from `store`, or starts at the genesis block, whose hash is `chain_id`.
@@ -72,25 +125,81 @@ impl Dag {
         parameters: &Parameters,
         now: Duration,
     ) -> StoreResult<Self> {
-        todo!()
-    }
-
-    /// Credits the time since the last call to the blocks on the pivot chain. Called before any
-    /// other method whenever `now` has changed, so it is O(1) and does no IO.
-    pub fn advance_clock(&mut self, now: Duration) {
-        todo!()
-    }
-
-    /// Writes the pivot times as lower bounds, without a sync. A signer calls it every second.
-    pub fn save_clock(&mut self) -> StoreResult<()> {
-        todo!()
+        Self::open_with_limits(store, chain_id, parameters, now, Limits::default())
     }
 
     /// Stores a block, live or dead, whose parent and references are present, and updates fork
     /// choice. The caller has run [`check_header`] and verified the transactions and their root.
     /// Inserting a known block changes nothing. Writes to the store without a sync.
     pub fn insert_block(&mut self, block: &Block) -> StoreResult<Result<Insertion, BlockError>> {
-        todo!()
+        let header = &block.header;
+        let hash = header.compute_hash();
+        if let Some(status) = self.get_status(&hash)? {
+            return Ok(Ok(Insertion { status, reorg_depth: 0 }));
+        }
+        // Rule W3.
+        let mut dependencies = Vec::with_capacity(1 + header.references.len());
+        for dependency in header.iter_dependencies() {
+            match self.indices.get(*dependency)? {
+                Some(index) => dependencies.push(*index),
+                None => return Ok(Err(BlockError::MissingDependency(*dependency))),
+            }
+        }
+        let parent = self.get_record(dependencies[0])?;
+        let expected_height = parent.header.height + 1;
+        if header.height != expected_height {
+            let reason = format!("height is {}, expected {expected_height}", header.height);
+            return Ok(Err(BlockError::Invalid(reason)));
+        }
+
+        let index = self.state.next_index;
+        let mut record = Record {
+            transaction_count: block.transactions.len() as u32,
+            parent: parent.index,
+            references: dependencies[1..].to_vec(),
+            jump: self.compute_jump(&parent)?,
+            ..Record::new(index, hash, header.clone(), self.state.clock)
+        };
+        if parent.hash == self.state.checkpoint.hash || self.is_live(&parent)? {
+            record.epoch = self.compute_epoch(parent, &record.references)?;
+        }
+        let is_live = record.epoch.is_some();
+        self.link_record(record)?;
+        if !block.transactions.is_empty() {
+            self.pending.put(Table::Bodies, &index.to_be_bytes(), &block.transactions);
+        }
+        let insertion = if is_live {
+            Insertion { status: BlockStatus::Live, reorg_depth: self.add_live_block(index)? }
+        } else {
+            self.set_unmerged(index, true);
+            self.discard.is_clean = false;
+            Insertion { status: BlockStatus::Dead, reorg_depth: 0 }
+        };
+        self.write_changes()?;
+        Ok(Ok(insertion))
+    }
+
+    /// Adds the new block `record` to the tables and to the records that it depends on.
+    fn link_record(&mut self, mut record: Record) -> StoreResult<()> {
+        for dependency in record.iter_dependencies() {
+            if !self.get_record(dependency)?.is_final() {
+                self.get_record_mut(dependency)?.dependent_count += 1;
+            }
+        }
+        if let Some(epoch) = &record.epoch {
+            for &member in epoch {
+                if self.get_record(member)?.mergers.len() < MAX_MERGERS {
+                    self.get_record_mut(member)?.mergers.push(record.get_link());
+                }
+            }
+            record.next_sibling =
+                self.get_record_mut(record.parent)?.first_child.replace(record.index);
+        }
+        self.state.next_index += 1;
+        self.state.unfinalized_count += 1;
+        self.indices.put(record.hash, record.index);
+        self.records.put(record.index, record);
+        Ok(())
     }
 
     /// Moves the checkpoint to the live block `pivot`, sets the open requirement (whose block may
@@ -103,52 +212,85 @@ impl Dag {
         required_block: Option<Hash>,
         batch: &mut Batch,
     ) -> StoreResult<u64> {
-        todo!()
-    }
-
-    /// Deletes dead blocks that are in the past of no live block, required block or block in
-    /// `pinned`. Called about once a second, also during a pause; cheap when there are none.
-    pub fn discard_dead_blocks(&mut self, pinned: &[Hash]) -> StoreResult<()> {
-        todo!()
+        // Rule W8.
+        let Some(pivot) = self.find_live_record(pivot)? else {
+            let message =
+                format!("pivot {pivot} of checkpoint {checkpoint_height} is not a live block");
+            return Err(StoreError(message));
+        };
+        let checkpoint = pivot.get_id();
+        // Fork choice can write batches of its own, so it precedes every change that is final.
+        let reorg_depth = self.choose_fork(pivot, required_block)?;
+        for height in self.state.checkpoint.height + 1..=checkpoint.height {
+            if self.side_weights.get(height - 1)? > 0 {
+                self.discard.is_clean = false;
+            }
+            for index in self.get_pivot_record(height)?.iter_epoch() {
+                self.get_record_mut(index)?.checkpoint_height = Some(checkpoint_height);
+                self.state.unfinalized_count -= 1;
+            }
+        }
+        self.side_weights.prune(checkpoint.height);
+        self.state.checkpoint = checkpoint;
+        self.state.required_block = required_block;
+        self.flush_changes(batch);
+        Ok(reorg_depth)
     }
 
     pub fn get_checkpoint(&self) -> BlockId {
-        todo!()
+        self.state.checkpoint
     }
 
     pub fn get_tip(&self) -> BlockId {
-        todo!()
+        self.state.tip
     }
 
     /// `None` for a block that is unknown or was discarded.
     pub fn get_status(&self, hash: &Hash) -> StoreResult<Option<BlockStatus>> {
-        todo!()
+        self.find_record(hash)?.map(|block| self.compute_status(&block)).transpose()
     }
 
     /// The genesis block has a header of zeros at height 0.
     pub fn get_summary(&self, hash: &Hash) -> StoreResult<Option<BlockSummary>> {
-        todo!()
+        let Some(block) = self.find_record(hash)? else { return Ok(None) };
+        Ok(Some(BlockSummary {
+            header: block.header.clone(),
+            status: self.compute_status(&block)?,
+            is_pivot: block.is_pivot(),
+            checkpoint_height: block.checkpoint_height,
+            transaction_count: block.transaction_count,
+        }))
     }
 
     pub fn get_transactions(&self, hash: &Hash) -> StoreResult<Option<Vec<Transaction>>> {
-        todo!()
+        match self.find_record(hash)? {
+            None => Ok(None),
+            Some(block) if block.transaction_count == 0 => Ok(Some(Vec::new())),
+            Some(block) => self.store.load(Table::Bodies, &block.index.to_be_bytes()),
+        }
     }
 
     /// Returns the pivot block at `height`, from genesis to the tip.
     pub fn get_pivot_hash(&self, height: u64) -> StoreResult<Option<Hash>> {
-        todo!()
+        if height > self.state.tip.height {
+            return Ok(None);
+        }
+        Ok(Some(self.get_pivot_record(height)?.hash))
     }
 
     /// Returns the ancestor by parent edges at `height` (the block itself at its own height) of a
     /// live block or a pivot block. `None` for any other block and for a greater height.
     pub fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>> {
-        todo!()
+        let block = self.find_chain_record(hash)?.filter(|block| height <= block.header.height);
+        block.map(|block| Ok(self.find_ancestor(block, height)?.hash)).transpose()
     }
 
     /// Returns, in ledger order and ending with the block itself, the epoch of a live block or a
     /// pivot block. `None` for any other block.
     pub fn get_epoch(&self, hash: &Hash) -> StoreResult<Option<Vec<Hash>>> {
-        todo!()
+        self.find_chain_record(hash)?
+            .map(|block| self.collect_hashes(block.iter_epoch()))
+            .transpose()
     }
 
     /// Returns, in a topological order ending with the block itself, the part of any stored block's
@@ -158,60 +300,44 @@ impl Dag {
         hash: &Hash,
         limit: usize,
     ) -> StoreResult<Option<Vec<Hash>>> {
-        todo!()
+        let Some(block) = self.find_record(hash)? else { return Ok(None) };
+        let past = self.collect_past(&[block.index], limit, |block| Ok(block.is_final()))?;
+        past.map(|past| self.collect_hashes(past)).transpose()
     }
 
     /// Returns the newest ancestor of the live block `hash`, or the block itself, that adds at most
     /// `max_epoch_blocks` blocks to the final ledger. `None` if `hash` is not live.
     pub fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>> {
-        todo!()
-    }
-
-    /// Returns the total time for which a live block has been on this node's pivot chain.
-    pub fn get_pivot_time(&self, hash: &Hash) -> StoreResult<Option<Duration>> {
-        todo!()
-    }
-
-    /// Returns the newest live pivot block whose pivot time has reached the confirmation delay.
-    pub fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
-        todo!()
-    }
-
-    /// Returns how long it takes until the next pivot block is eligible, if the pivot chain stays.
-    pub fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>> {
-        todo!()
-    }
-
-    /// Returns the block that a proposal for the live block `pivot` should require, if any block is
-    /// overdue. O(1) amortized when none is.
-    pub fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>> {
-        todo!()
-    }
-
-    /// Returns whether a proposal for `pivot` may open a requirement for the stored block `required`,
-    /// with tolerance for lag.
-    pub fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool> {
-        todo!()
+        let Some(block) = self.find_live_record(hash)? else { return Ok(None) };
+        let mut block_count = 0;
+        let mut newest = None;
+        for height in self.state.checkpoint.height + 1..=block.header.height {
+            let ancestor = self.find_ancestor(block.clone(), height)?;
+            block_count += ancestor.iter_epoch().count();
+            if block_count > self.get_max_epoch_blocks() {
+                break;
+            }
+            newest = Some(ancestor.get_id());
+        }
+        Ok(newest)
     }
 
     /// Returns whether the stored block `hash` is final or in the past of the live block `pivot`,
     /// which is within [`Self::limit_checkpoint`].
     pub fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
-        todo!()
-    }
-
-    /// Returns the pivot tip and references to the other live tips and the required block, oldest first.
-    pub fn create_template(&self) -> StoreResult<BlockTemplate> {
-        todo!()
-    }
-
-    /// Returns up to `limit` live blocks that no other block depends on, newest first.
-    pub fn get_leaves(&self, limit: usize) -> Vec<Hash> {
-        todo!()
+        let Some(block) = self.find_record(hash)? else { return Ok(false) };
+        match self.find_live_record(pivot)? {
+            Some(pivot) => PastQuery::new(self, pivot)?.contains(&block),
+            None => Ok(block.is_final()),
+        }
     }
 
     /// Returns the number of stored blocks that are not final.
     pub fn count_unfinalized_blocks(&self) -> u64 {
-        todo!()
+        self.state.unfinalized_count
+    }
+
+    fn get_max_epoch_blocks(&self) -> usize {
+        self.parameters.max_epoch_blocks as usize
     }
 }

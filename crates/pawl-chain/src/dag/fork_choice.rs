@@ -1,0 +1,325 @@
+//! Incremental GHOST with entry blocks.
+//!
+//! A new block can change only the decision at the point where its branch leaves the pivot chain.
+//! So weights are maintained only there: in the record of each side root (a child of a pivot block
+//! that is not one itself), and summed per height in `SideWeights`. The weights inside a side
+//! branch are computed when the pivot chain moves into it.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use pawl_certificate::Hash;
+use pawl_store::StoreResult;
+
+use super::{
+    Dag,
+    ancestry::PastQuery,
+    record::{Index, Link, MAX_MERGERS, Record},
+};
+
+/// Rule W9. Interval after a deep reorg, per block of the two subtrees, before the next one.
+const REORG_INTERVAL_NS_PER_BLOCK: u64 = 250_000;
+
+/// Rule W7. The greater rank wins: the heavier subtree, then the smaller hash.
+type Rank = (u64, Reverse<Hash>);
+
+impl Dag {
+    /// Returns the number of live blocks in the subtree of a live block, itself included. Costs
+    /// time linear in that number for a block off the pivot chain.
+    pub fn get_subtree_weight(&self, hash: &Hash) -> StoreResult<Option<u64>> {
+        let Some(root) = self.find_live_record(hash)? else { return Ok(None) };
+        if root.is_pivot() {
+            return Ok(Some(self.compute_rank(&root)?.0));
+        }
+        let mut weight = 1;
+        let mut stack = Vec::from_iter(root.first_child);
+        while let Some(index) = stack.pop() {
+            let block = self.get_record(index)?;
+            stack.extend(block.next_sibling.into_iter().chain(block.first_child));
+            weight += 1;
+        }
+        Ok(Some(weight))
+    }
+
+    /// Returns the rank of a pivot block, a side root or an entry block.
+    fn compute_rank(&self, block: &Record) -> StoreResult<Rank> {
+        let height = block.header.height;
+        let weight = match block.is_pivot() {
+            true => self.state.tip.height - height + 1 + self.side_weights.sum_from(height)?,
+            false => block.weight,
+        };
+        Ok((weight, Reverse(block.hash)))
+    }
+
+    /// Updates fork choice for the new live block `index`. Returns the reorg depth.
+    pub(super) fn add_live_block(&mut self, index: Index) -> StoreResult<u64> {
+        let block = self.get_record(index)?;
+        let entry = match self.find_required_record()? {
+            Some(required) => PastQuery::new(self, block.clone())?.find_merger(&required)?,
+            None => None,
+        };
+        let mut challenge = None;
+        let mut side_root_index = None;
+        if block.header.parent_hash == self.state.tip.hash {
+            self.push_pivot_block(&block, false)?;
+        } else {
+            self.set_unmerged(index, true);
+            let side_root = self.find_side_root(block)?.get_link();
+            self.get_record_mut(side_root.index)?.weight += 1;
+            let fork_height = side_root.height - 1;
+            self.side_weights.set(fork_height, self.side_weights.get(fork_height)? + 1)?;
+            side_root_index = Some(side_root.index);
+            if self.state.entry.is_none_or(|entry| entry.height <= fork_height) {
+                challenge = Some((side_root, Some(side_root.height)));
+            }
+        }
+        let rival_entry = entry.filter(|entry| Some(*entry) != self.state.entry);
+        if let Some(entry) = rival_entry {
+            if Some(entry.index) != side_root_index {
+                self.get_record_mut(entry.index)?.weight += 1;
+            }
+            challenge = Some((entry, self.state.entry.map(|incumbent| incumbent.height)));
+        }
+        if self.state.is_fork_choice_stale {
+            return self.resume_deferred_reorg();
+        }
+        let Some((challenger, incumbent_height)) = challenge else { return Ok(0) };
+        if let Some(height) = incumbent_height {
+            let challenger_rank = self.compute_rank(&*self.get_record(challenger.index)?)?;
+            let incumbent_rank = self.compute_rank(&*self.get_pivot_record(height)?)?;
+            if challenger_rank < incumbent_rank {
+                return Ok(0);
+            }
+            if self.defer_reorg(challenger_rank.0 + incumbent_rank.0) {
+                return Ok(0);
+            }
+        }
+        if rival_entry.is_some() {
+            self.state.entry = rival_entry;
+            self.state.forced_height = self.state.forced_height.max(challenger.height);
+        }
+        self.move_pivot_chain(challenger.index)
+    }
+
+    /// Rule W9. Returns whether a reorg between subtrees of `block_count` blocks has to wait.
+    fn defer_reorg(&mut self, block_count: u64) -> bool {
+        if block_count <= self.limits.immediate_reorg_blocks {
+            return false;
+        }
+        if self.state.clock < self.next_deep_reorg {
+            self.state.is_fork_choice_stale = true;
+            return true;
+        }
+        self.next_deep_reorg = self.state.clock + block_count * REORG_INTERVAL_NS_PER_BLOCK;
+        false
+    }
+
+    /// Recomputes a stale fork choice once its interval has passed. Until then, only the tip grows.
+    fn resume_deferred_reorg(&mut self) -> StoreResult<u64> {
+        if self.state.clock < self.next_deep_reorg {
+            return Ok(0);
+        }
+        self.defer_reorg(self.state.unfinalized_count);
+        self.refresh_fork_choice()
+    }
+
+    /// Recomputes fork choice from the current checkpoint and requirement.
+    pub(super) fn refresh_fork_choice(&mut self) -> StoreResult<u64> {
+        let checkpoint = self.get_pivot_record(self.state.checkpoint.height)?;
+        self.choose_fork(checkpoint, self.state.required_block)
+    }
+
+    /// Rules W7 and I5. Updates the pivot chain for the checkpoint `root`, which is live or the
+    /// current one, and `required_block`. Returns the reorg depth.
+    pub(super) fn choose_fork(
+        &mut self,
+        root: Arc<Record>,
+        required_block: Option<Hash>,
+    ) -> StoreResult<u64> {
+        let is_stale = self.state.is_fork_choice_stale;
+        let old_tip = self.get_pivot_record(self.state.tip.height)?;
+        let root_height = root.header.height;
+        if !is_stale
+            && root.is_pivot()
+            && required_block == self.state.required_block
+            && self.state.entry.is_none_or(|entry| entry.height > root_height)
+        {
+            return Ok(0);
+        }
+        if is_stale {
+            self.state.forced_height = self.state.tip.height;
+        }
+        self.move_pivot_chain(root.index)?;
+        self.state.entry = match required_block {
+            Some(hash) => self.select_entry(root.index, &hash)?,
+            None => None,
+        };
+        let mut checked_height = root_height;
+        if let Some(entry) = self.state.entry {
+            self.move_pivot_chain(entry.index)?;
+            checked_height = entry.height;
+        }
+        for height in checked_height..self.state.forced_height.min(self.state.tip.height) {
+            if self.side_weights.get(height)? == 0 {
+                continue;
+            }
+            let best_child = self.select_child(&*self.get_pivot_record(height)?)?;
+            if let Some(child) = best_child.filter(|child| !child.is_pivot()) {
+                self.move_pivot_chain(child.index)?;
+                break;
+            }
+        }
+        self.state.forced_height = checked_height;
+        self.state.is_fork_choice_stale = false;
+        let old_tip = self.get_record(old_tip.index)?;
+        if old_tip.is_pivot() {
+            return Ok(0);
+        }
+        Ok(old_tip.header.height + 1 - self.find_side_root(old_tip)?.header.height)
+    }
+
+    /// Returns the required block if it is stored and not final.
+    pub(super) fn find_required_record(&self) -> StoreResult<Option<Arc<Record>>> {
+        let Some(hash) = self.state.required_block else { return Ok(None) };
+        Ok(self.find_record(&hash)?.filter(|required| !required.is_final()))
+    }
+
+    /// Computes the weight of every entry block below the pivot block `root`, and returns the best.
+    fn select_entry(&mut self, root: Index, required_block: &Hash) -> StoreResult<Option<Link>> {
+        let Some(required) = self.find_record(required_block)? else { return Ok(None) };
+        let root_height = self.get_record(root)?.header.height;
+        if required.pivot_merger.is_some_and(|merger| merger.height <= root_height) {
+            return Ok(None);
+        }
+        let listed = required.mergers.iter().map(|merger| merger.index).chain([required.index]);
+        let unlisted = match required.mergers.get(MAX_MERGERS - 1) {
+            Some(last_listed) => last_listed.index + 1..self.state.next_index,
+            None => 0..0,
+        };
+        let mut best: Option<(Rank, Link)> = None;
+        for index in listed.chain(unlisted) {
+            let Some(entry) = self.records.get(index)? else { continue };
+            if entry.epoch.is_none() || !entry.iter_epoch().any(|other| other == required.index) {
+                continue;
+            }
+            if !entry.is_pivot() {
+                if self.find_side_root(entry.clone())?.header.height <= root_height {
+                    continue;
+                }
+                self.compute_subtree_weights(index)?;
+            }
+            let rank = self.compute_rank(&*self.get_record(index)?)?;
+            if best.is_none_or(|(best_rank, _)| rank > best_rank) {
+                best = Some((rank, entry.get_link()));
+            }
+        }
+        Ok(best.map(|(_, entry)| entry))
+    }
+
+    /// Returns the child of the pivot block `parent` with the greatest rank.
+    fn select_child(&self, parent: &Record) -> StoreResult<Option<Arc<Record>>> {
+        let mut best: Option<(Rank, Arc<Record>)> = None;
+        let mut next = parent.first_child;
+        while let Some(index) = next {
+            let child = self.get_record(index)?;
+            next = child.next_sibling;
+            let rank = self.compute_rank(&child)?;
+            if best.as_ref().is_none_or(|(best_rank, _)| rank > *best_rank) {
+                best = Some((rank, child));
+            }
+        }
+        Ok(best.map(|(_, child)| child))
+    }
+
+    /// Routes the pivot chain through the live block `target`, then by GHOST. Returns the number of
+    /// blocks that left it.
+    fn move_pivot_chain(&mut self, target: Index) -> StoreResult<u64> {
+        let target = self.get_record(target)?;
+        if target.is_pivot() {
+            return Ok(0);
+        }
+        let side_root = self.find_side_root(target.clone())?.get_link();
+        self.compute_subtree_weights(side_root.index)?;
+        let reorg_depth = self.state.tip.height + 1 - side_root.height;
+        for _ in 0..reorg_depth {
+            self.pop_pivot_block()?;
+            self.spill_changes()?;
+        }
+        loop {
+            let tip = self.get_pivot_record(self.state.tip.height)?;
+            let child = match tip.header.height < target.header.height {
+                true => Some(self.find_ancestor(target.clone(), tip.header.height + 1)?),
+                false => self.select_child(&tip)?,
+            };
+            let Some(child) = child else { return Ok(reorg_depth) };
+            let sibling_weight = self.side_weights.get(tip.header.height)? - child.weight;
+            self.side_weights.set(tip.header.height, sibling_weight)?;
+            self.side_weights.set(child.header.height, child.weight - 1)?;
+            self.push_pivot_block(&child, true)?;
+            self.spill_changes()?;
+        }
+    }
+
+    /// Sets `weight` throughout the subtree of `root`, in post-order and in constant memory.
+    fn compute_subtree_weights(&mut self, root: Index) -> StoreResult<()> {
+        let mut block = self.get_record(root)?;
+        loop {
+            while let Some(child) = block.first_child {
+                block = self.get_record(child)?;
+            }
+            loop {
+                let (mut weight, mut next) = (1, block.first_child);
+                while let Some(index) = next {
+                    let child = self.get_record(index)?;
+                    weight += child.weight;
+                    next = child.next_sibling;
+                }
+                if block.weight != weight {
+                    self.get_record_mut(block.index)?.weight = weight;
+                    self.spill_changes()?;
+                }
+                if block.index == root {
+                    return Ok(());
+                }
+                if let Some(sibling) = block.next_sibling {
+                    block = self.get_record(sibling)?;
+                    break;
+                }
+                block = self.get_record(block.parent)?;
+            }
+        }
+    }
+
+    /// Appends a child of the tip. `is_unmerged` tells whether it is listed as unmerged.
+    fn push_pivot_block(&mut self, block: &Record, is_unmerged: bool) -> StoreResult<()> {
+        for index in block.iter_epoch() {
+            self.get_record_mut(index)?.pivot_merger = Some(block.get_link());
+            if is_unmerged || index != block.index {
+                self.set_unmerged(index, false);
+            }
+        }
+        self.get_record_mut(block.index)?.pivot_since = self.state.clock;
+        self.pivot_chain.put(block.header.height, block.index);
+        self.state.tip = block.get_id();
+        Ok(())
+    }
+
+    /// Turns the tip into a side root.
+    fn pop_pivot_block(&mut self) -> StoreResult<()> {
+        let height = self.state.tip.height;
+        let block = self.get_pivot_record(height)?;
+        let weight = 1 + self.side_weights.get(height)?;
+        self.side_weights.set(height, 0)?;
+        self.side_weights.set(height - 1, self.side_weights.get(height - 1)? + weight)?;
+        let pivot_time = self.compute_pivot_time(&block);
+        for index in block.iter_epoch() {
+            self.get_record_mut(index)?.pivot_merger = None;
+            self.set_unmerged(index, true);
+        }
+        let record = self.get_record_mut(block.index)?;
+        record.weight = weight;
+        record.completed_pivot_time = pivot_time;
+        self.pivot_chain.delete(height);
+        self.state.tip = self.get_record(block.parent)?.get_id();
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! Cumulative time on the pivot chain, and eligibility.
+
+use std::time::Duration;
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_store::StoreResult;
+
+use super::{Dag, record::Record};
+
+pub fn convert_to_nanoseconds(duration: Duration) -> u64 {
+    duration.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
+impl Dag {
+    /// Credits the time since the last call to the blocks on the pivot chain. Called before any
+    /// other method whenever `now` has changed, so it is O(1) and does no IO.
+    pub fn advance_clock(&mut self, now: Duration) {
+        self.state.clock += convert_to_nanoseconds(now.saturating_sub(self.now));
+        self.now = self.now.max(now);
+    }
+
+    /// Writes the pivot times as lower bounds, without a sync. A signer calls it every second.
+    pub fn save_clock(&mut self) -> StoreResult<()> {
+        self.write_changes() // Rule T3.
+    }
+
+    /// Returns the total time for which a live block has been on this node's pivot chain.
+    pub fn get_pivot_time(&self, hash: &Hash) -> StoreResult<Option<Duration>> {
+        let block = self.find_live_record(hash)?;
+        Ok(block.map(|block| Duration::from_nanos(self.compute_pivot_time(&block))))
+    }
+
+    /// Returns the newest live pivot block whose pivot time has reached the confirmation delay.
+    pub fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
+        let height = self.find_eligible_height()?;
+        if height == self.state.checkpoint.height {
+            return Ok(None);
+        }
+        Ok(Some(self.get_pivot_record(height)?.get_id()))
+    }
+
+    /// Returns how long it takes until the next pivot block is eligible, if the pivot chain stays.
+    pub fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>> {
+        let height = self.find_eligible_height()?;
+        if height == self.state.tip.height {
+            return Ok(None);
+        }
+        self.compute_remaining_delay(height + 1).map(Some)
+    }
+
+    /// Rule T1. Returns nanoseconds.
+    pub(super) fn compute_pivot_time(&self, block: &Record) -> u64 {
+        let current_period =
+            if block.is_pivot() { self.state.clock - block.pivot_since } else { 0 };
+        block.completed_pivot_time + current_period
+    }
+
+    fn compute_remaining_delay(&self, pivot_height: u64) -> StoreResult<Duration> {
+        let pivot_time = self.compute_pivot_time(&*self.get_pivot_record(pivot_height)?);
+        let delay = self.parameters.get_confirmation_delay();
+        Ok(delay.saturating_sub(Duration::from_nanos(pivot_time)))
+    }
+
+    /// Rule T2. Returns the height of the newest eligible pivot block, or of the checkpoint. Pivot
+    /// time never increases with height, so an exponential search from the checkpoint finds it.
+    pub(super) fn find_eligible_height(&self) -> StoreResult<u64> {
+        let (mut eligible, mut ineligible) =
+            (self.state.checkpoint.height, self.state.tip.height + 1);
+        let mut step = 1;
+        while ineligible - eligible > 1 {
+            let height = eligible + step.min((ineligible - eligible) / 2);
+            if self.compute_remaining_delay(height)?.is_zero() {
+                eligible = height;
+                step = step.saturating_mul(2);
+            } else {
+                ineligible = height;
+            }
+        }
+        Ok(eligible)
+    }
+}
