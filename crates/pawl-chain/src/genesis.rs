@@ -14,6 +14,8 @@ const MAX_NAME_BYTES: usize = 64;
 const MAX_DURATION_MS: u64 = 30 * 24 * 3600 * 1000;
 /// Keeps sums and products of heights and terms far from overflow.
 const MAX_COUNT: u64 = u32::MAX as u64;
+/// The headers of one epoch must fit one network frame.
+const MAX_EPOCH_BLOCKS: u64 = 3072;
 const SUPPLY_OVERFLOW: &str = "the total of balances and stakes exceeds 2^64 - 1";
 
 /// Rules that all nodes of a network share.
@@ -68,7 +70,7 @@ impl Parameters {
             ("difficulty", self.difficulty, 1..=u64::MAX),
             ("confirmation_delay_ms", self.confirmation_delay_ms, 0..=MAX_DURATION_MS),
             ("inclusion_grace_ms", self.inclusion_grace_ms, 0..=MAX_DURATION_MS),
-            ("max_epoch_blocks", self.max_epoch_blocks.into(), 2..=1 << 16),
+            ("max_epoch_blocks", self.max_epoch_blocks.into(), 2..=MAX_EPOCH_BLOCKS),
             ("seat_count", self.seat_count.into(), 1..=MAX_SEATS.into()),
             ("cohort_count", self.cohort_count.into(), 1..=self.seat_count.into()),
             ("term_length", self.term_length, 2..=MAX_COUNT),

@@ -5,8 +5,8 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use pawl_certificate::{
-    Address, Amount, DoubleSignEvidence, FORMAT_VERSION, Hash, PublicKey, Signature,
-    StakeRegistration, encode, hash_value,
+    Address, Amount, DoubleSignEvidence, FORMAT_VERSION, Hash, MAX_MEMO_BYTES, PublicKey,
+    Signature, StakeRegistration, encode, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -14,25 +14,49 @@ pub enum Action {
     Transfer {
         recipient: Address,
         amount: Amount,
+        #[borsh(deserialize_with = "deserialize_memo")]
         memo: String,
     },
     /// Moves `amount` from the sender's balance to the stake of a signing key.
-    LockStake {
-        amount: Amount,
-        registration: Box<StakeRegistration>,
-    },
+    LockStake { amount: Amount, registration: Box<StakeRegistration> },
     /// Leaves the draws. The stake returns to its owner's balance after the lock period.
-    UnlockStake {
-        public_key: PublicKey,
-    },
+    UnlockStake { public_key: PublicKey },
     /// Ends a suspension. `proof` authorizes it, so the sender's account and nonce are not read.
-    ResumeStake {
-        public_key: PublicKey,
-        suspended_term: u64,
-        proof: Box<Signature>,
-    },
+    ResumeStake { public_key: PublicKey, suspended_term: u64, proof: Box<Signature> },
     /// Forfeits a double signer's stake. The sender's account and nonce are not read.
     SubmitEvidence(Box<DoubleSignEvidence>),
+}
+
+impl Action {
+    /// Returns whether the sender's account authorizes the action, as opposed to its content.
+    pub fn uses_nonce(&self) -> bool {
+        !matches!(self, Self::ResumeStake { .. } | Self::SubmitEvidence(_))
+    }
+
+    /// Returns whether verifying the action costs pairings.
+    pub fn needs_pairing(&self) -> bool {
+        !matches!(self, Self::Transfer { .. } | Self::UnlockStake { .. })
+    }
+
+    /// Returns the amount that leaves the sender's balance.
+    pub fn get_debit(&self) -> Amount {
+        match self {
+            Self::Transfer { amount, .. } | Self::LockStake { amount, .. } => *amount,
+            _ => Amount(0),
+        }
+    }
+}
+
+/// Checks the length before it allocates.
+fn deserialize_memo<R: io::Read>(reader: &mut R) -> io::Result<String> {
+    let byte_count = u32::deserialize_reader(reader)? as usize;
+    if byte_count > MAX_MEMO_BYTES {
+        let message = format!("memo has {byte_count} bytes; the limit is {MAX_MEMO_BYTES}");
+        return Err(io::Error::other(message));
+    }
+    let mut bytes = vec![0; byte_count];
+    reader.read_exact(&mut bytes)?;
+    String::from_utf8(bytes).map_err(|_| io::Error::other("memo is not UTF-8"))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -42,6 +42,20 @@ define_tables! {
     Receipts,
     /// Transaction hash to its position in the final ledger.
     TransactionIndex,
+    /// Position in the unfinalized ledger order to a block's undo record.
+    LatestRecords,
+    /// Hashes of the blocks that have an undo record.
+    LatestBlocks,
+    /// Address to account, where the latest state differs from the final one.
+    LatestAccounts,
+    /// Transaction hash to the unfinalized block in which it took effect.
+    LatestTransactions,
+    /// Sequence number to a transaction from this node's clients that is not yet final or failed.
+    ClientTransactions,
+    /// Sequence number to a recovered transaction for which the mempool has no capacity.
+    OverflowTransactions,
+    /// Transaction hash to sender and nonce, for transactions that overflowed or lost their nonce.
+    DisplacedTransactions,
 
     // Gadget.
     /// Checkpoint height to certificate.

@@ -1,15 +1,32 @@
 //! The ledger: final state, its history, the disposable `latest` overlay and the mempool.
 
+mod admission;
+mod buffered_table;
+mod execution;
+mod final_state;
+mod latest_state;
+mod mempool;
+mod query;
+mod recovery;
+mod selection;
+mod transaction_queue;
+mod update;
+mod verification;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Address, Amount, Hash, PublicKey, Receipt, SignatureScheme, StakeTable};
-use pawl_store::{Batch, Store, StoreResult};
+use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, SignatureScheme, StakeTable};
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
+pub use verification::MAX_BLOCK_PAIRING_TRANSACTIONS;
 
-use crate::{
-    Genesis, Transaction, TransactionError,
-    dag::{BlockTemplate, Dag},
+use self::{
+    final_state::FinalState,
+    latest_state::{LatestState, LatestView},
+    mempool::Mempool,
+    transaction_queue::TransactionQueue,
 };
+use crate::{Genesis, Transaction, dag::Dag};
 
 /// Which state a query reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,7 +104,45 @@ pub enum Origin {
     Peer,
 }
 
-pub struct Ledger {}
+/// Memory limits of one node. They change no result of execution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LedgerLimits {
+    /// Memory of pending transactions, at about 500 bytes per transfer.
+    pub mempool_bytes: usize,
+    /// Rows of the latest state that are held in memory, at about 200 bytes each.
+    pub latest_buffer_rows: usize,
+    /// Rows of the final state that are held in memory while the node follows the tip.
+    pub final_buffer_rows: usize,
+}
+
+impl Default for LedgerLimits {
+    fn default() -> Self {
+        Self { mempool_bytes: 32 << 20, latest_buffer_rows: 40_000, final_buffer_rows: 1024 }
+    }
+}
+
+/// Factor on `final_buffer_rows` during bulk sync, where throughput counts and latency does not.
+const SYNC_BUFFER_FACTOR: usize = 64;
+
+pub struct Ledger {
+    store: Arc<dyn Store>,
+    scheme: Arc<dyn SignatureScheme>,
+    chain_id: Hash,
+    limits: LedgerLimits,
+    final_state: FinalState,
+    latest_state: LatestState,
+    mempool: Mempool,
+    client_queue: TransactionQueue,
+    /// Entries of `client_queue` below this sequence number have not been reloaded since the start.
+    reload_end: u64,
+    overflow_queue: TransactionQueue,
+    /// Checkpoints finalized since the last `update_latest`.
+    new_checkpoint_count: u64,
+    /// The pivot tip at the last `update_latest`.
+    tip: Option<BlockId>,
+    /// The mempool's next sequence number at the last `collect_stale_transactions`.
+    stale_sequence: u64,
+}
 
 impl Ledger {
     /// Resumes from `store`, or writes the genesis state in one batch. No genesis stake is seated
@@ -99,64 +154,46 @@ impl Ledger {
         chain_id: Hash,
         seated_keys: &[PublicKey],
     ) -> StoreResult<Self> {
-        todo!()
+        let limits = LedgerLimits::default();
+        Self::open_with_limits(store, scheme, genesis, chain_id, seated_keys, limits)
     }
 
-    /// Checks what makes a block's body invalid in every state: size, limits and signatures.
-    /// Skips signatures that the mempool has verified.
-    pub fn verify_body(&self, transactions: &[Transaction]) -> Result<(), TransactionError> {
-        todo!()
-    }
-
-    /// Verifies the unknown transactions, in one batch, and admits them. One result per transaction.
-    pub fn submit_transactions(
-        &mut self,
-        transactions: &[Transaction],
-        origin: Origin,
-    ) -> StoreResult<Vec<Result<Admission, TransactionError>>> {
-        todo!()
-    }
-
-    /// Offers the mempool the transactions of a verified block that was just stored and is not about
-    /// to be finalized, so that they are mined again if that block is never ordered.
-    pub fn observe_body(&mut self, transactions: &[Transaction]) -> StoreResult<()> {
-        todo!()
-    }
-
-    /// Brings the latest state and the mempool in line with the pivot chain. O(1) if the tip is
-    /// unchanged. Called before `discard_dead_blocks` and before any use of the latest state.
-    pub fn update_latest(&mut self, dag: &Dag) -> StoreResult<()> {
-        todo!()
-    }
-
-    /// Returns the transactions for a block on `template`, within the limits of a body.
-    pub fn select_transactions(
-        &mut self,
-        dag: &Dag,
-        template: &BlockTemplate,
-    ) -> StoreResult<Vec<Transaction>> {
-        todo!()
-    }
-
-    /// Returns a pending or recently mined transaction whose hash starts with `short_id`, big-endian.
-    pub fn find_by_short_id(&self, short_id: u64) -> Option<Transaction> {
-        todo!()
-    }
-
-    /// Returns up to `limit` pending transactions that were also pending at the previous call, oldest
-    /// first and in nonce order per sender. The caller relays them again every few seconds.
-    pub fn collect_stale_transactions(&mut self, limit: usize) -> Vec<Transaction> {
-        todo!()
+    /// Like [`Self::open`], with other memory limits.
+    pub fn open_with_limits(
+        store: Arc<dyn Store>,
+        scheme: Arc<dyn SignatureScheme>,
+        genesis: &Genesis,
+        chain_id: Hash,
+        seated_keys: &[PublicKey],
+        limits: LedgerLimits,
+    ) -> StoreResult<Self> {
+        let client_queue = TransactionQueue::open(store.clone(), Table::ClientTransactions)?;
+        Ok(Self {
+            final_state: FinalState::open(store.clone(), genesis, seated_keys)?,
+            latest_state: LatestState::open(store.clone(), limits.latest_buffer_rows)?,
+            mempool: Mempool::new(limits.mempool_bytes),
+            reload_end: client_queue.get_range().end,
+            client_queue,
+            overflow_queue: TransactionQueue::open(store.clone(), Table::OverflowTransactions)?,
+            new_checkpoint_count: 0,
+            tip: None,
+            stale_sequence: 0,
+            store,
+            scheme,
+            chain_id,
+            limits,
+        })
     }
 
     /// Executes, on the final state and without changing it, the epochs from the checkpoint to the
     /// live block `pivot`, which is within `Dag::limit_checkpoint`. The last result is cached.
     pub fn execute(&mut self, dag: &Dag, pivot: &Hash) -> StoreResult<Execution> {
-        todo!()
+        self.final_state.execute(dag, pivot)
     }
 
     /// Makes the result of `execute(dag, pivot)` final, then applies `term_change` and returns the
-    /// stake table that results. Called before `Dag::finalize`, with the same `batch`.
+    /// stake table that results. Called before `Dag::finalize`, with the same `batch`, which the
+    /// caller writes before the next call.
     pub fn finalize(
         &mut self,
         dag: &Dag,
@@ -165,58 +202,36 @@ impl Ledger {
         term_change: Option<&TermChange>,
         batch: &mut Batch,
     ) -> StoreResult<Option<StakeTable>> {
-        todo!()
+        let factor = if self.new_checkpoint_count == 0 { 1 } else { SYNC_BUFFER_FACTOR };
+        self.new_checkpoint_count += 1;
+        self.final_state.finalize(dag, checkpoint_height, pivot, batch)?;
+        let table = term_change.map(|change| self.final_state.start_term(change, batch));
+        self.final_state.flush_above(self.limits.final_buffer_rows * factor, batch);
+        table.transpose()
     }
 
-    pub fn get_account(&self, address: &Address, view: StateView) -> StoreResult<Account> {
-        todo!()
+    fn get_latest_view(&self) -> LatestView<'_> {
+        self.latest_state.get_view(&self.final_state)
     }
 
-    /// Returns the first nonce after the account's mined and consecutively pending transactions.
-    pub fn get_next_nonce(&self, address: &Address) -> StoreResult<u64> {
-        todo!()
+    fn get_tip_height(&self) -> u64 {
+        self.tip.map_or(0, |tip| tip.height)
     }
 
-    pub fn get_stake(&self, key: &PublicKey, view: StateView) -> StoreResult<Option<Stake>> {
-        todo!()
+    fn write_batch(&self, batch: Batch) -> StoreResult<()> {
+        if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
     }
+}
 
-    pub fn get_stakes_of(&self, owner: &Address, view: StateView) -> StoreResult<Vec<Stake>> {
-        todo!()
-    }
+/// Turns the absence of something that the ledger's invariants guarantee into a storage failure.
+fn require_stored<T>(value: Option<T>, name: &str, key: impl std::fmt::Display) -> StoreResult<T> {
+    value.ok_or_else(|| StoreError(format!("the ledger needs {name} {key}, which is missing")))
+}
 
-    /// Returns the term at whose start an unlocked stake is free, if it wins no further seat.
-    pub fn compute_release_term(&self, stake: &Stake) -> Option<u64> {
-        todo!()
-    }
+fn load_body(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Transaction>> {
+    require_stored(dag.get_transactions(hash)?, "the body of block", hash)
+}
 
-    /// Returns the transaction's state, with the transaction unless it is final or failed.
-    pub fn get_transaction(
-        &self,
-        hash: &Hash,
-    ) -> StoreResult<Option<(TransactionState, Option<Transaction>)>> {
-        todo!()
-    }
-
-    /// Returns up to `limit` pending or mined transfers to `recipient`.
-    pub fn get_unfinalized_transfers(
-        &self,
-        recipient: &Address,
-        limit: usize,
-    ) -> Vec<(TransactionState, Transaction)> {
-        todo!()
-    }
-
-    /// Returns the receipts of the first `limit` checkpoints at or above `height` that have any.
-    pub fn scan_receipts(
-        &self,
-        height: u64,
-        limit: usize,
-    ) -> StoreResult<Vec<(u64, Vec<Receipt>)>> {
-        todo!()
-    }
-
-    pub fn count_pending_transactions(&self) -> usize {
-        todo!()
-    }
+fn load_epoch(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Hash>> {
+    require_stored(dag.get_epoch(hash)?, "the epoch of block", hash)
 }

@@ -1,0 +1,172 @@
+//! Which transactions from clients and peers enter the mempool. Rule L14.
+
+use pawl_certificate::{Amount, Hash};
+use pawl_store::{Batch, StoreResult};
+
+use super::{
+    Account, Admission, Ledger, Origin,
+    execution::{Executor, SkipReason, State},
+    transaction_queue::WaitingTransaction,
+    verification::check_format,
+};
+use crate::{Action, Transaction, TransactionBody, TransactionError};
+
+/// Upper bound on the transactions that cost pairings in one submission.
+const MAX_SUBMITTED_PAIRING_TRANSACTIONS: usize = 64;
+
+type AdmissionResult = Result<Admission, TransactionError>;
+
+fn refuse(reason: impl ToString) -> StoreResult<AdmissionResult> {
+    Ok(Err(TransactionError::Inapplicable(reason.to_string())))
+}
+
+impl Ledger {
+    /// Verifies the unknown transactions, in one batch, and admits them. One result per transaction.
+    pub fn submit_transactions(
+        &mut self,
+        transactions: &[Transaction],
+        origin: Origin,
+    ) -> StoreResult<Vec<AdmissionResult>> {
+        let mut results = Vec::with_capacity(transactions.len());
+        let (mut indexes, mut unknown) = (Vec::new(), Vec::new());
+        let mut pairing_count = 0;
+        for (index, transaction) in transactions.iter().enumerate() {
+            let mut result = self.check_novelty(transaction)?;
+            if result == Ok(Admission::Added) && transaction.get_body().action.needs_pairing() {
+                pairing_count += 1;
+                if pairing_count > MAX_SUBMITTED_PAIRING_TRANSACTIONS {
+                    result = Err(TransactionError::MempoolFull);
+                }
+            }
+            if result == Ok(Admission::Added) {
+                indexes.push(index);
+                unknown.push(transaction);
+            }
+            results.push(result);
+        }
+
+        let verdicts: Vec<_> = self.verify_transactions(&unknown).collect();
+        let mut batch = Batch::default();
+        for (index, verdict) in indexes.into_iter().zip(verdicts) {
+            results[index] = match verdict {
+                Ok(()) => self.admit_transaction(&transactions[index], &mut batch)?,
+                Err(error) => Err(error),
+            };
+        }
+        if origin == Origin::Client {
+            for transaction in transactions {
+                if self.mempool.mark_stored(transaction) {
+                    self.client_queue.push_back(&self.start_waiting(transaction), &mut batch);
+                }
+            }
+        }
+        self.write_batch(batch)?;
+        Ok(results)
+    }
+
+    /// The checks that come before signatures, because they are cheaper. `Added` means that they pass.
+    fn check_novelty(&self, transaction: &Transaction) -> StoreResult<AdmissionResult> {
+        let (hash, body) = (transaction.get_hash(), transaction.get_body());
+        if self.mempool.get_pending(&hash).is_some() {
+            return Ok(Ok(Admission::Known));
+        }
+        if let Err(error) = check_format(transaction) {
+            return Ok(Err(error));
+        }
+        let view = self.get_latest_view();
+        let (actual, expected) = (body.nonce, view.get_account(&body.sender)?.nonce);
+        let outcome = if body.action.uses_nonce() && actual < expected {
+            Err(SkipReason::WrongNonce { actual, expected })
+        } else {
+            Executor::new(&view).compute_stake(body)
+        };
+        match outcome {
+            Err(_) if self.has_taken_effect(&hash)? => Ok(Ok(Admission::Known)),
+            Err(reason) => refuse(reason),
+            Ok(_) if !body.action.uses_nonce() && self.mempool.get_rival(body).is_some() => {
+                refuse("a transaction with the same effect is pending")
+            }
+            Ok(_) if self.mempool.is_full() => Ok(Err(TransactionError::MempoolFull)),
+            Ok(_) => Ok(Ok(Admission::Added)),
+        }
+    }
+
+    fn admit_transaction(
+        &mut self,
+        transaction: &Transaction,
+        batch: &mut Batch,
+    ) -> StoreResult<AdmissionResult> {
+        let body = transaction.get_body();
+        let account = self.get_latest_view().get_account(&body.sender)?;
+        let rival = self.mempool.get_rival(body).cloned();
+        if let Some(rival) = &rival {
+            if rival.get_hash() == transaction.get_hash() {
+                return Ok(Ok(Admission::Known));
+            }
+            // Only a transaction that is next and cannot take effect may be replaced.
+            if body.nonce != account.nonce || self.can_take_effect(rival)? {
+                return refuse(format!(
+                    "transaction {} conflicts and is pending",
+                    rival.get_hash()
+                ));
+            }
+        }
+        // Pending transfers to the sender count, so a payment may follow its funding at once.
+        let credit = self.mempool.get_total_credit(&body.sender).unwrap_or(0);
+        let funds = u128::from(account.balance.0) + credit;
+        let available = funds.saturating_sub(self.get_earlier_debit(body));
+        let amount = body.action.get_debit();
+        if u128::from(amount.0) > available {
+            let balance = Amount(available as u64);
+            return refuse(SkipReason::InsufficientBalance { amount, balance });
+        }
+        if funds == 0 && matches!(body.action, Action::Transfer { .. }) {
+            return refuse("the sender's balance is 0");
+        }
+        if let Some(rival) = rival {
+            if !self.can_take_effect(transaction)? {
+                return refuse(format!("transaction {} has the same nonce", rival.get_hash()));
+            }
+            self.mempool.remove(&rival.get_hash());
+            self.record_displacement(&rival, batch);
+        } else if !self.mempool.has_capacity(&body.action, self.is_ready(body, account)) {
+            return Ok(Err(TransactionError::MempoolFull));
+        }
+        self.mempool.insert(self.start_waiting(transaction), account.nonce);
+        Ok(Ok(Admission::Added))
+    }
+
+    /// Returns what the sender's pending transactions spend, if `body` follows all of them. A
+    /// transaction that closes a gap is not charged for its successors.
+    fn get_earlier_debit(&self, body: &TransactionBody) -> u128 {
+        let queue = self.mempool.get_queue(&body.sender);
+        let earlier = queue.filter(|queue| queue.entries.range(body.nonce..).next().is_none());
+        earlier.map_or(0, |queue| queue.total_debit)
+    }
+
+    /// Returns whether `body` continues the sender's nonces and the balance alone covers it.
+    pub(super) fn is_ready(&self, body: &TransactionBody, account: Account) -> bool {
+        let queue = self.mempool.get_queue(&body.sender);
+        let debit = self.get_earlier_debit(body) + u128::from(body.action.get_debit().0);
+        !body.action.uses_nonce()
+            || (body.nonce == queue.map_or(account.nonce, |queue| queue.next_nonce)
+                && debit <= account.balance.0.into())
+    }
+
+    /// Returns whether `transaction` would take effect as the next one after the latest state.
+    pub(super) fn can_take_effect(&self, transaction: &Transaction) -> StoreResult<bool> {
+        Ok(Executor::new(&self.get_latest_view()).check(transaction.get_body())?.is_ok())
+    }
+
+    pub(super) fn has_taken_effect(&self, hash: &Hash) -> StoreResult<bool> {
+        Ok(self.latest_state.get_mining_block(hash)?.is_some()
+            || self.final_state.get_position(hash)?.is_some())
+    }
+
+    pub(super) fn start_waiting(&self, transaction: &Transaction) -> WaitingTransaction {
+        WaitingTransaction {
+            transaction: transaction.clone(),
+            arrival_height: self.get_tip_height(),
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The state transition of one transaction. The final state, the latest state, the mempool and the
+//! miner all use this one definition.
+
+use std::collections::{BTreeMap, HashMap};
+
+use pawl_certificate::{Address, Amount, PublicKey};
+use pawl_store::StoreResult;
+
+use super::{Account, Stake};
+use crate::{Action, Parameters, TransactionBody};
+
+/// What execution reads.
+pub(super) trait State {
+    fn get_account(&self, address: &Address) -> StoreResult<Account>;
+    fn get_stake(&self, key: &PublicKey) -> Option<&Stake>;
+    fn get_term(&self) -> u64;
+    fn get_parameters(&self) -> &Parameters;
+}
+
+/// Why a transaction has no effect on a state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum SkipReason {
+    #[error("nonce is {actual}, but the sender's next nonce is {expected}")]
+    WrongNonce { actual: u64, expected: u64 },
+    #[error("amount {amount} exceeds the sender's available balance {balance}")]
+    InsufficientBalance { amount: Amount, balance: Amount },
+    #[error("amount {amount} is below minimum_stake {minimum}")]
+    BelowMinimumStake { amount: Amount, minimum: Amount },
+    #[error("public_key has no stake")]
+    UnknownStake,
+    #[error("the stake of public_key belongs to another account")]
+    WrongOwner,
+    #[error("the stake of public_key is already unlocked")]
+    Unlocked,
+    #[error("the stake of public_key is already forfeited")]
+    Forfeited,
+    #[error("the stake of public_key has no suspension from term {0}")]
+    NotSuspended(u64),
+}
+
+/// New values of accounts and stakes.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub accounts: HashMap<Address, Account>,
+    pub stakes: BTreeMap<PublicKey, Stake>,
+}
+
+/// What one transaction writes, apart from a recipient's balance.
+pub(super) struct Update {
+    sender: Option<Account>,
+    stake: Option<Stake>,
+}
+
+/// Applies transactions on top of a state that it does not modify.
+pub(super) struct Executor<'a> {
+    base: &'a dyn State,
+    changes: Changes,
+}
+
+impl<'a> Executor<'a> {
+    pub fn new(base: &'a dyn State) -> Self {
+        Self { base, changes: Changes::default() }
+    }
+
+    pub fn into_changes(self) -> Changes {
+        self.changes
+    }
+
+    pub fn get_account(&self, address: &Address) -> StoreResult<Account> {
+        match self.changes.accounts.get(address) {
+            Some(account) => Ok(*account),
+            None => self.base.get_account(address),
+        }
+    }
+
+    /// Returns why a verified transaction would be skipped, or what it writes. Rule L6.
+    pub fn check(&self, body: &TransactionBody) -> StoreResult<Result<Update, SkipReason>> {
+        let mut sender = None;
+        if body.action.uses_nonce() {
+            let account @ Account { balance, nonce } = self.get_account(&body.sender)?;
+            let amount = body.action.get_debit();
+            if body.nonce != nonce {
+                return Ok(Err(SkipReason::WrongNonce { actual: body.nonce, expected: nonce }));
+            }
+            if amount > balance {
+                return Ok(Err(SkipReason::InsufficientBalance { amount, balance }));
+            }
+            sender = Some(account.debit(amount));
+        }
+        Ok(self.compute_stake(body).map(|stake| Update { sender, stake }))
+    }
+
+    /// Applies a verified transaction completely or not at all, and returns whether it took effect.
+    pub fn apply(&mut self, body: &TransactionBody) -> StoreResult<bool> {
+        let Ok(update) = self.check(body)? else { return Ok(false) };
+        self.changes.accounts.extend(update.sender.map(|account| (body.sender, account)));
+        self.changes.stakes.extend(update.stake.map(|stake| (stake.public_key, stake)));
+        if let Action::Transfer { recipient, amount, .. } = &body.action {
+            let account = self.get_account(recipient)?;
+            self.changes.accounts.insert(*recipient, account.credit(*amount));
+        }
+        Ok(true)
+    }
+
+    /// Returns the stake record that `body` writes, if any. Does not check nonce or balance.
+    pub fn compute_stake(&self, body: &TransactionBody) -> Result<Option<Stake>, SkipReason> {
+        let stake = match &body.action {
+            Action::Transfer { .. } => return Ok(None),
+            // Rule L8.
+            Action::LockStake { amount, registration } => {
+                let key = registration.public_key;
+                let minimum = self.base.get_parameters().minimum_stake;
+                match self.get_owned_stake(&key, &body.sender) {
+                    // The sum saturates only for an amount that no balance covers.
+                    Ok(stake) => {
+                        Stake { amount: Amount(stake.amount.0.saturating_add(amount.0)), ..stake }
+                    }
+                    Err(SkipReason::UnknownStake) if *amount < minimum => {
+                        return Err(SkipReason::BelowMinimumStake { amount: *amount, minimum });
+                    }
+                    Err(SkipReason::UnknownStake) => Stake::new(key, body.sender, *amount),
+                    Err(reason) => return Err(reason),
+                }
+            }
+            // Rule L9.
+            Action::UnlockStake { public_key } => {
+                let stake = self.get_owned_stake(public_key, &body.sender)?;
+                Stake { unlocked_term: Some(self.base.get_term()), ..stake }
+            }
+            // Rule L10.
+            Action::ResumeStake { public_key, suspended_term, .. } => {
+                let stake = self.get_unforfeited_stake(public_key)?;
+                if stake.suspended_term != Some(*suspended_term) {
+                    return Err(SkipReason::NotSuspended(*suspended_term));
+                }
+                Stake { suspended_term: None, ..stake }
+            }
+            // Rule L11.
+            Action::SubmitEvidence(evidence) => {
+                Stake { is_forfeited: true, ..self.get_unforfeited_stake(&evidence.public_key)? }
+            }
+        };
+        Ok(Some(stake))
+    }
+
+    fn get_unforfeited_stake(&self, key: &PublicKey) -> Result<Stake, SkipReason> {
+        match self.changes.stakes.get(key).or_else(|| self.base.get_stake(key)) {
+            None => Err(SkipReason::UnknownStake),
+            Some(stake) if stake.is_forfeited => Err(SkipReason::Forfeited),
+            Some(stake) => Ok(stake.clone()),
+        }
+    }
+
+    /// Returns the stake of `key` if `owner` may still add to it or unlock it.
+    fn get_owned_stake(&self, key: &PublicKey, owner: &Address) -> Result<Stake, SkipReason> {
+        match self.get_unforfeited_stake(key)? {
+            stake if stake.owner != *owner => Err(SkipReason::WrongOwner),
+            stake if stake.unlocked_term.is_some() => Err(SkipReason::Unlocked),
+            stake => Ok(stake),
+        }
+    }
+}
+
+impl Account {
+    /// Subtracts `amount`, which the balance covers, and uses the nonce.
+    pub(super) fn debit(self, amount: Amount) -> Self {
+        Self { balance: Amount(self.balance.0 - amount.0), nonce: self.nonce + 1 }
+    }
+
+    /// Cannot overflow, because the total supply fits 64 bits. Rule L1.
+    pub(super) fn credit(self, amount: Amount) -> Self {
+        Self { balance: Amount(self.balance.0 + amount.0), ..self }
+    }
+}
+
+impl Stake {
+    pub(super) fn new(public_key: PublicKey, owner: Address, amount: Amount) -> Self {
+        Self {
+            public_key,
+            owner,
+            amount,
+            unlocked_term: None,
+            suspended_term: None,
+            last_seated_term: None,
+            is_forfeited: false,
+        }
+    }
+
+    /// Returns whether a stake table lists this stake. Rule L12.
+    pub fn is_drawable(&self) -> bool {
+        self.unlocked_term.is_none() && self.suspended_term.is_none() && !self.is_forfeited
+    }
+
+    /// Returns the first term at whose start the stake is free, given its seats so far. Rule L12.
+    pub(super) fn compute_release_term(&self, evidence_terms: u64) -> Option<u64> {
+        let unlocked_term = self.unlocked_term.filter(|_| !self.is_forfeited)?;
+        let last_evidence_term = self.last_seated_term.map_or(0, |term| term + evidence_terms);
+        Some(unlocked_term.max(last_evidence_term) + 1)
+    }
+}

@@ -1,0 +1,263 @@
+//! Verified transactions that have not taken effect in the latest state.
+//!
+//! A transaction is *ready* if its sender's pending nonces reach it without a gap, and *blocked*
+//! otherwise. Blocked transactions may fill only half of the mempool, so that the transaction which
+//! closes a gap always finds capacity. Rule L14.
+
+use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
+
+use pawl_certificate::{Address, Hash, PublicKey};
+
+use super::transaction_queue::WaitingTransaction;
+use crate::{Action, Transaction, TransactionBody};
+
+/// Memory of a pending transaction beyond its encoded size: its decoded form and the indexes.
+const ENTRY_OVERHEAD_BYTES: usize = 350;
+/// Upper bound on pending transactions that cost pairings: 32 blocks' worth.
+const MAX_PAIRING_TRANSACTIONS: usize = 512;
+/// Pivot blocks for which a mined transaction stays available to reconstruct concurrent blocks.
+const RECENT_BLOCKS: u64 = 40;
+
+pub(super) struct Entry {
+    pub waiting: WaitingTransaction,
+    /// Order of arrival.
+    pub sequence: u64,
+    /// Whether the queue of client transactions has it.
+    pub is_stored: bool,
+}
+
+/// The pending transactions of one account.
+pub(super) struct SenderQueue {
+    pub entries: BTreeMap<u64, Entry>,
+    /// The account's nonce in the latest state.
+    pub account_nonce: u64,
+    /// The first nonce from `account_nonce` that no entry has.
+    pub next_nonce: u64,
+    pub total_debit: u128,
+}
+
+impl SenderQueue {
+    fn advance_next_nonce(&mut self) {
+        while self.entries.contains_key(&self.next_nonce) {
+            self.next_nonce += 1;
+        }
+    }
+}
+
+/// Identifies equivalent transactions among those that use no nonce. Evidence sorts first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    Forfeit(PublicKey),
+    Resume(PublicKey),
+}
+
+fn get_effect(action: &Action) -> Option<Effect> {
+    match action {
+        Action::SubmitEvidence(evidence) => Some(Effect::Forfeit(evidence.public_key)),
+        Action::ResumeStake { public_key, .. } => Some(Effect::Resume(*public_key)),
+        _ => None,
+    }
+}
+
+fn compute_cost(transaction: &Transaction) -> usize {
+    transaction.get_byte_count() + ENTRY_OVERHEAD_BYTES
+}
+
+#[derive(Default)]
+pub(super) struct Mempool {
+    byte_limit: usize,
+    byte_count: usize,
+    pairing_count: usize,
+    next_sequence: u64,
+    by_hash: BTreeMap<Hash, Transaction>,
+    by_sender: BTreeMap<Address, SenderQueue>,
+    by_effect: BTreeMap<Effect, Entry>,
+    /// The number and the total amount of the pending transfers to each address.
+    credits: HashMap<Address, (usize, u128)>,
+    recent_by_hash: BTreeMap<Hash, Transaction>,
+    /// The pivot height at which each recent transaction left the mempool, oldest first.
+    recent_order: VecDeque<(u64, Hash)>,
+    recent_byte_count: usize,
+}
+
+impl Mempool {
+    pub fn new(byte_limit: usize) -> Self {
+        Self { byte_limit, ..Self::default() }
+    }
+
+    pub fn count_transactions(&self) -> usize {
+        self.by_hash.len()
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    pub fn get_pending(&self, hash: &Hash) -> Option<&Transaction> {
+        self.by_hash.get(hash)
+    }
+
+    /// Returns a pending or recently mined transaction.
+    pub fn get_verified(&self, hash: &Hash) -> Option<&Transaction> {
+        self.by_hash.get(hash).or_else(|| self.recent_by_hash.get(hash))
+    }
+
+    pub fn find_by_prefix(&self, prefix: &[u8; 8]) -> Option<&Transaction> {
+        let mut start = Hash::ZERO;
+        start.0[..8].copy_from_slice(prefix);
+        [&self.by_hash, &self.recent_by_hash].into_iter().find_map(|transactions| {
+            let (hash, transaction) = transactions.range(start..).next()?;
+            hash.0.starts_with(prefix).then_some(transaction)
+        })
+    }
+
+    pub fn get_queue(&self, sender: &Address) -> Option<&SenderQueue> {
+        self.by_sender.get(sender)
+    }
+
+    pub fn iter_queues(&self) -> impl Iterator<Item = (&Address, &SenderQueue)> {
+        self.by_sender.iter()
+    }
+
+    /// Yields the transactions that use no nonce.
+    pub fn iter_nonceless(&self) -> impl Iterator<Item = &Entry> {
+        self.by_effect.values()
+    }
+
+    pub fn iter_pending(&self) -> impl Iterator<Item = &Transaction> {
+        self.by_hash.values()
+    }
+
+    /// Returns the total amount of the pending transfers to `address`, if there are any.
+    pub fn get_total_credit(&self, address: &Address) -> Option<u128> {
+        self.credits.get(address).map(|(_, total)| *total)
+    }
+
+    /// Returns the pending transaction with the same sender and nonce, or the same effect.
+    pub fn get_rival(&self, body: &TransactionBody) -> Option<&Transaction> {
+        let entry = match get_effect(&body.action) {
+            Some(effect) => self.by_effect.get(&effect),
+            None => self.by_sender.get(&body.sender)?.entries.get(&body.nonce),
+        };
+        entry.map(|entry| &entry.waiting.transaction)
+    }
+
+    /// Marks a pending transaction as stored, and returns whether it was pending and unmarked.
+    pub fn mark_stored(&mut self, transaction: &Transaction) -> bool {
+        let body = transaction.get_body();
+        let entry = match get_effect(&body.action) {
+            Some(effect) => self.by_effect.get_mut(&effect),
+            None => self
+                .by_sender
+                .get_mut(&body.sender)
+                .and_then(|queue| queue.entries.get_mut(&body.nonce)),
+        };
+        entry
+            .filter(|entry| entry.waiting.transaction.get_hash() == transaction.get_hash())
+            .is_some_and(|entry| !std::mem::replace(&mut entry.is_stored, true))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= self.byte_limit
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        2 * self.byte_count >= self.byte_limit || 2 * self.pairing_count >= MAX_PAIRING_TRANSACTIONS
+    }
+
+    pub fn has_capacity(&self, action: &Action, is_ready: bool) -> bool {
+        let factor = if is_ready { 1 } else { 2 };
+        factor * self.byte_count < self.byte_limit
+            && (!action.needs_pairing() || factor * self.pairing_count < MAX_PAIRING_TRANSACTIONS)
+    }
+
+    /// Adds a transaction that has no rival and whose nonce, if used, is at least `account_nonce`.
+    pub fn insert(&mut self, waiting: WaitingTransaction, account_nonce: u64) {
+        let transaction = waiting.transaction.clone();
+        let body = transaction.get_body();
+        let entry = Entry { waiting, sequence: self.next_sequence, is_stored: false };
+        self.next_sequence += 1;
+        if let Some(effect) = get_effect(&body.action) {
+            self.by_effect.insert(effect, entry);
+        } else {
+            let queue = self.by_sender.entry(body.sender).or_insert_with(|| SenderQueue {
+                entries: BTreeMap::new(),
+                account_nonce,
+                next_nonce: account_nonce,
+                total_debit: 0,
+            });
+            queue.total_debit += u128::from(body.action.get_debit().0);
+            queue.entries.insert(body.nonce, entry);
+            queue.advance_next_nonce();
+        }
+        if let Action::Transfer { recipient, amount, .. } = &body.action {
+            let (count, total) = self.credits.entry(*recipient).or_default();
+            *count += 1;
+            *total += u128::from(amount.0);
+        }
+        self.byte_count += compute_cost(&transaction);
+        self.pairing_count += usize::from(body.action.needs_pairing());
+        self.by_hash.insert(transaction.get_hash(), transaction);
+    }
+
+    pub fn remove(&mut self, hash: &Hash) {
+        let Some(transaction) = self.by_hash.remove(hash) else { return };
+        let body = transaction.get_body();
+        self.byte_count -= compute_cost(&transaction);
+        self.pairing_count -= usize::from(body.action.needs_pairing());
+        if let Action::Transfer { recipient, amount, .. } = &body.action
+            && let hash_map::Entry::Occupied(mut credit) = self.credits.entry(*recipient)
+        {
+            let (count, total) = credit.get_mut();
+            *count -= 1;
+            *total -= u128::from(amount.0);
+            if *count == 0 {
+                credit.remove();
+            }
+        }
+        if let Some(effect) = get_effect(&body.action) {
+            self.by_effect.remove(&effect);
+        } else if let Some(queue) = self.by_sender.get_mut(&body.sender) {
+            queue.entries.remove(&body.nonce);
+            queue.total_debit -= u128::from(body.action.get_debit().0);
+            if body.nonce >= queue.account_nonce {
+                queue.next_nonce = queue.next_nonce.min(body.nonce);
+            }
+            if queue.entries.is_empty() {
+                self.by_sender.remove(&body.sender);
+            }
+        }
+    }
+
+    /// Records an account's nonce in the latest state, and returns the transactions that it removes.
+    pub fn set_account_nonce(&mut self, sender: &Address, nonce: u64) -> Vec<Transaction> {
+        let Some(queue) = self.by_sender.get_mut(sender) else { return Vec::new() };
+        queue.next_nonce =
+            if nonce < queue.account_nonce { nonce } else { queue.next_nonce.max(nonce) };
+        queue.account_nonce = nonce;
+        queue.advance_next_nonce();
+        let entries = queue.entries.range(..nonce);
+        let removed: Vec<_> = entries.map(|(_, entry)| entry.waiting.transaction.clone()).collect();
+        for transaction in &removed {
+            self.remove(&transaction.get_hash());
+        }
+        removed
+    }
+
+    /// Keeps a transaction that left the mempool at pivot height `height` available for a while.
+    pub fn insert_recent(&mut self, transaction: Transaction, height: u64) {
+        let (hash, cost) = (transaction.get_hash(), compute_cost(&transaction));
+        if self.recent_by_hash.insert(hash, transaction).is_none() {
+            self.recent_order.push_back((height, hash));
+            self.recent_byte_count += cost;
+        }
+        while let Some(&(oldest_height, oldest_hash)) = self.recent_order.front()
+            && (oldest_height + RECENT_BLOCKS < height
+                || 2 * self.recent_byte_count > self.byte_limit)
+        {
+            self.recent_order.pop_front();
+            let oldest = self.recent_by_hash.remove(&oldest_hash);
+            self.recent_byte_count -= oldest.as_ref().map_or(0, compute_cost);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Chooses pending transactions for a new block and for repeated relay. Rule L16.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, HashSet},
+};
+
+use pawl_certificate::Hash;
+use pawl_store::StoreResult;
+
+use super::{
+    Ledger, MAX_BLOCK_PAIRING_TRANSACTIONS, execution::Executor, load_body, mempool::Entry,
+    require_stored,
+};
+use crate::{
+    MAX_BLOCK_TRANSACTION_BYTES, Transaction,
+    dag::{BlockStatus, BlockTemplate, Dag},
+};
+
+impl Ledger {
+    /// Returns the transactions for a block on `template`, within the limits of a body.
+    pub fn select_transactions(
+        &mut self,
+        dag: &Dag,
+        template: &BlockTemplate,
+    ) -> StoreResult<Vec<Transaction>> {
+        self.update_latest(dag)?;
+        if self.mempool.count_transactions() == 0 {
+            return Ok(Vec::new());
+        }
+        let view = self.get_latest_view();
+        let mut executor = Executor::new(&view);
+        // What the referenced blocks do is not repeated. Under a censoring miner they are many.
+        for block_hash in self.list_merged_blocks(dag, template)? {
+            for transaction in load_body(dag, &block_hash)? {
+                executor.apply(transaction.get_body())?;
+            }
+        }
+        let (mut byte_count, mut pairing_count) = (0, 0);
+        self.collect_applicable(executor, |entry| {
+            let transaction = &entry.waiting.transaction;
+            let new_byte_count = byte_count + transaction.get_byte_count();
+            let needs_pairing = transaction.get_body().action.needs_pairing();
+            let new_pairing_count = pairing_count + usize::from(needs_pairing);
+            let fits = new_byte_count <= MAX_BLOCK_TRANSACTION_BYTES
+                && new_pairing_count <= MAX_BLOCK_PAIRING_TRANSACTIONS;
+            if fits {
+                (byte_count, pairing_count) = (new_byte_count, new_pairing_count);
+            }
+            fits
+        })
+    }
+
+    /// Returns up to `limit` pending transactions that were also pending at the previous call and can
+    /// take effect, oldest first and in nonce order per sender. The caller relays them again every
+    /// few seconds.
+    pub fn collect_stale_transactions(&mut self, limit: usize) -> Vec<Transaction> {
+        let next_sequence = self.mempool.get_next_sequence();
+        let stale_sequence = std::mem::replace(&mut self.stale_sequence, next_sequence);
+        let mut count = 0;
+        let is_accepted = |entry: &Entry| {
+            count += usize::from(entry.sequence < stale_sequence);
+            entry.sequence < stale_sequence && count <= limit
+        };
+        // A failed read only postpones the relay; the next update reports the failure.
+        self.collect_applicable(Executor::new(&self.get_latest_view()), is_accepted)
+            .unwrap_or_default()
+    }
+
+    /// Returns pending transactions that take effect one after the other and that `is_accepted`
+    /// accepts: first those without a nonce, then the oldest next transaction of any sender.
+    fn collect_applicable(
+        &self,
+        mut executor: Executor<'_>,
+        mut is_accepted: impl FnMut(&Entry) -> bool,
+    ) -> StoreResult<Vec<Transaction>> {
+        let mut selected = Vec::new();
+        let mut heads = BinaryHeap::new();
+        for (sender, queue) in self.mempool.iter_queues() {
+            let nonce = executor.get_account(sender)?.nonce;
+            heads.extend(
+                queue.entries.get(&nonce).map(|head| Reverse((head.sequence, sender, nonce))),
+            );
+        }
+        let mut select = |entry: &Entry| -> StoreResult<bool> {
+            let transaction = &entry.waiting.transaction;
+            let is_selected = executor.check(transaction.get_body())?.is_ok() && is_accepted(entry);
+            if is_selected {
+                executor.apply(transaction.get_body())?;
+                selected.push(transaction.clone());
+            }
+            Ok(is_selected)
+        };
+        for entry in self.mempool.iter_nonceless() {
+            select(entry)?;
+        }
+        while let Some(Reverse((_, sender, nonce))) = heads.pop() {
+            let entries = &self.mempool.get_queue(sender).expect("heads come from queues").entries;
+            if select(&entries[&nonce])?
+                && let Some(next) = entries.get(&(nonce + 1))
+            {
+                heads.push(Reverse((next.sequence, sender, nonce + 1)));
+            }
+        }
+        Ok(selected)
+    }
+
+    /// Returns, in a topological order, the blocks that a block on `template` adds to the ledger order.
+    fn list_merged_blocks(&self, dag: &Dag, template: &BlockTemplate) -> StoreResult<Vec<Hash>> {
+        let (mut blocks, mut visited) = (Vec::new(), HashSet::new());
+        let mut stack: Vec<_> = template.references.iter().map(|hash| (*hash, false)).collect();
+        while let Some((hash, is_expanded)) = stack.pop() {
+            if is_expanded {
+                blocks.push(hash);
+            } else if visited.insert(hash) && !self.latest_state.contains_block(&hash)? {
+                let summary = require_stored(dag.get_summary(&hash)?, "block", hash)?;
+                if summary.status != BlockStatus::Final {
+                    stack.push((hash, true));
+                    stack.extend(summary.header.iter_dependencies().map(|hash| (*hash, false)));
+                }
+            }
+        }
+        Ok(blocks)
+    }
+}

@@ -1,0 +1,122 @@
+//! Follows the pivot chain with the latest state and the mempool. Rules L13 and L15.
+
+use std::collections::BTreeSet;
+
+use pawl_certificate::{Address, BlockId};
+use pawl_store::{Batch, StoreResult};
+
+use super::{
+    Ledger, execution::State, latest_state::UndoRecord, load_body, load_epoch, require_stored,
+};
+use crate::dag::Dag;
+
+/// Pivot heights between two searches for expired transactions.
+const EXPIRY_INTERVAL: u64 = 64;
+
+impl Ledger {
+    /// Brings the latest state and the mempool in line with the pivot chain. O(1) if the tip is
+    /// unchanged. Called before `discard_dead_blocks` and before any use of the latest state.
+    pub fn update_latest(&mut self, dag: &Dag) -> StoreResult<()> {
+        let previous_tip = self.tip.replace(dag.get_tip());
+        let has_new_checkpoint = std::mem::take(&mut self.new_checkpoint_count) > 0;
+        if has_new_checkpoint || previous_tip != self.tip {
+            self.follow_pivot_chain(dag)?;
+            if self.get_tip_height().is_multiple_of(EXPIRY_INTERVAL) {
+                self.evict_blocked_transactions(false)?;
+            }
+            self.drain_overflow_queue()?;
+        }
+        self.reload_client_transactions()?;
+        if has_new_checkpoint {
+            self.prune_client_queue()?;
+        }
+        Ok(())
+    }
+
+    fn follow_pivot_chain(&mut self, dag: &Dag) -> StoreResult<()> {
+        let (checkpoint, tip) = (dag.get_checkpoint(), dag.get_tip());
+        let is_invalidated = self.latest_state.is_invalidated_by(&self.final_state);
+        let max_height = if is_invalidated { checkpoint.height } else { tip.height };
+        let mut changed_senders = BTreeSet::new();
+        let mut undone_blocks = Vec::new();
+        while let Some(record) = self.latest_state.undo_displaced_block(dag, max_height)? {
+            changed_senders.extend(self.filter_senders(&record));
+            undone_blocks.push(record.block_hash);
+        }
+        self.latest_state.prune(checkpoint, self.final_state.get_term())?;
+        let executed_height = self.latest_state.get_height()?;
+        if executed_height.is_none() {
+            // Blocks may have become final without passing through the overlay.
+            changed_senders.extend(self.mempool.iter_queues().map(|(sender, _)| *sender));
+        }
+
+        let mut blocks_with_skips = Vec::new();
+        for height in executed_height.unwrap_or(checkpoint.height) + 1..=tip.height {
+            let hash = require_stored(dag.get_pivot_hash(height)?, "pivot block", height)?;
+            for block_hash in load_epoch(dag, &hash)? {
+                let mut transactions = load_body(dag, &block_hash)?;
+                let record = self.latest_state.execute_block(
+                    &self.final_state,
+                    BlockId { height, hash },
+                    block_hash,
+                    &mut transactions,
+                )?;
+                changed_senders.extend(self.filter_senders(&record));
+                for transaction in transactions {
+                    let hash = transaction.get_hash();
+                    if self.mempool.get_pending(&hash).is_none() && !self.has_taken_effect(&hash)? {
+                        blocks_with_skips.push(block_hash);
+                        break;
+                    }
+                }
+            }
+        }
+        self.remove_inapplicable_transactions(&changed_senders)?;
+
+        if !undone_blocks.is_empty() {
+            self.evict_blocked_transactions(true)?;
+        }
+        undone_blocks.reverse();
+        let mut displaced_blocks = Vec::new();
+        for hash in undone_blocks {
+            if !self.latest_state.contains_block(&hash)? {
+                displaced_blocks.push(hash);
+            }
+        }
+        for hash in displaced_blocks.iter().chain(&blocks_with_skips) {
+            // After a restart, the snapshot may name blocks that were recovered and discarded since.
+            self.observe_body(&dag.get_transactions(hash)?.unwrap_or_default())?;
+        }
+        Ok(())
+    }
+
+    /// Yields the accounts that a block changed and that have pending transactions.
+    fn filter_senders(&self, record: &UndoRecord) -> impl Iterator<Item = Address> {
+        record.iter_addresses().copied().filter(|address| self.mempool.get_queue(address).is_some())
+    }
+
+    /// Removes what has taken effect or lost its nonce or its purpose. Inclusion alone removes nothing.
+    fn remove_inapplicable_transactions(&mut self, senders: &BTreeSet<Address>) -> StoreResult<()> {
+        let mut removed = Vec::new();
+        for entry in self.mempool.iter_nonceless() {
+            if !self.can_take_effect(&entry.waiting.transaction)? {
+                removed.push(entry.waiting.transaction.clone());
+            }
+        }
+        for transaction in &removed {
+            self.mempool.remove(&transaction.get_hash());
+        }
+        for sender in senders {
+            let nonce = self.get_latest_view().get_account(sender)?.nonce;
+            removed.extend(self.mempool.set_account_nonce(sender, nonce));
+        }
+        let mut batch = Batch::default();
+        for transaction in removed {
+            if !self.has_taken_effect(&transaction.get_hash())? {
+                self.record_displacement(&transaction, &mut batch);
+            }
+            self.mempool.insert_recent(transaction, self.get_tip_height());
+        }
+        self.write_batch(batch)
+    }
+}
