@@ -303,7 +303,8 @@ pub(crate) fn get_unfinalized_transfers(
 ) -> QueryResult<Vec<UnfinalizedTransfer>> {
     let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
     require_synced(&queries.status)?;
-    let transfers = queries.ledger.get_unfinalized_transfers(&parameters.address, limit);
+    let transfers =
+        queries.ledger.get_unfinalized_transfers(queries.dag, &parameters.address, limit)?;
     let transfers = transfers.into_iter().filter_map(|(state, transaction)| {
         let Action::Transfer { recipient, amount, memo } = &transaction.get_body().action else {
             return None;
