@@ -34,15 +34,15 @@ pub enum Behavior {
     BadShares,
     /// Reports blocks that do not exist, or none.
     FalseReports,
-    /// Sends its messages of earlier rounds and heights again.
+    /// Sends messages of earlier rounds and heights again, also those of other signers.
     ReplayedVotes,
     /// Shows each quorum and certificate that it aggregates to one signer only.
     SelectiveCollector,
-    /// Opens no requirement, or one for the block that covers least.
+    /// Opens no requirement, a needless one, or one for the oldest block that signers accept.
     UselessRequirement,
     /// Proposes a pivot block that does not exist.
     UnknownBlock,
-    /// Proposes a pivot block or required block that it has mined and never releases.
+    /// Proposes a valid pivot block with a required block that no peer can fetch.
     WithheldBlock,
 }
 

@@ -1,43 +1,202 @@
-//! Malicious signers.
+//! Malicious signers: intercepts the messages of an honest engine.
 
+mod collector;
 mod config;
+mod proposer;
+mod voter;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 pub use config::{Behavior, SignerConfig};
-use pawl_certificate::SignatureScheme;
+use pawl_certificate::{Hash, PublicKey, SignatureScheme, hash_value};
 use pawl_chain::Genesis;
-use pawl_engine::{Engine, EngineError, Input, Output, Protocol};
+use pawl_engine::{
+    ConnectionId, Engine, EngineError, Input, MAX_FRAME_MESSAGES, Message, Output, Protocol,
+};
+use pawl_finality::voter::{Proposal, VoterMessage};
 use pawl_signer::SecretKey;
 
-use crate::{Adversary, Report, Setup};
+use crate::{Activity, Adversary, Report, Setup};
+
+type SignerResult<T = ()> = Result<T, EngineError>;
+
+/// A checkpoint height and a round.
+type Position = (u64, u32);
 
 /// A signing node that rewrites its engine's messages and forges others with the raw key.
 pub struct MaliciousSigner {
     engine: Engine,
+    chain_id: Hash,
+    config: SignerConfig,
+    key: Arc<dyn SecretKey>,
+    setup: Setup,
+    now: Duration,
+    /// The signing key that each peer claimed in its `Hello`.
+    signer_links: BTreeMap<ConnectionId, PublicKey>,
+    /// The next height to be certified, as of the last input.
+    height: u64,
+    /// What replaces the engine's proposal in one round. Each recipient gets one of them.
+    forged_proposals: Option<(Position, Vec<Proposal>)>,
+    /// Earlier messages, for [`Behavior::ReplayedVotes`].
+    message_history: VecDeque<Arc<VoterMessage>>,
+    /// The deviations at `height` and later that have been reported.
+    reported: BTreeSet<(Position, Behavior)>,
+    outputs: VecDeque<Output>,
+    reports: VecDeque<Report>,
 }
 
 impl MaliciousSigner {
     /// Wraps `engine`, whose signer holds `key`. The engine may also mine, honestly.
     pub fn new(
         engine: Engine,
-        _genesis: &Genesis,
-        _config: SignerConfig,
-        _key: Arc<dyn SecretKey>,
+        genesis: &Genesis,
+        config: SignerConfig,
+        key: Arc<dyn SecretKey>,
         _scheme: Arc<dyn SignatureScheme>,
-        _setup: Setup,
+        setup: Setup,
     ) -> Self {
-        Self { engine }
+        Self {
+            engine,
+            chain_id: genesis.compute_chain_id(),
+            config,
+            key,
+            setup,
+            now: Duration::ZERO,
+            signer_links: BTreeMap::new(),
+            height: 0,
+            forged_proposals: None,
+            message_history: VecDeque::new(),
+            reported: BTreeSet::new(),
+            outputs: VecDeque::new(),
+            reports: VecDeque::new(),
+        }
+    }
+
+    fn is_enabled(&self, behavior: Behavior) -> bool {
+        let SignerConfig { start, end, behaviors } = &self.config;
+        let time = self.now.checked_sub(self.setup.origin);
+        time.is_some_and(|time| (*start..end.unwrap_or(Duration::MAX)).contains(&time))
+            && behaviors.contains(&behavior)
+    }
+
+    /// Returns a pseudorandom hash that depends only on the seed, `purpose` and `position`, so
+    /// that a retransmission is treated like the original.
+    fn derive_hash(&self, purpose: &str, position: Position) -> Hash {
+        hash_value("pawl/adversary", &(self.setup.random_seed, purpose, position))
+    }
+
+    /// Returns a pseudorandom index below `count`, or 0 if `count` is 0.
+    fn draw_index(&self, purpose: &str, position: Position, count: usize) -> usize {
+        let Hash([first, second, third, ..]) = self.derive_hash(purpose, position);
+        u32::from_be_bytes([0, first, second, third]) as usize % count.max(1)
+    }
+
+    /// Draws one of the enabled `candidates`.
+    fn select_behavior(&self, candidates: &[Behavior], position: Position) -> Option<Behavior> {
+        let enabled = Vec::from_iter(candidates.iter().filter(|&&each| self.is_enabled(each)));
+        enabled.get(self.draw_index("behavior", position, enabled.len())).map(|&&each| each)
+    }
+
+    fn report_activity(&mut self, activity: Activity) {
+        let time = self.now.saturating_sub(self.setup.origin);
+        self.reports.push_back(Report { time, activity });
+    }
+
+    /// Reports a deviation once per round.
+    fn report_behavior(&mut self, behavior: Behavior, (height, round): Position) {
+        if height >= self.height && self.reported.insert(((height, round), behavior)) {
+            self.report_activity(Activity::Misbehaved { behavior, height, round });
+        }
+    }
+
+    fn send_messages(&mut self, connection: ConnectionId, messages: &[Message]) {
+        for frame in messages.chunks(MAX_FRAME_MESSAGES) {
+            self.outputs.push_back(Output::Send { connection, messages: frame.to_vec() });
+        }
+    }
+
+    fn observe_input(&mut self, input: &Input) {
+        match input {
+            Input::Disconnected { connection } => {
+                self.signer_links.remove(connection);
+            }
+            Input::Received { connection, messages } => {
+                for message in messages {
+                    match message {
+                        Message::Hello(hello) => {
+                            let key = hello.address_record.as_ref().map(|it| it.record.public_key);
+                            self.signer_links.extend(key.map(|key| (*connection, key)));
+                        }
+                        Message::Voter(message) => self.observe_message(*connection, message),
+                        _ => {}
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn intercept_outputs(&mut self) -> SignerResult {
+        while let Some(output) = self.engine.poll_output() {
+            let Output::Send { connection, messages } = output else {
+                if let Output::Disconnect { connection, .. } = &output {
+                    self.signer_links.remove(connection);
+                }
+                self.outputs.push_back(output);
+                continue;
+            };
+            let mut rewritten = Vec::new();
+            for message in messages {
+                match self.hide_quorums(connection, message) {
+                    Some(Message::Voter(message)) => {
+                        let replay = self.select_replay(&message);
+                        let message = self.rewrite_message(connection, message)?;
+                        rewritten.extend(message.into_iter().chain(replay).map(Message::Voter));
+                    }
+                    other => rewritten.extend(other),
+                }
+            }
+            self.send_messages(connection, &rewritten);
+        }
+        Ok(())
+    }
+
+    fn rewrite_message(
+        &mut self,
+        connection: ConnectionId,
+        message: Arc<VoterMessage>,
+    ) -> SignerResult<Option<Arc<VoterMessage>>> {
+        match &*message {
+            VoterMessage::Proposal(proposal) => {
+                let proposal = self.rewrite_proposal(connection, proposal)?;
+                Ok(proposal.map(|proposal| Arc::new(VoterMessage::Proposal(Box::new(proposal)))))
+            }
+            _ => Ok(self.rewrite_vote(message)),
+        }
     }
 }
 
 impl Protocol for MaliciousSigner {
-    fn handle_input(&mut self, now: Duration, input: Input) -> Result<(), EngineError> {
-        self.engine.handle_input(now, input)
+    fn handle_input(&mut self, now: Duration, input: Input) -> SignerResult {
+        self.now = now;
+        self.observe_input(&input);
+        self.engine.handle_input(now, input)?;
+        let height = self.engine.get_election().get_context().parent.height + 1;
+        if height > self.height {
+            self.height = height;
+            self.reported.retain(|((reported_height, _), _)| *reported_height >= height);
+            self.propose_early()?;
+        }
+        self.intercept_outputs()
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.engine.poll_output()
+        // The engine's queue is non-empty only after a client operation, which casts no vote.
+        self.outputs.pop_front().or_else(|| self.engine.poll_output())
     }
 
     fn get_deadline(&self) -> Duration {
@@ -51,6 +210,6 @@ impl Protocol for MaliciousSigner {
 
 impl Adversary for MaliciousSigner {
     fn poll_report(&mut self) -> Option<Report> {
-        None
+        self.reports.pop_front()
     }
 }

@@ -1,0 +1,152 @@
+//! Forged, corrupted, false and replayed votes and reports.
+
+use std::sync::Arc;
+
+use pawl_certificate::{BlockId, Checkpoint};
+use pawl_engine::{ConnectionId, Message};
+use pawl_finality::voter::{Phase, SignVote, Statement, Vote, VoterMessage};
+
+use super::{Behavior, MaliciousSigner, Position};
+use crate::Activity;
+
+/// Upper bound on the messages that are kept for replay.
+const MAX_HISTORY_MESSAGES: usize = 64;
+/// Members other than the proposer that receive each forged vote.
+const WITNESS_COUNT: usize = 2;
+
+const REPORT_BEHAVIORS: &[Behavior] =
+    &[Behavior::Silent, Behavior::FalseReports, Behavior::EarlySigner];
+const VOTE_BEHAVIORS: &[Behavior] =
+    &[Behavior::Silent, Behavior::BadShares, Behavior::EquivocatingVoter, Behavior::EarlySigner];
+
+fn get_position(message: &VoterMessage) -> Position {
+    let round = match message {
+        VoterMessage::Proposal(proposal) => proposal.round,
+        VoterMessage::Vote { vote, .. } => vote.statement.round,
+        _ => 0,
+    };
+    (message.get_height().unwrap_or(0), round)
+}
+
+impl MaliciousSigner {
+    pub(super) fn sign_statement(&self, statement: Statement) -> Vote {
+        let message = statement.compute_signing_hash(&self.chain_id);
+        Vote { statement, signature: self.key.sign_message(&message.0) }
+    }
+
+    /// Votes for a received proposal at once, without any check.
+    pub(super) fn observe_message(
+        &mut self,
+        connection: ConnectionId,
+        message: &Arc<VoterMessage>,
+    ) {
+        self.record_message(message);
+        let (VoterMessage::Proposal(proposal), position) = (&**message, get_position(message))
+        else {
+            return;
+        };
+        let behavior = self.select_behavior(VOTE_BEHAVIORS, position);
+        let Some(behavior @ (Behavior::EquivocatingVoter | Behavior::EarlySigner)) = behavior
+        else {
+            return;
+        };
+        self.report_behavior(behavior, position);
+        let mut votes = self.forge_votes(proposal.round, &proposal.checkpoint);
+        if behavior == Behavior::EquivocatingVoter {
+            let pivot_hash = self.derive_hash("rival", position);
+            let rival = Checkpoint { pivot_hash, ..proposal.checkpoint.clone() };
+            votes.extend(self.forge_votes(proposal.round, &rival));
+            // The recipient counts the first vote of each kind.
+            votes.rotate_left(3 * self.draw_index("order", position, 2));
+        }
+        let first_index = self.draw_index("witness", position, self.signer_links.len());
+        let witnesses = self.signer_links.keys().copied().skip(first_index).take(WITNESS_COUNT);
+        for recipient in Vec::from_iter(witnesses.chain([connection])) {
+            self.send_messages(recipient, &votes);
+        }
+    }
+
+    /// Returns a Prepare, a Commit and a Sign for `checkpoint`.
+    fn forge_votes(&mut self, round: u32, checkpoint: &Checkpoint) -> Vec<Message> {
+        let [prepare, commit] = [Phase::Prepare, Phase::Commit].map(|phase| VoterMessage::Vote {
+            vote: self.sign_statement(Statement::for_checkpoint(phase, round, checkpoint)),
+            prepared: None,
+        });
+        let (height, checkpoint_hash) = (checkpoint.height, checkpoint.compute_hash());
+        let signature = self.key.sign_message(&checkpoint_hash.0);
+        self.report_activity(Activity::CheckpointSigned { height, checkpoint_hash });
+        let vote = Box::new(SignVote { checkpoint: checkpoint.clone(), signature });
+        let sign = VoterMessage::Sign { vote, commit_quorum: None };
+        Vec::from([prepare, commit, sign].map(|message| Message::Voter(Arc::new(message))))
+    }
+
+    /// Returns what replaces an outgoing message other than a proposal.
+    pub(super) fn rewrite_vote(
+        &mut self,
+        mut message: Arc<VoterMessage>,
+    ) -> Option<Arc<VoterMessage>> {
+        let position = get_position(&message);
+        let is_report = matches!(*message, VoterMessage::Report { .. });
+        let candidates = if is_report { REPORT_BEHAVIORS } else { VOTE_BEHAVIORS };
+        let Some(behavior) = self.select_behavior(candidates, position) else {
+            return Some(message);
+        };
+        let false_hash = self.derive_hash("false", position);
+        // A valid curve point, so that only a pairing reveals it.
+        let create_bad_share = || self.key.sign_message(&false_hash.0);
+        match (behavior, Arc::make_mut(&mut message)) {
+            (Behavior::Silent, _) => {}
+            (Behavior::EarlySigner, VoterMessage::Report { eligible, .. }) => {
+                *eligible = self.engine.get_dag().get_tip();
+            }
+            (Behavior::FalseReports, VoterMessage::Report { eligible, .. }) => {
+                let reports = [
+                    BlockId { hash: false_hash, ..*eligible },
+                    BlockId { height: u64::MAX, ..*eligible },
+                    self.engine.get_dag().get_checkpoint(),
+                ];
+                *eligible = reports[self.draw_index("report", position, reports.len())];
+            }
+            (Behavior::BadShares, VoterMessage::Vote { vote, .. }) => {
+                vote.signature = create_bad_share();
+            }
+            (Behavior::BadShares, VoterMessage::Sign { vote, .. }) => {
+                vote.signature = create_bad_share();
+            }
+            (Behavior::BadShares, VoterMessage::Participation { signature, .. }) => {
+                *signature = create_bad_share();
+            }
+            _ => return Some(message),
+        }
+        self.report_behavior(behavior, position);
+        (behavior != Behavior::Silent).then_some(message)
+    }
+
+    /// Returns an earlier message to send along with `message`.
+    pub(super) fn select_replay(
+        &mut self,
+        message: &Arc<VoterMessage>,
+    ) -> Option<Arc<VoterMessage>> {
+        self.record_message(message);
+        if !self.is_enabled(Behavior::ReplayedVotes) {
+            return None;
+        }
+        let position = get_position(message);
+        let index = self.draw_index("replay", position, self.message_history.len());
+        let replay = self.message_history.get(index).filter(|old| get_position(old) < position);
+        replay.cloned().inspect(|_| {
+            self.report_behavior(Behavior::ReplayedVotes, position);
+        })
+    }
+
+    fn record_message(&mut self, message: &Arc<VoterMessage>) {
+        if self.config.behaviors.contains(&Behavior::ReplayedVotes)
+            && self.message_history.back() != Some(message)
+        {
+            if self.message_history.len() == MAX_HISTORY_MESSAGES {
+                self.message_history.pop_front();
+            }
+            self.message_history.push_back(message.clone());
+        }
+    }
+}
