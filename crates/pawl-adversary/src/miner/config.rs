@@ -100,6 +100,8 @@ pub struct PrivateForkConfig {
     /// Whether to answer with headers, instead of `NoCommonAncestor`, a peer whose checkpoint has
     /// passed the fork point.
     pub sends_dead_headers: bool,
+    /// Whether, after a release, a new peer that is far behind is shown the fork and no certificate.
+    pub hides_certificates: bool,
 }
 
 /// The public pivot block from which a fork starts, read when it starts.

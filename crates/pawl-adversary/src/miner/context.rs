@@ -11,9 +11,9 @@ use pawl_chain::{
     dag::{BlockStatus, Dag},
     solve_work,
 };
-use pawl_engine::{ConnectionId, Engine, Event, Output, Protocol};
+use pawl_engine::{ConnectionId, Engine, Event, Message, Output, Protocol};
 
-use super::{MinerResult, release::Replay};
+use super::{MinerResult, eclipse::Eclipse, release::Replay};
 use crate::{Activity, Report};
 
 /// Upper bound on the miner's own blocks in memory. The oldest are dropped.
@@ -72,6 +72,7 @@ pub(super) struct Context {
     pub sends_dead_headers: bool,
     /// The connections on which a `Hello` has arrived.
     pub peers: BTreeSet<ConnectionId>,
+    pub eclipse: Eclipse,
     pub replays: Vec<Replay>,
     pub outputs: VecDeque<Output>,
     pub reports: VecDeque<Report>,
@@ -102,6 +103,7 @@ impl Context {
             private_transactions: Vec::new(),
             sends_dead_headers: false,
             peers: BTreeSet::new(),
+            eclipse: Eclipse::default(),
             replays: Vec::new(),
             outputs: VecDeque::new(),
             reports: VecDeque::new(),
@@ -127,18 +129,32 @@ impl Context {
 
     /// Moves the engine's outputs to `outputs`.
     pub fn collect_outputs(&mut self) {
-        while let Some(output) = self.engine.poll_output() {
-            match &output {
+        while let Some(mut output) = self.engine.poll_output() {
+            match &mut output {
+                Output::Send { connection, messages } => {
+                    // The miner announces its own blocks itself.
+                    messages.retain(|message| {
+                        !matches!(message, Message::Announce(announcement)
+                            if self.own_blocks.contains_key(&announcement.header.compute_hash()))
+                    });
+                    self.eclipse.rewrite_messages(*connection, messages);
+                    if messages.is_empty() {
+                        continue;
+                    }
+                }
                 Output::Event(Event::BlockReceived { hash, .. }) => {
                     self.honest_block_count += u64::from(!self.own_blocks.contains_key(hash));
                 }
-                Output::Disconnect { connection, .. } => {
-                    self.peers.remove(connection);
-                }
+                Output::Disconnect { connection, .. } => self.remove_peer(*connection),
                 _ => {}
             }
             self.outputs.push_back(output);
         }
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.peers.remove(&connection);
+        self.eclipse.remove_peer(connection);
     }
 
     /// Estimates how many blocks the other miners find in `duration`.

@@ -5,6 +5,7 @@ mod censor;
 mod config;
 mod context;
 mod decoy;
+mod eclipse;
 mod flip;
 mod flood;
 mod payload;
@@ -50,6 +51,23 @@ trait Attack: Send {
     }
 }
 
+fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
+    match strategy.clone() {
+        Strategy::PrivateFork(fork) => Box::new(private_fork::PrivateFork::new(fork)),
+        Strategy::Censor => Box::new(censor::Censor::new(false)),
+        Strategy::Withhold => Box::new(censor::Censor::new(true)),
+        Strategy::Flip => Box::<flip::Flip>::default(),
+        Strategy::Restart => Box::<restart::Restart>::default(),
+        Strategy::Bush => Box::new(bush::Bush::new(1)),
+        Strategy::EarlyPublish => Box::new(bush::Bush::new(bush::EARLY_CHAIN_LENGTH)),
+        Strategy::Decoy => Box::<decoy::Decoy>::default(),
+        Strategy::Stall => Box::<stall::Stall>::default(),
+        Strategy::Flood { premined_block_count } => {
+            Box::new(flood::Flood::new(premined_block_count))
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Waiting,
@@ -69,6 +87,7 @@ pub struct MaliciousMiner {
     random: ChaCha8Rng,
     phase: Phase,
     next_block_time: Duration,
+    /// Zero until the attack is first considered.
     next_poll_time: Duration,
 }
 
@@ -81,27 +100,11 @@ impl MaliciousMiner {
         hash_rate: f64,
         setup: Setup,
     ) -> Self {
-        let attack: Box<dyn Attack> = match config.strategy.clone() {
-            Strategy::PrivateFork(fork) => Box::new(private_fork::PrivateFork::new(fork)),
-            Strategy::Censor => Box::new(censor::Censor::new(false)),
-            Strategy::Withhold => Box::new(censor::Censor::new(true)),
-            Strategy::Flip => Box::<flip::Flip>::default(),
-            Strategy::Restart => Box::<restart::Restart>::default(),
-            Strategy::Bush => Box::new(bush::Bush::new(1)),
-            Strategy::EarlyPublish => Box::new(bush::Bush::new(bush::EARLY_CHAIN_LENGTH)),
-            Strategy::Decoy => Box::<decoy::Decoy>::default(),
-            Strategy::Stall => Box::<stall::Stall>::default(),
-            Strategy::Flood { premined_block_count } => {
-                Box::new(flood::Flood::new(premined_block_count))
-            }
-        };
         let mut random = ChaCha8Rng::from_seed(setup.random_seed);
-        let mut context = Context::new(engine, genesis, hash_rate, setup.origin, random.random());
-        context.sends_dead_headers =
-            matches!(&config.strategy, Strategy::PrivateFork(fork) if fork.sends_dead_headers);
+        let context = Context::new(engine, genesis, hash_rate, setup.origin, random.random());
         Self {
             context,
-            attack,
+            attack: create_attack(&config.strategy),
             config,
             hash_rate,
             random,
@@ -109,6 +112,14 @@ impl MaliciousMiner {
             next_block_time: Duration::MAX,
             next_poll_time: Duration::ZERO,
         }
+    }
+
+    /// Replaces the attack. Blocks that are still withheld are abandoned; released ones are still
+    /// served and replayed.
+    pub fn set_attack(&mut self, config: MinerConfig) {
+        self.attack = create_attack(&config.strategy);
+        self.config = config;
+        self.next_poll_time = Duration::ZERO;
     }
 
     /// Queues transactions for the next blocks of a private fork. They are never relayed, so they
@@ -161,6 +172,7 @@ impl MaliciousMiner {
         self.context.replay_releases();
         let poll_time = now + (self.context.delay / POLLS_PER_DELAY).max(MIN_POLL_INTERVAL);
         self.next_poll_time = match self.phase {
+            Phase::Waiting if self.context.has_pending_replays() => start_time.min(poll_time),
             Phase::Waiting => start_time,
             Phase::Attacking => poll_time.min(self.next_block_time).min(end_time),
             Phase::Finished if self.context.has_pending_replays() => poll_time,

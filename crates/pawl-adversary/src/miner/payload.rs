@@ -41,10 +41,10 @@ impl Payload {
         context: &mut Context,
         base: BlockId,
     ) -> MinerResult<Vec<Transaction>> {
+        self.queue.extend(context.private_transactions.drain(..).map(|private| (private, None)));
         if self.copies_transactions || !self.double_spend_keys.is_empty() {
             self.scan_public_chain(context, base)?;
         }
-        self.queue.extend(context.private_transactions.drain(..).map(|private| (private, None)));
         let mut byte_count = 0;
         let mut has_capacity = |transaction: &Transaction| {
             byte_count += transaction.get_byte_count();

@@ -101,6 +101,8 @@ impl Attack for PrivateFork {
         if let Some(&tip) = fork.blocks.last() {
             let (interval, remaining_count) =
                 (self.config.replay_interval, self.config.replay_count);
+            context.sends_dead_headers = self.config.sends_dead_headers;
+            context.eclipse.fork_tip = self.config.hides_certificates.then_some(tip);
             let next_time = context.now + interval;
             context.replays.push(Replay { tip, next_time, interval, remaining_count });
         }

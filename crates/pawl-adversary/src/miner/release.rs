@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::BlockId;
-use pawl_engine::{Announcement, MAX_FRAME_MESSAGES, Message, Output, Protocol};
+use pawl_engine::{Announcement, MAX_FRAME_MESSAGES, Message, Output};
 
 use super::{
     MinerResult,
@@ -29,7 +29,6 @@ impl Context {
         let rival_weight = self.measure_rival_weight(fork_point)?;
         let is_live = self.is_extendable(base)?;
 
-        self.collect_outputs();
         for id in &blocks {
             let Some(own) = self.own_blocks.get_mut(&id.hash) else { continue };
             own.is_released = true;
@@ -37,7 +36,6 @@ impl Context {
                 self.engine.submit_block(self.now, &own.block)?;
             }
         }
-        self.collect_outputs_without_announcements();
         self.announce_blocks(self.select_announced(&blocks));
 
         let block_count = blocks.len() as u64;
@@ -113,18 +111,6 @@ impl Context {
             for frame in announcements.chunks(MAX_FRAME_MESSAGES) {
                 self.outputs.push_back(Output::Send { connection, messages: frame.to_vec() });
             }
-        }
-    }
-
-    fn collect_outputs_without_announcements(&mut self) {
-        while let Some(mut output) = self.engine.poll_output() {
-            if let Output::Send { messages, .. } = &mut output {
-                messages.retain(|message| !matches!(message, Message::Announce(_)));
-                if messages.is_empty() {
-                    continue;
-                }
-            }
-            self.outputs.push_back(output);
         }
     }
 }

@@ -11,13 +11,19 @@ impl Context {
     /// Passes `input` to the engine, without the requests that the miner answers itself.
     pub fn forward_input(&mut self, mut input: Input) -> MinerResult {
         match &mut input {
-            Input::Disconnected { connection } => {
-                self.peers.remove(connection);
-            }
+            Input::Disconnected { connection } => self.remove_peer(*connection),
             Input::Received { connection, messages } => {
-                for message in std::mem::take(messages) {
-                    if matches!(message, Message::Hello(_)) {
+                for mut message in std::mem::take(messages) {
+                    if let Message::Hello(hello) = &message {
                         self.peers.insert(*connection);
+                        let own_height = self.engine.get_certificates().get_newest().height;
+                        self.eclipse.add_peer(*connection, hello.status, own_height);
+                    }
+                    if let Message::Request {
+                        request: Request::Epochs { target, locator }, ..
+                    } = &mut message
+                    {
+                        self.redirect_to_fork_point(target, locator);
                     }
                     if let Message::Request { id, request } = &message
                         && let Some(response) = self.answer_request(request)?
@@ -32,6 +38,17 @@ impl Context {
             _ => {}
         }
         self.engine.handle_input(self.now, input)
+    }
+
+    /// Lets the engine serve the public chain to a peer that lacks the fork point of `target`.
+    fn redirect_to_fork_point(&self, target: &mut Hash, locator: &[BlockId]) {
+        let (headers, base_hash) = self.list_ancestors(*target, locator);
+        if let Some(first) = headers.last()
+            && locator.iter().all(|known| known.height.saturating_add(1) < first.height)
+            && self.eclipse.fork_tip.is_some()
+        {
+            *target = base_hash;
+        }
     }
 
     fn get_released_block(&self, hash: &Hash) -> Option<&Block> {
