@@ -1,0 +1,115 @@
+//! Forks from above and below the checkpoint.
+
+use pawl_certificate::BlockId;
+use pawl_chain::{Block, dag::BlockStatus};
+use pawl_engine::*;
+
+use crate::network::*;
+
+fn create_network() -> Network {
+    let mut network = Network::new(2);
+    network.run_for(8.0);
+    network.attach_peer(1, network.create_hello());
+    network.answer_request(1, Response::Unavailable);
+    network.run_for(0.6);
+    assert!(network.get_status(1).finalized_height > 2);
+    network
+}
+
+/// Returns a chain on `parent` with one transfer per block.
+fn create_fork(network: &Network, mut parent: BlockId, length: u64) -> Vec<Block> {
+    let extend_fork = |nonce| {
+        let block = create_block(parent, &[], vec![network.create_transfer(nonce, 1)]);
+        parent = get_block_id(&block);
+        block
+    };
+    (0..length).map(extend_fork).collect()
+}
+
+fn get_genesis_id(network: &Network) -> BlockId {
+    BlockId { height: 0, hash: network.genesis.compute_chain_id() }
+}
+
+fn create_headers(blocks: &[Block]) -> Response {
+    Response::Headers(blocks.iter().map(|block| block.header.clone()).collect())
+}
+
+fn create_bodies(blocks: &[Block]) -> Response {
+    Response::Bodies(blocks.iter().map(|block| block.transactions.clone()).collect())
+}
+
+#[test]
+fn fork_below_the_checkpoint_is_refused_in_one_round_trip_without_bodies() {
+    for is_peer_truthful in [true, false] {
+        let mut network = create_network();
+        let fork = create_fork(&network, get_genesis_id(&network), 200);
+        let before = network.get_status(1);
+        network.send_message(1, create_announcement(&fork[198]));
+        let response = if is_peer_truthful {
+            Response::NoCommonAncestor
+        } else {
+            create_headers(&fork[..199])
+        };
+        assert!(matches!(network.answer_request(1, response), Request::Epochs { .. }));
+        // A replay and an extension cost no further request.
+        network.send_message(1, create_announcement(&fork[198]));
+        network.send_message(1, create_announcement(&fork[199]));
+        assert_eq!(network.take_requests(), []);
+        let after = network.get_status(1);
+        assert_eq!(
+            (after.tip_hash, after.unfinalized_block_count),
+            (before.tip_hash, before.unfinalized_block_count)
+        );
+        let refused = network.engines[1].query(network.now).unwrap().refused_forks.to_vec();
+        assert_eq!(refused.last().map(|fork| fork.tip_height), Some(200));
+    }
+}
+
+#[test]
+fn heavier_fork_above_the_checkpoint_wins_and_is_relayed() {
+    let mut network = create_network();
+    let fork = create_fork(&network, network.engines[1].get_dag().get_checkpoint(), 40);
+    network.send_message(1, create_announcement(&fork[39]));
+    network.answer_request(1, create_headers(&fork));
+    network.answer_request(1, create_bodies(&fork[..25]));
+    network.answer_request(1, create_bodies(&fork[25..]));
+    for index in 0..2 {
+        assert_eq!(network.get_status(index).tip_hash, get_block_id(&fork[39]).hash);
+    }
+}
+
+#[test]
+fn dead_fork_that_a_live_block_references_is_fetched_and_finalized() {
+    let mut network = create_network();
+    let mut blocks = create_fork(&network, get_genesis_id(&network), 10);
+    let dead_tip = get_block_id(&blocks[9]).hash;
+    let live = create_block(network.engines[1].get_dag().get_tip(), &[dead_tip], Vec::new());
+    network.send_message(1, create_announcement(&live));
+    blocks.push(live);
+    network.answer_request(1, create_headers(&blocks));
+    network.answer_request(1, create_bodies(&blocks[..10]));
+    assert_eq!(
+        network.engines[0].get_dag().get_status(&dead_tip).unwrap(),
+        Some(BlockStatus::Dead)
+    );
+    network.run_for(8.0);
+    assert_eq!(
+        network.engines[0].get_dag().get_status(&dead_tip).unwrap(),
+        Some(BlockStatus::Final)
+    );
+}
+
+#[test]
+fn false_claim_of_a_deep_fork_does_not_hide_the_block_from_other_peers() {
+    let mut network = create_network();
+    network.partition_index = 1;
+    network.run_for(3.0);
+    let dag = network.engines[0].get_dag();
+    let tip = dag.get_tip();
+    let header = dag.get_summary(&tip.hash).unwrap().unwrap().header;
+    network.send_message(1, create_announcement(&Block { header, transactions: Vec::new() }));
+    network.answer_request(1, Response::NoCommonAncestor);
+    network.partition_index = 0;
+    network.run_for(3.0);
+    assert!(network.engines[1].get_dag().get_status(&tip.hash).unwrap().is_some());
+}

@@ -1,0 +1,8 @@
+//! Engines on an in-memory network without faults, and a scripted peer that sends them bad input.
+
+mod bad_input;
+mod catch_up;
+mod forks;
+mod links;
+mod network;
+mod wire_format;

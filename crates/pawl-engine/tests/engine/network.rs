@@ -1,0 +1,268 @@
+//! Connects engines with instant links. Node 0 holds all stake and all hash power.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use pawl_api::Status;
+use pawl_certificate::{Amount, BlockId, Bls, FORMAT_VERSION, Hash, Header};
+use pawl_chain::{
+    AccountKey, Action, Block, Genesis, GenesisAccount, GenesisStake, Parameters, Transaction,
+    compute_transactions_root, solve_work,
+};
+use pawl_engine::*;
+use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer, create_registration};
+use pawl_store::{MemoryStore, StoreResult};
+
+pub const DIFFICULTY: u64 = 16;
+/// The connection of the scripted peer, on whichever node it is attached to.
+const SCRIPTED: ConnectionId = ConnectionId(u64::MAX);
+
+struct MemoryGuard(Vec<u8>);
+
+impl GuardStore for MemoryGuard {
+    fn load_record(&mut self) -> StoreResult<Option<Vec<u8>>> {
+        Ok(Some(self.0.clone()))
+    }
+
+    fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {
+        self.0 = record.to_vec();
+        Ok(())
+    }
+}
+
+pub struct Network {
+    pub now: Duration,
+    pub genesis: Genesis,
+    pub engines: Vec<Engine>,
+    /// Nodes below this index cannot exchange frames with the others.
+    pub partition_index: usize,
+    /// What nodes sent to the scripted peer, and why they last disconnected it.
+    pub scripted_inbox: Vec<Message>,
+    pub disconnect_reason: Option<String>,
+    pub events: Vec<(usize, Event)>,
+    links: BTreeMap<ConnectionId, [usize; 2]>,
+    next_connection: u64,
+    queue: VecDeque<(usize, Input)>,
+}
+
+fn get_address(index: usize) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], 1 + index as u16))
+}
+
+fn get_node_id(index: usize) -> NodeId {
+    NodeId([index as u8; 32])
+}
+
+pub fn get_signing_key() -> BlsSecretKey {
+    BlsSecretKey::from_seed(&[7; 32])
+}
+
+pub fn create_block(parent: BlockId, references: &[Hash], transactions: Vec<Transaction>) -> Block {
+    let mut header = Header {
+        version: FORMAT_VERSION,
+        parent_hash: parent.hash,
+        height: parent.height + 1,
+        references: references.to_vec(),
+        transactions_root: compute_transactions_root(&transactions),
+        miner_tag: 0,
+        timestamp_ms: 0,
+        nonce: 0,
+    };
+    solve_work(&mut header, DIFFICULTY);
+    Block { header, transactions }
+}
+
+pub fn get_block_id(block: &Block) -> BlockId {
+    BlockId { height: block.header.height, hash: block.header.compute_hash() }
+}
+
+pub fn create_announcement(block: &Block) -> Message {
+    Message::Announce(Arc::new(Announcement::new(block.header.clone(), &block.transactions)))
+}
+
+impl Network {
+    pub fn new(node_count: usize) -> Self {
+        let owner = AccountKey::derive_test_key(0).get_address();
+        let registration = create_registration(&get_signing_key(), &owner);
+        let genesis = Genesis {
+            version: FORMAT_VERSION,
+            name: "test".into(),
+            parameters: Parameters {
+                difficulty: DIFFICULTY,
+                confirmation_delay_ms: 2000,
+                term_length: 4,
+                ..Parameters::default()
+            },
+            accounts: vec![GenesisAccount { address: owner, balance: Amount(1_000_000) }],
+            stakes: vec![GenesisStake { owner, amount: Amount(1_000_000), registration }],
+        };
+        let mut network = Self {
+            now: Duration::ZERO,
+            genesis,
+            engines: Vec::new(),
+            partition_index: 0,
+            scripted_inbox: Vec::new(),
+            disconnect_reason: None,
+            events: Vec::new(),
+            links: BTreeMap::new(),
+            next_connection: 0,
+            queue: VecDeque::new(),
+        };
+        (0..node_count).for_each(|_| network.add_node(|_| {}));
+        network
+    }
+
+    pub fn add_node(&mut self, configure: impl FnOnce(&mut EngineConfig)) {
+        let index = self.engines.len();
+        let mut config =
+            EngineConfig::new(get_node_id(index), get_address(index), [index as u8; 32]);
+        config.bootstrap_addresses = vec![get_address(0)];
+        config.hash_rate = if index == 0 { 2.0 * DIFFICULTY as f64 } else { 0.0 };
+        configure(&mut config);
+        let signer = (index == 0).then(|| {
+            let key = Arc::new(get_signing_key());
+            let guard = MemoryGuard(Signer::create_guard_record(&key.get_public_key()));
+            Signer::open(key, Box::new(guard), self.genesis.compute_chain_id()).unwrap()
+        });
+        let (store, scheme) = (Arc::new(MemoryStore::default()), Arc::new(Bls::default()));
+        let resources = Resources { store, scheme, signer };
+        self.engines.push(Engine::open(config, &self.genesis, resources, self.now).unwrap());
+    }
+
+    pub fn get_status(&mut self, index: usize) -> Status {
+        self.engines[index].query(self.now).unwrap().status
+    }
+
+    pub fn create_transfer(&self, nonce: u64, amount: u64) -> Transaction {
+        let recipient = AccountKey::derive_test_key(1).get_address();
+        let action = Action::Transfer { recipient, amount: Amount(amount), memo: String::new() };
+        AccountKey::derive_test_key(0).sign_transaction(
+            &self.genesis.compute_chain_id(),
+            nonce,
+            action,
+        )
+    }
+
+    pub fn run_for(&mut self, seconds: f64) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        loop {
+            self.deliver_inputs();
+            let deadlines = self.engines.iter().map(Protocol::get_deadline).enumerate();
+            let (index, deadline) = deadlines.min_by_key(|(_, deadline)| *deadline).unwrap();
+            self.now = self.now.max(deadline.min(end));
+            if deadline > end {
+                return;
+            }
+            self.queue.push_back((index, Input::Timer));
+        }
+    }
+
+    pub fn create_hello(&self) -> Hello {
+        let chain_id = self.genesis.compute_chain_id();
+        let tip = BlockId { height: 0, hash: chain_id };
+        Hello {
+            wire_version: WIRE_VERSION,
+            chain_id,
+            advertised_address: get_address(200),
+            is_relay: true,
+            address_record: None,
+            instance_id: 1,
+            status: PeerStatus {
+                checkpoint_height: 0,
+                checkpoint_hash: Hash::ZERO,
+                tip,
+                address_digest: 0,
+            },
+        }
+    }
+
+    /// Opens an inbound connection from the scripted peer to node `index`, and sends `hello`.
+    pub fn attach_peer(&mut self, index: usize, hello: Hello) {
+        let (node_id, address) = (get_node_id(200), get_address(200));
+        let input = Input::Connected { connection: SCRIPTED, node_id, address, is_outbound: false };
+        self.queue.push_back((index, input));
+        self.disconnect_reason = None;
+        self.send_message(index, Message::Hello(Box::new(hello)));
+        self.scripted_inbox.clear();
+    }
+
+    pub fn send_message(&mut self, index: usize, message: Message) {
+        self.queue
+            .push_back((index, Input::Received { connection: SCRIPTED, messages: vec![message] }));
+        self.run_for(0.0);
+    }
+
+    /// Returns the requests that the scripted peer has received since the last call.
+    pub fn take_requests(&mut self) -> Vec<(RequestId, Request)> {
+        let to_request = |message| match message {
+            Message::Request { id, request } => Some((id, request)),
+            _ => None,
+        };
+        self.scripted_inbox.drain(..).filter_map(to_request).collect()
+    }
+
+    /// Answers the one outstanding request, and returns it.
+    pub fn answer_request(&mut self, index: usize, response: Response) -> Request {
+        let [(id, request)] = self.take_requests().try_into().unwrap();
+        self.send_message(index, Message::Response { id, response });
+        request
+    }
+
+    fn deliver_inputs(&mut self) {
+        (0..self.engines.len()).for_each(|index| self.perform_outputs(index));
+        while let Some((index, input)) = self.queue.pop_front() {
+            self.engines[index].handle_input(self.now, input).unwrap();
+            self.perform_outputs(index);
+        }
+    }
+
+    fn perform_outputs(&mut self, index: usize) {
+        while let Some(output) = self.engines[index].poll_output() {
+            match output {
+                Output::Event(event) => self.events.push((index, event)),
+                Output::Send { connection: SCRIPTED, messages } => {
+                    self.scripted_inbox.extend(messages)
+                }
+                Output::Disconnect { connection: SCRIPTED, reason } => {
+                    self.disconnect_reason = Some(reason)
+                }
+                Output::Send { connection, messages } => {
+                    let Some([dialer, acceptor]) = self.links.get(&connection) else { continue };
+                    if (*dialer < self.partition_index) == (*acceptor < self.partition_index) {
+                        let messages = decode_frame(&encode_frame(&messages)).unwrap();
+                        let input = Input::Received { connection, messages };
+                        self.queue.push_back((dialer + acceptor - index, input));
+                    }
+                }
+                Output::Disconnect { connection, .. } => {
+                    if let Some([dialer, acceptor]) = self.links.remove(&connection) {
+                        self.queue.push_back((
+                            dialer + acceptor - index,
+                            Input::Disconnected { connection },
+                        ));
+                    }
+                }
+                Output::Dial { address } => self.dial_address(index, address),
+            }
+        }
+    }
+
+    fn dial_address(&mut self, dialer: usize, address: SocketAddr) {
+        let acceptor = usize::from(address.port() - 1);
+        if acceptor >= self.engines.len() {
+            return self.queue.push_back((dialer, Input::DialFailed { address }));
+        }
+        let connection = ConnectionId(self.next_connection);
+        self.next_connection += 1;
+        self.links.insert(connection, [dialer, acceptor]);
+        for (index, other, is_outbound) in [(acceptor, dialer, false), (dialer, acceptor, true)] {
+            let (node_id, address) = (get_node_id(other), get_address(other));
+            self.queue
+                .push_back((index, Input::Connected { connection, node_id, address, is_outbound }));
+        }
+    }
+}
