@@ -26,7 +26,7 @@ pub struct Certificate {
 pub struct VerifiedCertificate(Certificate);
 
 impl Certificate {
-    /// Checks the hash, chain, term, weight and signature against `committee`.
+    /// Rule F9. Checks the hash, chain, term, weight and signature against `committee`.
     pub fn verify(
         self,
         scheme: &dyn SignatureScheme,
@@ -51,12 +51,7 @@ impl Certificate {
 impl VerifiedCertificate {
     /// Checks that this certificate directly extends `parent`.
     pub fn verify_parent(&self, parent: &Checkpoint) -> Result<(), VerifyError> {
-        let (actual, expected) = (self.checkpoint.height, parent.height.saturating_add(1));
-        if actual != expected {
-            return Err(VerifyError::WrongHeight { actual, expected });
-        }
-        require_hash("parent_hash", self.checkpoint.parent_hash, parent.compute_hash())?;
-        require_hash("committee_hash", self.checkpoint.committee_hash, parent.next_committee_hash)
+        self.checkpoint.verify_parent(parent)
     }
 
     pub fn into_inner(self) -> Certificate {

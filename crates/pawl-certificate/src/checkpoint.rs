@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, FORMAT_VERSION, Hash, Signature, SignerSet, compute_receipts_root, hash_value,
+    BlockId, FORMAT_VERSION, Hash, Receipt, Signature, SignerSet, VerifyError,
+    compute_receipts_root, error::require_hash, hash_value,
 };
 
 /// One step of finality: everything in the past of `pivot_hash` is final.
@@ -74,6 +75,26 @@ impl Checkpoint {
     /// Returns the 32 bytes that a Sign signature covers.
     pub fn compute_hash(&self) -> Hash {
         hash_value("pawl/checkpoint", self)
+    }
+
+    /// Rule F10. Checks that this checkpoint directly extends `parent`.
+    pub fn verify_parent(&self, parent: &Checkpoint) -> Result<(), VerifyError> {
+        let (actual, expected) = (self.height, parent.height.saturating_add(1));
+        if actual != expected {
+            return Err(VerifyError::WrongHeight { actual, expected });
+        }
+        require_hash("parent_hash", self.parent_hash, parent.compute_hash())?;
+        require_hash("committee_hash", self.committee_hash, parent.next_committee_hash)
+    }
+
+    /// Rule F13. Checks that `receipts` are all that this checkpoint finalizes, in order.
+    pub fn verify_receipts(&self, receipts: &[Receipt]) -> Result<(), VerifyError> {
+        let (actual, expected) = (receipts.len(), self.receipt_count);
+        if actual != expected as usize {
+            return Err(VerifyError::WrongReceiptCount { actual, expected });
+        }
+        let root = compute_receipts_root(receipts);
+        require_hash("the root of the receipts", root, self.receipts_root)
     }
 
     pub fn get_pivot(&self) -> BlockId {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     FORMAT_VERSION, Hash, MemberIndex, PublicKey, Signature, SignatureScheme, SignerSet,
-    VerifyError, hash_value,
+    VerifyError, error::require_hash, hash_value,
 };
 
 /// Voting weight.
@@ -57,7 +57,7 @@ pub struct Committee {
 }
 
 impl Committee {
-    /// Checks the structure of `record`. Whether to trust it is the caller's decision.
+    /// Rule F6. Checks the structure of `record`. Whether to trust it is the caller's decision.
     pub fn new(record: CommitteeRecord) -> Result<Self, VerifyError> {
         let refuse = |reason: String| Err(VerifyError::InvalidCommittee(reason));
         if record.version != FORMAT_VERSION {
@@ -87,6 +87,21 @@ impl Committee {
             }
         }
         Ok(Self { hash: hash_value("pawl/committee", &record), record })
+    }
+
+    /// Rule F12. Checks that this record is for the term after that of `previous`.
+    pub fn verify_succession(&self, previous: &Committee) -> Result<(), VerifyError> {
+        let (record, previous) = (&self.record, &previous.record);
+        require_hash("chain_id", record.chain_id, previous.chain_id)?;
+        if record.term.checked_sub(1) != Some(previous.term)
+            || record.first_height.checked_sub(1) != Some(previous.last_height)
+        {
+            return Err(VerifyError::InvalidCommittee(format!(
+                "term {} from height {} does not follow term {} to height {}",
+                record.term, record.first_height, previous.term, previous.last_height
+            )));
+        }
+        Ok(())
     }
 
     pub fn get_record(&self) -> &CommitteeRecord {

@@ -25,6 +25,8 @@ pub enum VerifyError {
     InvalidCommittee(String),
     #[error("the receipt, its index and its path do not lead to the checkpoint's receipts_root")]
     InvalidPath,
+    #[error("there are {actual} receipts, but receipt_count is {expected}")]
+    WrongReceiptCount { actual: usize, expected: u32 },
     #[error("the checkpoints must differ and have the same chain_id and height")]
     NoConflict,
 }

@@ -44,18 +44,36 @@ pub struct DepositProof {
 }
 
 impl DepositProof {
+    /// Returns the proof of the receipt at `index`, given all `receipts` of `certificate`.
+    pub fn create(certificate: Certificate, receipts: &[Receipt], index: u32) -> Option<Self> {
+        let receipt = receipts.get(index as usize)?.clone();
+        let leaves = receipts.iter().map(Receipt::compute_hash).collect();
+        Some(Self {
+            receipt,
+            index,
+            path: merkle::compute_path(leaves, index as usize),
+            certificate,
+        })
+    }
+
     /// Checks the certificate against `committee` and the receipt against the certificate.
     pub fn verify(
         &self,
         scheme: &dyn SignatureScheme,
         committee: &Committee,
     ) -> Result<(), VerifyError> {
+        self.verify_path()?;
+        self.certificate.clone().verify(scheme, committee).map(drop)
+    }
+
+    /// Rule F11. Checks the receipt against the checkpoint, and not the certificate.
+    pub fn verify_path(&self) -> Result<(), VerifyError> {
         let checkpoint = &self.certificate.checkpoint;
         let leaf = self.receipt.compute_hash();
         let root = merkle::fold_path(leaf, self.index, checkpoint.receipt_count, &self.path);
         if root != Some(checkpoint.receipts_root) {
             return Err(VerifyError::InvalidPath);
         }
-        self.certificate.clone().verify(scheme, committee).map(drop)
+        Ok(())
     }
 }

@@ -1,14 +1,12 @@
 //! Every final deposit, once and in order, from nodes that are not trusted.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
 
 use pawl_api::{
     CheckpointEntry, CheckpointPage, Deposit, FinalityState,
     methods::{GetCheckpoints, GetReceipts},
 };
-use pawl_certificate::{
-    Bls, Certificate, Committee, DepositProof, Receipt, compute_receipts_root, merkle,
-};
+use pawl_certificate::{Bls, Certificate, Committee, DepositProof, Receipt};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
@@ -51,10 +49,7 @@ impl VerifiedCheckpoint {
 
     /// Returns the offline proof of the receipt at `index`, if there is one.
     pub fn create_proof(&self, index: u32) -> Option<DepositProof> {
-        let receipt = self.receipts.get(index as usize)?.clone();
-        let leaves = self.receipts.iter().map(Receipt::compute_hash).collect();
-        let path = merkle::compute_path(leaves, index as usize);
-        Some(DepositProof { receipt, index, path, certificate: self.certificate.clone() })
+        DepositProof::create(self.certificate.clone(), &self.receipts, index)
     }
 }
 
@@ -87,6 +82,19 @@ pub struct StreamHealth {
     /// Time since the stream last verified a checkpoint, or started.
     pub checkpoint_age: Duration,
     pub nodes: Vec<NodeReport>,
+}
+
+impl fmt::Display for StreamHealth {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "no checkpoint for {} s", self.checkpoint_age.as_secs())?;
+        self.nodes.iter().try_for_each(|NodeReport { url, outcome }| match outcome {
+            Some(Ok((state, height))) => {
+                write!(formatter, "; {url}: {state:?} at checkpoint {height}")
+            }
+            Some(Err(reason)) => write!(formatter, "; {url}: {:?}", format!("{reason:.300}")),
+            None => write!(formatter, "; {url}: no answer"),
+        })
+    }
 }
 
 enum PollState {
@@ -193,7 +201,7 @@ impl DepositStream {
         self.committee.clone().filter(|known| known.get_hash() == self.cursor.committee_hash)
     }
 
-    /// Rules F12 and F13.
+    /// Rule F16.
     fn verify_entry(&mut self, entry: CheckpointEntry) -> Result<VerifiedCheckpoint, String> {
         let committee = self.get_current_committee().ok_or("the committee record is missing")?;
         let certificate = verify_certificate(&self.scheme, &committee, entry.certificate)?;
@@ -206,13 +214,7 @@ impl DepositStream {
             let conflict = StreamError::Conflict(Box::new(certificate));
             return Err(self.conflict.insert(conflict).to_string());
         }
-        if receipts.len() != checkpoint.receipt_count as usize
-            || compute_receipts_root(&receipts) != checkpoint.receipts_root
-        {
-            return Err(format!(
-                "the receipts of checkpoint {height} differ from its receipts_root"
-            ));
-        }
+        checkpoint.verify_receipts(&receipts).map_err(|error| error.to_string())?;
         let cursor = StreamCursor::from_checkpoint(checkpoint);
         Ok(VerifiedCheckpoint { certificate, committee, receipts, cursor })
     }

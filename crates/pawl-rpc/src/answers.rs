@@ -2,7 +2,7 @@
 
 use pawl_api::{limits::*, methods::*, *};
 use pawl_certificate::{
-    Amount, Certificate, CommitteeRecord, DepositProof, Hash, Header, Receipt, StakeTable, merkle,
+    Amount, Certificate, CommitteeRecord, DepositProof, Hash, Header, Receipt, StakeTable,
 };
 use pawl_chain::{
     Action,
@@ -272,12 +272,8 @@ pub(crate) fn get_deposit_proof(
     };
     let certificate = load_certificate(queries, height)?;
     let receipts = load_receipts(queries, &certificate)?;
-    let receipt = receipts.get(index as usize).cloned();
-    let receipt =
-        receipt.ok_or_else(|| report_corruption(format!("receipt {transaction_hash}")))?;
-    let leaves = receipts.iter().map(Receipt::compute_hash).collect();
-    let path = merkle::compute_path(leaves, index as usize);
-    Ok(DepositProof { receipt, index, path, certificate })
+    DepositProof::create(certificate, &receipts, index)
+        .ok_or_else(|| report_corruption(format!("receipt {transaction_hash}")))
 }
 
 pub(crate) fn get_transaction(

@@ -1,0 +1,9 @@
+//! Offline verification of what a node's RPC returns, from one trusted committee record.
+
+mod audit;
+mod input;
+mod report;
+
+pub use audit::verify_evidence;
+pub use input::{Evidence, read_committee};
+pub use report::{Finding, Refusal};
