@@ -50,8 +50,8 @@ pub enum Strategy {
     /// As `Restart`, but also displaces the honest blocks on its own forks, so that it delays first
     /// the opening of a requirement and then the entry block.
     Stall,
-    /// As `Censor`, with blocks that pull a dead fork of `premined_block_count` blocks into the
-    /// past of honest blocks, so that those are too large to be required.
+    /// As `Censor`, with blocks that pull dead forks, of `premined_block_count` blocks in all, into
+    /// the epochs of honest blocks, so that those have no capacity to reference each other.
     Flood { premined_block_count: u32 },
 }
 

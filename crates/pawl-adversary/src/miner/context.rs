@@ -281,13 +281,3 @@ impl Context {
         id
     }
 }
-
-/// Superseded by the inherent method once `Dag` has it.
-#[allow(dead_code)]
-trait SubtreeWeight {
-    fn get_subtree_weight(&self, _hash: &Hash) -> MinerResult<Option<u64>> {
-        todo!()
-    }
-}
-
-impl SubtreeWeight for Dag {}

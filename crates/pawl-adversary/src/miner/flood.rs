@@ -1,9 +1,10 @@
-//! Inflates the unfinalized past of honest blocks beyond what one requirement can cover.
+//! Fills the epoch of every honest block, so that no other honest block can reference it.
 //!
-//! Honest miners reference every live tip. A carrier is a live tip that references a segment of a
-//! pre-mined dead fork, which the censoring chain itself never includes.
+//! Honest miners reference every live tip. A carrier is a live tip that references a pre-mined dead
+//! fork of almost a whole epoch, which the censoring chain itself never includes. Honest blocks then
+//! die one by one before they are overdue. The dead forks take turns, so that they do too.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::BlockId;
 
@@ -13,24 +14,23 @@ use super::{
     context::{Context, Fork},
 };
 
-/// One block in this many is a carrier, while segments remain.
-const CARRIER_PERIOD: u64 = 32;
-
 pub(super) struct Flood {
     censor: Censor,
     premined_block_count: u32,
-    /// Chains that fork from genesis, each small enough for one epoch.
+    /// Chains that fork from genesis.
     segments: Option<VecDeque<Vec<BlockId>>>,
-    block_count: u64,
+    next_carrier_time: Duration,
 }
 
 impl Flood {
     pub fn new(premined_block_count: u32) -> Self {
-        Self { censor: Censor::default(), premined_block_count, segments: None, block_count: 0 }
+        let next_carrier_time = Duration::ZERO;
+        Self { censor: Censor::default(), premined_block_count, segments: None, next_carrier_time }
     }
 
     fn mine_segments(&self, context: &mut Context) -> VecDeque<Vec<BlockId>> {
-        let segment_length = context.parameters.max_epoch_blocks / 2 + 1;
+        // With its carrier and an honest block, a segment is exactly one epoch.
+        let segment_length = context.parameters.max_epoch_blocks.saturating_sub(2).max(1);
         let mine_segment = |_| {
             let mut fork = Fork::new(BlockId { height: 0, hash: context.chain_id });
             for _ in 0..segment_length {
@@ -47,14 +47,15 @@ impl Attack for Flood {
         if self.segments.is_none() {
             self.segments = Some(self.mine_segments(context));
         }
-        self.block_count += 1;
         // A segment is dead only after the first checkpoint.
-        let is_carrier = self.block_count.is_multiple_of(CARRIER_PERIOD)
-            && context.get_dag().get_checkpoint().height > 0;
-        let segments = self.segments.as_mut().filter(|_| is_carrier);
-        let Some(mut blocks) = segments.and_then(VecDeque::pop_front) else {
+        let is_due =
+            context.now >= self.next_carrier_time && context.get_dag().get_checkpoint().height > 0;
+        let Some(segments) = self.segments.as_mut().filter(|all| is_due && !all.is_empty()) else {
             return self.censor.mine_block(context);
         };
+        self.next_carrier_time = context.now + context.delay / 2;
+        segments.rotate_left(1);
+        let mut blocks = segments[0].clone();
         let tip = context.get_dag().get_tip();
         let base = context.get_pivot_block(tip.height.saturating_sub(8))?.unwrap_or(tip);
         let references = Vec::from_iter(blocks.last().map(|block| block.hash));
