@@ -37,21 +37,41 @@ pub struct Bls {
     keys: Mutex<HashMap<PublicKey, min_pk::PublicKey>>,
 }
 
+/// Rule F4. Refuses the identity and points outside the subgroup.
+fn parse_key(key: &PublicKey) -> Option<min_pk::PublicKey> {
+    min_pk::PublicKey::key_validate(&key.0).ok()
+}
+
+/// Rule F4. Refuses the identity and points outside the subgroup.
+fn parse_signature(signature: &Signature) -> Option<min_pk::Signature> {
+    min_pk::Signature::sig_validate(&signature.0, true).ok()
+}
+
 impl Bls {
+    /// Returns whether `key` is a point that verification accepts.
+    pub fn is_valid_key(key: &PublicKey) -> bool {
+        parse_key(key).is_some()
+    }
+
+    /// Returns whether `signature` is a point that verification accepts.
+    pub fn is_valid_signature(signature: &Signature) -> bool {
+        parse_signature(signature).is_some()
+    }
+
     fn parse_keys(&self, keys: &[&PublicKey]) -> Option<Vec<min_pk::PublicKey>> {
         let mut cache = self.keys.lock().expect("no code panics while it holds the key cache");
         if cache.len() + keys.len() > MAX_CACHED_KEYS {
             cache.clear();
         }
-        let parse_key = |key: &&PublicKey| {
+        let load_key = |key: &&PublicKey| {
             if let Some(point) = cache.get(*key) {
                 return Some(*point);
             }
-            let point = min_pk::PublicKey::key_validate(&key.0).ok()?;
+            let point = parse_key(key)?;
             cache.insert(**key, point);
             Some(point)
         };
-        keys.iter().map(parse_key).collect()
+        keys.iter().map(load_key).collect()
     }
 
     fn verify_in_suite(
@@ -63,7 +83,8 @@ impl Bls {
     ) -> Option<()> {
         let points = self.parse_keys(keys).filter(|points| !points.is_empty())?;
         let key = blst::MultiPoint::add(points.as_slice()).to_public_key();
-        let signature = min_pk::Signature::sig_validate(&signature.0, true).ok()?;
+        let signature = parse_signature(signature)?;
+        // Both points are in their subgroups, and `verify` refuses a sum that is the identity.
         (signature.verify(false, message, ciphersuite, &[], &key, false) == BLST_SUCCESS)
             .then_some(())
     }

@@ -1,0 +1,193 @@
+//! The deposit stream against mock nodes that lie, lag, hang and stop.
+
+use std::{future::Future, time::Duration};
+
+use pawl_api::{CheckpointEntry, CheckpointPage, FinalityState, limits::MAX_PAGE_RECEIPTS};
+use pawl_certificate::{Amount, Bls, compute_receipts_root};
+use pawl_client::{DepositStream, NodeReport, StreamCursor, StreamError};
+use pawl_fixtures::*;
+use tokio::{net::TcpListener, time::timeout};
+
+async fn require_completion<T>(future: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(30), future).await.expect("the stream is stuck")
+}
+
+fn start_stream(chain: &TestChain, urls: &[&String]) -> DepositStream {
+    DepositStream::new(urls, StreamCursor::from_committee(&chain.committees[0])).unwrap()
+}
+
+/// Asserts that the stream delivers exactly the entries of `chain` from its cursor to `height`.
+async fn receive_until(stream: &mut DepositStream, chain: &TestChain, height: u64) {
+    for expected in &chain.entries[stream.get_cursor().checkpoint_height as usize..height as usize]
+    {
+        let actual = require_completion(stream.receive_checkpoint()).await.unwrap();
+        assert_eq!(
+            (&actual.certificate, &actual.receipts),
+            (&expected.certificate, &expected.receipts)
+        );
+        if let Some(proof) = actual.create_proof(0) {
+            proof.verify(&Bls::default(), &actual.committee).unwrap();
+        }
+    }
+}
+
+/// Drives the stream until the report of its first node satisfies `is_expected`. Nothing may be delivered.
+async fn wait_for_report(stream: &mut DepositStream, is_expected: impl Fn(&NodeReport) -> bool) {
+    require_completion(async {
+        while !is_expected(&stream.get_health().nodes[0]) {
+            let result = timeout(Duration::from_millis(10), stream.receive_checkpoint()).await;
+            assert!(result.is_err(), "the stream delivered {result:?}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn stream_follows_handoffs_and_resumes_from_every_stored_cursor() {
+    let chain = TestChain::create_sample(10);
+    let node = MockNode::start_honest(&chain).await;
+    let mut stream = start_stream(&chain, &[&node.url]);
+    for height in 1..=10 {
+        let text = serde_json::to_string(&stream.get_cursor()).unwrap();
+        let mut resumed =
+            DepositStream::new(&[&node.url], serde_json::from_str(&text).unwrap()).unwrap();
+        receive_until(&mut resumed, &chain, 10).await;
+        receive_until(&mut stream, &chain, height).await;
+    }
+    let cursor = StreamCursor::from_committee(&chain.committees[2]);
+    assert_eq!(cursor.checkpoint_height, 6);
+    receive_until(&mut DepositStream::new(&[&node.url], cursor).unwrap(), &chain, 10).await;
+}
+
+/// Asserts that a node which applies `falsify` to each page gets nothing delivered and is reported
+/// with `reason`, and that it does not hold the stream back once an honest node is listed.
+async fn check_lie(
+    reason: &str,
+    falsify: impl Fn(&TestChain, &mut CheckpointPage) + Send + Sync + 'static,
+) {
+    let chain = TestChain::create_sample(7);
+    let liar_chain = chain.clone();
+    let change_page = move |page: &mut CheckpointPage| {
+        if page.checkpoints.first().is_some_and(|entry| entry.certificate.checkpoint.height == 2) {
+            falsify(&liar_chain, page);
+        }
+    };
+    let (liar, honest) =
+        (MockNode::start(&chain, change_page).await, MockNode::start_honest(&chain).await);
+    let cursor = StreamCursor::from_checkpoint(&chain.get_certificate(1).checkpoint);
+    let mut stream = DepositStream::new(&[&liar.url], cursor).unwrap();
+    wait_for_report(&mut stream, |report| matches!(report.outcome, Some(Err(_)))).await;
+    let health = stream.get_health().to_string();
+    assert!(health.contains(reason), "{health}");
+    let urls = [&liar.url, &liar.url, &liar.url, &honest.url];
+    receive_until(&mut DepositStream::new(&urls, cursor).unwrap(), &chain, 7).await;
+}
+
+#[tokio::test]
+async fn changed_receipts_are_refused() {
+    let reason = "the root of the receipts";
+    check_lie(reason, |_, page| page.checkpoints[0].receipts[0].amount = Amount(1)).await;
+    check_lie(reason, |_, page| page.checkpoints[0].receipts.reverse()).await;
+    check_lie(reason, |_, page| drop(page.checkpoints[0].receipts.remove(0))).await;
+    check_lie("receipt_count is 2", |_, page| {
+        page.checkpoints[0].receipts.push(create_receipt(99))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_skipped_checkpoint_is_refused() {
+    check_lie("height is 3, expected 2", |_, page| drop(page.checkpoints.remove(0))).await;
+}
+
+#[tokio::test]
+async fn a_certificate_of_200_seats_is_refused() {
+    check_lie("hold 200 seats", |chain, page| {
+        let CheckpointEntry { certificate, receipts } = &mut page.checkpoints[0];
+        let (committee, mut checkpoint) = (&chain.committees[0], certificate.checkpoint.clone());
+        receipts[0] = create_receipt(99);
+        checkpoint.receipts_root = compute_receipts_root(receipts);
+        *certificate = chain.sign_checkpoint(committee, select_signers(committee, 200), checkpoint);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_committee_of_the_node_s_own_is_refused() {
+    check_lie("committee record is missing", |_, page| {
+        let mut forged = TestChain::new("sample", &[1], 3);
+        (0..2).for_each(|_| forged.append_checkpoint(create_receipts(98..100)));
+        page.committee = Some(forged.committees[0].get_record().clone());
+        page.checkpoints = forged.entries.split_off(1);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_uncertified_receipt_count_starts_no_download() {
+    check_lie("checkpoint_hash is", |_, page| {
+        page.checkpoints[0].certificate.checkpoint.receipt_count = u32::MAX
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nodes_that_hang_lag_or_claim_to_be_caught_up_are_passed_over() {
+    let chain = TestChain::create_sample(7);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let hanging_url = format!("http://{}", listener.local_addr().unwrap());
+    let lagging = MockNode::start_honest(&chain).await;
+    lagging.set_final_height(1);
+    let withholding = MockNode::start(&chain, |page| page.checkpoints.clear()).await;
+    let first_entry = chain.entries[0].clone();
+    let replaying =
+        MockNode::start(&chain, move |page| page.checkpoints = vec![first_entry.clone()]).await;
+    let honest = MockNode::start_honest(&chain).await;
+    let urls =
+        [&hanging_url, &hanging_url, &lagging.url, &withholding.url, &replaying.url, &honest.url];
+    receive_until(&mut start_stream(&chain, &urls), &chain, 7).await;
+}
+
+#[tokio::test]
+async fn stream_fails_over_to_a_node_that_has_resynced() {
+    let chain = TestChain::create_sample(9);
+    let (second, first) =
+        (MockNode::start_honest(&chain).await, MockNode::start_honest(&chain).await);
+    first.set_final_height(5);
+    second.set_final_height(0);
+    let mut stream = start_stream(&chain, &[&second.url, &first.url]);
+    receive_until(&mut stream, &chain, 5).await;
+    drop(first);
+    second.set_final_height(2);
+    wait_for_report(&mut stream, |report| {
+        report.outcome == Some(Ok((FinalityState::Advancing, 2)))
+    })
+    .await;
+    second.set_final_height(9);
+    receive_until(&mut stream, &chain, 9).await;
+}
+
+#[tokio::test]
+async fn a_checkpoint_larger_than_a_page_arrives_complete() {
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(create_receipts(0..2 * MAX_PAGE_RECEIPTS as u64 + 1));
+    chain.append_checkpoint(Vec::new());
+    let node = MockNode::start_honest(&chain).await;
+    receive_until(&mut start_stream(&chain, &[&node.url]), &chain, 2).await;
+}
+
+#[tokio::test]
+async fn a_certified_fork_stops_the_stream() {
+    let (chain, mut fork) = (TestChain::create_sample(2), TestChain::create_sample(1));
+    (0..2).for_each(|_| fork.append_checkpoint(create_receipts(98..100)));
+    let node = MockNode::start_honest(&fork).await;
+    let cursor = StreamCursor::from_checkpoint(&chain.get_certificate(2).checkpoint);
+    let mut stream = DepositStream::new(&[&node.url], cursor).unwrap();
+    for _ in 0..2 {
+        let result = require_completion(stream.receive_checkpoint()).await;
+        assert!(
+            matches!(result, Err(StreamError::Conflict(certificate)) if *certificate == fork.get_certificate(3))
+        );
+    }
+    assert_eq!(stream.get_cursor(), cursor);
+}
