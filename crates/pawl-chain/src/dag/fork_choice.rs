@@ -79,8 +79,8 @@ impl Dag {
             }
             challenge = Some((entry, self.state.entry.map(|incumbent| incumbent.height)));
         }
-        if self.state.is_fork_choice_stale {
-            return self.resume_deferred_reorg();
+        if self.is_deferred_reorg_due() {
+            return self.refresh_fork_choice();
         }
         let Some((challenger, incumbent_height)) = challenge else { return Ok(0) };
         if let Some(height) = incumbent_height {
@@ -113,13 +113,8 @@ impl Dag {
         false
     }
 
-    /// Recomputes a stale fork choice once its interval has passed. Until then, only the tip grows.
-    fn resume_deferred_reorg(&mut self) -> StoreResult<u64> {
-        if self.state.clock < self.next_deep_reorg {
-            return Ok(0);
-        }
-        self.defer_reorg(self.state.unfinalized_count);
-        self.refresh_fork_choice()
+    fn is_deferred_reorg_due(&self) -> bool {
+        self.state.is_fork_choice_stale && self.state.clock >= self.next_deep_reorg
     }
 
     /// Recomputes fork choice from the current checkpoint and requirement.
@@ -135,17 +130,19 @@ impl Dag {
         root: Arc<Record>,
         required_block: Option<Hash>,
     ) -> StoreResult<u64> {
-        let is_stale = self.state.is_fork_choice_stale;
         let old_tip = self.get_pivot_record(self.state.tip.height)?;
         let root_height = root.header.height;
-        if !is_stale
+        if !self.is_deferred_reorg_due()
             && root.is_pivot()
             && required_block == self.state.required_block
             && self.state.entry.is_none_or(|entry| entry.height > root_height)
         {
             return Ok(0);
         }
-        if is_stale {
+        if self.state.is_fork_choice_stale {
+            if self.is_deferred_reorg_due() {
+                self.defer_reorg(self.state.unfinalized_count); // Starts the next interval.
+            }
             self.state.forced_height = self.state.tip.height;
         }
         self.move_pivot_chain(root.index)?;
@@ -158,7 +155,7 @@ impl Dag {
             self.move_pivot_chain(entry.index)?;
             checked_height = entry.height;
         }
-        for height in checked_height..self.state.forced_height.min(self.state.tip.height) {
+        for height in checked_height..=self.state.forced_height.min(self.state.tip.height) {
             if self.side_weights.get(height)? == 0 {
                 continue;
             }

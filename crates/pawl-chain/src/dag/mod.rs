@@ -10,6 +10,8 @@ mod record;
 mod side_weights;
 mod storage;
 mod template;
+#[cfg(test)]
+mod tests;
 
 use std::{sync::Arc, time::Duration};
 

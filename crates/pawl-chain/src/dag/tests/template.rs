@@ -1,0 +1,67 @@
+//! Mining templates under backlogs and floods.
+
+use pawl_certificate::MAX_REFERENCES;
+
+use super::fixture::{Fixture, GENESIS};
+
+#[test]
+fn backlog_is_merged_oldest_first_in_full_epochs() {
+    let mut fixture = Fixture::with_max_epoch_blocks(16);
+    fixture.add_chain(GENESIS, 60);
+    let backlog = fixture.add_chain(GENESIS, 50);
+    for expected in backlog.chunks(15) {
+        let block = fixture.mine_template();
+        assert_eq!(fixture.dag.get_epoch(&block).unwrap().unwrap(), [expected, &[block]].concat());
+    }
+}
+
+/// Each honest block is displaced at once, so each template starts from an unmerged flood.
+#[test]
+fn displaced_blocks_make_progress_through_a_flood_of_leaves() {
+    let mut fixture = Fixture::with_max_epoch_blocks(256);
+    let mut censor_tip = fixture.add_chain(GENESIS, 2)[1];
+    fixture.add_children(GENESIS, 1000);
+    let mut previous = None;
+    for round in 0..6 {
+        let block = fixture.mine_template();
+        let epoch = fixture.dag.get_epoch(&block).unwrap().unwrap();
+        assert_eq!(epoch.len(), MAX_REFERENCES * (round + 1) + 1);
+        assert!(previous.replace(block).is_none_or(|previous| epoch.contains(&previous)));
+        censor_tip = fixture.add_chain(censor_tip, 2)[1];
+    }
+}
+
+#[test]
+fn required_block_precedes_an_older_backlog() {
+    let mut fixture = Fixture::with_max_epoch_blocks(16);
+    let required = fixture.add_chain(GENESIS, 8)[7];
+    let chain = fixture.add_chain(GENESIS, 60);
+    fixture.add_chain(chain[0], 50);
+    fixture.finalize(chain[0], Some(required));
+    let block = fixture.mine_template();
+    let epoch = fixture.dag.get_epoch(&block).unwrap().unwrap();
+    assert!(epoch.contains(&required));
+    assert_eq!(epoch.len(), 16);
+}
+
+#[test]
+fn unmergeable_block_does_not_hold_back_later_ones() {
+    let mut fixture = Fixture::with_max_epoch_blocks(16);
+    let dead_tip = fixture.add_chain(GENESIS, 15)[14];
+    let chain = fixture.add_chain(GENESIS, 4);
+    fixture.finalize(chain[0], None);
+    fixture.add_block(chain[0], &[dead_tip]);
+    let leaf = fixture.add_block(chain[0], &[]);
+    assert_eq!(fixture.dag.create_template().unwrap().references, [leaf]);
+}
+
+#[test]
+fn leaves_are_live_and_newest_first() {
+    let mut fixture = Fixture::default();
+    fixture.add_block(GENESIS, &[]);
+    let chain = fixture.add_chain(GENESIS, 4);
+    let side_chain = fixture.add_chain(chain[0], 2);
+    fixture.finalize(chain[0], None);
+    assert_eq!(fixture.dag.get_leaves(5).unwrap(), [side_chain[1], chain[3]]);
+    assert_eq!(fixture.dag.get_leaves(1).unwrap(), [side_chain[1]]);
+}
