@@ -236,6 +236,7 @@ impl Dag {
         }
         let side_root = self.find_side_root(target.clone())?.get_link();
         self.compute_subtree_weights(side_root.index)?;
+        let target = self.get_record(target.index)?; // Its weight may have changed.
         let reorg_depth = self.state.tip.height + 1 - side_root.height;
         for _ in 0..reorg_depth {
             self.pop_pivot_block()?;

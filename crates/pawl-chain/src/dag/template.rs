@@ -63,8 +63,8 @@ impl Dag {
         Ok(BlockTemplate { parent: self.state.tip, references })
     }
 
-    /// Returns up to `limit` recent live blocks that no other block depends on, and the live tip,
-    /// newest first.
+    /// Returns up to `limit` recent live blocks that no live block depends on directly, and the
+    /// live tip, newest first.
     pub fn get_leaves(&self, limit: usize) -> StoreResult<Vec<Hash>> {
         let mut leaves = self.find_recent_leaves(limit)?;
         if self.state.tip != self.state.checkpoint {
@@ -117,13 +117,15 @@ impl Dag {
     fn find_recent_leaves(&self, limit: usize) -> StoreResult<Vec<Index>> {
         let start = self.state.next_index.saturating_sub(RECENT_BLOCKS);
         let mut leaves = Vec::new();
+        let mut dependencies = BTreeSet::new();
         for index in self.scan_unmerged(start, RECENT_BLOCKS as usize)?.into_iter().rev() {
             if leaves.len() == limit {
                 break;
             }
             let block = self.get_record(index)?;
-            if block.dependent_count == 0 && self.is_live(&block)? {
-                leaves.push(index);
+            if self.is_live(&block)? {
+                leaves.extend((!dependencies.contains(&index)).then_some(index));
+                dependencies.extend(block.iter_dependencies());
             }
         }
         Ok(leaves)

@@ -104,8 +104,9 @@ impl Fixture {
         self.store = Arc::new(self.store.copy_prefix(batch_count));
         self.now = Duration::from_secs(self.nonce % 3 * 1000);
         let Dag { parameters, limits, .. } = &self.dag;
-        self.dag = Dag::open_with_limits(self.store.clone(), GENESIS, parameters, self.now, *limits)
-            .unwrap();
+        self.dag =
+            Dag::open_with_limits(self.store.clone(), GENESIS, parameters, self.now, *limits)
+                .unwrap();
     }
 
     pub fn advance_seconds(&mut self, seconds: u64) {

@@ -83,7 +83,9 @@ fn pivot_chain_matches_each_case() {
             let (target, rest) = step.split_once(['<', '!']).unwrap();
             let operands: Vec<_> = rest.chars().step_by(2).map(|name| hashes[&name]).collect();
             match target.chars().next() {
-                Some(name) => _ = hashes.insert(name, fixture.add_block(operands[0], &operands[1..])),
+                Some(name) => {
+                    _ = hashes.insert(name, fixture.add_block(operands[0], &operands[1..]))
+                }
                 None => _ = fixture.finalize(operands[0], operands.get(1).copied()),
             }
         }

@@ -9,7 +9,8 @@ use crate::{
 };
 
 fn create_spilling_fixture() -> Fixture {
-    let limits = Limits { record_cache_bytes: 64 << 10, dirty_record_count: 16, ..Limits::default() };
+    let limits =
+        Limits { record_cache_bytes: 64 << 10, dirty_record_count: 16, ..Limits::default() };
     Fixture::new(&Parameters::default(), limits)
 }
 
@@ -18,7 +19,11 @@ fn create_spilling_fixture() -> Fixture {
 fn deep_reorg_after_a_long_stall_finds_every_body() {
     let mut fixture = create_spilling_fixture();
     let key = AccountKey::derive_test_key(0);
-    let action = Action::Transfer { recipient: key.get_address(), amount: Default::default(), memo: String::new() };
+    let action = Action::Transfer {
+        recipient: key.get_address(),
+        amount: Default::default(),
+        memo: String::new(),
+    };
     let mut block = fixture.create_block(GENESIS, &[]);
     block.transactions.push(key.sign_transaction(&GENESIS, 0, action));
     fixture.insert_block(&block);
@@ -70,7 +75,10 @@ fn forks_from_below_the_checkpoint_leave_no_rows() {
     fixture.dag.discard_dead_blocks(&[]).unwrap();
     let tables = [Table::Blocks, Table::BlockIndex, Table::UnmergedBlocks];
     assert_eq!(tables.map(|table| fixture.store.count_entries(table)), [2, 2, 0]);
-    assert_eq!(fixture.count_operations(|fixture| fixture.dag.discard_dead_blocks(&[]).unwrap()), 0);
+    assert_eq!(
+        fixture.count_operations(|fixture| fixture.dag.discard_dead_blocks(&[]).unwrap()),
+        0
+    );
 }
 
 /// Lighthouse issue 7053: cost grew with the length of a stall.

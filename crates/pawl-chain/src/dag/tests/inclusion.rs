@@ -39,7 +39,9 @@ fn nothing_is_overdue_during_catch_up() {
 
 #[test]
 fn signer_accepts_before_a_proposer_selects() {
-    for (seconds, is_selected, is_expected) in [(195, false, false), (196, false, true), (211, true, true)] {
+    for (seconds, is_selected, is_expected) in
+        [(195, false, false), (196, false, true), (211, true, true)]
+    {
         let mut fixture = Fixture::default();
         let (censor_chain, honest_chain) = mine_censored_chain(&mut fixture, seconds);
         let newest = honest_chain[seconds - 1];

@@ -103,9 +103,10 @@ impl History {
         });
         let selected = match selector {
             Selector::Newest(offset) => hashes.iter().rev().nth(offset),
-            Selector::OldestUnfinalized(offset) => {
-                hashes.iter().filter(|hash| reference.get_status(hash) != BlockStatus::Final).nth(offset)
-            }
+            Selector::OldestUnfinalized(offset) => hashes
+                .iter()
+                .filter(|hash| reference.get_status(hash) != BlockStatus::Final)
+                .nth(offset),
         };
         selected.copied().unwrap_or(reference.checkpoint)
     }
@@ -202,13 +203,15 @@ impl History {
     fn check_chain(&self) {
         let (dag, reference) = (&self.fixture.dag, &self.reference);
         let chain = reference.compute_pivot_chain();
-        let actual: Vec<_> = (0..).map_while(|height| dag.get_pivot_hash(height).unwrap()).collect();
+        let actual: Vec<_> =
+            (0..).map_while(|height| dag.get_pivot_hash(height).unwrap()).collect();
         assert_eq!(actual, chain);
         assert_eq!(dag.get_checkpoint().hash, reference.checkpoint);
         let eligible = dag.get_newest_eligible().unwrap();
         assert_eq!(eligible.map(|block| block.hash), reference.find_newest_eligible());
         let next = chain.get(eligible.unwrap_or(dag.get_checkpoint()).height as usize + 1);
-        let expected = next.map(|hash| Duration::from_secs(6 - reference.blocks[hash].pivot_seconds));
+        let expected =
+            next.map(|hash| Duration::from_secs(6 - reference.blocks[hash].pivot_seconds));
         assert_eq!(dag.get_time_to_next_eligible().unwrap(), expected);
         let final_count = reference.blocks[&reference.checkpoint].past.len();
         assert_eq!(dag.count_unfinalized_blocks(), (reference.blocks.len() - final_count) as u64);
@@ -217,7 +220,8 @@ impl History {
             let expected = reference.blocks.get(hash).map(|block| {
                 (reference.get_status(hash), chain.contains(hash), block.checkpoint_height)
             });
-            let actual = summary.map(|block| (block.status, block.is_pivot, block.checkpoint_height));
+            let actual =
+                summary.map(|block| (block.status, block.is_pivot, block.checkpoint_height));
             assert_eq!(actual, expected);
         }
     }
@@ -237,7 +241,10 @@ impl History {
             assert_eq!(dag.get_ancestor(hash, height as u64).unwrap().as_ref(), expected);
         }
         let past = dag.get_unfinalized_past(hash, 10).unwrap().map(BTreeSet::from_iter);
-        assert_eq!(past, Some(reference.compute_unfinalized_past(hash)).filter(|past| past.len() <= 10));
+        assert_eq!(
+            past,
+            Some(reference.compute_unfinalized_past(hash)).filter(|past| past.len() <= 10)
+        );
         if is_live {
             let limit = reference.parameters.max_epoch_blocks as usize;
             let fits = |other: &&Hash| reference.compute_unfinalized_past(other).len() <= limit;
