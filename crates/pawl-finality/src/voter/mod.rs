@@ -1,99 +1,64 @@
 //! One signer's part in agreement.
+//!
+//! [`Voter`] owns the state and routes messages by height. The rules of one height are methods of
+//! `Step`, in `receive`, `collect`, `propose`, `cast` and `pacemaker`.
 
+mod cast;
+mod collect;
+mod future;
+mod instance;
+mod interface;
+mod latency;
 mod message;
+mod pacemaker;
+mod participation;
+mod peers;
+mod propose;
+mod receive;
 mod schedule;
+mod shares;
+mod startup;
+mod step;
+mod validate;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use future::FutureMessages;
+use instance::{Instance, Term};
+pub use interface::{Environment, VoteKind, VoterConfig, VoterOutput, VoterState, VoterStatus};
+use latency::LatencyEstimate;
 pub use message::{Answer, Proposal, SignVote, VoterMessage};
-use pawl_certificate::{
-    Certificate, DoubleSignEvidence, Hash, PublicKey, SignatureScheme, VerifiedCertificate,
-};
+use pawl_certificate::{PublicKey, SignatureScheme};
 use pawl_signer::Signer;
 pub use pawl_signer::{Evidence, Phase, Quorum, Statement, Vote};
 use pawl_store::StoreResult;
+use peers::Peers;
 pub use schedule::ProposerSchedule;
+use startup::Startup;
+use step::Step;
 
-use crate::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
-
-/// Local timing. No setting affects safety.
+/// All that a voter loses in a crash.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct VoterConfig {
-    /// Least time between the starts of consecutive heights, except while there is a backlog.
-    pub checkpoint_interval: Duration,
-}
-
-impl Default for VoterConfig {
-    fn default() -> Self {
-        Self { checkpoint_interval: Duration::from_secs(1) }
-    }
-}
-
-/// The voter's view of its node during one call.
-pub struct Environment<'a> {
-    pub now: Duration,
-    pub chain: &'a mut dyn WorkChain,
-    pub context: &'a HeightContext,
-    /// Runs ahead of `context.parent` while the node is catching up; the voter then casts no vote.
-    pub certificates: &'a CertificateChain,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum VoteKind {
-    Propose,
-    Prepare,
-    Commit,
-    Sign,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum VoterOutput {
-    /// Best effort: the message may be lost, duplicated or reordered. Never addressed to the voter itself.
-    Send { recipients: Vec<PublicKey>, message: VoterMessage },
-    /// A certificate that this voter aggregated. The node stores it and sends it to all members.
-    Certified(VerifiedCertificate),
-    /// An unverified certificate from `source`, or from the guard. The node checks it and catches up.
-    CertificateSeen { source: Option<PublicKey>, certificate: Certificate },
-    /// `member` is still at `height`. The node sends it the certificates that it lacks.
-    MemberBehind { member: PublicKey, height: u64 },
-    /// `member` has executed `height`, which this node has not. The node asks it for certificates.
-    MemberAhead { member: PublicKey, height: u64 },
-    /// The node fetches this block and its past, from `source` first. Repeated while it is needed.
-    FetchBlock { hash: Hash, source: Option<PublicKey> },
-    /// `member` sent something that no honest signer sends. The node disconnects it.
-    Misbehavior { member: PublicKey, reason: String },
-    /// The node submits the evidence as a transaction.
-    DoubleSigned(Box<DoubleSignEvidence>),
-    /// A signature left the guard. `round` is `None` for Sign.
-    Signed { kind: VoteKind, height: u64, round: Option<u32>, checkpoint_hash: Hash },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum VoterState {
-    /// Asking the members for their newest certificate and signatures.
-    Starting,
-    /// Without a usable guard.
-    Recovering,
-    /// Casting only Sign, after a recovery.
-    SignOnly,
-    Active,
-    /// The guard cannot be written.
-    Failed,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct VoterStatus {
-    pub state: VoterState,
-    /// Unless active: why, and what the operator can do.
-    pub reason: Option<String>,
-    pub round: u32,
-    pub last_signed_height: u64,
+struct State {
+    startup: Startup,
+    peers: Peers,
+    future: FutureMessages,
+    latency: LatencyEstimate,
+    /// `None` until the first call with an environment.
+    current: Option<(Term, Instance)>,
+    deadline: Option<Duration>,
 }
 
 /// Runs on every node with a signing key, seated or not.
 ///
 /// After each call of `handle_message` or `advance` the caller drains [`Self::poll_output`].
-pub struct Voter {}
+pub struct Voter {
+    config: VoterConfig,
+    signer: Signer,
+    scheme: Arc<dyn SignatureScheme>,
+    state: State,
+    outputs: VecDeque<VoterOutput>,
+}
 
 impl Voter {
     pub fn new(
@@ -102,7 +67,15 @@ impl Voter {
         scheme: Arc<dyn SignatureScheme>,
         now: Duration,
     ) -> Self {
-        todo!()
+        let state = State {
+            startup: Startup::new(now),
+            peers: Peers::default(),
+            future: FutureMessages::default(),
+            latency: LatencyEstimate::default(),
+            current: None,
+            deadline: Some(now + step::TIMER_RESOLUTION),
+        };
+        Self { config, signer, scheme, state, outputs: VecDeque::new() }
     }
 
     /// Handles a message from a link that is authenticated as `sender`, who need not be a member.
@@ -112,34 +85,111 @@ impl Voter {
         sender: PublicKey,
         message: VoterMessage,
     ) -> StoreResult<()> {
-        todo!()
+        // Another process with this key is not a second voter.
+        let is_foreign = sender != self.signer.get_public_key();
+        self.run_step(environment, is_foreign.then_some((sender, message)))
     }
 
     /// Acts on time and on changes to the environment. Called at the deadline, and after every
     /// new block, certificate or change of reachability.
     pub fn advance(&mut self, environment: &mut Environment<'_>) -> StoreResult<()> {
-        todo!()
+        self.run_step(environment, None)
     }
 
     /// Records whether the node has an authenticated link to `member`. Initially it has none.
     pub fn set_reachable(&mut self, member: PublicKey, is_reachable: bool) {
-        todo!()
+        if member != self.signer.get_public_key() {
+            self.state.peers.set_reachable(member, is_reachable);
+        }
     }
 
     /// Returns when to call [`Self::advance`] next: always later than the last call's `now`.
     pub fn get_deadline(&self) -> Option<Duration> {
-        todo!()
+        self.state.deadline
     }
 
     pub fn poll_output(&mut self) -> Option<VoterOutput> {
-        todo!()
+        self.outputs.pop_front()
     }
 
     pub fn get_status(&self) -> VoterStatus {
-        todo!()
+        let instance = self.state.current.as_ref().map(|(_, instance)| instance);
+        let height = instance.map_or(1, |instance| instance.height);
+        let state = self.state.startup.get_state(&self.signer, height);
+        VoterStatus {
+            state,
+            reason: self.state.startup.explain_state(state, &self.signer),
+            round: instance.map_or(0, |instance| instance.round),
+            last_signed_height: self
+                .signer
+                .get_record()
+                .map_or(0, |record| record.get_last_signed_height()),
+        }
     }
 
     pub fn get_signer(&self) -> &Signer {
-        todo!()
+        &self.signer
+    }
+
+    fn run_step(
+        &mut self,
+        environment: &mut Environment<'_>,
+        input: Option<(PublicKey, VoterMessage)>,
+    ) -> StoreResult<()> {
+        let mut inbox = self.enter_height(environment)?;
+        inbox.extend(input);
+        let (term, instance) = self.state.current.as_mut().expect("enter_height sets current");
+        let mut step = Step {
+            now: environment.now,
+            chain: &mut *environment.chain,
+            context: environment.context,
+            committee: &environment.context.committee,
+            certificates: environment.certificates,
+            signer: &mut self.signer,
+            scheme: &*self.scheme,
+            startup: &mut self.state.startup,
+            peers: &mut self.state.peers,
+            future: &mut self.state.future,
+            latency: &mut self.state.latency,
+            term,
+            instance,
+            inbox,
+            outputs: &mut self.outputs,
+            deadline: None,
+        };
+        self.state.deadline = step.run_to_completion()?;
+        Ok(())
+    }
+
+    /// Moves to the child of `context.parent`, if that is new, and returns the messages kept for it.
+    fn enter_height(
+        &mut self,
+        environment: &Environment<'_>,
+    ) -> StoreResult<VecDeque<(PublicKey, VoterMessage)>> {
+        let (state, context) = (&mut self.state, environment.context);
+        let height = context.parent.height + 1;
+        if state.current.as_ref().is_some_and(|(_, instance)| instance.height == height) {
+            return Ok(VecDeque::new());
+        }
+        let parent_certificate = environment.certificates.get_certificate(height - 1)?;
+        let mut instance = Instance::new(height, parent_certificate, environment.now);
+        let (previous_term, previous_instance) = state.current.take().unzip();
+        if let Some(previous) = previous_instance.filter(|previous| previous.height + 1 == height) {
+            if let Some(sent_at) = previous.vote_sent_at.filter(|_| previous.own_sign.is_some()) {
+                state.latency.add_sample(environment.now.saturating_sub(sent_at));
+            }
+            instance.inherit_timing(previous, self.config.checkpoint_interval);
+        }
+        let term = previous_term
+            .filter(|term| term.committee_hash == context.committee.get_hash())
+            .unwrap_or_else(|| {
+                state.peers.enter_term(&context.committee);
+                Term::new(&context.committee, &self.signer.get_public_key())
+            });
+        if let Some(record) = self.signer.get_record().filter(|record| record.height == height) {
+            instance.restore_votes(record, &*self.scheme, context);
+        }
+        state.current = Some((term, instance));
+        Ok(state.future.take_messages(height, &context.committee))
     }
 }

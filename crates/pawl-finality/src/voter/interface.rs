@@ -1,0 +1,82 @@
+//! What a voter takes from its node, and what it returns.
+
+use std::time::Duration;
+
+use pawl_certificate::{Certificate, DoubleSignEvidence, Hash, PublicKey, VerifiedCertificate};
+
+use super::VoterMessage;
+use crate::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
+
+/// Local timing. No setting affects safety.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct VoterConfig {
+    /// Least time between the proposals of consecutive heights, except while there is a backlog.
+    pub checkpoint_interval: Duration,
+}
+
+impl Default for VoterConfig {
+    fn default() -> Self {
+        Self { checkpoint_interval: Duration::from_millis(500) }
+    }
+}
+
+/// The voter's view of its node during one call.
+pub struct Environment<'a> {
+    pub now: Duration,
+    pub chain: &'a mut dyn WorkChain,
+    pub context: &'a HeightContext,
+    /// Runs ahead of `context.parent` while the node is catching up; the voter then casts no vote.
+    pub certificates: &'a CertificateChain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum VoteKind {
+    Propose,
+    Prepare,
+    Commit,
+    Sign,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum VoterOutput {
+    /// Best effort: the message may be lost, duplicated or reordered. Never addressed to the voter itself.
+    Send { recipients: Vec<PublicKey>, message: VoterMessage },
+    /// A certificate that this voter aggregated. The node stores it and sends it to all members.
+    Certified(VerifiedCertificate),
+    /// An unverified certificate from `source`, or from the guard. The node checks it and catches up.
+    CertificateSeen { source: Option<PublicKey>, certificate: Certificate },
+    /// `member` has executed only `height`. The node sends it the certificates that it lacks.
+    MemberBehind { member: PublicKey, height: u64 },
+    /// `member` has executed `height`, which this node has not. The node asks it for certificates.
+    MemberAhead { member: PublicKey, height: u64 },
+    /// The node fetches this block and its past, from `source` first. Repeated while it is needed.
+    FetchBlock { hash: Hash, source: Option<PublicKey> },
+    /// `member` sent something that no honest signer sends. The node disconnects it.
+    Misbehavior { member: PublicKey, reason: String },
+    /// The node submits the evidence as a transaction.
+    DoubleSigned(Box<DoubleSignEvidence>),
+    /// A signature left the guard. `round` is `None` for Sign.
+    Signed { kind: VoteKind, height: u64, round: Option<u32>, checkpoint_hash: Hash },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum VoterState {
+    /// Asking the members for their newest certificate and signatures.
+    Starting,
+    /// Without a usable guard.
+    Recovering,
+    /// Casting only Sign, after a recovery.
+    SignOnly,
+    Active,
+    /// The guard cannot be written.
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VoterStatus {
+    pub state: VoterState,
+    /// Unless active: why, and what the operator can do.
+    pub reason: Option<String>,
+    pub round: u32,
+    pub last_signed_height: u64,
+}

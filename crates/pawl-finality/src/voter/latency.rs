@@ -1,0 +1,44 @@
+//! The observed time from a vote to its quorum. Rule A11.
+
+use std::time::Duration;
+
+/// Assumed until votes have been measured.
+const INITIAL_LATENCY: Duration = Duration::from_millis(150);
+const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_TIMEOUT: Duration = Duration::from_secs(30);
+/// Covers a guard sync, execution and the isolation of invalid shares.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(200);
+/// Rounds of one height that start without a longer timeout: faulty proposers explain that many.
+const ROUNDS_WITHOUT_BACKOFF: u32 = 2;
+
+/// The newest samples. Their median ignores one pause, and follows a lasting change within a height.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct LatencyEstimate {
+    samples: [Duration; 5],
+}
+
+impl Default for LatencyEstimate {
+    fn default() -> Self {
+        Self { samples: [INITIAL_LATENCY; 5] }
+    }
+}
+
+impl LatencyEstimate {
+    pub fn add_sample(&mut self, latency: Duration) {
+        self.samples.rotate_right(1);
+        self.samples[0] = latency.min(MAX_TIMEOUT);
+    }
+
+    pub fn get_median(&self) -> Duration {
+        let mut samples = self.samples;
+        samples.sort_unstable();
+        samples[samples.len() / 2]
+    }
+
+    /// Returns the time allowed for one step, after `round_change_count` round changes at a height.
+    pub fn compute_timeout(&self, round_change_count: u32) -> Duration {
+        let exponent = round_change_count.saturating_sub(ROUNDS_WITHOUT_BACKOFF).min(8);
+        let base = (3 * self.get_median() + TIMEOUT_MARGIN).max(MIN_TIMEOUT);
+        (base * 2u32.pow(exponent)).min(MAX_TIMEOUT)
+    }
+}

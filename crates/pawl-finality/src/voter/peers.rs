@@ -1,0 +1,107 @@
+//! What a voter remembers about other signers across heights.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use pawl_certificate::{Committee, PublicKey, Seats};
+use pawl_signer::Vote;
+
+use super::SignVote;
+
+/// A member gets at most one catch-up hint in this time, and none for being less far behind.
+pub(super) const HINT_INTERVAL: Duration = Duration::from_secs(1);
+/// A failed proposer is skipped for about this many of its turns.
+const SUSPECTED_TURN_COUNT: u64 = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Peers {
+    reachable: BTreeSet<PublicKey>,
+    /// The part of `reachable` that the voter has not acted on.
+    new_links: BTreeSet<PublicKey>,
+    reachable_seats: Option<Seats>,
+    /// Proposers whose round failed, oldest first, each with the height of its next attempt.
+    suspects: VecDeque<(PublicKey, u64)>,
+    /// Members that have sent something invalid.
+    pub culprits: BTreeSet<PublicKey>,
+    /// Each member's newest Prepare or Commit vote, not verified.
+    pub newest_votes: BTreeMap<PublicKey, Vote>,
+    /// Each member's first Sign vote at the greatest height, not verified.
+    pub newest_signs: BTreeMap<PublicKey, SignVote>,
+    hinted: BTreeSet<PublicKey>,
+    hints_expire_at: Duration,
+}
+
+impl Peers {
+    pub fn set_reachable(&mut self, member: PublicKey, is_reachable: bool) {
+        self.reachable_seats = None;
+        for set in [&mut self.reachable, &mut self.new_links] {
+            if is_reachable {
+                set.insert(member);
+            } else {
+                set.remove(&member);
+            }
+        }
+    }
+
+    pub fn is_reachable(&self, member: &PublicKey) -> bool {
+        self.reachable.contains(member)
+    }
+
+    pub fn take_new_links(&mut self) -> BTreeSet<PublicKey> {
+        std::mem::take(&mut self.new_links)
+    }
+
+    /// Counts the seats of the other members of the current committee that have a link.
+    pub fn count_reachable_seats(&mut self, committee: &Committee) -> Seats {
+        *self.reachable_seats.get_or_insert_with(|| count_seats(committee, self.reachable.iter()))
+    }
+
+    /// Forgets those who are not in `committee`, which bounds every collection by its size.
+    pub fn enter_term(&mut self, committee: &Committee) {
+        let is_member = |key: &PublicKey| committee.find_member(key).is_some();
+        self.reachable_seats = None;
+        self.suspects.retain(|(key, _)| is_member(key));
+        self.culprits.retain(is_member);
+        self.newest_votes.retain(|key, _| is_member(key));
+        self.newest_signs.retain(|key, _| is_member(key));
+    }
+
+    pub fn is_suspect(&self, member: &PublicKey, height: u64) -> bool {
+        self.culprits.contains(member)
+            || self
+                .suspects
+                .iter()
+                .any(|(key, retry_height)| key == member && height < *retry_height)
+    }
+
+    /// Records a failed round. Suspects hold less than a third of the seats: more failures than
+    /// that have another cause.
+    pub fn add_suspect(&mut self, member: PublicKey, height: u64, committee: &Committee) {
+        let member_count = committee.get_record().members.len() as u64;
+        self.suspects.retain(|(key, retry_height)| *key != member && height < *retry_height);
+        self.suspects.push_back((member, height + SUSPECTED_TURN_COUNT * member_count));
+        let max_seats = committee.get_total_seats() - committee.get_quorum();
+        while count_seats(committee, self.suspects.iter().map(|(key, _)| key)) > max_seats {
+            self.suspects.pop_front();
+        }
+    }
+
+    /// Returns whether a hint about `member` is due, if fewer than `max_hint_count` are recent.
+    pub fn take_hint(&mut self, member: PublicKey, max_hint_count: usize, now: Duration) -> bool {
+        if now >= self.hints_expire_at {
+            self.hinted.clear();
+            self.hints_expire_at = now + HINT_INTERVAL;
+        }
+        self.hinted.len() < max_hint_count && self.hinted.insert(member)
+    }
+}
+
+pub(super) fn count_seats<'a>(
+    committee: &Committee,
+    keys: impl Iterator<Item = &'a PublicKey>,
+) -> Seats {
+    let members = keys.filter_map(|key| committee.get_member(committee.find_member(key)?).ok());
+    members.map(|member| member.seats).sum()
+}

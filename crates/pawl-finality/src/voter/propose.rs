@@ -1,0 +1,176 @@
+//! The proposer's choice of a checkpoint. Rule A4.
+
+use std::collections::BTreeMap;
+
+use pawl_certificate::{BlockId, Checkpoint, FORMAT_VERSION, Hash, Seats};
+use pawl_store::StoreResult;
+
+use super::{
+    Step, VoterMessage,
+    instance::{Candidate, Verdict},
+};
+use crate::BlockState;
+
+/// After this many round changes at one height, a proposer opens no requirement. Rule A12.
+const MAX_ROUND_CHANGES_TO_REQUIRE: u32 = 2;
+
+impl Step<'_> {
+    /// Returns whether this voter, as the round's proposer, has now chosen its value.
+    pub fn create_proposal(&mut self) -> StoreResult<bool> {
+        let instance = &*self.instance;
+        if instance.candidate.is_some()
+            || !self.is_own(self.get_proposer(instance.round))
+            || instance.round > 0 && instance.timeout_quorum.is_none()
+            || instance.get_prepared_round() == Some(instance.round)
+            || !self.is_active()
+        {
+            return Ok(false);
+        }
+        if let Some(decided) = &instance.decided {
+            // The commit quorum replaces a proposal: every member answers it with its Sign.
+            let message = VoterMessage::Quorum(decided.to_evidence());
+            let candidate = Candidate::new(decided.checkpoint.clone(), None, Verdict::Rejected);
+            self.broadcast_message(message);
+            self.adopt_candidate(candidate);
+            return Ok(true);
+        }
+        let (checkpoint, prepare_quorum) = if let Some(prepared) = &instance.prepared {
+            (prepared.checkpoint.clone(), Some(prepared.quorum.clone()))
+        } else if let Some(pivot) = self.select_pivot()?
+            && let Some(checkpoint) = self.create_checkpoint(pivot)?
+        {
+            (checkpoint, None)
+        } else {
+            return Ok(false);
+        };
+        self.make_blocks_durable(&checkpoint)?;
+        self.adopt_candidate(Candidate::new(checkpoint, prepare_quorum, Verdict::Accepted));
+        Ok(true)
+    }
+
+    fn select_pivot(&mut self) -> StoreResult<Option<BlockId>> {
+        let block = match self.find_covered_block()? {
+            Some(block) => Some(block),
+            None => self.select_own_block()?,
+        };
+        let Some(block) = block else { return Ok(None) };
+        let pivot = self.chain.limit_checkpoint(&block.hash)?;
+        let has_backlog = pivot != Some(block);
+        if !has_backlog && self.now < self.instance.earliest_proposal_time {
+            self.schedule_wakeup(self.instance.earliest_proposal_time);
+            return Ok(None);
+        }
+        Ok(pivot)
+    }
+
+    /// After a round change that brought no common block, returns this voter's oldest eligible one,
+    /// which the most members have eligible too.
+    fn select_own_block(&mut self) -> StoreResult<Option<BlockId>> {
+        if self.instance.round == 0 {
+            return Ok(None);
+        }
+        let Some(eligible) = self.chain.get_newest_eligible()? else { return Ok(None) };
+        let fallback_time = self.instance.pacemaker.round_started_at + self.get_timeout() / 4;
+        if self.now < fallback_time {
+            self.schedule_wakeup(fallback_time);
+            return Ok(None);
+        }
+        let height = self.context.parent.pivot_height + 1;
+        Ok(self.chain.get_ancestor(&eligible.hash, height)?.map(|hash| BlockId { height, hash }))
+    }
+
+    /// Returns the newest block that is the reported block, or an ancestor of it, for a quorum.
+    fn find_covered_block(&mut self) -> StoreResult<Option<BlockId>> {
+        let blocks = self.weigh_reported_blocks()?;
+        let quorum = self.committee.get_quorum();
+        let mut seats = 0;
+        let reaches_quorum = |(_, block_seats): &(&BlockId, &Seats)| {
+            seats += **block_seats;
+            seats >= quorum
+        };
+        let Some((block, _)) = blocks.iter().rev().find(reaches_quorum) else { return Ok(None) };
+        // A binary search, since the parent of a covered block is covered. Without a fork among
+        // the reports, the first probe succeeds.
+        let (mut lowest, mut highest) = (self.context.parent.pivot_height + 1, block.height);
+        let (mut height, mut covered_block) = (highest, None);
+        while lowest <= highest {
+            let mut ancestor_seats = BTreeMap::<Hash, Seats>::new();
+            for (block, seats) in blocks.range(BlockId { height, hash: Hash::ZERO }..) {
+                if let Some(hash) = self.chain.get_ancestor(&block.hash, height)? {
+                    *ancestor_seats.entry(hash).or_default() += seats;
+                }
+            }
+            if let Some((hash, _)) = ancestor_seats.into_iter().find(|(_, seats)| *seats >= quorum)
+            {
+                covered_block = Some(BlockId { height, hash });
+                lowest = height + 1;
+            } else {
+                highest = height - 1;
+            }
+            height = lowest.midpoint(highest);
+        }
+        Ok(covered_block)
+    }
+
+    /// Returns the live reported blocks with their seats, once the reports have quorum weight.
+    fn weigh_reported_blocks(&mut self) -> StoreResult<BTreeMap<BlockId, Seats>> {
+        let (quorum, mut live_blocks) = (self.committee.get_quorum(), BTreeMap::new());
+        let reports = &self.instance.reports;
+        if reports.keys().map(|&member| self.get_seats(member)).sum::<Seats>() < quorum {
+            return Ok(live_blocks);
+        }
+        let mut reported_blocks = BTreeMap::new();
+        for (&member, block) in reports {
+            reported_blocks.entry(block.hash).or_insert((0, member)).0 += self.get_seats(member);
+        }
+        let mut missing_blocks = Vec::new();
+        for (hash, (seats, member)) in reported_blocks {
+            match self.chain.get_block_state(&hash)? {
+                BlockState::Live { height, .. } => {
+                    live_blocks.insert(BlockId { height, hash }, seats);
+                }
+                BlockState::Missing => missing_blocks.push((seats, hash, member)),
+                BlockState::NotLive => {}
+            }
+        }
+        let missing_seats: Seats = missing_blocks.iter().map(|(seats, ..)| seats).sum();
+        if missing_seats > self.committee.get_total_seats() - quorum
+            && let Some((_, hash, member)) = missing_blocks.into_iter().max()
+        {
+            self.fetch_block(hash, member);
+        }
+        Ok(live_blocks)
+    }
+
+    /// Returns `None` if the guard gives no VRF proof.
+    fn create_checkpoint(&mut self, pivot: BlockId) -> StoreResult<Option<Checkpoint>> {
+        let (parent, height) = (&self.context.parent, self.instance.height);
+        let Ok(vrf_proof) = self.signer.prove_vrf(height) else { return Ok(None) };
+        let execution = self.chain.execute(&pivot.hash)?;
+        let may_open_requirement = parent.required_block.is_none()
+            && self.instance.pacemaker.round_change_count <= MAX_ROUND_CHANGES_TO_REQUIRE;
+        let required_block = if may_open_requirement {
+            self.chain.select_required_block(&pivot.hash)?
+        } else {
+            self.get_open_requirement(&pivot.hash)?
+        };
+        Ok(Some(Checkpoint {
+            version: FORMAT_VERSION,
+            chain_id: parent.chain_id,
+            height,
+            parent_hash: self.context.parent_hash,
+            pivot_hash: pivot.hash,
+            pivot_height: pivot.height,
+            block_count: execution.block_count,
+            receipt_count: execution.receipt_count,
+            receipts_root: execution.receipts_root,
+            committee_hash: self.committee.get_hash(),
+            next_committee_hash: self.context.next_committee_hash,
+            round: self.instance.round,
+            vrf_proof,
+            seed: parent.compute_child_seed(&vrf_proof),
+            participation: self.create_participation()?,
+            required_block,
+        }))
+    }
+}
