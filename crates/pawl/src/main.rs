@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+mod account;
 mod commands;
 
 /// Stake-certified finality for a proof-of-work chain.

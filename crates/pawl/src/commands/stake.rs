@@ -1,10 +1,137 @@
 //! `pawl stake`.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Result, bail, ensure};
+use pawl_api::{StakeInfo, StateSelector};
+use pawl_certificate::{Address, Amount, PublicKey};
+use pawl_chain::Action;
+
+use crate::account::{KeySource, NodeOptions, RegistrationFile, SendOptions, send_action};
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    key_source: KeySource,
+    #[command(flatten)]
+    node: NodeOptions,
+}
 
-pub fn run(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    todo!()
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Lock stake for a signing key, or add to it, and print the transaction hash
+    Lock {
+        /// The number of units to move from the account's balance
+        #[arg(long)]
+        amount: Amount,
+        /// The file that `pawl key register` wrote
+        #[arg(long, value_name = "FILE", default_value = "registration.json")]
+        registration_file: PathBuf,
+        #[command(flatten)]
+        options: SendOptions,
+    },
+    /// Leave the draws, and print the transaction hash. Keep the signer running while it has seats
+    Unlock {
+        /// The signing key [default: the account's only locked one]
+        #[arg(long, value_name = "KEY")]
+        public_key: Option<PublicKey>,
+        #[command(flatten)]
+        options: SendOptions,
+    },
+    /// Show what an account has locked, its seats and suspensions, and when stake is free
+    Show {
+        /// The account [default: that of the key]
+        address: Option<Address>,
+    },
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<ExitCode> {
+    match command {
+        Command::Lock { amount, registration_file, options } => {
+            let key = key_source.load_key()?;
+            let RegistrationFile { owner, registration } =
+                RegistrationFile::load(&registration_file)?;
+            let (address, path) = (key.get_address(), registration_file.display());
+            ensure!(owner == address, "owner in {path} is {owner}, but the account is {address}");
+            let action = Action::LockStake { amount, registration: Box::new(registration) };
+            send_action(&node, &key, action, &options).await?;
+        }
+        Command::Unlock { public_key, options } => {
+            let key = key_source.load_key()?;
+            let public_key = match public_key {
+                Some(public_key) => public_key,
+                None => find_locked_key(&node, key.get_address()).await?,
+            };
+            send_action(&node, &key, Action::UnlockStake { public_key }, &options).await?;
+        }
+        Command::Show { address } => {
+            show_stakes(&node, key_source.resolve_address(address)?).await?
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn find_locked_key(node: &NodeOptions, address: Address) -> Result<PublicKey> {
+    let mut stakes =
+        node.create_client()?.get_account(address, StateSelector::Latest).await?.stakes;
+    stakes.retain(|stake| stake.release_term.is_none() && !stake.is_forfeited);
+    match stakes.as_slice() {
+        [stake] => Ok(stake.public_key),
+        [] => bail!("account {address} has no locked stake"),
+        _ => {
+            bail!("account {address} has {} locked stakes; choose with --public-key", stakes.len())
+        }
+    }
+}
+
+async fn show_stakes(node: &NodeOptions, address: Address) -> Result<()> {
+    let client = node.create_client()?;
+    let status = client.get_status().await?;
+    let finalized = client.get_account(address, StateSelector::Finalized).await?.stakes;
+    let latest = client.get_account(address, StateSelector::Latest).await?.stakes;
+
+    let (term, term_length) = (status.term, status.term_length);
+    let mut lines = vec![
+        format!("Account     {address}"),
+        format!("Term        {term}, at checkpoint {}", status.checkpoint_height),
+    ];
+    for stake in &latest {
+        let final_stake = finalized.iter().find(|other| other.public_key == stake.public_key);
+        let get_fields = |stake: &StakeInfo| (stake.amount, describe_state(stake));
+        let is_final = final_stake.map(get_fields) == Some(get_fields(stake));
+        let suffix = if is_final { "" } else { " (not final)" };
+        lines.extend([
+            format!("\nPublic key  {}", stake.public_key),
+            format!("Amount      {}", stake.amount),
+            format!("State       {}{suffix}", describe_state(stake)),
+            format!("Seats       {}", stake.seats),
+        ]);
+        lines.extend(stake.release_term.map(|release_term| {
+            let height = release_term.saturating_mul(term_length);
+            format!("Free        at checkpoint {height} (term {release_term}); later for each further term with a seat")
+        }));
+    }
+    if latest.is_empty() {
+        lines.push("No stake.".into());
+    }
+    let value = serde_json::json!({
+        "address": address,
+        "term": term,
+        "term_length": term_length,
+        "finalized": finalized,
+        "latest": latest,
+    });
+    node.print_result(&value, &lines.join("\n"))
+}
+
+fn describe_state(stake: &StakeInfo) -> &'static str {
+    match stake {
+        StakeInfo { is_forfeited: true, .. } => "forfeited for double signing",
+        StakeInfo { release_term: Some(_), .. } => "unlocked",
+        StakeInfo { is_suspended: true, .. } => "suspended until its signer runs again",
+        _ => "locked",
+    }
 }

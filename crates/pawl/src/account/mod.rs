@@ -1,0 +1,30 @@
+//! What the `wallet`, `stake` and `genesis` commands share: account keys and transaction submission.
+
+mod key_file;
+mod submission;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+pub use key_file::{KeySource, create_key_file};
+use pawl_certificate::{Address, Bls, StakeRegistration};
+use pawl_node::read_json_file;
+pub use submission::{NodeOptions, SendOptions, send_action, track_transaction};
+
+/// The file that `pawl key register` writes.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegistrationFile {
+    pub owner: Address,
+    pub registration: StakeRegistration,
+}
+
+impl RegistrationFile {
+    /// Reads the file at `path` and verifies both of its proofs.
+    pub fn load(path: &Path) -> Result<Self> {
+        let file: Self = read_json_file(path)?;
+        let result = file.registration.verify(&Bls::default(), &file.owner);
+        result.with_context(|| format!("registration file {}", path.display()))?;
+        Ok(file)
+    }
+}
