@@ -6,10 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::{Hash, PublicKey, hash_value};
-use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer};
+use pawl_certificate::PublicKey;
+use pawl_signer::{BlsSecretKey, GuardRecord, GuardStore, SecretKey, Signer};
 use pawl_storage::{SqliteGuardStore, create_private_directory, sync_directory};
-use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -17,23 +16,6 @@ use crate::{
     keystore::{KdfCost, Keystore, normalize_password},
     read_json_file,
 };
-
-const GUARD_EXPORT_VERSION: u32 = 1;
-
-/// A guard in transit between two directories, stored as JSON.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct GuardExport {
-    version: u32,
-    public_key: PublicKey,
-    #[serde(with = "const_hex")]
-    record: Vec<u8>,
-    checksum: Hash,
-}
-
-fn compute_export_checksum(public_key: &PublicKey, record: &[u8]) -> Hash {
-    hash_value("pawl/guard-export", &(public_key, record))
-}
 
 /// Durably and atomically creates a file that only its owner can access. Never overwrites.
 pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
@@ -54,13 +36,6 @@ pub fn write_keystore(path: &Path, keystore: &Keystore) -> Result<()> {
     write_private_file(path, &serde_json::to_vec_pretty(keystore)?)
 }
 
-/// Saves `record` as the first of `guard_directory`. Fails if that holds a guard.
-fn create_guard(guard_directory: &Path, record: &[u8]) -> Result<()> {
-    let mut store = SqliteGuardStore::open(guard_directory)?;
-    ensure!(store.load_record()?.is_none(), "{} already holds a guard", guard_directory.display());
-    Ok(store.save_record(record)?)
-}
-
 fn check_absent(path: &Path) -> Result<()> {
     ensure!(!path.try_exists()?, "{} already exists", path.display());
     Ok(())
@@ -76,7 +51,9 @@ pub fn create_signer_files(
 ) -> Result<()> {
     check_absent(keystore_file)?;
     let keystore = Keystore::encrypt_key(key, password, cost);
-    create_guard(guard_directory, &Signer::create_guard_record(&key.get_public_key()))?;
+    let mut store = SqliteGuardStore::open(guard_directory)?;
+    ensure!(store.load_record()?.is_none(), "{} already holds a guard", guard_directory.display());
+    store.save_record(&Signer::create_guard_record(&key.get_public_key()))?;
     write_keystore(keystore_file, &keystore)
 }
 
@@ -112,41 +89,36 @@ pub fn read_new_password(password_file: Option<&Path>) -> Result<Zeroizing<Strin
     Ok(password)
 }
 
+/// Returns the guard of a signer that is not running, or `None` if it is missing.
+pub fn read_guard(public_key: &PublicKey, guard_directory: &Path) -> Result<Option<GuardRecord>> {
+    if !guard_directory.try_exists()? {
+        return Ok(None);
+    }
+    let bytes = SqliteGuardStore::open(guard_directory)?.load_record()?;
+    Ok(bytes.map(|bytes| GuardRecord::from_bytes(&bytes, public_key)).transpose()?)
+}
+
 /// Bars `guard_directory` from signing, and only then writes its guard to `output_file`.
 pub fn export_guard(
-    public_key: PublicKey,
+    public_key: &PublicKey,
     guard_directory: &Path,
     output_file: &Path,
 ) -> Result<()> {
     check_absent(output_file)?;
     ensure!(guard_directory.is_dir(), "{} is not a directory", guard_directory.display());
-    let record = SqliteGuardStore::open(guard_directory)?.export_record()?;
-    let checksum = compute_export_checksum(&public_key, &record);
-    let export = GuardExport { version: GUARD_EXPORT_VERSION, public_key, record, checksum };
-    write_private_file(output_file, &serde_json::to_vec_pretty(&export)?)
+    let json =
+        pawl_signer::export_guard(&mut SqliteGuardStore::open(guard_directory)?, public_key)?;
+    write_private_file(output_file, json.as_bytes())
         .context("the guard no longer signs here; repeat the export with another output file")
 }
 
-/// Installs the guard of `public_key` from a file of [`export_guard`]. Never overwrites a guard.
+/// Installs a file of [`export_guard`], unless `guard_directory` holds a newer guard.
 pub fn import_guard(
-    public_key: PublicKey,
+    public_key: &PublicKey,
     input_file: &Path,
     guard_directory: &Path,
 ) -> Result<()> {
-    let export: GuardExport = read_json_file(input_file)?;
-    let GuardExport { version, public_key: exported_key, record, checksum } = export;
-    ensure!(
-        version == GUARD_EXPORT_VERSION,
-        "version is {version}, expected {GUARD_EXPORT_VERSION}"
-    );
-    ensure!(
-        checksum == compute_export_checksum(&exported_key, &record),
-        "{} does not match its checksum",
-        input_file.display()
-    );
-    ensure!(
-        exported_key == public_key,
-        "the guard is of key {exported_key}, expected {public_key}"
-    );
-    create_guard(guard_directory, &record)
+    let json = read_text_file(input_file)
+        .with_context(|| format!("cannot read {}", input_file.display()))?;
+    Ok(pawl_signer::import_guard(&mut SqliteGuardStore::open(guard_directory)?, public_key, &json)?)
 }

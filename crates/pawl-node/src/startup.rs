@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use pawl_certificate::{Bls, Hash};
 use pawl_chain::Genesis;
 use pawl_engine::{Engine, EngineConfig, MAX_FRAME_BYTES, NodeId, Resources};
@@ -122,6 +122,10 @@ fn open_signer(config: &SignerConfig, chain_id: Hash) -> Result<(Arc<dyn SecretK
     let key = Arc::new(key);
     let signer =
         Signer::open(key.clone(), Box::new(guard), chain_id).context("signer.guard_directory")?;
+    // A node with an exported guard would still announce its address, and draw votes to itself.
+    if let Some(failure) = signer.get_failure() {
+        bail!("signer.guard_directory: {failure}");
+    }
     Ok((key, signer))
 }
 

@@ -20,8 +20,6 @@ use crate::{
 
 const FORMAT_VERSION: u32 = 1;
 const DATABASE_NAME: &str = "guard.sqlite";
-/// The presence of this file means that the guard has moved elsewhere.
-const EXPORT_MARKER_NAME: &str = "guard.exported";
 
 /// A [`GuardStore`] in a guard directory that it locks.
 pub struct SqliteGuardStore {
@@ -77,25 +75,6 @@ impl SqliteGuardStore {
         Ok(store)
     }
 
-    /// Durably bars this directory from signing and from recovery, then returns its record.
-    /// It can be repeated, in case the caller fails to save the record.
-    pub fn export_record(&mut self) -> StoreResult<Vec<u8>> {
-        let export = || {
-            let (_, record) = read_row(self.connection.as_ref().ok_or("it holds no guard")?)?;
-            File::create(self.directory.join(EXPORT_MARKER_NAME))?.sync_all()?;
-            sync_directory(&self.directory)?;
-            Result::Ok(record)
-        };
-        export().map_err(|error| describe_error(&self.directory, &*error))
-    }
-
-    fn read_record(&self) -> Result<Option<Vec<u8>>> {
-        if self.directory.join(EXPORT_MARKER_NAME).try_exists()? {
-            return Err("the guard was exported, and this directory must not sign again".into());
-        }
-        Ok(self.connection.as_ref().map(read_row).transpose()?.map(|(_, record)| record))
-    }
-
     fn connect_database(&mut self) -> Result<()> {
         let path = self.directory.join(DATABASE_NAME);
         if !path.try_exists()? {
@@ -147,7 +126,8 @@ impl SqliteGuardStore {
 
 impl GuardStore for SqliteGuardStore {
     fn load_record(&mut self) -> StoreResult<Option<Vec<u8>>> {
-        self.read_record().map_err(|error| describe_error(&self.directory, &*error))
+        let row = self.connection.as_ref().map(read_row).transpose();
+        Ok(row.map_err(|error| describe_error(&self.directory, &*error))?.map(|(_, record)| record))
     }
 
     fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {

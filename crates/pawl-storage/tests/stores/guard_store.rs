@@ -91,15 +91,3 @@ fn guard_recreated_after_deletion_ignores_the_old_log() {
     SqliteGuardStore::open(killed.path()).unwrap().save_record(b"recovered").unwrap();
     assert_eq!(load_record(killed.path()).unwrap().unwrap(), b"recovered");
 }
-
-#[test]
-fn exported_guard_can_only_be_exported_again() {
-    let (closed, _) = create_guards();
-    for _ in 0..2 {
-        let record = SqliteGuardStore::open(closed.path()).unwrap().export_record().unwrap();
-        assert_eq!(record, NEWEST_RECORD);
-        assert!(load_record(closed.path()).unwrap_err().0.contains("was exported"));
-    }
-    fs::remove_file(closed.path().join("guard.sqlite")).unwrap();
-    assert!(load_record(closed.path()).unwrap_err().0.contains("was exported"));
-}

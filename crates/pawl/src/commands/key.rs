@@ -1,15 +1,19 @@
 //! `pawl key`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
 use anyhow::Result;
 use pawl_certificate::{Address, PublicKey};
 use pawl_node::{
+    format_state,
     keystore::{KdfCost, Keystore},
     read_json_file,
     signer_files::{
-        create_signer_files, export_guard, import_guard, read_new_password, unlock_keystore,
-        write_keystore, write_private_file,
+        create_signer_files, export_guard, import_guard, read_guard, read_new_password,
+        unlock_keystore, write_keystore, write_private_file,
     },
 };
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
@@ -53,8 +57,11 @@ enum Command {
         #[command(flatten)]
         password: Password,
     },
-    /// Print the public key of a keystore
-    Show,
+    /// Print the public key of a keystore, and the state of its guard
+    Show {
+        #[command(flatten)]
+        guard: Guard,
+    },
     /// Write the key's consent to be staked by an account, for `pawl stake lock` or `pawl genesis`
     Register {
         /// The address of the account that will own the stake
@@ -73,7 +80,7 @@ enum Command {
         #[command(flatten)]
         guard: Guard,
     },
-    /// Install an exported guard in a directory that holds none
+    /// Install an exported guard, unless the directory holds a newer one
     ImportGuard {
         /// The file that `export-guard` wrote
         input_file: PathBuf,
@@ -105,7 +112,11 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             );
             println!("{}", key.get_public_key());
         }
-        Command::Show => println!("{}", read_public_key()?),
+        Command::Show { guard: Guard { guard_directory } } => {
+            let public_key = read_public_key()?;
+            println!("Public key  {public_key}");
+            println!("Guard       {}", describe_guard(&public_key, &guard_directory));
+        }
         Command::Register { owner, output, password } => {
             let (_, key) = unlock_keystore(&keystore_file, password.password_file.as_deref())?;
             let registration = create_registration(&key, &owner);
@@ -114,7 +125,7 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             eprintln!("Created {}. It holds no secret.", output.display());
         }
         Command::ExportGuard { output_file, guard: Guard { guard_directory } } => {
-            export_guard(read_public_key()?, &guard_directory, &output_file)?;
+            export_guard(&read_public_key()?, &guard_directory, &output_file)?;
             eprintln!(
                 "Created {}; import it once. {} will not sign again.",
                 output_file.display(),
@@ -122,7 +133,7 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             );
         }
         Command::ImportGuard { input_file, guard: Guard { guard_directory } } => {
-            import_guard(read_public_key()?, &input_file, &guard_directory)?;
+            import_guard(&read_public_key()?, &input_file, &guard_directory)?;
             eprintln!(
                 "Created {}. Delete {}: it is stale once the signer runs.",
                 guard_directory.display(),
@@ -131,4 +142,17 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The guard of a running signer is locked, which is a state to report and not a failure.
+fn describe_guard(public_key: &PublicKey, guard_directory: &Path) -> String {
+    match read_guard(public_key, guard_directory) {
+        Ok(Some(record)) => format!(
+            "{}, last signed checkpoint {}",
+            format_state(record.status),
+            record.get_last_signed_height()
+        ),
+        Ok(None) => format!("missing from {}", guard_directory.display()),
+        Err(error) => format!("unavailable: {error:#}"),
+    }
 }

@@ -1,0 +1,67 @@
+//! `pawl key`.
+
+use std::os::unix::fs::PermissionsExt;
+
+use pawl_certificate::{Bls, StakeRegistration};
+use serde_json::Value;
+
+use crate::fixture::{Fixture, OWNER};
+
+#[test]
+fn new_key_is_private_registers_and_overwrites_nothing() {
+    let fixture = Fixture::new();
+    let keystore = fixture.read_file("keystore.json");
+    let new_key = "key new --password-file password.txt";
+    fixture.expect_failure(&format!("{new_key} --guard-directory unused"), "already exists");
+    fixture.expect_failure(&format!("{new_key} --keystore-file unused"), "already holds a guard");
+    fixture.write_file("empty.txt", "\n");
+    fixture.expect_failure("key new --password-file empty.txt", "the password is empty");
+    assert_eq!(fixture.read_file("keystore.json"), keystore);
+    assert!(!fixture.get_path("unused").exists());
+
+    let paths = "--keystore-file new/keystore.json --guard-directory new/guard";
+    let public_key = fixture.run_pawl(&format!("{new_key} {paths}"));
+    for name in ["new", "new/keystore.json", "new/guard", "new/guard/guard.sqlite"] {
+        let mode = fixture.get_path(name).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{name}");
+    }
+    let description = fixture.run_pawl(&format!("key show {paths}"));
+    assert!(description.contains(&public_key) && description.contains("usable"), "{description}");
+
+    fixture.run_pawl(&format!(
+        "key register --owner {OWNER} --keystore-file new/keystore.json --password-file password.txt"
+    ));
+    let mut file: Value = serde_json::from_str(&fixture.read_file("registration.json")).unwrap();
+    let registration: StakeRegistration =
+        serde_json::from_value(file["registration"].take()).unwrap();
+    assert_eq!(file["owner"], OWNER);
+    assert_eq!(registration.public_key.to_string(), public_key.trim());
+    registration.verify(&Bls::default(), &OWNER.parse().unwrap()).unwrap();
+}
+
+#[test]
+fn imported_key_has_no_guard() {
+    let fixture = Fixture::new();
+    let import = "key import keystore.json --keystore-file copy.json --password-file";
+    fixture.write_file("wrong.txt", "wrong");
+    fixture.expect_failure(&format!("{import} wrong.txt"), "wrong password");
+    let public_key = fixture.run_pawl(&format!("{import} password.txt"));
+    fixture.expect_failure(&format!("{import} password.txt"), "exists");
+    let description =
+        fixture.run_pawl("key show --keystore-file copy.json --guard-directory other");
+    assert!(description.contains(&public_key) && description.contains("missing"), "{description}");
+}
+
+#[test]
+fn moved_signer_signs_only_at_its_new_location() {
+    let fixture = Fixture::new();
+    let height = fixture.start_node().wait_for_checkpoint(2).checkpoint_height;
+    fixture.run_pawl("key export-guard export.json");
+    fixture.expect_failure("node --config node.toml", "the guard was exported");
+
+    let import = "key import-guard export.json --guard-directory moved";
+    fixture.run_pawl(import);
+    fixture.edit_file("node.toml", "'guard'", "'moved'");
+    fixture.start_node().wait_for_checkpoint(height + 10);
+    fixture.expect_failure(import, "records a vote that the export");
+}

@@ -1,0 +1,6 @@
+//! `pawl node`, `pawl key` and `pawl status` as real processes.
+
+mod fixture;
+mod keys;
+mod lifecycle;
+mod peers;

@@ -1,0 +1,57 @@
+# Prometheus alert rules for nodes that are scraped under the job name "pawl".
+
+groups:
+  - name: pawl
+    rules:
+      - alert: PawlConflict
+        expr: pawl_finality_state{state="conflict"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} holds conflicting certificates. Stop crediting deposits."
+
+      - alert: PawlNodeDown
+        expr: up{job="pawl"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: PawlFinalityPaused
+        expr: pawl_finality_state{state="paused"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No quorum is certifying blocks. pawl status on {{ $labels.instance }} gives the reason."
+
+      # Also covers a chain on which nothing is mined, where the state is "waiting".
+      - alert: PawlNoCheckpoint
+        expr: pawl_checkpoint_age_seconds > pawl_confirmation_delay_seconds + 120
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has finalized nothing for longer than the confirmation delay."
+
+      - alert: PawlNodeSyncing
+        expr: pawl_finality_state{state="syncing"} == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is behind the network or has no peer."
+
+      - alert: PawlSignerFailed
+        expr: pawl_signer_state{state="failed"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The signer on {{ $labels.instance }} has stopped signing. Check the disk of its guard."
+
+      - alert: PawlSignerNotSigning
+        expr: pawl_signer_seats > 0 and pawl_checkpoint_height - pawl_signer_last_signed_height > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} holds seats and does not sign. A silent term suspends its stake."
+
+      - alert: PawlForkRefused
+        expr: increase(pawl_forks_refused_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refused a fork from below its checkpoint. Nothing final changed."
