@@ -1,1 +1,39 @@
-//! Deterministic simulator of networks of production engines.
+//! A deterministic simulator: production engines on a seeded network, disk and clock.
+//!
+//! A scripted run builds a [`Config`], and drives a [`Simulation`] with [`Action`]s:
+//!
+//! ```
+//! use std::time::Duration;
+//! use pawl_sim::{Action, Config, Simulation};
+//!
+//! let mut simulation = Simulation::new(Config::with_equal_signers(4, Duration::from_secs(3)));
+//! simulation.run_for(Duration::from_secs(10));
+//! simulation.apply_action(Action::Kill { node: 3 });
+//! simulation.run_for(Duration::from_secs(10));
+//! let outcome = simulation.finish();
+//! assert_eq!(outcome.list_failures(), Vec::<String>::new());
+//! println!("{:?}", outcome.report.compute_excess_wait(..));
+//! ```
+//!
+//! A random run is a [`Scenario`] drawn from a seed; [`run_campaign`] runs many in parallel.
+//! Computation takes no simulated time.
+
+mod action;
+mod campaign;
+mod config;
+mod disk;
+mod network;
+mod node;
+mod outcome;
+mod queue;
+mod recorder;
+mod scenario;
+mod simulation;
+
+pub use action::{Action, DiskFault, DiskFaultKind, Medium, Trigger};
+pub use campaign::{Campaign, FailedSeed, run_campaign};
+pub use config::{Config, NodeConfig, Role, Signatures, Traffic};
+pub use network::{Conditions, FrameFilter, Partition};
+pub use outcome::{Counters, Outcome};
+pub use scenario::{Scale, Scenario};
+pub use simulation::{Simulation, Trace};

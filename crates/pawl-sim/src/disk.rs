@@ -1,0 +1,190 @@
+//! One machine's disk: a store and a guard that lose, and refuse, what real ones may.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Bound,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use pawl_signer::GuardStore;
+use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table, Write};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{DiskFault, DiskFaultKind, Trigger};
+
+/// The operating system writes back older batches by itself.
+const MAX_UNSYNCED_BATCHES: usize = 1024;
+const INJECTED_ERROR: &str = "injected disk error";
+
+type Tables = Vec<BTreeMap<Vec<u8>, Vec<u8>>>;
+
+/// Both the node's `Store` and its `GuardStore`.
+#[derive(Clone)]
+pub(crate) struct Disk(Arc<Mutex<DiskState>>);
+
+pub(crate) struct DiskState {
+    tables: Tables,
+    /// For each unsynced batch, oldest first, the writes that undo it when applied in reverse.
+    undo_log: VecDeque<Vec<Write>>,
+    pub guard: Option<Vec<u8>>,
+    backup_tables: Tables,
+    pub backup_guard: Option<Vec<u8>>,
+    pub armed_fault: Option<DiskFault>,
+    /// The fault that has struck the running process.
+    pub struck_fault: Option<DiskFault>,
+    /// After a power loss, the process runs to the end of its input, and these batches are undone.
+    phantom_batch_count: usize,
+    pub sync_count: u64,
+    /// Reads, scanned entries and writes.
+    pub operation_count: u64,
+    rng: ChaCha8Rng,
+}
+
+pub(crate) fn is_injected(error: &str) -> bool {
+    error.contains(INJECTED_ERROR)
+}
+
+fn create_tables() -> Tables {
+    vec![BTreeMap::new(); Table::ALL.len()]
+}
+
+impl Disk {
+    pub fn new(guard: Option<Vec<u8>>, rng: ChaCha8Rng) -> Self {
+        Self(Arc::new(Mutex::new(DiskState {
+            tables: create_tables(),
+            undo_log: VecDeque::new(),
+            backup_tables: create_tables(),
+            backup_guard: guard.clone(),
+            guard,
+            armed_fault: None,
+            struck_fault: None,
+            phantom_batch_count: 0,
+            sync_count: 0,
+            operation_count: 0,
+            rng,
+        })))
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, DiskState> {
+        self.0.lock().expect("no code panics while it holds the disk")
+    }
+}
+
+impl DiskState {
+    /// Counts one occurrence of `trigger`, at which the armed fault may strike.
+    pub fn count_trigger(&mut self, trigger: Trigger) {
+        if let Some(fault) = self.armed_fault.as_mut().filter(|fault| fault.trigger == trigger) {
+            match fault.skip_count.checked_sub(1) {
+                Some(remaining) => fault.skip_count = remaining,
+                None => self.struck_fault = self.armed_fault.take(),
+            }
+        }
+    }
+
+    /// Returns an injected error, or else whether the operation reaches the medium.
+    fn start_operation(&mut self, trigger: Trigger) -> StoreResult<bool> {
+        let was_struck = self.struck_fault.is_some();
+        self.count_trigger(trigger);
+        match self.struck_fault {
+            Some(fault) if fault.kind == DiskFaultKind::PowerLoss => {
+                Ok(!was_struck && self.rng.random())
+            }
+            Some(fault) if fault.trigger == trigger => Err(StoreError(INJECTED_ERROR.into())),
+            _ => Ok(true),
+        }
+    }
+
+    /// Applies `write` and returns its inverse.
+    fn apply_write(&mut self, Write { table, key, value }: Write) -> Write {
+        let entries = &mut self.tables[table as usize];
+        let value = match value {
+            Some(value) => entries.insert(key.clone(), value),
+            None => entries.remove(&key),
+        };
+        Write { table, key, value }
+    }
+
+    /// Undoes a random suffix of the unsynced batches, often all, and returns their number.
+    pub fn cut_power(&mut self) -> usize {
+        let real_count = self.undo_log.len() - std::mem::take(&mut self.phantom_batch_count);
+        let kept_count = if self.rng.random() { 0 } else { self.rng.random_range(0..=real_count) };
+        for write in self.undo_log.split_off(kept_count).into_iter().flatten().rev() {
+            self.apply_write(write);
+        }
+        self.undo_log.clear();
+        real_count - kept_count
+    }
+
+    pub fn take_backup(&mut self) {
+        (self.backup_tables, self.backup_guard) = (self.tables.clone(), self.guard.clone());
+    }
+
+    /// Replaces the store by its backup, or by an empty one.
+    pub fn replace_tables(&mut self, uses_backup: bool) {
+        self.tables = if uses_backup { self.backup_tables.clone() } else { create_tables() };
+        self.undo_log.clear();
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.tables.iter().flatten().map(|(key, value)| key.len() + value.len()).sum()
+    }
+}
+
+impl Store for Disk {
+    fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        let mut state = self.lock_state();
+        state.start_operation(Trigger::Read)?;
+        state.operation_count += 1;
+        Ok(state.tables[table as usize].get(key).cloned())
+    }
+
+    fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
+        let mut state = self.lock_state();
+        state.start_operation(Trigger::Read)?;
+        let bounds = (Bound::Included(start), Bound::Unbounded);
+        let entries = state.tables[table as usize].range::<[u8], _>(bounds).take(limit);
+        let entries = Vec::from_iter(entries.map(|(key, value)| (key.clone(), value.clone())));
+        state.operation_count += 1 + entries.len() as u64;
+        Ok(entries)
+    }
+
+    fn write(&self, batch: Batch) -> StoreResult<()> {
+        let mut state = self.lock_state();
+        let is_real = state.start_operation(Trigger::Write)?;
+        state.operation_count += batch.writes.len() as u64;
+        let inverse = batch.writes.into_iter().map(|write| state.apply_write(write)).collect();
+        state.undo_log.push_back(inverse);
+        state.phantom_batch_count += usize::from(!is_real);
+        if is_real && state.undo_log.len() > MAX_UNSYNCED_BATCHES {
+            state.undo_log.pop_front();
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> StoreResult<()> {
+        let mut state = self.lock_state();
+        if !state.undo_log.is_empty() && state.start_operation(Trigger::Sync)? {
+            state.sync_count += 1;
+            state.undo_log.clear();
+        }
+        Ok(())
+    }
+}
+
+impl GuardStore for Disk {
+    fn load_record(&mut self) -> StoreResult<Option<Vec<u8>>> {
+        Ok(self.lock_state().guard.clone())
+    }
+
+    fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {
+        let mut state = self.lock_state();
+        let result = state.start_operation(Trigger::GuardSave);
+        // After an error the store holds either record.
+        if result.clone().unwrap_or_else(|_| state.rng.random()) {
+            state.sync_count += 1;
+            state.guard = Some(record.to_vec());
+        }
+        result.map(drop)
+    }
+}

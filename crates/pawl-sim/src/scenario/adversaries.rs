@@ -1,0 +1,120 @@
+//! Draws the malicious signers and the malicious miner.
+
+use std::time::Duration;
+
+use pawl_adversary::{
+    Behavior, ForkPoint, MinerConfig, PrivateForkConfig, ReleaseTrigger, SignerConfig, Strategy,
+};
+use rand::{RngExt, seq::SliceRandom};
+
+use super::Generator;
+use crate::{Action, NodeConfig, Role};
+
+impl Generator {
+    /// Makes signers malicious, up to a third of the stake, and often gives them that whole third.
+    pub(super) fn add_malicious_signers(&mut self) {
+        if self.draw_bool(0.4) {
+            return;
+        }
+        let nodes = &self.config.nodes;
+        let mut candidates = Vec::from_iter((1..nodes.len()).filter(|&node| nodes[node].stake > 0));
+        let total_stake: u64 = nodes.iter().map(|node| node.stake).sum();
+        candidates.shuffle(&mut self.rng);
+        candidates.truncate((candidates.len() + 1) / 3);
+        let mut malicious_stake = 0;
+        candidates.retain(|&node| {
+            let stake = self.config.nodes[node].stake;
+            let is_within_limit = 100 * (malicious_stake + stake) <= 33 * total_stake;
+            malicious_stake += if is_within_limit { stake } else { 0 };
+            is_within_limit
+        });
+        if let Some(&first) = candidates.first().filter(|_| self.draw_bool(0.6)) {
+            self.config.nodes[first].stake +=
+                (total_stake - malicious_stake) * 33 / 67 - malicious_stake;
+        }
+        let twin_probability = self.draw_item(&[0.0, 0.5, 1.0]);
+        for node in candidates {
+            if self.draw_bool(twin_probability) {
+                self.config.nodes.push(NodeConfig::create_twin(node));
+                continue;
+            }
+            let mut behaviors = Behavior::ALL.to_vec();
+            behaviors.shuffle(&mut self.rng);
+            behaviors.truncate(self.draw_item(&[1, 2, 3, 5, Behavior::ALL.len()]));
+            let start = if self.draw_bool(0.7) { Duration::ZERO } else { self.draw_time() };
+            self.config.nodes[node].role =
+                Role::MaliciousSigner(SignerConfig { start, end: None, behaviors });
+        }
+    }
+
+    /// Adds a miner with up to 90% of the hash rate.
+    pub(super) fn add_malicious_miner(&mut self) {
+        if self.draw_bool(0.45) {
+            return;
+        }
+        let share = self.draw_item(&[0.3, 0.55, 0.7, 0.7, 0.9]);
+        self.config.nodes.iter_mut().for_each(|node| node.block_rate *= 1.0 - share);
+        let is_censor = self.draw_bool(0.5);
+        let strategy = match self.draw_item(&Strategy::list_censoring()).1 {
+            _ if !is_censor => Strategy::PrivateFork(self.draw_private_fork()),
+            Strategy::Flood { .. } => {
+                Strategy::Flood { premined_block_count: self.draw_magnitude(10.0..1500.0) as u32 }
+            }
+            strategy => strategy,
+        };
+        // The inclusion rule moves half of `max_epoch_blocks` per delay. Where that is less than
+        // the blocks mined per delay, as it is not with the defaults, the attack must end.
+        let parameters = &self.config.parameters;
+        let cycle = parameters.get_confirmation_delay() + parameters.get_inclusion_grace();
+        let has_capacity =
+            f64::from(parameters.max_epoch_blocks) >= 4.0 * self.block_rate * cycle.as_secs_f64();
+        let start = self.draw_time() / 2;
+        let end = (!has_capacity || self.draw_bool(0.5)).then(|| start + self.draw_time() / 2);
+        let attack = MinerConfig {
+            start,
+            end,
+            mines_honestly_when_idle: self.draw_bool(0.7),
+            ..MinerConfig::new(strategy)
+        };
+        self.config.nodes.push(NodeConfig::create_malicious_miner(attack, self.block_rate * share));
+        if !is_censor && self.draw_bool(0.4) {
+            let private_miner = Some(self.config.nodes.len() - 1);
+            let (node, stake) = self.add_newcomer();
+            self.add_action(start, Action::LockStake { node, stake, private_miner });
+        }
+    }
+
+    fn draw_private_fork(&mut self) -> PrivateForkConfig {
+        let delay = self.config.parameters.get_confirmation_delay().as_secs_f64();
+        let depth = self.draw_magnitude(1.0..200.0) as u64;
+        let fork_points = [
+            ForkPoint::Tip,
+            ForkPoint::Tip,
+            ForkPoint::BelowTip(depth),
+            ForkPoint::BelowCheckpoint(0),
+            ForkPoint::BelowCheckpoint(depth),
+            ForkPoint::Height(depth - 1),
+        ];
+        let triggers = [
+            ReleaseTrigger::AtEnd,
+            ReleaseTrigger::Depth(self.draw_magnitude(1.0..40.0) as u64),
+            ReleaseTrigger::After(self.draw_duration(0.2 * delay..4.0 * delay)),
+            ReleaseTrigger::RivalEligible,
+            ReleaseTrigger::RivalCertified,
+        ];
+        PrivateForkConfig {
+            fork_point: self.draw_item(&fork_points),
+            release: self.draw_item(&triggers),
+            premined_block_count: self.draw_item(&[0, 0, 0, 5, 50]),
+            copies_transactions: self.draw_bool(0.5),
+            filler_transaction_count: self.draw_item(&[0, 0, 0, 1]),
+            double_spend_accounts: Vec::from_iter(0..self.rng.random_range(0..3)),
+            backdate: Duration::from_secs(self.draw_item(&[0, 3600])),
+            replay_count: self.draw_item(&[0, 3]),
+            replay_interval: self.draw_duration(0.5..20.0),
+            repeats: self.draw_bool(0.8),
+            sends_dead_headers: self.draw_bool(0.5),
+            ..Default::default()
+        }
+    }
+}

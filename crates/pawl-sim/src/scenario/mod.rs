@@ -1,0 +1,125 @@
+//! Random runs: a seed draws a network, its adversaries and a schedule of faults.
+
+mod adversaries;
+mod faults;
+mod network;
+
+use std::{
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    time::Duration,
+};
+
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Action, Config, Outcome, Signatures, Simulation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scale {
+    /// 4 to 30 nodes for several minutes. About 1% of the seeds use real signatures.
+    Small,
+    /// 40 to 300 signers for about a minute. A quarter of the seeds use real signatures.
+    Large,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub config: Config,
+    pub actions: Vec<(Duration, Action)>,
+    /// When the healed phase starts.
+    pub duration: Duration,
+}
+
+/// A scenario under construction.
+struct Generator {
+    rng: ChaCha8Rng,
+    config: Config,
+    actions: Vec<(Duration, Action)>,
+    duration: Duration,
+    /// Blocks per second of all miners.
+    block_rate: f64,
+}
+
+impl Generator {
+    fn draw_bool(&mut self, probability: f64) -> bool {
+        self.rng.random_bool(probability)
+    }
+
+    fn draw_item<T: Clone>(&mut self, items: &[T]) -> T {
+        items.choose(&mut self.rng).expect("there is at least one item").clone()
+    }
+
+    /// Draws a log-uniform value, so that every order of magnitude occurs.
+    fn draw_magnitude(&mut self, range: Range<f64>) -> f64 {
+        self.rng.random_range(range.start.ln()..range.end.ln()).exp()
+    }
+
+    fn draw_duration(&mut self, seconds: Range<f64>) -> Duration {
+        Duration::from_millis((self.draw_magnitude(seconds) * 1e3) as u64)
+    }
+
+    /// Draws a time before the healed phase.
+    fn draw_time(&mut self) -> Duration {
+        Duration::from_millis(self.rng.random_range(0..self.duration.as_millis() as u64))
+    }
+
+    fn draw_node(&mut self) -> usize {
+        self.rng.random_range(0..self.config.nodes.len())
+    }
+
+    /// Drops an action that would fall into the healed phase.
+    fn add_action(&mut self, time: Duration, action: Action) {
+        if time < self.duration {
+            self.actions.push((time, action));
+        }
+    }
+}
+
+impl Scenario {
+    pub fn from_seed(seed: u64, scale: Scale) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        // Stream 0 belongs to the simulation.
+        rng.set_stream(1);
+        let mut generator = Generator::draw_network(seed, scale, rng);
+        generator.add_stake_changes();
+        generator.add_malicious_signers();
+        generator.add_malicious_miner();
+        generator.add_faults();
+        let Generator { config, mut actions, duration, .. } = generator;
+        actions.sort_by_key(|&(time, _)| time);
+        Self { config, actions, duration }
+    }
+
+    /// Runs the faults and the healed phase, after `prepare` has seen the simulation.
+    /// A panic becomes an error of the outcome.
+    pub fn run(&self, prepare: impl FnOnce(&mut Simulation)) -> Outcome {
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            let mut simulation = Simulation::new(self.config.clone());
+            prepare(&mut simulation);
+            for (time, action) in &self.actions {
+                simulation.schedule_action(*time, action.clone());
+            }
+            simulation.run_until(self.duration);
+            simulation.finish()
+        }));
+        let mut outcome = result.unwrap_or_else(|payload| {
+            let text = payload.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
+            Outcome { errors: vec![format!("Panic: {text}")], ..Outcome::default() }
+        });
+        let properties = [
+            ("runs_with_real_signatures", self.config.signatures == Signatures::Bls),
+            ("runs_with_encoded_frames", self.config.encodes_frames),
+            ("runs_with_clock_drift", self.config.nodes.iter().any(|it| it.clock_drift_ppm != 0)),
+            (
+                "runs_with_twins",
+                self.config.nodes.iter().any(|it| matches!(it.role, crate::Role::Twin { .. })),
+            ),
+        ];
+        for (name, is_present) in properties {
+            outcome.coverage.add_count(name, is_present.into());
+        }
+        outcome
+    }
+}

@@ -1,0 +1,192 @@
+//! Keeps the faulty seats of every committee within `Config::max_faulty_seats`.
+//!
+//! Committees are drawn at random, so no distribution of stake bounds them. Instead, as soon as the
+//! next committee is drawn, the malicious keys that do not fit it become honest: their nodes restart
+//! unmodified and their twins stop. They return when they fit again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use pawl_api::SignerState;
+use pawl_certificate::Committee;
+use pawl_chain::{Genesis, Parameters};
+use pawl_finality::election::{ElectionParameters, create_genesis_committee};
+use pawl_history::{Event, Id};
+
+use super::Simulation;
+use crate::{Action, Role};
+
+/// A key whose guard is missing or rolled back.
+struct LostGuard {
+    /// The record that was lost.
+    record: Option<Vec<u8>>,
+    /// The key is faulty until it is active above this height.
+    height: u64,
+}
+
+/// A committee, and the nodes whose keys may misbehave in it.
+struct Term {
+    committee: Arc<Committee>,
+    malicious_owners: BTreeSet<usize>,
+}
+
+pub(super) struct Budget {
+    /// The current term and, once it is drawn, the next.
+    terms: Vec<Term>,
+    lost_guards: BTreeMap<usize, LostGuard>,
+    is_quorum_lost: bool,
+}
+
+impl Budget {
+    pub fn new(genesis: &Genesis) -> Self {
+        let Parameters { seat_count, cohort_count, term_length, .. } = genesis.parameters;
+        let parameters = ElectionParameters { seat_count, cohort_count, term_length };
+        let stake = genesis.get_stake_table();
+        let committee = create_genesis_committee(genesis.compute_chain_id(), &parameters, &stake);
+        let term = Term { committee: Arc::new(committee), malicious_owners: BTreeSet::new() };
+        Self { terms: vec![term], lost_guards: BTreeMap::new(), is_quorum_lost: false }
+    }
+
+    pub fn may_misbehave(&self, owner: usize) -> bool {
+        self.terms.iter().all(|term| term.malicious_owners.contains(&owner))
+    }
+}
+
+impl Simulation {
+    fn count_seats<'a>(&self, term: &Term, owners: impl IntoIterator<Item = &'a usize>) -> u32 {
+        let count_own_seats = |&owner: &usize| {
+            let index = term.committee.find_member(&self.get_public_key(owner)?)?;
+            Some(term.committee.get_record().members[usize::from(index)].seats)
+        };
+        owners.into_iter().filter_map(count_own_seats).sum()
+    }
+
+    fn count_faulty_seats(&self, term: &Term) -> u32 {
+        self.count_seats(term, term.malicious_owners.iter().chain(self.budget.lost_guards.keys()))
+    }
+
+    /// Returns whether the key of `owner` can be faulty in `term`, in addition to those that are.
+    fn has_room(&self, term: &Term, owner: usize) -> bool {
+        let seats = self.count_faulty_seats(term) + self.count_seats(term, &[owner]);
+        self.config.max_faulty_seats.is_none_or(|limit| seats <= limit)
+    }
+
+    /// Fills the newest term's budget with malicious keys.
+    pub(super) fn assign_malicious_keys(&mut self) {
+        let mut term = self.budget.terms.pop().expect("there is always a current term");
+        for (owner, node) in self.nodes.iter().enumerate() {
+            let is_owner = node.key.is_some() && self.config.get_key_owner(owner) == owner;
+            if is_owner && !node.is_honest && self.has_room(&term, owner) {
+                term.malicious_owners.insert(owner);
+            }
+        }
+        let (seats, total) = (self.count_faulty_seats(&term), term.committee.get_total_seats());
+        if 10 * seats >= 3 * total {
+            self.outcome.coverage.increment("terms_with_30_percent_faulty_seats");
+        }
+        self.budget.terms.push(term);
+    }
+
+    /// Follows the committees of `node`, which is the first to finalize its height.
+    pub(super) fn update_budget(&mut self, node: usize) {
+        let Some(election) = self.nodes[node].get_engine().map(|it| it.get_election()) else {
+            return;
+        };
+        let current = election.get_context().committee.clone();
+        let committees = [Some(current.clone()), election.get_upcoming_committee().cloned()];
+        let owners = Vec::from_iter((0..self.nodes.len()).map(|it| self.config.get_key_owner(it)));
+        let could_misbehave =
+            Vec::from_iter(owners.iter().map(|&it| self.budget.may_misbehave(it)));
+        let get_term = |committee: &Committee| committee.get_record().term;
+        for committee in committees.into_iter().flatten() {
+            if self.budget.terms.iter().all(|term| get_term(&term.committee) < get_term(&committee))
+            {
+                self.budget.terms.push(Term { committee, malicious_owners: BTreeSet::new() });
+                self.restore_excess_guards();
+                self.assign_malicious_keys();
+            }
+        }
+        self.budget.terms.retain(|term| get_term(&term.committee) >= get_term(&current));
+        for (index, owner) in owners.into_iter().enumerate() {
+            let is_unmodified = self.config.nodes[index].role == Role::Honest;
+            if !is_unmodified && self.budget.may_misbehave(owner) != could_misbehave[index] {
+                self.outcome.coverage.increment("malicious_role_changes");
+                self.stop_process(index, false);
+                self.schedule_action(self.now, Action::start_intact(index));
+            }
+        }
+        self.record_quorum_change();
+    }
+
+    /// Gives operators their guards back while the lost ones alone exceed the newest term's budget.
+    fn restore_excess_guards(&mut self) {
+        let limit = self.config.max_faulty_seats.unwrap_or(u32::MAX);
+        while self.budget.terms.last().is_some_and(|term| self.count_faulty_seats(term) > limit)
+            && let Some((node, lost)) = self.budget.lost_guards.pop_first()
+        {
+            self.outcome.coverage.increment("guards_restored");
+            self.stop_process(node, false);
+            self.nodes[node].disk.lock_state().guard = lost.record;
+            self.schedule_action(self.now, Action::start_intact(node));
+        }
+    }
+
+    /// Deletes or rolls back the guard of the stopped `node`, if the budget allows it.
+    pub(super) fn lose_guard(&mut self, node: usize, is_rollback: bool) {
+        let Some(key) = self.get_public_key(node).filter(|_| self.nodes[node].is_honest) else {
+            return;
+        };
+        let is_faulty = self.budget.lost_guards.contains_key(&node);
+        if is_faulty || !self.budget.terms.iter().all(|term| self.has_room(term, node)) {
+            return;
+        }
+        let mut disk = self.nodes[node].disk.lock_state();
+        let replacement = disk.backup_guard.clone().filter(|_| is_rollback);
+        let record = std::mem::replace(&mut disk.guard, replacement);
+        // The key may have voted at the two heights after the newest that any node has reported.
+        self.budget.lost_guards.insert(node, LostGuard { record, height: self.final_height + 2 });
+        self.outcome.faults.increment(if is_rollback { "old_guard" } else { "missing_guard" });
+        if is_rollback {
+            self.recorder
+                .record_event(self.now, Event::GuardRolledBack { key: Id::from_bytes(&key.0) });
+        }
+    }
+
+    /// Returns the seats of the keys that have recovered from the loss of a guard to the budget.
+    pub(super) fn release_recovered_guards(&mut self) {
+        for node in Vec::from_iter(self.budget.lost_guards.keys().copied()) {
+            if let Some(status) = self.query_status(node)
+                && status.signer.is_some_and(|signer| signer.state == SignerState::Active)
+                && self
+                    .budget
+                    .lost_guards
+                    .get(&node)
+                    .is_some_and(|it| it.height < status.checkpoint_height)
+            {
+                self.budget.lost_guards.remove(&node);
+                self.outcome.coverage.increment("guard_recoveries");
+            }
+        }
+    }
+
+    /// Tells the checkers whether the running nodes hold a quorum in any known committee.
+    pub(super) fn record_quorum_change(&mut self) {
+        let running = (0..self.nodes.len()).filter(|&node| self.nodes[node].process.is_some());
+        let owners = BTreeSet::from_iter(running.map(|node| self.config.get_key_owner(node)));
+        let lacks_quorum = |term: &Term| {
+            3 * self.count_seats(term, &owners) <= 2 * term.committee.get_total_seats()
+        };
+        let is_lost = self.budget.terms.iter().all(lacks_quorum);
+        if std::mem::replace(&mut self.budget.is_quorum_lost, is_lost) != is_lost {
+            // The miners may be stopped too, so no gap between blocks is too long.
+            let lost = Event::QuorumLost { max_block_gap_ms: u32::MAX.into() };
+            self.recorder
+                .record_event(self.now, if is_lost { lost } else { Event::QuorumRestored });
+            self.outcome
+                .coverage
+                .add_count("quorum_losses", (is_lost && self.final_height > 0).into());
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! The clients that send transactions.
+
+use std::time::Duration;
+
+use pawl_certificate::{Address, Amount, PublicKey, hash_value};
+use pawl_chain::{
+    AccountKey, Action, Transaction,
+    ledger::{StateView, TransactionState},
+};
+use pawl_history::{Event, Id, Submission};
+use pawl_signer::create_registration;
+use rand::{RngExt, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Simulation, Task, setup::get_stake_account};
+use crate::{Role, recorder::to_id};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Request {
+    pub transaction: Transaction,
+    /// The node that accepted it, and must not lose it while its disk is intact.
+    accepting_node: Option<usize>,
+    /// Whether another transaction with the same nonce exists.
+    pub is_double_spent: bool,
+    /// Whether it is the second of a double spend, which is sent only once.
+    is_rival: bool,
+}
+
+pub(super) struct Clients {
+    accounts: Vec<AccountKey>,
+    nonces: Vec<u64>,
+    pub requests: Vec<Request>,
+    /// The `lock_stake` requests that are not final.
+    pending_locks: Vec<(usize, PublicKey)>,
+    generation: u32,
+    pub rng: ChaCha8Rng,
+}
+
+impl Clients {
+    pub fn new(accounts: Vec<AccountKey>, rng: ChaCha8Rng) -> Self {
+        let nonces = vec![0; accounts.len()];
+        Self {
+            accounts,
+            nonces,
+            requests: Vec::new(),
+            pending_locks: Vec::new(),
+            generation: 0,
+            rng,
+        }
+    }
+
+    pub fn get_transaction(&self, request: usize) -> Transaction {
+        self.requests[request].transaction.clone()
+    }
+}
+
+impl Simulation {
+    pub(super) fn set_deposit_rate(&mut self, deposits_per_second: f64) {
+        self.config.traffic.deposits_per_second = deposits_per_second;
+        self.clients.generation += 1;
+        self.schedule_deposit();
+    }
+
+    fn schedule_deposit(&mut self) {
+        let sample = -(1.0 - self.clients.rng.random::<f64>()).ln();
+        if let Ok(gap) =
+            Duration::try_from_secs_f64(sample / self.config.traffic.deposits_per_second)
+        {
+            self.queue
+                .push(self.now + gap, Task::CreateDeposit { generation: self.clients.generation });
+        }
+    }
+
+    pub(super) fn continue_traffic(&mut self, generation: u32) {
+        if generation == self.clients.generation {
+            // A log-uniform index approximates a Zipf distribution.
+            let bound = (self.config.traffic.account_count + 1) as f64;
+            let sender = bound.powf(self.clients.rng.random()) as u64 - 1;
+            let is_double_spent =
+                self.clients.rng.random_bool(self.config.traffic.double_spend_probability);
+            self.send_deposit(sender, is_double_spent);
+            self.schedule_deposit();
+        }
+    }
+
+    /// Sends a deposit from test account `sender`, and a rival with its nonce if `has_rival`.
+    pub fn send_deposit(&mut self, sender: u64, has_rival: bool) {
+        let is_attacked = self.config.nodes.iter().any(|node| {
+            matches!(&node.role, Role::MaliciousMiner(miner) if matches!(&miner.strategy,
+                pawl_adversary::Strategy::PrivateFork(fork) if fork.double_spend_accounts.contains(&sender)))
+        });
+        for is_rival in [false, true].into_iter().take(1 + usize::from(has_rival)) {
+            let index = self.clients.requests.len() as u64;
+            let recipient = Address(hash_value("pawl/simulated-recipient", &(index % 16)).0);
+            let amount = Amount(self.clients.rng.random_range(1..1_000_000));
+            let action = Action::Transfer { recipient, amount, memo: index.to_string() };
+            self.clients.nonces[sender as usize] -= u64::from(is_rival);
+            let index = self.create_request(sender, action);
+            let request = &mut self.clients.requests[index];
+            (request.is_double_spent, request.is_rival) = (has_rival || is_attacked, is_rival);
+            self.submit_request(index);
+        }
+    }
+
+    fn create_request(&mut self, sender: u64, action: Action) -> usize {
+        let Clients { accounts, nonces, requests, .. } = &mut self.clients;
+        let nonce = &mut nonces[sender as usize];
+        let transaction =
+            accounts[sender as usize].sign_transaction(&self.chain_id, *nonce, action);
+        *nonce += 1;
+        requests.push(Request {
+            transaction,
+            accepting_node: None,
+            is_double_spent: false,
+            is_rival: false,
+        });
+        requests.len() - 1
+    }
+
+    pub(super) fn create_lock_request(&mut self, node: usize, stake: u64) -> usize {
+        let account = get_stake_account(&self.config, node);
+        let key = self.nodes[node].key.clone().expect("a node that locks stake needs has_key");
+        let owner = self.clients.accounts[account as usize].get_address();
+        let registration = Box::new(create_registration(&*key, &owner));
+        let amount = Amount(stake * self.config.parameters.minimum_stake.0);
+        let request = self.create_request(account, Action::LockStake { amount, registration });
+        self.clients.pending_locks.push((request, key.get_public_key()));
+        request
+    }
+
+    pub(super) fn create_unlock_request(&mut self, node: usize) -> usize {
+        let public_key =
+            self.get_public_key(node).expect("a node that unlocks stake needs has_key");
+        self.create_request(
+            get_stake_account(&self.config, node),
+            Action::UnlockStake { public_key },
+        )
+    }
+
+    /// Returns a random honest node that answers clients.
+    pub(super) fn draw_responsive_node(&mut self) -> Option<usize> {
+        let candidates = self.nodes.iter().enumerate();
+        let candidates = candidates.filter(|(_, node)| node.is_honest && node.is_responsive());
+        candidates.map(|(index, _)| index).choose(&mut self.clients.rng)
+    }
+
+    /// Sends the request to a random node, and retries until one accepts it or its nonce is final.
+    pub(super) fn submit_request(&mut self, index: usize) {
+        let transaction = self.clients.get_transaction(index);
+        let (hash, body) = (transaction.get_hash(), transaction.get_body());
+        let node = self.draw_responsive_node();
+        let answer = node.and_then(|node| {
+            self.call_process(node, |process, reading| {
+                let engine = process.get_engine();
+                let results =
+                    engine.submit_transactions(reading, std::slice::from_ref(&transaction))?;
+                let account = engine.get_ledger().get_account(&body.sender, StateView::Final)?;
+                Ok((results[0].is_ok(), account.nonce > body.nonce))
+            })
+        });
+        let (is_accepted, is_nonce_final) = answer.unwrap_or_default();
+        let request = &mut self.clients.requests[index];
+        request.accepting_node = node.filter(|_| is_accepted);
+        if !is_accepted && !is_nonce_final && !request.is_rival {
+            self.queue.push(self.now + RETRY_INTERVAL, Task::Submit { request: index });
+        }
+        if let Action::Transfer { recipient, amount, .. } = body.action {
+            let submission = Submission {
+                node: node.unwrap_or_default() as u32,
+                transaction: to_id(&hash),
+                sender: Id::from_bytes(&body.sender.0),
+                nonce: body.nonce,
+                recipient: Id::from_bytes(&recipient.0),
+                amount: amount.0,
+                is_deposit: true,
+                is_accepted,
+                is_double_spent: request.is_double_spent,
+            };
+            self.recorder.record_event(self.now, Event::Submitted(submission));
+        }
+    }
+
+    /// Sends again what only the replaced disk of `node` may have held. No other fault makes a
+    /// client repeat an accepted transaction.
+    pub(super) fn resubmit_requests_of(&mut self, node: usize) {
+        for (index, request) in self.clients.requests.iter_mut().enumerate() {
+            if request.accepting_node.take_if(|accepting_node| *accepting_node == node).is_some() {
+                self.queue.push(self.now + RETRY_INTERVAL, Task::Submit { request: index });
+            }
+        }
+    }
+
+    /// Records the `lock_stake` transactions that are final on `node`.
+    pub(super) fn record_final_locks(&mut self, node: usize) {
+        for (request, key) in self.clients.pending_locks.clone() {
+            let hash = self.clients.requests[request].transaction.get_hash();
+            let state = self.call_process(node, |process, _| {
+                Ok(process.get_engine().get_ledger().get_transaction(&hash)?)
+            });
+            if let Some((TransactionState::Final { checkpoint_height, .. }, _)) = state.flatten() {
+                self.clients.pending_locks.retain(|&(other, _)| other != request);
+                self.outcome.coverage.increment("stake_locks_final");
+                let key = Id::from_bytes(&key.0);
+                self.recorder.record_event(self.now, Event::StakeLocked { key, checkpoint_height });
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Watches the nodes: events, status answers, adversaries' reports and coverage.
+
+use pawl_adversary::Activity;
+use pawl_api::Status;
+use pawl_certificate::{Certificate, Hash};
+use pawl_engine::{ConnectionId, Event};
+use pawl_history::{Event as HistoryEvent, Id, VoteKind};
+
+use super::Simulation;
+use crate::{
+    Trigger,
+    recorder::{convert_vote_kind, to_id},
+};
+
+/// The starts of the reasons for which one honest node may disconnect another.
+const BLAMELESS_REASONS: &[&str] = &[
+    "no message for",
+    "the link is no longer needed",
+    "too many",
+    "the handshake timed out",
+    "the peer has no room",
+    "no room for",
+    "connected to itself",
+    "duplicate link",
+];
+
+impl Simulation {
+    pub(super) fn observe_event(&mut self, node: usize, event: Event) {
+        let is_honest = self.nodes[node].is_honest;
+        let coverage = &mut self.outcome.coverage;
+        match event {
+            Event::BlockMined { hash, header, .. } => {
+                self.record_block(node, hash, header.parent_hash, header.height)
+            }
+            Event::BlockReceived { hash, .. } if is_honest => {
+                self.recorder.record_receipt(self.now, &hash)
+            }
+            Event::Reorg { depth } if is_honest => {
+                coverage.increment(if depth < 10 {
+                    "reorgs"
+                } else {
+                    "reorgs_of_10_or_more_blocks"
+                });
+            }
+            Event::ForkRefused(_) if is_honest => coverage.increment("forks_refused"),
+            Event::Finalized { certificate, committee } => {
+                self.nodes[node].final_height = certificate.checkpoint.height;
+                self.nodes[node].disk.lock_state().count_trigger(Trigger::FinalityReport);
+                if is_honest {
+                    self.recorder.record_finality(self.now, node, &certificate, &committee);
+                }
+                if certificate.checkpoint.height > self.final_height {
+                    self.observe_new_checkpoint(node, &certificate);
+                }
+            }
+            Event::Signed { kind, height, round, checkpoint_hash } => {
+                self.nodes[node].disk.lock_state().count_trigger(Trigger::Signature);
+                self.record_signature(
+                    node,
+                    convert_vote_kind(kind),
+                    height,
+                    round,
+                    checkpoint_hash,
+                );
+            }
+            Event::Conflict { reason } if is_honest => {
+                coverage.increment("conflicts");
+                self.record_conflict(node, reason);
+            }
+            _ => {}
+        }
+    }
+
+    fn record_block(&mut self, node: usize, hash: Hash, parent: Hash, height: u64) {
+        if !self.nodes[node].is_honest {
+            self.recorder.withhold_block(hash);
+        }
+        let (node, block, parent) = (node as u32, to_id(&hash), to_id(&parent));
+        self.recorder
+            .record_event(self.now, HistoryEvent::BlockMined { node, block, parent, height });
+    }
+
+    fn record_signature(
+        &mut self,
+        node: usize,
+        kind: VoteKind,
+        height: u64,
+        round: Option<u32>,
+        hash: Hash,
+    ) {
+        let key = Id::from_bytes(&self.get_public_key(node).expect("only a key signs").0);
+        let event = HistoryEvent::Signed { key, kind, height, round, checkpoint: to_id(&hash) };
+        self.recorder.record_event(self.now, event);
+    }
+
+    fn record_conflict(&mut self, node: usize, description: String) {
+        let nodes = vec![node as u32];
+        self.recorder.record_event(self.now, HistoryEvent::Fault { description, nodes });
+        self.recorder.record_event(self.now, HistoryEvent::Conflict { node: node as u32 });
+    }
+
+    fn observe_new_checkpoint(&mut self, node: usize, certificate: &Certificate) {
+        let checkpoint = &certificate.checkpoint;
+        self.final_height = checkpoint.height;
+        let max_block_count = self.config.parameters.max_epoch_blocks;
+        let properties = [
+            ("checkpoints", true),
+            ("checkpoints_after_round_change", checkpoint.round > 0),
+            ("checkpoints_with_requirement", checkpoint.required_block.is_some()),
+            ("checkpoints_at_block_limit", checkpoint.block_count == max_block_count),
+            ("handoffs", checkpoint.committee_hash != checkpoint.next_committee_hash),
+        ];
+        for (name, is_present) in properties {
+            self.outcome.coverage.add_count(name, is_present.into());
+        }
+        self.leading_node = Some(node);
+    }
+
+    /// Runs after the outputs of an input with which `node` finalized a checkpoint.
+    pub(super) fn handle_new_finality(&mut self, node: usize) {
+        if self.leading_node.take_if(|leader| *leader == node).is_some() {
+            self.update_budget(node);
+        }
+        if self.nodes[node].is_honest {
+            self.record_final_locks(node);
+            self.credit_deposits(node);
+        }
+    }
+
+    /// An honest node must never blame another for what it sent.
+    pub(super) fn observe_disconnect(
+        &mut self,
+        node: usize,
+        connection: ConnectionId,
+        reason: &str,
+    ) {
+        let remote = self.transport.get_remote_node(connection);
+        if BLAMELESS_REASONS.iter().any(|start| reason.starts_with(start)) {
+            return;
+        }
+        if !self.nodes[remote].is_honest {
+            self.outcome.coverage.increment("malicious_peers_disconnected");
+        } else if self.nodes[node].is_honest && self.config.max_faulty_seats.is_some() {
+            self.report_error(
+                "FalseBlame",
+                node,
+                format!("disconnected honest node {remote}: {reason}"),
+            );
+        }
+    }
+
+    pub(super) fn collect_adversary_reports(&mut self, node: usize) {
+        while let Some(report) = self.nodes[node].process.as_mut().and_then(|it| it.poll_report()) {
+            self.print_trace(node, &report);
+            let name = match report.activity {
+                Activity::BlockMined { block, parent_hash, .. } => {
+                    self.record_block(node, block.hash, parent_hash, block.height);
+                    continue;
+                }
+                Activity::CheckpointSigned { height, checkpoint_hash } => {
+                    self.record_signature(node, VoteKind::Sign, height, None, checkpoint_hash);
+                    continue;
+                }
+                Activity::DoubleSpent(_) => "double_spend_on_fork",
+                Activity::Released(ref release) if release.is_live => "live_fork_release",
+                Activity::Released(_) => "dead_fork_release",
+                Activity::Replayed { .. } => "fork_replay",
+                Activity::Misbehaved { .. } => "signer_misbehavior",
+                _ => "other_adversary_activity",
+            };
+            self.outcome.faults.increment(name);
+            self.outcome.adversary_reports.push((node, report));
+        }
+    }
+
+    /// Asks a node for its status, as a client would. `None` if it is stopped or paused.
+    pub fn query_status(&mut self, node: usize) -> Option<Status> {
+        self.nodes[node].is_responsive().then_some(())?;
+        let status = self.call_process(node, |process, reading| {
+            Ok(process.get_engine().query(reading)?.status)
+        })?;
+        self.nodes[node].final_height = status.checkpoint_height;
+        if status.checkpoint_height > self.final_height {
+            // A crash omitted the event.
+            self.final_height = status.checkpoint_height;
+            self.update_budget(node);
+        }
+        if self.nodes[node].is_honest {
+            let event = HistoryEvent::Status {
+                node: node as u32,
+                checkpoint_height: status.checkpoint_height,
+                checkpoint: to_id(&status.checkpoint_hash),
+                tip: to_id(&status.tip_hash),
+            };
+            self.recorder.record_event(self.now, event);
+        }
+        Some(status)
+    }
+
+    /// Queries one random node, and restarts those whose disk has failed under a running process.
+    pub(super) fn probe_nodes(&mut self) {
+        if let Some(node) = self.draw_responsive_node() {
+            self.query_status(node);
+        }
+        self.release_recovered_guards();
+        for node in 0..self.nodes.len() {
+            self.stop_failing_node(node);
+        }
+    }
+}

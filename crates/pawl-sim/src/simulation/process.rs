@@ -1,0 +1,261 @@
+//! The host of each node: starts and stops its process, gives it inputs and performs its outputs.
+
+use std::{sync::Arc, time::Duration};
+
+use pawl_adversary::{MaliciousMiner, MaliciousSigner, Setup};
+use pawl_engine::{Engine, EngineConfig, EngineError, Event, Input, Output, Protocol, Resources};
+use pawl_signer::Signer;
+use rand::RngExt;
+
+use super::{Simulation, Task};
+use crate::{
+    Action, DiskFault, DiskFaultKind, Role, Trigger,
+    disk::is_injected,
+    node::{Process, compute_address},
+};
+
+/// More timer inputs than this at one instant are a busy loop.
+const MAX_TIMER_STREAK: u32 = 20_000;
+const BOOTSTRAP_ADDRESS_COUNT: usize = 3;
+
+impl Simulation {
+    pub(super) fn start_process(&mut self, node: usize) {
+        let machine = &mut self.nodes[node];
+        machine.clock.origin = Duration::from_millis(self.rng.random_range(0..1_000_000));
+        machine.has_power = true;
+        match self.create_process(node) {
+            Ok(process) => self.nodes[node].process = Some(process),
+            Err(error) => return self.handle_fatal_error(node, &error),
+        }
+        self.settle_node(node);
+        self.query_status(node);
+        self.record_quorum_change();
+    }
+
+    fn create_process(&mut self, node: usize) -> Result<Process, EngineError> {
+        let (machine, settings) = (&self.nodes[node], &self.config.nodes[node]);
+        let hash_rate = settings.block_rate * self.config.parameters.difficulty as f64;
+        let mut config =
+            EngineConfig::new(machine.node_id, compute_address(node), self.rng.random());
+        let honest_nodes = (0..self.nodes.len()).filter(|&index| self.nodes[index].is_honest);
+        config.bootstrap_addresses =
+            honest_nodes.take(BOOTSTRAP_ADDRESS_COUNT).map(compute_address).collect();
+        config.outbound_peer_count = settings.outbound_peer_count;
+        config.voter = self.config.voter.clone();
+        if !matches!(settings.role, Role::MaliciousMiner(_)) {
+            config.hash_rate = hash_rate;
+        }
+        let open_signer = |key| Signer::open(key, Box::new(machine.disk.clone()), self.chain_id);
+        let signer = machine.key.clone().map(open_signer).transpose()?;
+        let store = Arc::new(machine.disk.clone());
+        let resources = Resources { store, scheme: self.scheme.clone(), signer };
+        let engine =
+            Engine::open(config, &self.genesis, resources, machine.clock.read_time(self.now))?;
+        let setup = Setup { origin: machine.clock.origin, random_seed: self.rng.random() };
+        Ok(match settings.role.clone() {
+            Role::MaliciousMiner(mut attack) => {
+                attack.start = attack.start.max(self.now);
+                let miner = MaliciousMiner::new(engine, &self.genesis, attack, hash_rate, setup);
+                Process::Miner(Box::new(miner))
+            }
+            Role::MaliciousSigner(attack) if self.budget.may_misbehave(node) => {
+                let key = machine.key.clone().expect("a malicious signer needs has_key");
+                let scheme = self.scheme.clone();
+                let signer =
+                    MaliciousSigner::new(engine, &self.genesis, attack, key, scheme, setup);
+                Process::Signer(Box::new(signer))
+            }
+            _ => Process::Honest(Box::new(engine)),
+        })
+    }
+
+    /// Ends the process. Its remaining outputs are lost.
+    pub(super) fn stop_process(&mut self, node: usize, is_power_loss: bool) {
+        self.collect_adversary_reports(node);
+        if let Some(mut process) = self.nodes[node].process.take() {
+            while let Some(output) = process.get_protocol().poll_output() {
+                // These blocks may be on the disk although no one has heard of them.
+                if let Output::Event(
+                    event @ (Event::BlockMined { .. } | Event::BlockReceived { .. }),
+                ) = output
+                {
+                    self.observe_event(node, event);
+                }
+            }
+        }
+        let machine = &mut self.nodes[node];
+        machine.incarnation += 1;
+        (machine.pause, machine.timer_at, machine.has_power) = (None, None, !is_power_loss);
+        let mut disk = machine.disk.lock_state();
+        let struck_fault = disk.struck_fault.take();
+        if is_power_loss || struck_fault.is_some_and(|it| it.kind == DiskFaultKind::PowerLoss) {
+            self.outcome.coverage.add_count("unsynced_batches_lost", disk.cut_power() as u64);
+        }
+        drop(disk);
+        self.close_connections_of(node);
+        self.record_quorum_change();
+    }
+
+    fn handle_fatal_error(&mut self, node: usize, error: &EngineError) {
+        let struck_fault = self.nodes[node].disk.lock_state().struck_fault;
+        match struck_fault {
+            Some(fault) if is_injected(&error.to_string()) => self.crash_node(node, fault),
+            _ => self.report_error("FatalError", node, error),
+        }
+    }
+
+    /// Stops a process that has survived a failure of its disk, as its operator would.
+    pub(super) fn stop_failing_node(&mut self, node: usize) {
+        let struck_fault = self.nodes[node].disk.lock_state().struck_fault;
+        if let Some(fault) = struck_fault {
+            self.crash_node(node, fault);
+        }
+    }
+
+    fn crash_node(&mut self, node: usize, fault: DiskFault) {
+        self.print_trace(node, &fault);
+        self.outcome.faults.increment(match (fault.kind, fault.trigger) {
+            (_, Trigger::Signature) => "crash_after_signature",
+            (_, Trigger::FinalityReport) => "crash_after_finality_report",
+            (DiskFaultKind::PowerLoss, Trigger::GuardSave) => "crash_at_guard_save",
+            (DiskFaultKind::PowerLoss, Trigger::Sync) => "crash_at_sync",
+            (DiskFaultKind::PowerLoss, _) => "crash_at_write",
+            (DiskFaultKind::Error, Trigger::GuardSave) => "guard_error",
+            (DiskFaultKind::Error, Trigger::Write) => "disk_full",
+            (DiskFaultKind::Error, _) => "disk_error",
+        });
+        let is_power_loss = fault.kind == DiskFaultKind::PowerLoss || self.rng.random();
+        self.stop_process(node, is_power_loss);
+        self.schedule_action(self.now + fault.downtime, Action::start_intact(node));
+    }
+
+    /// Calls the process with its clock's reading and performs the outputs. `None` if the process is
+    /// stopped, or did not survive the call.
+    pub(super) fn call_process<T>(
+        &mut self,
+        node: usize,
+        call: impl FnOnce(&mut dyn Protocol, Duration) -> Result<T, EngineError>,
+    ) -> Option<T> {
+        let machine = &mut self.nodes[node];
+        let reading = machine.clock.read_time(self.now);
+        match call(machine.process.as_mut()?.get_protocol(), reading) {
+            Ok(value) => self.settle_node(node).then_some(value),
+            Err(error) => {
+                self.handle_fatal_error(node, &error);
+                None
+            }
+        }
+    }
+
+    pub(super) fn deliver_input(&mut self, node: usize, input: Input) {
+        if let Some((_, backlog)) = &mut self.nodes[node].pause {
+            return backlog.push(input);
+        }
+        if let Input::Received { connection, .. } | Input::Disconnected { connection } = input {
+            if !self.transport.is_open(connection) {
+                return;
+            }
+            if matches!(input, Input::Disconnected { .. }) {
+                self.transport.remove_endpoint(connection);
+            }
+        }
+        self.print_trace(node, &input);
+        self.recorder.update_fingerprint(self.now.as_nanos() as u64 ^ (node as u64) << 48);
+        self.call_process(node, |process, reading| process.handle_input(reading, input));
+    }
+
+    /// Performs the outputs and sets the timer. Returns whether the process is still running.
+    fn settle_node(&mut self, node: usize) -> bool {
+        let machine = &mut self.nodes[node];
+        let (sync_count, struck_fault) = {
+            let disk = machine.disk.lock_state();
+            (disk.sync_count, disk.struck_fault)
+        };
+        if let Some(fault) = struck_fault.filter(|fault| fault.kind == DiskFaultKind::PowerLoss) {
+            self.crash_node(node, fault);
+            return false;
+        }
+        let new_syncs = sync_count - std::mem::replace(&mut machine.settled_sync_count, sync_count);
+        let send_time = self.now + self.config.sync_latency * new_syncs as u32;
+        let (final_height, mut has_event) = (machine.final_height, false);
+        self.collect_adversary_reports(node);
+        while let Some(output) = self.nodes[node]
+            .process
+            .as_mut()
+            .and_then(|process| process.get_protocol().poll_output())
+        {
+            self.print_trace(node, &output);
+            match output {
+                Output::Send { connection, messages } => {
+                    self.send_frame(send_time, connection, messages)
+                }
+                Output::Dial { address } => self.start_dial(node, address),
+                Output::Disconnect { connection, reason } => {
+                    self.observe_disconnect(node, connection, &reason);
+                    self.close_connection(connection);
+                }
+                Output::Event(event) => {
+                    has_event = true;
+                    self.observe_event(node, event);
+                }
+            }
+        }
+        let struck_fault = has_event.then(|| self.nodes[node].disk.lock_state().struck_fault);
+        if let Some(fault) = struck_fault.flatten()
+            && matches!(fault.trigger, Trigger::Signature | Trigger::FinalityReport)
+        {
+            self.crash_node(node, DiskFault { kind: DiskFaultKind::PowerLoss, ..fault });
+            return false;
+        }
+        self.set_timer(node);
+        if self.nodes[node].final_height > final_height {
+            self.handle_new_finality(node);
+        }
+        self.nodes[node].process.is_some()
+    }
+
+    fn compute_deadline(&mut self, node: usize) -> Option<Duration> {
+        let machine = &mut self.nodes[node];
+        let reading = machine.process.as_mut()?.get_protocol().get_deadline();
+        Some(machine.clock.find_time(reading).max(self.now))
+    }
+
+    /// Queues a timer event, unless one that is no later is queued already.
+    fn set_timer(&mut self, node: usize) {
+        let Some(deadline) = self.compute_deadline(node) else { return };
+        if self.nodes[node].timer_at.is_none_or(|timer_at| deadline < timer_at) {
+            self.nodes[node].timer_at = Some(deadline);
+            self.queue.push(deadline, Task::Timer { node });
+        }
+    }
+
+    pub(super) fn fire_timer(&mut self, node: usize) {
+        let (machine, now) = (&mut self.nodes[node], self.now);
+        if machine.timer_at.take_if(|timer_at| *timer_at == now).is_none()
+            || machine.pause.is_some()
+        {
+            return;
+        }
+        if self.compute_deadline(node) != Some(now) {
+            return self.set_timer(node);
+        }
+        let streak = &mut self.nodes[node].timer_streak;
+        *streak = (now, if streak.0 == now { streak.1 + 1 } else { 0 });
+        if streak.1 > MAX_TIMER_STREAK {
+            return self.report_error("BusyLoop", node, "the deadline does not advance");
+        }
+        self.deliver_input(node, Input::Timer);
+    }
+
+    /// Ends a pause that is over. The timer fires before or after the backlog is read.
+    pub(super) fn resume_node(&mut self, node: usize) {
+        let now = self.now;
+        let Some((_, mut backlog)) = self.nodes[node].pause.take_if(|(end, _)| *end <= now) else {
+            return;
+        };
+        backlog.insert(self.rng.random_range(0..=backlog.len()), Input::Timer);
+        for input in backlog {
+            self.deliver_input(node, input);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Builds the keys, the genesis and the machines of a network.
+
+use std::{sync::Arc, time::Duration};
+
+use pawl_adversary::{FakeScheme, FakeSecretKey};
+use pawl_certificate::{Amount, Bls, FORMAT_VERSION, SignatureScheme, hash_value};
+use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake};
+use pawl_engine::NodeId;
+use pawl_history::{Id, RunHeader};
+use pawl_signer::{BlsSecretKey, SecretKey, Signer, create_registration};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::{Simulation, Task, budget::Budget, clients::Clients, consumers::Consumer};
+use crate::{
+    Action, Config, Outcome, Signatures,
+    disk::Disk,
+    network::Network,
+    node::{Clock, Node},
+    queue::Queue,
+    recorder::{Recorder, to_id},
+};
+
+const ACCOUNT_BALANCE: Amount = Amount(1_000_000_000_000);
+
+/// Returns the test account that owns the stake of `node`. It follows the senders' accounts.
+pub(super) fn get_stake_account(config: &Config, node: usize) -> u64 {
+    config.traffic.account_count + node as u64
+}
+
+fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
+    let seed =
+        hash_value("pawl/simulated-key", &(config.seed, config.get_key_owner(index) as u64)).0;
+    let key = config.nodes[index].has_key.then(|| -> Arc<dyn SecretKey> {
+        match config.signatures {
+            Signatures::Fake => Arc::new(FakeSecretKey::from_seed(&seed)),
+            Signatures::Bls => Arc::new(BlsSecretKey::from_seed(&seed)),
+        }
+    });
+    let guard = key.as_ref().map(|key| Signer::create_guard_record(&key.get_public_key()));
+    Node {
+        is_honest: config.is_honest(index),
+        node_id: NodeId(key.as_ref().map_or(seed, |key| key.derive_transport_seed())),
+        key,
+        disk: Disk::new(guard, ChaCha8Rng::from_rng(rng)),
+        clock: Clock { origin: Duration::ZERO, drift_ppm: config.nodes[index].clock_drift_ppm },
+        process: None,
+        incarnation: 0,
+        has_power: true,
+        pause: None,
+        timer_at: None,
+        timer_streak: (Duration::ZERO, 0),
+        settled_sync_count: 0,
+        final_height: 0,
+    }
+}
+
+fn create_genesis(config: &Config, nodes: &[Node], accounts: &[AccountKey]) -> Genesis {
+    let create_stake = |(index, node): (usize, &Node)| {
+        let stake = Some(config.nodes[index].stake).filter(|&stake| stake > 0)?;
+        let owner = accounts[get_stake_account(config, index) as usize].get_address();
+        let key = node.key.as_deref().expect("a node with stake needs has_key");
+        let amount = Amount(stake * config.parameters.minimum_stake.0);
+        Some(GenesisStake { owner, amount, registration: create_registration(key, &owner) })
+    };
+    let fund_account =
+        |key: &AccountKey| GenesisAccount { address: key.get_address(), balance: ACCOUNT_BALANCE };
+    Genesis {
+        version: FORMAT_VERSION,
+        name: format!("simulation {}", config.seed),
+        parameters: config.parameters.clone(),
+        accounts: accounts.iter().map(fund_account).collect(),
+        stakes: nodes.iter().enumerate().filter_map(create_stake).collect(),
+    }
+}
+
+fn create_header(config: &Config, nodes: &[Node], genesis: &Genesis) -> RunHeader {
+    let parameters = &config.parameters;
+    let malicious_nodes = || nodes.iter().enumerate().filter(|(_, node)| !node.is_honest);
+    let malicious_keys = malicious_nodes().filter_map(|(_, node)| node.key.as_ref());
+    let genesis_keys = genesis.stakes.iter().map(|stake| stake.registration.public_key);
+    let max_drift_ppm = config.nodes.iter().map(|node| node.clock_drift_ppm).fold(0, i64::max);
+    RunHeader {
+        genesis_block: to_id(&genesis.compute_chain_id()),
+        confirmation_delay_ms: parameters.confirmation_delay_ms,
+        seat_count: parameters.seat_count,
+        term_length: parameters.term_length,
+        genesis_keys: genesis_keys.map(|key| Id::from_bytes(&key.0)).collect(),
+        malicious_nodes: malicious_nodes().map(|(index, _)| index as u32).collect(),
+        malicious_keys: malicious_keys.map(|key| Id::from_bytes(&key.get_public_key().0)).collect(),
+        // A signer with a fast clock measures the delay too short, and P3 trusts that clock.
+        clock_error_ms: (parameters.confirmation_delay_ms * max_drift_ppm as u64)
+            .div_ceil(1_000_000),
+        may_omit_events: false,
+    }
+}
+
+impl Simulation {
+    /// Creates a network at time zero. Its nodes start when it first runs.
+    ///
+    /// # Panics
+    /// If `config` names a node or site that does not exist, or gives an invalid genesis.
+    pub fn new(config: Config) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        let indexes = 0..config.nodes.len();
+        let nodes = Vec::from_iter(indexes.map(|index| create_node(&config, index, &mut rng)));
+        let account_count = get_stake_account(&config, nodes.len());
+        let accounts = Vec::from_iter((0..account_count).map(AccountKey::derive_test_key));
+        let genesis = create_genesis(&config, &nodes, &accounts);
+        genesis.validate().expect("the configuration must give a valid genesis");
+        let scheme: Arc<dyn SignatureScheme> = match config.signatures {
+            Signatures::Fake => Arc::new(FakeScheme),
+            Signatures::Bls => Arc::new(Bls::default()),
+        };
+        let mut simulation = Self {
+            chain_id: genesis.compute_chain_id(),
+            now: Duration::ZERO,
+            queue: Queue::new(),
+            network: Network::new(&config, ChaCha8Rng::from_rng(&mut rng)),
+            transport: Default::default(),
+            clients: Clients::new(accounts, ChaCha8Rng::from_rng(&mut rng)),
+            consumers: config.traffic.consumer_nodes.iter().copied().map(Consumer::new).collect(),
+            budget: Budget::new(&genesis),
+            recorder: Recorder::new(create_header(&config, &nodes, &genesis), scheme.clone()),
+            outcome: Outcome::default(),
+            trace: None,
+            final_height: 0,
+            leading_node: None,
+            config,
+            genesis,
+            scheme,
+            rng,
+            nodes,
+        };
+        simulation.assign_malicious_keys();
+        for node in 0..simulation.nodes.len() {
+            simulation.schedule_action(Duration::ZERO, Action::start_intact(node));
+        }
+        simulation.set_deposit_rate(simulation.config.traffic.deposits_per_second);
+        simulation.queue.push(Duration::ZERO, Task::Probe);
+        simulation
+    }
+}

@@ -1,0 +1,239 @@
+//! Connections and frames. Endpoint `2n` dialed connection `n`, and endpoint `2n + 1` accepted it.
+
+use std::{mem, net::SocketAddr, time::Duration};
+
+use pawl_engine::{ConnectionId, Input, MAX_FRAME_BYTES, Message, decode_frame, encode_frame};
+use rand::RngExt;
+
+use super::{Simulation, Task};
+use crate::{
+    Partition,
+    node::{compute_address, resolve_address},
+};
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// One-way delays in a TCP and a TLS handshake.
+const HANDSHAKE_TRIP_COUNT: u32 = 4;
+
+#[derive(Clone, Copy)]
+struct Endpoint {
+    node: usize,
+    is_open: bool,
+    /// When the newest frame for this endpoint arrives.
+    arrival_time: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Transport {
+    endpoints: Vec<Endpoint>,
+    /// Frames that wait for the end of a partition, with the endpoint that sent each.
+    held_frames: Vec<(ConnectionId, Vec<Message>)>,
+}
+
+fn get_remote(connection: ConnectionId) -> ConnectionId {
+    ConnectionId(connection.0 ^ 1)
+}
+
+impl Transport {
+    fn get_endpoint(&self, connection: ConnectionId) -> Endpoint {
+        self.endpoints[connection.0 as usize]
+    }
+
+    pub fn is_open(&self, connection: ConnectionId) -> bool {
+        self.get_endpoint(connection).is_open
+    }
+
+    /// Returns whether the endpoint was open.
+    pub fn remove_endpoint(&mut self, connection: ConnectionId) -> bool {
+        mem::take(&mut self.endpoints[connection.0 as usize].is_open)
+    }
+
+    pub fn get_remote_node(&self, connection: ConnectionId) -> usize {
+        self.get_endpoint(get_remote(connection)).node
+    }
+
+    fn list_open(&self, mut is_selected: impl FnMut(usize) -> bool) -> Vec<ConnectionId> {
+        let open = (0..).zip(&self.endpoints).filter(|(_, it)| it.is_open && is_selected(it.node));
+        open.map(|(id, _)| ConnectionId(id)).collect()
+    }
+}
+
+fn get_message_name(message: &Message) -> &'static str {
+    match message {
+        Message::Status(_) => "status",
+        Message::Announce(_) => "announce",
+        Message::Transactions(_) => "transactions",
+        Message::Certificate(_) => "certificate",
+        Message::Request { .. } => "request",
+        Message::Response { .. } => "response",
+        Message::Voter(_) => "voter",
+        _ => "link_management",
+    }
+}
+
+impl Simulation {
+    fn schedule_input(&mut self, time: Duration, node: usize, input: Input) {
+        let incarnation = self.nodes[node].incarnation;
+        self.queue.push(time, Task::Deliver { node, incarnation, input });
+    }
+
+    fn are_connected(&self, first: usize, second: usize) -> bool {
+        !self.network.is_blocked(first, second) && !self.network.is_blocked(second, first)
+    }
+
+    pub(super) fn start_dial(&mut self, dialer: usize, address: SocketAddr) {
+        let acceptor = resolve_address(address).filter(|&node| {
+            self.nodes.get(node).is_some_and(|it| it.has_power) && self.are_connected(dialer, node)
+        });
+        let Some(acceptor) = acceptor else {
+            return self.schedule_input(
+                self.now + DIAL_TIMEOUT,
+                dialer,
+                Input::DialFailed { address },
+            );
+        };
+        let delay = self.network.draw_delay(dialer, acceptor) * HANDSHAKE_TRIP_COUNT;
+        let incarnation = self.nodes[dialer].incarnation;
+        self.queue.push(self.now + delay, Task::Connect { dialer, incarnation, acceptor });
+    }
+
+    pub(super) fn complete_dial(&mut self, dialer: usize, incarnation: u32, acceptor: usize) {
+        if self.nodes[dialer].incarnation != incarnation {
+            return;
+        }
+        if !self.nodes[acceptor].is_responsive() || !self.are_connected(dialer, acceptor) {
+            let is_refused = self.nodes[acceptor].process.is_none();
+            let time = self.now + if is_refused { Duration::ZERO } else { DIAL_TIMEOUT };
+            let address = compute_address(acceptor);
+            return self.schedule_input(time, dialer, Input::DialFailed { address });
+        }
+        for (node, remote, is_outbound) in [(dialer, acceptor, true), (acceptor, dialer, false)] {
+            let connection = ConnectionId(self.transport.endpoints.len() as u64);
+            self.transport.endpoints.push(Endpoint { node, is_open: true, arrival_time: self.now });
+            let (node_id, address) = (self.nodes[remote].node_id, compute_address(remote));
+            let input = Input::Connected { connection, node_id, address, is_outbound };
+            self.schedule_input(self.now, node, input);
+        }
+    }
+
+    pub(super) fn send_frame(
+        &mut self,
+        time: Duration,
+        connection: ConnectionId,
+        mut messages: Vec<Message>,
+    ) {
+        let Endpoint { node: sender, is_open: true, .. } = self.transport.get_endpoint(connection)
+        else {
+            return;
+        };
+        self.outcome.messages.increment("frames");
+        for message in &messages {
+            self.outcome.messages.increment(get_message_name(message));
+        }
+        if self.config.encodes_frames {
+            let bytes = encode_frame(&messages);
+            self.outcome.messages.add_count("frame_bytes", bytes.len() as u64);
+            match decode_frame(&bytes) {
+                Ok(decoded) if bytes.len() <= MAX_FRAME_BYTES => messages = decoded,
+                result if self.nodes[sender].is_honest => {
+                    let reason = format!("frame of {} bytes: {:?}", bytes.len(), result.err());
+                    return self.report_error("InvalidFrame", sender, reason);
+                }
+                _ => return self.close_connection(connection),
+            }
+        }
+        let receiver = self.transport.get_remote_node(connection);
+        if let Some(filter) = &mut self.network.filter {
+            let mut delayed = Vec::new();
+            messages.retain(|message| match filter(self.now, sender, receiver, message) {
+                Some(Duration::ZERO) => true,
+                verdict => {
+                    delayed.extend(verdict.map(|delay| (delay, message.clone())));
+                    false
+                }
+            });
+            for (delay, message) in delayed {
+                self.transmit_frame(time + delay, connection, vec![message], true);
+            }
+        }
+        if !messages.is_empty() {
+            self.transmit_frame(time, connection, messages, self.network.conditions.reorders);
+        }
+    }
+
+    fn transmit_frame(
+        &mut self,
+        time: Duration,
+        connection: ConnectionId,
+        mut messages: Vec<Message>,
+        reorders: bool,
+    ) {
+        let remote = get_remote(connection);
+        let sender = self.transport.get_endpoint(connection).node;
+        let Endpoint { node: receiver, is_open, .. } = self.transport.get_endpoint(remote);
+        if self.network.is_blocked(sender, receiver) {
+            if self.network.partition.as_ref().is_some_and(|partition| partition.holds_frames) {
+                self.transport.held_frames.push((connection, messages));
+            }
+            return;
+        }
+        if !is_open {
+            // The remote machine answers with a reset.
+            return self.notify_close(remote);
+        }
+        for remaining_count in (0..self.network.draw_copy_count()).rev() {
+            let mut arrival_time = time + self.network.draw_delay(sender, receiver);
+            if !reorders {
+                let newest = &mut self.transport.endpoints[remote.0 as usize].arrival_time;
+                arrival_time = arrival_time.max(*newest);
+                *newest = arrival_time;
+            }
+            let messages =
+                if remaining_count > 0 { messages.clone() } else { mem::take(&mut messages) };
+            self.schedule_input(
+                arrival_time,
+                receiver,
+                Input::Received { connection: remote, messages },
+            );
+        }
+    }
+
+    pub(super) fn close_connection(&mut self, connection: ConnectionId) {
+        if self.transport.remove_endpoint(connection) {
+            self.notify_close(connection);
+        }
+    }
+
+    /// Tells the other end that `closed` is closed, if the news can reach it.
+    fn notify_close(&mut self, closed: ConnectionId) {
+        let (sender, connection) = (self.transport.get_endpoint(closed).node, get_remote(closed));
+        let Endpoint { node, is_open, arrival_time } = self.transport.get_endpoint(connection);
+        if is_open && self.nodes[sender].has_power && !self.network.is_blocked(sender, node) {
+            let time = arrival_time.max(self.now + self.network.draw_delay(sender, node));
+            self.schedule_input(time, node, Input::Disconnected { connection });
+        }
+    }
+
+    pub(super) fn close_connections_of(&mut self, node: usize) {
+        for connection in self.transport.list_open(|owner| owner == node) {
+            self.close_connection(connection);
+        }
+    }
+
+    pub(super) fn reset_connections(&mut self, probability: f64) {
+        let rng = &mut self.network.rng;
+        for connection in self.transport.list_open(|_| rng.random_bool(probability / 2.0)) {
+            for connection in [connection, get_remote(connection)] {
+                let endpoint = self.transport.get_endpoint(connection);
+                self.schedule_input(self.now, endpoint.node, Input::Disconnected { connection });
+            }
+        }
+    }
+
+    pub(super) fn set_partition(&mut self, partition: Option<Partition>) {
+        self.network.partition = partition;
+        for (connection, messages) in mem::take(&mut self.transport.held_frames) {
+            self.transmit_frame(self.now, connection, messages, false);
+        }
+    }
+}
