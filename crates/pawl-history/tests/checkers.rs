@@ -1,0 +1,368 @@
+//! Each checker accepts a correct history and rejects a doctored one.
+
+use pawl_history::{Promise::*, *};
+
+const GENESIS: Id = Id(100);
+const COMMITTEES: [Id; 3] = [Id(300), Id(301), Id(302)];
+const DEPOSIT: Id = Id(400);
+/// Keys 0 to 2 are in genesis, and key 3 joins.
+const SEATS: [(Id, u32); 3] = [(Id(0), 200), (Id(1), 1), (Id(2), 99)];
+const HEIGHT_COUNT: u64 = 5;
+
+struct History {
+    header: RunHeader,
+    records: Vec<Record>,
+}
+
+fn get_block(height: u64) -> Id {
+    Id(GENESIS.0 + height)
+}
+
+fn get_checkpoint(height: u64) -> Id {
+    Id(200 + height)
+}
+
+fn create_certificate(height: u64) -> CertificateFacts {
+    CertificateFacts {
+        height,
+        checkpoint: get_checkpoint(height),
+        parent: get_checkpoint(height - 1),
+        pivot: get_block(height),
+        committee: COMMITTEES[(height as usize - 1) / 2],
+        next_committee: COMMITTEES[height as usize / 2],
+        signers: vec![0, 1],
+        is_signature_valid: true,
+    }
+}
+
+fn create_submission() -> Submission {
+    Submission {
+        node: 0,
+        transaction: DEPOSIT,
+        sender: Id(1),
+        nonce: 0,
+        recipient: Id(2),
+        amount: 7,
+        is_deposit: true,
+        is_accepted: true,
+        is_double_spent: false,
+    }
+}
+
+fn create_credit(transaction: Id) -> Event {
+    Event::Credited { consumer: 0, transaction, recipient: Id(2), amount: 7, checkpoint_height: 2 }
+}
+
+impl History {
+    /// Block `h` is mined at second `h` and certified at second `h + 10` by 201 seats.
+    fn create_correct() -> Self {
+        let header = RunHeader {
+            genesis_block: GENESIS,
+            confirmation_delay_ms: 10_000,
+            seat_count: 300,
+            term_length: 2,
+            genesis_keys: SEATS.map(|(key, _)| key).to_vec(),
+            ..RunHeader::default()
+        };
+        let mut history = Self { header, records: Vec::new() };
+        history.add_event(1, Event::Submitted(create_submission()));
+        for (term, committee) in (0..).zip(COMMITTEES) {
+            let mut members = SEATS.to_vec();
+            members[2].0 = if term == 2 { Id(3) } else { Id(2) };
+            history.add_event(0, Event::Committee(CommitteeFacts { committee, term, members }));
+            history.add_event(0, Event::CommitteeAdopted { node: 1, term, committee });
+        }
+        for height in 1..=HEIGHT_COUNT {
+            let (block, parent) = (get_block(height), get_block(height - 1));
+            history.add_event(height, Event::BlockMined { node: 0, block, parent, height });
+        }
+        for height in 1..=HEIGHT_COUNT {
+            let (time, checkpoint) = (height + 10, get_checkpoint(height));
+            for key in [Id(0), Id(1)] {
+                history.add_sign(time, key, height, checkpoint);
+            }
+            history.add_event(time, Event::Certificate(create_certificate(height)));
+            for node in 0..2 {
+                history.add_event(time, Event::Finalized { node, height, checkpoint });
+            }
+        }
+        history.add_event(12, Event::StakeLocked { key: Id(3), checkpoint_height: 2 });
+        history.add_event(13, create_credit(DEPOSIT));
+        history.add_event(20, Event::Ended { live_nodes: vec![0, 1], consumer_count: 1 });
+        history
+    }
+
+    fn add_event(&mut self, second: u64, event: Event) {
+        self.records.push(Record { time_us: second * 1_000_000, event });
+    }
+
+    fn add_sign(&mut self, second: u64, key: Id, height: u64, checkpoint: Id) {
+        self.add_event(
+            second,
+            Event::Signed { key, kind: VoteKind::Sign, height, round: None, checkpoint },
+        );
+    }
+
+    /// Adds block 999, a child of the block at `parent_height`.
+    fn add_fork(&mut self, node: NodeIndex, parent_height: u64) -> Id {
+        let (block, parent) = (Id(999), get_block(parent_height));
+        self.add_event(3, Event::BlockMined { node, block, parent, height: parent_height + 1 });
+        block
+    }
+
+    fn add_status(&mut self, checkpoint_height: u64, tip: Id) {
+        let checkpoint = get_checkpoint(checkpoint_height);
+        self.add_event(19, Event::Status { node: 1, checkpoint_height, checkpoint, tip });
+    }
+
+    fn edit_certificate(&mut self, height: u64, edit: impl Fn(&mut CertificateFacts)) {
+        for record in &mut self.records {
+            match &mut record.event {
+                Event::Certificate(facts) if facts.height == height => edit(facts),
+                _ => {}
+            }
+        }
+    }
+
+    fn remove_events(&mut self, is_removed: impl Fn(&Event) -> bool) {
+        self.records.retain(|record| !is_removed(&record.event));
+    }
+
+    fn create_report(&self) -> Report {
+        let mut checker = Checker::new(self.header.clone());
+        self.records.iter().for_each(|record| checker.observe_record(record));
+        checker.create_report()
+    }
+}
+
+#[track_caller]
+fn assert_violations(expected: &[Promise], edit: impl FnOnce(&mut History)) -> Report {
+    let mut history = History::create_correct();
+    edit(&mut history);
+    let report = history.create_report();
+    let mut actual = Vec::from_iter(report.violations.iter().map(|violation| violation.promise));
+    actual.sort();
+    actual.dedup();
+    assert_eq!(actual, expected, "{:#?}", report.violations);
+    report
+}
+
+#[test]
+fn correct_history_passes_with_its_counts() {
+    let report = assert_violations(&[], |_| {});
+    assert_eq!((report.deposit_count, report.credited_count), (1, 1));
+    assert_eq!((report.checkpoint_height, report.handoff_count, report.block_count), (5, 2, 5));
+    assert_eq!(report.compute_excess_wait(..).p99, 2.0);
+}
+
+#[test]
+fn p1_rejects_two_checkpoints_and_names_their_common_signers() {
+    let report = assert_violations(&[P1], |history| {
+        history.header.malicious_keys.push(Id(0));
+        let pivot = history.add_fork(9, 3);
+        let rival = CertificateFacts {
+            checkpoint: Id(998),
+            pivot,
+            signers: vec![0, 2],
+            ..create_certificate(4)
+        };
+        history.add_sign(14, Id(2), 4, rival.checkpoint);
+        history.add_event(14, Event::Certificate(rival));
+    });
+    assert_eq!(report.guilty_members, [(Id(0), 200)]);
+}
+
+#[test]
+fn p1_rejects_a_pivot_that_reverts_a_final_block() {
+    assert_violations(&[P1], |history| {
+        let pivot = history.add_fork(9, 3);
+        history.edit_certificate(5, |facts| facts.pivot = pivot);
+    });
+}
+
+#[test]
+fn p1_rejects_a_regression_unless_the_disk_was_replaced() {
+    assert_violations(&[P1], |history| history.add_status(4, get_block(5)));
+    assert_violations(&[], |history| {
+        history.add_event(19, Event::DiskReplaced { node: 1 });
+        history.add_status(4, get_block(5));
+    });
+}
+
+#[test]
+fn p1_rejects_the_conflict_state_on_honest_nodes_only() {
+    assert_violations(&[P1], |history| history.add_event(19, Event::Conflict { node: 1 }));
+    assert_violations(&[], |history| {
+        history.header.malicious_nodes.push(9);
+        history.add_event(19, Event::Conflict { node: 9 });
+    });
+}
+
+#[test]
+fn p2_rejects_doctored_certificates() {
+    let edits: [fn(&mut CertificateFacts); 8] = [
+        |facts| facts.signers = vec![0],
+        |facts| facts.signers = vec![0, 0],
+        |facts| facts.signers = vec![0, 1, 3],
+        |facts| facts.signers = vec![0, 2],
+        |facts| facts.is_signature_valid = false,
+        |facts| facts.parent = get_checkpoint(1),
+        |facts| facts.committee = COMMITTEES[0],
+        |facts| facts.pivot = get_block(2),
+    ];
+    for edit in edits {
+        assert_violations(&[P2], |history| history.edit_certificate(3, edit));
+    }
+}
+
+#[test]
+fn p2_rejects_finality_without_a_certificate() {
+    assert_violations(&[P2], |history| {
+        history.add_event(19, Event::Finalized { node: 0, height: 6, checkpoint: Id(998) })
+    });
+}
+
+#[test]
+fn p3_rejects_an_early_certificate_beyond_the_clock_error() {
+    for (clock_error_ms, expected) in [(999, &[P3][..]), (1000, &[])] {
+        assert_violations(expected, |history| {
+            history.header.clock_error_ms = clock_error_ms;
+            history.add_event(14, Event::Certificate(create_certificate(5)));
+        });
+    }
+}
+
+#[test]
+fn p3_measures_a_withheld_block_from_its_release() {
+    assert_violations(&[P3], |history| {
+        history.add_event(6, Event::BlockReleased { block: get_block(5) })
+    });
+}
+
+#[test]
+fn p3_rejects_finality_or_a_mining_stop_without_a_quorum() {
+    for (start, end, max_block_gap_ms, expected) in
+        [(12, 13, 1000, &[][..]), (12, 14, 9000, &[P3]), (1, 9, 3000, &[P3]), (1, 8, 3000, &[])]
+    {
+        assert_violations(expected, |history| {
+            history.add_event(start, Event::QuorumLost { max_block_gap_ms });
+            history.add_event(end, Event::QuorumRestored);
+        });
+    }
+}
+
+#[test]
+fn p4_rejects_a_second_signature_unless_the_guard_was_rolled_back_before_it() {
+    for (rollback_second, expected) in [(19, &[P4][..]), (17, &[])] {
+        assert_violations(expected, |history| {
+            history.add_sign(18, Id(1), 2, Id(998));
+            history.add_event(rollback_second, Event::GuardRolledBack { key: Id(1) });
+        });
+    }
+    assert_violations(&[], |history| history.add_sign(18, Id(1), 2, get_checkpoint(2)));
+}
+
+#[test]
+fn p4_rejects_two_votes_in_one_round_only() {
+    for (second_round, expected) in [(0, &[P4][..]), (1, &[])] {
+        assert_violations(expected, |history| {
+            for (round, checkpoint) in [(Some(0), Id(997)), (Some(second_round), Id(998))] {
+                let kind = VoteKind::Prepare;
+                history.add_event(
+                    18,
+                    Event::Signed { key: Id(1), kind, height: 6, round, checkpoint },
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn p5_rejects_a_tip_or_a_mined_block_that_bypasses_the_checkpoint() {
+    assert_violations(&[P5], |history| {
+        let tip = history.add_fork(9, 4);
+        history.add_status(5, tip);
+    });
+    assert_violations(&[P5], |history| _ = history.add_fork(1, 4));
+    assert_violations(&[], |history| _ = history.add_fork(1, 5));
+}
+
+#[test]
+fn omitted_events_are_violations_unless_a_crash_may_explain_them() {
+    let remove_block = |history: &mut History| {
+        history.remove_events(|event| matches!(event, Event::BlockMined { height: 3, .. }))
+    };
+    assert_violations(&[P1, P5], remove_block);
+    let report = assert_violations(&[], |history| {
+        history.header.may_omit_events = true;
+        remove_block(history);
+        history.remove_events(|event| matches!(event, Event::Signed { height: 1, .. }));
+    });
+    assert_eq!(report.unverified_count, 4);
+}
+
+#[test]
+fn p6_rejects_a_missing_credit_a_lagging_node_and_a_truncated_history() {
+    let report = assert_violations(&[P6], |history| {
+        history.remove_events(|event| matches!(event, Event::Credited { .. }))
+    });
+    assert_eq!(report.compute_excess_wait(..).max, f64::INFINITY);
+    assert_violations(&[P6], |history| {
+        history
+            .remove_events(|event| matches!(event, Event::Finalized { node: 1, height: 2.., .. }))
+    });
+    assert_violations(&[P6], |history| {
+        history.add_event(20, Event::Ended { live_nodes: vec![], consumer_count: 2 })
+    });
+    assert_violations(&[P6], |history| drop(history.records.pop()));
+}
+
+#[test]
+fn exactly_once_rejects_repeated_forged_altered_and_double_spent_credits() {
+    assert_violations(&[ExactlyOnce], |history| history.add_event(19, create_credit(DEPOSIT)));
+    assert_violations(&[ExactlyOnce], |history| history.add_event(19, create_credit(Id(998))));
+    assert_violations(&[ExactlyOnce], |history| {
+        history.records[0].event = Event::Submitted(Submission { amount: 8, ..create_submission() })
+    });
+    assert_violations(&[ExactlyOnce], |history| history.records[0].time_us = 4_000_000);
+    assert_violations(&[ExactlyOnce], |history| {
+        history.add_event(
+            1,
+            Event::Submitted(Submission { transaction: Id(998), ..create_submission() }),
+        );
+        history.add_event(19, create_credit(Id(998)));
+    });
+}
+
+#[test]
+fn committee_agreement_rejects_a_second_committee_and_stake_that_was_not_final() {
+    assert_violations(&[CommitteeAgreement], |history| {
+        history.add_event(19, Event::CommitteeAdopted { node: 0, term: 1, committee: Id(998) })
+    });
+    for lock_height in [None, Some(3)] {
+        assert_violations(&[CommitteeAgreement], |history| {
+            history.remove_events(|event| matches!(event, Event::StakeLocked { .. }));
+            if let Some(checkpoint_height) = lock_height {
+                history.add_event(13, Event::StakeLocked { key: Id(3), checkpoint_height });
+            }
+        });
+    }
+}
+
+#[test]
+fn json_lines_round_trip_and_skip_only_a_torn_last_line() {
+    let history = History::create_correct();
+    let mut bytes = Vec::new();
+    write_header(&mut bytes, &history.header).unwrap();
+    history.records.iter().for_each(|record| write_record(&mut bytes, record).unwrap());
+    bytes.extend(b"{\"time_us\":2");
+    let (header, records) = read_history(&bytes[..]).unwrap();
+    assert_eq!(header, history.header);
+    assert_eq!(records.collect::<Result<Vec<_>, _>>().unwrap(), history.records);
+
+    bytes.push(b'\n');
+    let error = read_history(&bytes[..]).unwrap().1.find_map(Result::err).unwrap();
+    assert!(error.to_string().starts_with(&format!("history line {}:", history.records.len() + 2)));
+    let error = read_history(&b"{\"history_version\":2}\n"[..]).err().unwrap();
+    assert!(matches!(error, HistoryError::UnsupportedVersion(2)));
+}
