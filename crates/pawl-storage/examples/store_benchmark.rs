@@ -1,17 +1,28 @@
-//! Times the chain store under the writes of 6,000 transfers a second as its index grows.
+//! Times the chain store under a ledger's writes, with one sync per checkpoint.
 //!
-//! Usage: `cargo run --release -p pawl-storage --example store_benchmark -- [ROW_COUNT]`
+//! Usage: `store_benchmark INDEX_ROW_COUNT TRANSFERS_PER_CHECKPOINT CHECKPOINT_COUNT`
 
-use std::{env, error::Error, time::Instant};
+use std::{
+    env,
+    error::Error,
+    fs,
+    time::{Duration, Instant},
+};
 
 use pawl_certificate::hash_value;
 use pawl_storage::SqliteStore;
 use pawl_store::{Batch, Store, StoreResult, Table};
 
-const TRANSFERS_PER_CHECKPOINT: u64 = 6000;
 const ACCOUNT_COUNT: u64 = 10_000;
-const MEASURED_CHECKPOINT_COUNT: u64 = 20;
-const FILL_BATCH_ROW_COUNT: u64 = 1_000_000;
+const FILL_BATCH_ROW_COUNT: u64 = 10_000;
+const READ_COUNT: u32 = 100_000;
+
+/// Returns the key of a row that exists from the start. They ascend, so that filling is quick.
+fn compute_fill_key(index: u64, row_count: u64) -> [u8; 32] {
+    let mut key = compute_key(index);
+    key[..8].copy_from_slice(&(u64::MAX / row_count * index).to_be_bytes());
+    key
+}
 
 fn compute_key(index: u64) -> [u8; 32] {
     hash_value("benchmark", &index).0
@@ -21,50 +32,68 @@ fn fill_index(store: &dyn Store, row_count: u64) -> StoreResult<()> {
     for start in (0..row_count).step_by(FILL_BATCH_ROW_COUNT as usize) {
         let mut batch = Batch::default();
         for index in start..row_count.min(start + FILL_BATCH_ROW_COUNT) {
-            batch.put(Table::TransactionIndex, &compute_key(index), &[index; 2]);
+            batch.put(Table::TransactionIndex, &compute_fill_key(index, row_count), &[index; 2]);
         }
-        batch.writes.sort_unstable_by(|first, second| first.key.cmp(&second.key));
         store.write(batch)?;
         store.sync()?;
     }
+    // A scan empties the table's write buffer, so that none of the fill is timed.
+    store.scan(Table::TransactionIndex, &[], 1)?;
     Ok(())
 }
 
-fn write_checkpoint(store: &dyn Store, first_index: u64) -> StoreResult<()> {
+fn write_checkpoint(store: &dyn Store, height: u64, transfer_count: u64) -> StoreResult<()> {
     let mut batch = Batch::default();
-    for index in first_index..first_index + TRANSFERS_PER_CHECKPOINT {
+    for index in height * transfer_count..(height + 1) * transfer_count {
         batch.put(Table::TransactionIndex, &compute_key(index), &[index; 2]);
         batch.put(Table::Accounts, &compute_key(index % ACCOUNT_COUNT), &[index; 2]);
     }
-    let bytes = vec![1u8; 150 * TRANSFERS_PER_CHECKPOINT as usize];
-    batch.put(Table::Bodies, &compute_key(first_index), &bytes);
-    batch.put(Table::Receipts, &first_index.to_be_bytes(), &bytes);
+    let (key, bytes) = (height.to_be_bytes(), vec![1u8; 150 * transfer_count as usize]);
+    batch.put(Table::Bodies, &key, &bytes);
+    batch.put(Table::Receipts, &key, &bytes);
+    batch.put(Table::Blocks, &key, &[1u8; 300]);
+    batch.put(Table::Certificates, &key, &[1u8; 700]);
     store.write(batch)?;
     store.sync()
 }
 
+fn count_written_bytes() -> Result<u64, Box<dyn Error>> {
+    let text = fs::read_to_string("/proc/self/io")?;
+    let count = text.lines().find_map(|line| line.strip_prefix("wchar: "));
+    Ok(count.ok_or("no wchar in /proc/self/io")?.parse()?)
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
-    let row_count = env::args().nth(1).map_or(Ok(10_000_000), |text| text.parse())?;
+    let arguments: Vec<u64> =
+        env::args().skip(1).map(|text| text.parse()).collect::<Result<_, _>>()?;
+    let [row_count, transfer_count, checkpoint_count] = arguments[..] else {
+        return Err("expected INDEX_ROW_COUNT TRANSFERS_PER_CHECKPOINT CHECKPOINT_COUNT".into());
+    };
     let directory = tempfile::tempdir()?;
     let store = SqliteStore::open(directory.path())?;
     fill_index(&store, row_count)?;
 
-    let mut durations = Vec::new();
-    for checkpoint in 0..MEASURED_CHECKPOINT_COUNT {
+    let (mut durations, initial_bytes) = (Vec::new(), count_written_bytes()?);
+    for height in 0..checkpoint_count {
         let start = Instant::now();
-        write_checkpoint(&store, row_count + checkpoint * TRANSFERS_PER_CHECKPOINT)?;
+        write_checkpoint(&store, height, transfer_count)?;
         durations.push(start.elapsed());
     }
-    durations.sort();
-    let mean = durations.iter().sum::<std::time::Duration>() / durations.len() as u32;
-    println!("checkpoint: mean {mean:.1?}, max {:.1?}", durations[durations.len() - 1]);
+    let mean = durations.iter().sum::<Duration>() / durations.len() as u32;
+    let max = durations.iter().max().ok_or("CHECKPOINT_COUNT is 0")?;
+    let written_kib = (count_written_bytes()? - initial_bytes) / checkpoint_count / 1024;
+    println!("checkpoint: mean {mean:.2?}, max {max:.1?}, {written_kib} KiB written");
 
     let start = Instant::now();
-    for index in 0..100_000 {
-        store
-            .get(Table::TransactionIndex, &compute_key(index % row_count))?
-            .ok_or("missing row")?;
+    for index in 0..READ_COUNT {
+        let key = compute_fill_key(u64::from(index) * 7919 % row_count, row_count);
+        store.get(Table::TransactionIndex, &key)?.ok_or("missing row")?;
     }
-    println!("random read: mean {:.1?}", start.elapsed() / 100_000);
+    println!("random read: mean {:.1?}", start.elapsed() / READ_COUNT);
+
+    drop(store);
+    let start = Instant::now();
+    let _store = SqliteStore::open(directory.path())?;
+    println!("open: {:.1?}", start.elapsed());
     Ok(())
 }

@@ -7,12 +7,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table, Write};
-use rusqlite::{Connection, OptionalExtension};
+use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table};
 
 use crate::{
     database::{Result, check_format_version, open_database, read_format_version, sync_wal},
     directory::lock_directory,
+    tables::Tables,
+    write_buffer::WriteBuffer,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -24,29 +25,9 @@ const COMMIT_DELAY: Duration = Duration::from_secs(1);
 const SETTINGS: &str = "PRAGMA synchronous = NORMAL; PRAGMA cache_size = -4096;
     PRAGMA journal_size_limit = 67108864;";
 
-/// The SQL text for one table.
-struct Statements {
-    get: String,
-    scan: String,
-    put: String,
-    delete: String,
-}
-
-impl Statements {
-    fn new(table: &Table) -> Self {
-        Self {
-            get: format!("SELECT value FROM [{table:?}] WHERE key = ?"),
-            scan: format!("SELECT key, value FROM [{table:?}] WHERE key >= ? ORDER BY key"),
-            put: format!(
-                "INSERT INTO [{table:?}] VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2"
-            ),
-            delete: format!("DELETE FROM [{table:?}] WHERE key = ?"),
-        }
-    }
-}
-
 struct Database {
-    connection: Connection,
+    tables: Tables,
+    buffer: WriteBuffer,
     wal: File,
     /// Set while a transaction is open.
     commit_deadline: Option<Instant>,
@@ -61,22 +42,17 @@ impl Database {
         let lock = lock_directory(directory, "chain.lock")?;
         let path = directory.join("chain.sqlite");
         let connection = open_database(&path)?;
-        connection.set_prepared_statement_cache_capacity(4 * Table::ALL.len() + 2);
         connection.execute_batch(SETTINGS)?;
         connection.execute_batch("BEGIN")?;
         if read_format_version(&connection)? == 0 {
             connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
         }
         check_format_version(&connection, FORMAT_VERSION)?;
-        for table in Table::ALL {
-            // Not WITHOUT ROWID: there, each key comparison reads the whole of a large value.
-            connection.execute_batch(&format!(
-                "CREATE TABLE IF NOT EXISTS [{table:?}] (key BLOB PRIMARY KEY, value BLOB)"
-            ))?;
-        }
-        connection.execute_batch("COMMIT")?;
+        let tables = Tables::open(connection)?;
+        tables.connection.execute_batch("COMMIT")?;
         Ok(Self {
-            connection,
+            buffer: WriteBuffer::open(&tables)?,
+            tables,
             wal: sync_wal(directory, &path)?,
             commit_deadline: None,
             has_unsynced_writes: false,
@@ -85,9 +61,17 @@ impl Database {
         })
     }
 
+    fn begin_transaction(&mut self) -> Result<()> {
+        if self.commit_deadline.is_none() {
+            self.tables.connection.prepare_cached("BEGIN")?.execute([])?;
+            self.commit_deadline = Some(Instant::now() + COMMIT_DELAY);
+        }
+        Ok(())
+    }
+
     fn commit_transaction(&mut self) -> Result<()> {
         if self.commit_deadline.take().is_some() {
-            self.connection.prepare_cached("COMMIT")?.execute([])?;
+            self.tables.connection.prepare_cached("COMMIT")?.execute([])?;
         }
         Ok(())
     }
@@ -96,7 +80,6 @@ impl Database {
 /// A [`Store`] in a data directory that it locks. Dropping it discards uncommitted batches.
 pub struct SqliteStore {
     directory: PathBuf,
-    statements: Vec<Statements>,
     database: Mutex<Database>,
 }
 
@@ -109,11 +92,7 @@ impl SqliteStore {
     pub fn open(directory: &Path) -> StoreResult<Self> {
         let database =
             Database::open(directory).map_err(|error| describe_error(directory, &*error))?;
-        Ok(Self {
-            directory: directory.to_owned(),
-            statements: Table::ALL.iter().map(Statements::new).collect(),
-            database: Mutex::new(database),
-        })
+        Ok(Self { directory: directory.to_owned(), database: Mutex::new(database) })
     }
 
     /// Returns when the host should call [`Self::commit_writes`], if any write is uncommitted.
@@ -146,19 +125,19 @@ impl SqliteStore {
 
 impl Store for SqliteStore {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        self.use_database(|database| {
-            let sql = &self.statements[table as usize].get;
-            let mut statement = database.connection.prepare_cached(sql)?;
-            Ok(statement.query_row([key], |row| row.get(0)).optional()?)
+        self.use_database(|database| match database.buffer.get_value(table, key) {
+            Some(value) => Ok(value.map(Vec::from)),
+            None => database.tables.read_value(table, key),
         })
     }
 
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
         self.use_database(|database| {
-            let sql = &self.statements[table as usize].scan;
-            let mut statement = database.connection.prepare_cached(sql)?;
-            let entries = statement.query_map([start], |row| Ok((row.get(0)?, row.get(1)?)))?;
-            Ok(entries.take(limit).collect::<rusqlite::Result<_>>()?)
+            if database.buffer.has_entries_from(table, start) {
+                database.begin_transaction()?;
+                database.buffer.move_entries_from(&database.tables, table, start)?;
+            }
+            database.tables.scan_entries(table, start, limit)
         })
     }
 
@@ -167,22 +146,9 @@ impl Store for SqliteStore {
             if batch.writes.is_empty() {
                 return Ok(());
             }
-            let connection = &database.connection;
-            if database.commit_deadline.is_none() {
-                connection.prepare_cached("BEGIN")?.execute([])?;
-                database.commit_deadline = Some(Instant::now() + COMMIT_DELAY);
-            }
+            database.begin_transaction()?;
             database.has_unsynced_writes = true;
-            for Write { table, key, value } in batch.writes {
-                let statements = &self.statements[table as usize];
-                match value {
-                    Some(value) => {
-                        connection.prepare_cached(&statements.put)?.execute([key, value])
-                    }
-                    None => connection.prepare_cached(&statements.delete)?.execute([key]),
-                }?;
-            }
-            Ok(())
+            database.buffer.write_batch(&database.tables, batch)
         })
     }
 

@@ -4,6 +4,8 @@ mod chain_store;
 mod database;
 mod directory;
 mod guard_store;
+mod tables;
+mod write_buffer;
 
 pub use chain_store::SqliteStore;
 pub use directory::{create_private_directory, sync_directory};

@@ -65,8 +65,10 @@ pub struct Batch {
 
 impl Batch {
     pub fn put(&mut self, table: Table, key: &[u8], value: &(impl BorshSerialize + ?Sized)) {
-        let value = borsh::to_vec(value).expect("writing to a vector cannot fail");
-        self.writes.push(Write { table, key: key.to_vec(), value: Some(value) });
+        // `borsh::to_vec` would reserve 1 KiB for each value.
+        let mut bytes = Vec::with_capacity(64);
+        value.serialize(&mut bytes).expect("writing to a vector cannot fail");
+        self.writes.push(Write { table, key: key.to_vec(), value: Some(bytes) });
     }
 
     pub fn delete(&mut self, table: Table, key: &[u8]) {

@@ -21,7 +21,10 @@ fn list_keys(directory: &Path) -> Vec<Vec<u8>> {
 
 fn generate_write() -> impl Strategy<Value = Write> {
     let key = vec(select(&[0, 1, 255][..]), 0..3);
-    let value = option::of(prop_oneof![vec(any::<u8>(), 0..40), vec(Just(7), 0..9000)]);
+    let value = option::of(prop_oneof![
+        vec(any::<u8>(), 0..40),
+        (any::<u8>(), 1000..3000usize).prop_map(|(byte, length)| vec![byte; length])
+    ]);
     (select(&Table::ALL[..2]), key, value).prop_map(|(table, key, value)| Write {
         table,
         key,
@@ -30,11 +33,11 @@ fn generate_write() -> impl Strategy<Value = Write> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
+    #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
     fn reads_match_the_memory_store(
-        steps in vec((vec(generate_write(), 0..8), generate_write(), 0..6usize), 1..30)
+        steps in vec((vec(generate_write(), 0..8), generate_write(), 0..12usize), 1..60)
     ) {
         let directory = tempdir().unwrap();
         let mut store = SqliteStore::open(directory.path()).unwrap();
@@ -42,15 +45,36 @@ proptest! {
         for (writes, Write { table, key, .. }, limit) in steps {
             store.write(Batch { writes: writes.clone() }).unwrap();
             reference.write(Batch { writes }).unwrap();
-            if limit == 0 {
+            if limit % 4 == 0 {
                 store.commit_writes().unwrap();
                 drop(store);
                 store = SqliteStore::open(directory.path()).unwrap();
             }
             prop_assert_eq!(store.get(table, &key), reference.get(table, &key));
-            prop_assert_eq!(store.scan(table, &key, limit), reference.scan(table, &key, limit));
+            // A scan empties the write buffer, so most steps have none.
+            if limit < 3 {
+                prop_assert_eq!(store.scan(table, &key, limit), reference.scan(table, &key, limit));
+            }
+        }
+        for table in &Table::ALL[..2] {
+            prop_assert_eq!(store.scan(*table, &[], 99), reference.scan(*table, &[], 99));
         }
     }
+}
+
+#[test]
+fn write_log_stays_bounded_when_a_few_keys_are_overwritten() {
+    let directory = tempdir().unwrap();
+    let store = SqliteStore::open(directory.path()).unwrap();
+    // 200 MB in all, which is three generations of the write buffer.
+    for index in 0..100_000u32 {
+        put_value(&store, &[(index % 100) as u8], &index.to_be_bytes().repeat(500));
+    }
+    store.sync().unwrap();
+    drop(store);
+    assert!(directory.path().join("chain.sqlite").metadata().unwrap().len() < 170_000_000);
+    let value = SqliteStore::open(directory.path()).unwrap().get(Table::Bodies, &[99]).unwrap();
+    assert_eq!(value, Some(99_999u32.to_be_bytes().repeat(500)));
 }
 
 #[test]
@@ -107,8 +131,9 @@ fn failed_batch_is_never_committed_in_part() {
 
     let store = SqliteStore::open(directory.path()).unwrap();
     let mut batch = Batch::default();
-    batch.put(Table::Bodies, b"a", &1);
-    batch.put(Table::Blocks, b"a", &1);
+    // Large values bypass the write buffer.
+    batch.put(Table::Bodies, b"a", &[1u8; 4096]);
+    batch.put(Table::Blocks, b"a", &[1u8; 4096]);
     let error = store.write(batch).unwrap_err();
     assert_eq!(store.sync(), Err(error.clone()));
     assert_eq!(store.get(Table::Bodies, b"a"), Err(error));
