@@ -21,7 +21,8 @@ impl Ledger {
         let has_new_checkpoint = std::mem::take(&mut self.new_checkpoint_count) > 0;
         if has_new_checkpoint || previous_tip != self.tip {
             self.follow_pivot_chain(dag)?;
-            if self.get_tip_height().is_multiple_of(EXPIRY_INTERVAL) {
+            let get_interval = |tip: BlockId| tip.height / EXPIRY_INTERVAL;
+            if previous_tip.map(get_interval) != self.tip.map(get_interval) {
                 self.evict_blocked_transactions(false)?;
             }
             self.drain_overflow_queue()?;
@@ -73,9 +74,7 @@ impl Ledger {
         }
         self.remove_inapplicable_transactions(&changed_senders)?;
 
-        if !undone_blocks.is_empty() {
-            self.evict_blocked_transactions(true)?;
-        }
+        let has_reorg = !undone_blocks.is_empty();
         undone_blocks.reverse();
         let mut displaced_blocks = Vec::new();
         for hash in undone_blocks {
@@ -86,6 +85,10 @@ impl Ledger {
         for hash in displaced_blocks.iter().chain(&blocks_with_skips) {
             // After a restart, the snapshot may name blocks that were recovered and discarded since.
             self.observe_body(&dag.get_transactions(hash)?.unwrap_or_default())?;
+        }
+        if has_reorg {
+            // Last, so that the overflow queue holds the earlier nonces before the later ones.
+            self.evict_blocked_transactions(true)?;
         }
         Ok(())
     }

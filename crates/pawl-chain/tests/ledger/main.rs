@@ -1,0 +1,7 @@
+//! Tests of the ledger on the real DAG.
+
+mod formats;
+mod mempool;
+mod model;
+mod node;
+mod stake;

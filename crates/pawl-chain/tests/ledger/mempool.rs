@@ -1,0 +1,245 @@
+//! Admission, selection and recovery of transfers.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use pawl_certificate::Hash;
+use pawl_chain::{ledger::*, *};
+use pawl_store::Table;
+
+use crate::node::*;
+
+fn create_node() -> Node {
+    Node::new(LedgerLimits::default())
+}
+
+#[track_caller]
+pub fn assert_refused(result: Result<Admission, TransactionError>, expected: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn transfer_goes_from_pending_to_mined_to_final() {
+    let mut node = create_node();
+    let transfer = node.sign_transfer(1, 0, 2, 10);
+    let list_transfers = |node: &Node| {
+        node.ledger.get_unfinalized_transfers(&node.dag, &get_address(2), 10).unwrap()
+    };
+    assert_eq!(node.submit(&transfer), Ok(Admission::Added));
+    assert_eq!(list_transfers(&node), [(TransactionState::Pending, transfer.clone())]);
+    assert_eq!(node.ledger.get_next_nonce(&get_address(1)), Ok(1));
+
+    node.mine();
+    let state = TransactionState::Mined { block_hash: node.dag.get_tip().hash };
+    assert_eq!(list_transfers(&node), [(state, transfer.clone())]);
+    let short_id = u64::from_be_bytes(*transfer.get_hash().0.first_chunk().unwrap());
+    assert_eq!(node.ledger.find_by_short_id(short_id), Some(transfer.clone()));
+    assert_eq!(node.ledger.find_by_short_id(short_id - 1), None);
+    assert_eq!(node.get_balance(2, StateView::Latest), BALANCE + 10);
+    assert_eq!(node.get_balance(2, StateView::Final), BALANCE);
+    assert_eq!(node.submit(&transfer), Ok(Admission::Known));
+
+    node.finalize_tip();
+    let state = TransactionState::Final { checkpoint_height: 1, receipt_index: Some(0) };
+    assert_eq!(node.get_state(&transfer), Some(state));
+    assert_eq!(node.submit(&transfer), Ok(Admission::Known));
+    assert_eq!(list_transfers(&node), []);
+    assert_eq!(node.count_rows(Table::ClientTransactions), 0);
+}
+
+#[test]
+fn nonces_that_arrive_in_reverse_are_mined_in_order() {
+    let mut node = create_node();
+    let transfers: Vec<_> = (0..5).map(|nonce| node.sign_transfer(1, nonce, 2, 1)).collect();
+    for transfer in transfers[1..].iter().rev() {
+        assert_eq!(node.submit(transfer), Ok(Admission::Added));
+    }
+    assert_eq!(node.mine(), []);
+    node.submit(&transfers[0]).unwrap();
+    assert_eq!(node.mine(), transfers);
+}
+
+#[test]
+fn transaction_that_is_included_early_and_skipped_is_mined_again() {
+    let mut node = create_node();
+    let transfers = [node.sign_transfer(1, 0, 2, 1), node.sign_transfer(1, 1, 2, 1)];
+    node.extend(node.chain_id, 1, &transfers[1..]);
+    node.finalize_tip();
+    assert_eq!(node.get_state(&transfers[1]), Some(TransactionState::Pending));
+    node.submit(&transfers[0]).unwrap();
+    assert_eq!(node.mine(), transfers);
+}
+
+#[test]
+fn payment_may_spend_a_pending_or_mined_transfer() {
+    let mut node = create_node();
+    assert_refused(node.submit(&node.sign_transfer(50, 0, 51, 7)), "available balance 0");
+    let chain = [(1, 50), (50, 51), (51, 2)].map(|(from, to)| node.sign_transfer(from, 0, to, 7));
+    node.submit(&chain[0]).unwrap();
+    node.mine();
+    node.submit(&chain[1]).unwrap();
+    node.submit(&chain[2]).unwrap();
+    assert_eq!(node.mine(), chain[1..]);
+}
+
+#[test]
+fn refusals_name_their_cause() {
+    let mut node = create_node();
+    node.submit(&node.sign_transfer(1, 0, 2, 600)).unwrap();
+    assert_refused(node.submit(&node.sign_transfer(1, 1, 2, 600)), "available balance 400");
+    assert_refused(node.submit(&node.sign_transfer(1, 1, 2, u64::MAX)), "available balance 400");
+    assert_refused(node.submit(&node.sign_transfer(1, 0, 3, 1)), "conflicts and is pending");
+    assert_refused(node.submit(&node.sign_transfer(50, 0, 3, 0)), "balance is 0");
+    node.submit(&node.sign_transfer(1, u64::MAX, 2, 1)).unwrap();
+    assert_eq!(node.mine().len(), 1);
+    assert_refused(node.submit(&node.sign_transfer(1, 0, 3, 1)), "next nonce is 1");
+}
+
+#[test]
+fn invalid_signature_fails_alone_in_a_batch_and_invalidates_a_body() {
+    let mut node = create_node();
+    let mut transfers: Vec<_> = (0..4).map(|nonce| node.sign_transfer(1, nonce, 2, 1)).collect();
+    let action = transfers[2].get_body().action.clone();
+    transfers[2] = AccountKey::derive_test_key(1).sign_transaction(&Hash::ZERO, 2, action);
+    assert!(matches!(node.ledger.verify_body(&transfers), Err(TransactionError::Invalid(_))));
+    let mut results = node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
+    assert_refused(results.remove(2), "signature does not match");
+    assert_eq!(results, [const { Ok(Admission::Added) }; 3]);
+    assert!(node.ledger.verify_body(&transfers).is_err());
+}
+
+#[test]
+fn blocks_stay_within_the_size_limit() {
+    let mut node = create_node();
+    let transfers: Vec<_> = (0..14_000).map(|nonce| node.sign_transfer(1, nonce, 1, 0)).collect();
+    assert!(node.ledger.verify_body(&transfers).unwrap_err().to_string().contains("size in bytes"));
+    node.ledger.observe_body(&transfers).unwrap();
+    let count = MAX_BLOCK_TRANSACTION_BYTES / transfers[0].get_byte_count();
+    assert_eq!(node.mine(), transfers[..count]);
+    assert_eq!(node.mine(), transfers[count..]);
+}
+
+#[test]
+fn blocked_transactions_leave_capacity_for_the_one_that_closes_the_gap() {
+    let mut node = Node::new(SMALL_LIMITS);
+    let mut fill = |sender, first_nonce| {
+        let mut results =
+            (first_nonce..100).map(|nonce| node.submit(&node.sign_transfer(sender, nonce, 2, 1)));
+        results.position(|result| result == Err(TransactionError::MempoolFull)).unwrap()
+    };
+    assert_eq!(fill(1, 1), 4);
+    assert_eq!(fill(1, 0), 8);
+    assert_eq!(fill(3, 0), 0);
+    assert_eq!(node.mine().len(), 8);
+}
+
+#[test]
+fn blocked_transactions_expire_when_they_take_up_capacity() {
+    let mut node = Node::new(SMALL_LIMITS);
+    for nonce in 1..5 {
+        node.submit(&node.sign_transfer(1, nonce, 2, 1)).unwrap();
+    }
+    let tip = node.extend(node.chain_id, 7000, &[]);
+    assert_eq!(node.ledger.count_pending_transactions(), 4);
+    node.extend(tip, 301, &[]);
+    assert_eq!(node.ledger.count_pending_transactions(), 0);
+}
+
+#[test]
+fn discarded_transfers_are_mined_again_although_the_mempool_is_full() {
+    let mut node = Node::new(SMALL_LIMITS);
+    let transfers: Vec<_> = (0..208).map(|nonce| node.sign_transfer(1, nonce, 2, 1)).collect();
+    transfers[..200].chunks(1).fold(node.chain_id, |parent, body| node.extend(parent, 1, body));
+    for transfer in &transfers[200..] {
+        node.submit(transfer).unwrap();
+    }
+    assert_eq!(node.submit(&node.sign_transfer(3, 0, 2, 1)), Err(TransactionError::MempoolFull));
+    let old_tip = node.dag.get_tip().hash;
+    node.extend(node.chain_id, 201, &[]);
+    node.finalize_tip();
+    assert_eq!(node.dag.get_status(&old_tip), Ok(None));
+    assert!(
+        transfers
+            .iter()
+            .all(|transfer| node.get_state(transfer) == Some(TransactionState::Pending))
+    );
+
+    let mined: Vec<_> = (0..40).flat_map(|_| node.mine()).collect();
+    assert_eq!(mined, transfers);
+    assert_eq!(node.count_rows(Table::OverflowTransactions), 0);
+    assert_eq!(node.count_rows(Table::DisplacedTransactions), 0);
+}
+
+#[test]
+fn one_side_of_a_double_spend_becomes_final_and_the_other_fails() {
+    let mut node = create_node();
+    let (deposit, rival) = (node.sign_transfer(1, 0, 2, 900), node.sign_transfer(1, 0, 3, 900));
+    node.submit(&deposit).unwrap();
+    node.mine();
+    node.extend(node.chain_id, 2, std::slice::from_ref(&rival));
+    assert_eq!(node.get_state(&deposit), Some(TransactionState::Pending));
+    node.mine();
+    node.finalize_tip();
+    node.restart();
+    assert!(node.is_final(&rival));
+    assert_eq!(node.get_state(&deposit), Some(TransactionState::Failed));
+    assert_eq!(node.get_balance(2, StateView::Final), BALANCE);
+}
+
+#[test]
+fn client_transactions_survive_a_restart() {
+    let mut node = create_node();
+    let transfers = [node.sign_transfer(1, 0, 2, 1), node.sign_transfer(1, 1, 2, 1)];
+    node.ledger.submit_transactions(&transfers[..1], Origin::Peer).unwrap();
+    assert_eq!(node.submit(&transfers[0]), Ok(Admission::Known));
+    node.submit(&transfers[1]).unwrap();
+    node.submit(&transfers[1]).unwrap();
+    assert_eq!(node.count_rows(Table::ClientTransactions), 2);
+    node.restart();
+    assert_eq!(node.mine(), transfers);
+}
+
+#[test]
+fn miner_does_not_repeat_what_its_references_contain() {
+    let mut node = create_node();
+    let transfers = [node.sign_transfer(1, 0, 2, 1), node.sign_transfer(1, 1, 2, 1)];
+    node.extend(node.chain_id, 3, &[]);
+    node.extend(node.chain_id, 2, &transfers[..1]);
+    node.submit(&transfers[1]).unwrap();
+    assert_eq!(node.mine(), transfers[1..]);
+    assert_eq!(node.ledger.count_pending_transactions(), 0);
+}
+
+#[test]
+fn stale_transactions_are_those_that_could_have_been_mined() {
+    let mut node = create_node();
+    let transfers = [1, 0, 3, 2].map(|nonce| node.sign_transfer(1, nonce, 2, 1));
+    node.ledger.submit_transactions(&transfers[..3], Origin::Peer).unwrap();
+    assert_eq!(node.ledger.collect_stale_transactions(10), []);
+    node.submit(&transfers[3]).unwrap();
+    assert_eq!(
+        node.ledger.collect_stale_transactions(10),
+        [1, 0].map(|index| transfers[index].clone())
+    );
+    assert_eq!(node.ledger.collect_stale_transactions(1), [transfers[1].clone()]);
+}
+
+#[test]
+fn pause_spills_the_latest_state_and_a_restart_continues_from_it() {
+    let mut node = Node::new(SMALL_LIMITS);
+    for nonce in 0..300 {
+        let transfer = node.sign_transfer(1, nonce, 2, 1);
+        node.submit(&transfer).unwrap();
+        assert_eq!(node.mine(), [transfer]);
+    }
+    assert!(node.count_rows(Table::LatestTransactions) > 295);
+    let written_rows = node.store.written_rows.load(Relaxed);
+    node.restart();
+    assert!(node.store.written_rows.load(Relaxed) - written_rows < 10);
+    assert_eq!(node.get_balance(2, StateView::Latest), BALANCE + 300);
+    assert_eq!(node.mine(), []);
+    node.finalize_tip();
+    for table in [Table::LatestRecords, Table::LatestBlocks, Table::ClientTransactions] {
+        assert_eq!(node.count_rows(table), 0);
+    }
+}

@@ -1,0 +1,259 @@
+//! A ledger and a DAG on one store, driven as the engine drives them.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use pawl_certificate::*;
+use pawl_chain::{dag::Dag, ledger::*, *};
+use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
+use pawl_store::{Batch, Entry, MemoryStore, Store, StoreError, StoreResult, Table};
+
+pub const ACCOUNT_COUNT: u64 = 6;
+pub const BALANCE: u64 = 1000;
+pub const MINIMUM_STAKE: u64 = 100;
+pub const EVIDENCE_TERMS: u64 = 2;
+/// About 8 pending transfers, and a flush of each buffer every few blocks.
+pub const SMALL_LIMITS: LedgerLimits =
+    LedgerLimits { mempool_bytes: 4000, latest_buffer_rows: 30, final_buffer_rows: 8 };
+
+/// Counts written rows, and fails every batch once `remaining_batches` is used up.
+pub struct CrashingStore {
+    inner: MemoryStore,
+    pub remaining_batches: AtomicUsize,
+    pub written_rows: AtomicUsize,
+}
+
+impl Store for CrashingStore {
+    fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        self.inner.get(table, key)
+    }
+
+    fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
+        self.inner.scan(table, start, limit)
+    }
+
+    fn write(&self, batch: Batch) -> StoreResult<()> {
+        let remaining = self.remaining_batches.load(Relaxed).checked_sub(1);
+        self.remaining_batches.store(remaining.ok_or(StoreError("crash".into()))?, Relaxed);
+        self.written_rows.fetch_add(batch.writes.len(), Relaxed);
+        self.inner.write(batch)
+    }
+
+    fn sync(&self) -> StoreResult<()> {
+        Ok(())
+    }
+}
+
+pub fn get_address(index: u64) -> Address {
+    AccountKey::derive_test_key(index).get_address()
+}
+
+pub fn get_signing_key(index: u8) -> BlsSecretKey {
+    BlsSecretKey::from_seed(&[index; 32])
+}
+
+pub fn get_public_key(index: u8) -> PublicKey {
+    get_signing_key(index).get_public_key()
+}
+
+/// Account 0 owns the only stake, that of signing key 0.
+pub fn create_genesis() -> Genesis {
+    let create_account =
+        |index| GenesisAccount { address: get_address(index), balance: Amount(BALANCE) };
+    let owner = get_address(0);
+    let registration = create_registration(&get_signing_key(0), &owner);
+    Genesis {
+        version: FORMAT_VERSION,
+        name: "test".into(),
+        parameters: Parameters {
+            difficulty: 1,
+            evidence_terms: EVIDENCE_TERMS,
+            minimum_stake: Amount(MINIMUM_STAKE),
+            ..Parameters::default()
+        },
+        accounts: (0..ACCOUNT_COUNT).map(create_account).collect(),
+        stakes: vec![GenesisStake { owner, amount: Amount(500), registration }],
+    }
+}
+
+pub fn create_lock(key_index: u8, owner: u64, amount: u64) -> Action {
+    let registration = create_registration(&get_signing_key(key_index), &get_address(owner));
+    Action::LockStake { amount: Amount(amount), registration: Box::new(registration) }
+}
+
+pub fn create_unlock(key_index: u8) -> Action {
+    Action::UnlockStake { public_key: get_public_key(key_index) }
+}
+
+pub struct Node {
+    pub store: Arc<CrashingStore>,
+    pub chain_id: Hash,
+    pub dag: Dag,
+    pub ledger: Ledger,
+    pub checkpoint_height: u64,
+    genesis: Genesis,
+    limits: LedgerLimits,
+    block_count: u32,
+}
+
+impl Node {
+    pub fn new(limits: LedgerLimits) -> Self {
+        let (inner, written_rows) = Default::default();
+        let store = Arc::new(CrashingStore { inner, remaining_batches: 0.into(), written_rows });
+        let genesis = create_genesis();
+        let (dag, ledger) = open(&store, &genesis, limits);
+        let chain_id = genesis.compute_chain_id();
+        Self { store, chain_id, dag, ledger, checkpoint_height: 0, genesis, limits, block_count: 0 }
+    }
+
+    pub fn restart(&mut self) {
+        (self.dag, self.ledger) = open(&self.store, &self.genesis, self.limits);
+        self.update();
+    }
+
+    pub fn sign(&self, sender: u64, nonce: u64, action: Action) -> Transaction {
+        AccountKey::derive_test_key(sender).sign_transaction(&self.chain_id, nonce, action)
+    }
+
+    pub fn sign_transfer(
+        &self,
+        sender: u64,
+        nonce: u64,
+        recipient: u64,
+        amount: u64,
+    ) -> Transaction {
+        let (recipient, amount) = (get_address(recipient), Amount(amount));
+        self.sign(sender, nonce, Action::Transfer { recipient, amount, memo: String::new() })
+    }
+
+    pub fn create_resume(&self, key_index: u8, suspended_term: u64) -> Action {
+        let message = compute_resume_hash(&self.chain_id, suspended_term);
+        let proof = Box::new(get_signing_key(key_index).sign_message(&message.0));
+        Action::ResumeStake { public_key: get_public_key(key_index), suspended_term, proof }
+    }
+
+    /// Returns signatures on two checkpoints that differ only if `second_round` is not 0.
+    pub fn create_evidence(&self, key_index: u8, second_round: u32) -> Action {
+        let first =
+            Checkpoint { height: 1, ..Checkpoint::create_genesis(self.chain_id, Hash::ZERO) };
+        let second = Checkpoint { round: second_round, ..first.clone() };
+        let sign = |checkpoint: &Checkpoint| {
+            get_signing_key(key_index).sign_message(&checkpoint.compute_hash().0)
+        };
+        Action::SubmitEvidence(Box::new(DoubleSignEvidence {
+            public_key: get_public_key(key_index),
+            first_signature: sign(&first),
+            second_signature: sign(&second),
+            first,
+            second,
+        }))
+    }
+
+    pub fn submit(&mut self, transaction: &Transaction) -> Result<Admission, TransactionError> {
+        let transactions = std::slice::from_ref(transaction);
+        self.ledger.submit_transactions(transactions, Origin::Client).unwrap().remove(0)
+    }
+
+    pub fn update(&mut self) {
+        self.ledger.update_latest(&self.dag).unwrap();
+        self.dag.discard_dead_blocks(&[]).unwrap();
+    }
+
+    /// Stores a block without updating the latest state.
+    pub fn insert_block(
+        &mut self,
+        parent: Hash,
+        references: &[Hash],
+        body: &[Transaction],
+    ) -> Hash {
+        self.block_count += 1;
+        let header = Header {
+            version: FORMAT_VERSION,
+            parent_hash: parent,
+            height: self.dag.get_summary(&parent).unwrap().unwrap().header.height + 1,
+            references: references.to_vec(),
+            transactions_root: compute_transactions_root(body),
+            miner_tag: self.block_count,
+            timestamp_ms: 0,
+            nonce: 0,
+        };
+        let hash = header.compute_hash();
+        self.dag.insert_block(&Block { header, transactions: body.to_vec() }).unwrap().unwrap();
+        self.ledger.observe_body(body).unwrap();
+        hash
+    }
+
+    /// Adds `length` blocks to `parent`, of which the first holds `body`, and returns the last.
+    pub fn extend(&mut self, parent: Hash, length: usize, body: &[Transaction]) -> Hash {
+        let first = self.insert_block(parent, &[], body);
+        let last = (1..length).fold(first, |parent, _| self.insert_block(parent, &[], &[]));
+        self.update();
+        last
+    }
+
+    /// Mines one block as an honest miner, and returns its body.
+    pub fn mine(&mut self) -> Vec<Transaction> {
+        let template = self.dag.create_template().unwrap();
+        let body = self.ledger.select_transactions(&self.dag, &template).unwrap();
+        self.ledger.verify_body(&body).unwrap();
+        self.insert_block(template.parent.hash, &template.references, &body);
+        self.update();
+        body
+    }
+
+    /// Finalizes without updating the latest state.
+    pub fn finalize(&mut self, pivot: Hash, change: Option<&TermChange>) -> Option<StakeTable> {
+        self.checkpoint_height += 1;
+        let (height, mut batch) = (self.checkpoint_height, Batch::default());
+        let table = self.ledger.finalize(&self.dag, height, &pivot, change, &mut batch).unwrap();
+        self.dag.finalize(height, &pivot, None, &mut batch).unwrap();
+        self.store.write(batch).unwrap();
+        table
+    }
+
+    pub fn finalize_tip(&mut self) {
+        self.finalize(self.dag.get_tip().hash, None);
+        self.update();
+    }
+
+    /// Mines and finalizes a block that ends the term, and returns the keys of the stake table.
+    pub fn end_term(&mut self, seated: &[u8], absent: &[u8]) -> Vec<PublicKey> {
+        let get_keys = |indexes: &[u8]| indexes.iter().copied().map(get_public_key).collect();
+        let change = TermChange { seated_keys: get_keys(seated), absent_keys: get_keys(absent) };
+        self.mine();
+        let table = self.finalize(self.dag.get_tip().hash, Some(&change)).unwrap();
+        self.update();
+        table.entries.iter().map(|entry| entry.public_key).collect()
+    }
+
+    pub fn get_state(&self, transaction: &Transaction) -> Option<TransactionState> {
+        self.ledger.get_transaction(&transaction.get_hash()).unwrap().map(|(state, _)| state)
+    }
+
+    pub fn is_final(&self, transaction: &Transaction) -> bool {
+        matches!(self.get_state(transaction), Some(TransactionState::Final { .. }))
+    }
+
+    pub fn get_balance(&self, index: u64, view: StateView) -> u64 {
+        self.ledger.get_account(&get_address(index), view).unwrap().balance.0
+    }
+
+    pub fn count_rows(&self, table: Table) -> usize {
+        self.store.scan(table, &[], usize::MAX).unwrap().len()
+    }
+}
+
+fn open(store: &Arc<CrashingStore>, genesis: &Genesis, limits: LedgerLimits) -> (Dag, Ledger) {
+    store.remaining_batches.store(usize::MAX, Relaxed);
+    let chain_id = genesis.compute_chain_id();
+    let dag = Dag::open(store.clone(), chain_id, &genesis.parameters, Duration::ZERO).unwrap();
+    let (scheme, seated_keys) = (Arc::new(Bls::default()), [get_public_key(0)]);
+    let ledger =
+        Ledger::open_with_limits(store.clone(), scheme, genesis, chain_id, &seated_keys, limits);
+    (dag, ledger.unwrap())
+}
