@@ -1,16 +1,17 @@
 //! Accounts, stake and transactions as the RPC returns them.
 
 use pawl_certificate::{Address, Amount, Hash, PublicKey, Seats};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Copy)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]
 #[serde(rename_all = "snake_case")]
 pub enum StateSelector {
     Latest,
     Finalized,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AccountInfo {
     pub balance: Amount,
     pub nonce: u64,
@@ -21,7 +22,7 @@ pub struct AccountInfo {
     pub stakes: Vec<StakeInfo>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct StakeInfo {
     pub public_key: PublicKey,
     pub owner: Address,
@@ -34,7 +35,7 @@ pub struct StakeInfo {
     pub release_term: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Copy)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]
 #[serde(rename_all = "snake_case")]
 pub enum TransactionStatus {
     Pending,
@@ -43,7 +44,7 @@ pub enum TransactionStatus {
     Failed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TransactionInfo {
     pub transaction_hash: Hash,
     pub status: TransactionStatus,
@@ -54,7 +55,7 @@ pub struct TransactionInfo {
 }
 
 /// A transfer that is not final and must not be credited. Its fields differ from a deposit's on purpose.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct UnfinalizedTransfer {
     pub transaction_hash: Hash,
     pub status: TransactionStatus,
@@ -64,13 +65,13 @@ pub struct UnfinalizedTransfer {
 }
 
 /// A transaction that the node has stored durably and will relay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SentTransaction {
     pub transaction_hash: Hash,
 }
 
 /// The outcome of one entry of `pawl_sendTransactions`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SendOutcome {
     pub transaction_hash: Hash,
     /// Null if the transaction was accepted.

@@ -1,6 +1,9 @@
 //! Blocks as the RPC returns them.
 
+use std::borrow::Cow;
+
 use pawl_certificate::{Hash, Header};
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value;
 
@@ -11,6 +14,20 @@ pub enum BlockSelector {
     PivotHeight(u64),
     Latest,
     Finalized,
+}
+
+impl JsonSchema for BlockSelector {
+    fn schema_name() -> Cow<'static, str> {
+        "BlockSelector".into()
+    }
+
+    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
+        json_schema!({ "oneOf": [
+            generator.subschema_for::<Hash>(),
+            { "description": "A pivot height.", "type": "integer", "minimum": 0 },
+            { "enum": ["latest", "finalized"] },
+        ]})
+    }
 }
 
 impl Serialize for BlockSelector {
@@ -37,7 +54,7 @@ impl<'de> Deserialize<'de> for BlockSelector {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct BlockInfo {
     pub hash: Hash,
     #[serde(flatten)]
@@ -50,7 +67,7 @@ pub struct BlockInfo {
 }
 
 /// An announced chain that does not pass through the checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RefusedFork {
     pub tip_hash: Hash,
     pub tip_height: u64,
@@ -60,7 +77,7 @@ pub struct RefusedFork {
 }
 
 /// The result of `pawl_getDag`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DagView {
     /// The epochs of the requested pivot heights, in ledger order.
     pub blocks: Vec<BlockInfo>,

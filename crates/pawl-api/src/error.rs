@@ -1,5 +1,6 @@
 //! The errors that a node returns.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Cursor;
@@ -29,7 +30,7 @@ pub enum ErrorCode {
 }
 
 /// A JSON-RPC error object.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[error("{message} (code {code})")]
 pub struct RpcError {
     pub code: i32,
@@ -39,7 +40,7 @@ pub struct RpcError {
 }
 
 /// The `data` of an error with code 1006.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ErrorData {
     pub next_cursor: Cursor,
 }

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Certificate, CommitteeRecord, Hash, Receipt, encode};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::FinalityState;
@@ -9,7 +10,7 @@ use crate::FinalityState;
 const CURSOR_VERSION: u8 = 1;
 
 /// A final transfer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Deposit {
     #[serde(flatten)]
     pub receipt: Receipt,
@@ -20,7 +21,16 @@ pub struct Deposit {
 
 /// A position in the final ledger, valid on every node of its chain. An opaque string in JSON.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    JsonSchema,
 )]
 #[serde(into = "String", try_from = "String")]
 pub struct Cursor {
@@ -63,7 +73,7 @@ impl TryFrom<String> for Cursor {
 }
 
 /// Final transfers in ledger order. Empty only if the node is caught up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DepositPage {
     pub deposits: Vec<Deposit>,
     pub next_cursor: Cursor,
@@ -73,7 +83,7 @@ pub struct DepositPage {
 }
 
 /// A certificate and the receipts under its `receipts_root`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CheckpointEntry {
     pub certificate: Certificate,
     /// All of them, unless they alone exceed a page; `pawl_getReceipts` returns the rest.
@@ -81,7 +91,7 @@ pub struct CheckpointEntry {
 }
 
 /// Consecutive final checkpoints of one term. Empty only if the node is caught up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CheckpointPage {
     pub checkpoints: Vec<CheckpointEntry>,
     /// The committee of that term, if it was requested and `checkpoints` is not empty.
@@ -92,7 +102,7 @@ pub struct CheckpointPage {
 }
 
 /// Two valid certificates that cannot both be on one chain.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ConflictEvidence {
     /// The node's certificate, at the height of `other` or the height before.
     pub own: Certificate,

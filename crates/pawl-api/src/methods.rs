@@ -5,15 +5,16 @@ use pawl_certificate::{
     Address, Certificate, CommitteeRecord, DepositProof, Hash, Header, PublicKey, Receipt,
     StakeTable,
 };
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::*;
 
 /// The named parameters of one method.
-pub trait Method: Serialize + DeserializeOwned + Send + 'static {
+pub trait Method: JsonSchema + Serialize + DeserializeOwned + Send + 'static {
     const NAME: &'static str;
     /// The result; for a subscription, the content of each notification.
-    type Output: Serialize + DeserializeOwned + Clone + Send + 'static;
+    type Output: JsonSchema + Serialize + DeserializeOwned + Clone + Send + 'static;
 }
 
 /// A method that sends notifications over WebSocket.
@@ -27,7 +28,7 @@ pub const NOTIFICATION_NAME: &str = "pawl_subscription";
 macro_rules! define_methods {
     ($($(#[$documentation:meta])* $name:literal $type:ident $fields:tt -> $output:ty;)*) => {$(
         $(#[$documentation])*
-        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
         #[serde(deny_unknown_fields)]
         pub struct $type $fields
 

@@ -1,9 +1,10 @@
 //! The result of `pawl_getStatus`.
 
 use pawl_certificate::{Hash, PublicKey, Seats};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Copy)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]
 #[serde(rename_all = "snake_case")]
 pub enum FinalityState {
     /// The node may be behind the network.
@@ -17,7 +18,7 @@ pub enum FinalityState {
     Conflict,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub finality: FinalityState,
     pub reason: String,
@@ -44,7 +45,7 @@ pub struct Status {
     pub signer: Option<SignerStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Copy)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]
 #[serde(rename_all = "snake_case")]
 pub enum SignerState {
     Starting,
@@ -54,7 +55,7 @@ pub enum SignerState {
     Failed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SignerStatus {
     pub public_key: PublicKey,
     pub state: SignerState,

@@ -14,6 +14,7 @@ use crate::{
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Certificate {
     pub checkpoint: Checkpoint,
     pub checkpoint_hash: Hash,

@@ -22,6 +22,7 @@ pub fn compute_quorum(total: Seats) -> Seats {
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Member {
     pub public_key: PublicKey,
     pub seats: Seats,
@@ -31,6 +32,7 @@ pub struct Member {
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct CommitteeRecord {
     pub version: u16,
     pub chain_id: Hash,

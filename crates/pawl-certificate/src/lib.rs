@@ -11,6 +11,8 @@ mod error;
 mod header;
 pub mod merkle;
 mod receipt;
+#[cfg(feature = "schema")]
+mod schema;
 mod signer_set;
 mod stake;
 

@@ -14,6 +14,7 @@ pub const MAX_MEMO_BYTES: usize = 128;
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Receipt {
     pub transaction_hash: Hash,
     pub sender: Address,
@@ -35,6 +36,7 @@ pub fn compute_receipts_root(receipts: &[Receipt]) -> Hash {
 
 /// Shows an outsider that a transfer is final.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct DepositProof {
     pub receipt: Receipt,
     /// Position of the receipt among those of its checkpoint.

@@ -11,6 +11,7 @@ use crate::{
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct StakeEntry {
     pub public_key: PublicKey,
     pub amount: Amount,
@@ -29,6 +30,7 @@ pub struct StakeEntry {
     Deserialize,
     Default,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct StakeTable {
     pub entries: Vec<StakeEntry>,
 }

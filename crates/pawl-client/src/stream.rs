@@ -227,19 +227,27 @@ impl DepositStream {
         self.entries.clear();
     }
 
-    /// Polls idle nodes in rotation, so that no set of slow nodes can hold the stream back for long.
-    /// Returns when to call it again.
+    /// Polls the node that delivered last, and the others in rotation, so that no set of slow nodes
+    /// can hold the stream back for long. Returns when to call it again.
     fn start_polls(&mut self) -> Instant {
         let now = Instant::now();
-        let is_timely = |node: &&Node| matches!(node.state, PollState::Running { start_time } if now < start_time + POLL_OVERDUE_AGE);
+        let is_timely = |node: &&Node| match node.state {
+            PollState::Running { start_time } => now < start_time + POLL_OVERDUE_AGE,
+            PollState::Idle { .. } => false,
+        };
         let mut poll_count = self.nodes.iter().filter(is_timely).count();
         let (first_index, node_count) = (self.next_node_index, self.nodes.len());
-        for index in (first_index..node_count).chain(0..first_index) {
+        for index in
+            [self.source_index].into_iter().chain(first_index..node_count).chain(0..first_index)
+        {
             if poll_count < CONCURRENT_POLL_COUNT
-                && matches!(self.nodes[index].state, PollState::Idle { next_poll_time } if next_poll_time <= now)
+                && let PollState::Idle { next_poll_time } = self.nodes[index].state
+                && next_poll_time <= now
             {
                 self.start_poll(index);
-                self.next_node_index = (index + 1) % node_count;
+                if index != self.source_index {
+                    self.next_node_index = (index + 1) % node_count;
+                }
                 poll_count += 1;
             }
         }
@@ -277,8 +285,8 @@ impl DepositStream {
         let is_delivered =
             |entry: &CheckpointEntry| entry.certificate.checkpoint.height <= delivered_height;
         self.entries = page.checkpoints.into_iter().skip_while(is_delivered).collect();
-        self.source_index = node_index;
         if !self.entries.is_empty() {
+            self.source_index = node_index;
             node.state = PollState::Idle { next_poll_time: start_time };
         }
         if let Some(Ok(committee)) = page.committee.map(Committee::new)

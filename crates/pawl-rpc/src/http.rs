@@ -1,10 +1,14 @@
 //! Connections, and the routes that are not JSON-RPC.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 
 use http::{Method, StatusCode, header};
 use jsonrpsee::{
-    core::BoxError,
+    core::{BoxError, middleware::RpcServiceBuilder},
     server::{
         BatchRequestConfig, HttpRequest, HttpResponse, PingConfig, Server, ServerConfig, serve,
         stop_channel, ws::is_upgrade_request,
@@ -12,16 +16,20 @@ use jsonrpsee::{
 };
 use pawl_api::{FinalityState, RpcError, Status, limits::*};
 use serde_json::json;
-use tokio::{net::TcpListener, task::JoinSet};
+use tokio::{
+    net::TcpListener,
+    task::{self, JoinSet},
+};
 use tower::Service;
 
-use crate::{engine_handle::EngineHandle, methods::create_methods};
+use crate::{engine_handle::EngineHandle, methods::create_methods, send_batch::SendBatchService};
 
 /// Unsent messages, and running calls, per WebSocket connection.
 const MAX_BUFFERED_MESSAGES: u32 = 32;
 /// A WebSocket peer that stays silent, without even a pong, for two intervals is disconnected.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const NO_PANIC: &str = "no code panics while it holds a request time";
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) async fn accept_connections(
@@ -39,11 +47,13 @@ pub(crate) async fn accept_connections(
         .set_message_buffer_capacity(MAX_BUFFERED_MESSAGES)
         .enable_ws_ping(ping)
         .build();
-    let builder = Server::builder().set_config(config).to_service_builder();
+    let middleware = RpcServiceBuilder::new().layer_fn(SendBatchService);
+    let builder =
+        Server::builder().set_config(config).set_rpc_middleware(middleware).to_service_builder();
     let methods = create_methods(handle.clone());
     // Dropping `_server_handle` with this task closes the WebSocket connections.
     let (stop_handle, _server_handle) = stop_channel();
-    let mut connections = JoinSet::new();
+    let mut connections = Connections::new(max_connections as usize);
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -53,13 +63,14 @@ pub(crate) async fn accept_connections(
                 continue;
             }
         };
-        while connections.try_join_next().is_some() {}
-        if connections.len() >= max_connections as usize || stream.set_nodelay(true).is_err() {
-            continue;
-        }
+        // Fails only if the client has already gone.
+        drop(stream.set_nodelay(true));
+        let last_request_time = Arc::new(Mutex::new(Instant::now()));
+        let request_time = last_request_time.clone();
         let rpc_service = builder.clone().build(methods.clone(), stop_handle.clone());
         let handle = handle.clone();
         let service = tower::service_fn(move |request: HttpRequest<_>| {
+            *request_time.lock().expect(NO_PANIC) = Instant::now();
             let (mut rpc_service, handle) = (rpc_service.clone(), handle.clone());
             async move {
                 let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
@@ -80,7 +91,42 @@ pub(crate) async fn accept_connections(
                 }
             }
         });
-        connections.spawn(async move { drop(serve(stream, service).await) });
+        connections.add_connection(last_request_time, serve(stream, service));
+    }
+}
+
+/// The open HTTP connections. Dropping it closes them.
+struct Connections {
+    limit: usize,
+    tasks: JoinSet<()>,
+    last_request_times: HashMap<task::Id, (Arc<Mutex<Instant>>, task::AbortHandle)>,
+}
+
+impl Connections {
+    fn new(limit: usize) -> Self {
+        Self { limit, tasks: JoinSet::new(), last_request_times: HashMap::new() }
+    }
+
+    /// At the limit, closes the least recently used connection, so that idle ones lock nobody out.
+    fn add_connection(
+        &mut self,
+        last_request_time: Arc<Mutex<Instant>>,
+        connection: impl Future + Send + 'static,
+    ) {
+        while let Some(result) = self.tasks.try_join_next_with_id() {
+            self.last_request_times.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+        }
+        if self.last_request_times.len() >= self.limit
+            && let Some((_, task)) = self
+                .last_request_times
+                .values()
+                .min_by_key(|(time, _)| *time.lock().expect(NO_PANIC))
+        {
+            task.abort();
+            self.last_request_times.remove(&task.id());
+        }
+        let task = self.tasks.spawn(async move { drop(connection.await) });
+        self.last_request_times.insert(task.id(), (last_request_time, task));
     }
 }
 

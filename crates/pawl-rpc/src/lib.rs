@@ -20,6 +20,8 @@ mod engine_handle;
 mod feed;
 mod http;
 mod methods;
+mod openrpc;
+mod send_batch;
 mod server;
 
 pub use server::{RpcConfig, RpcServer};

@@ -18,12 +18,13 @@ use crate::{
     answers,
     engine_handle::{EngineHandle, QueryResult},
     feed,
+    openrpc::{DescribeMethod, create_document, describe_method, describe_subscription},
 };
 
 const UNIQUE_NAMES: &str = "each method is registered once";
 
 pub(crate) fn create_methods(handle: Arc<EngineHandle>) -> Methods {
-    let mut registry = Registry { module: RpcModule::from_arc(handle) };
+    let mut registry = Registry { module: RpcModule::from_arc(handle), descriptions: Vec::new() };
     registry.add_query(|queries, _: GetStatus| Ok(queries.status.clone()));
     registry.add_query(answers::get_block);
     registry.add_query(answers::get_headers);
@@ -45,11 +46,16 @@ pub(crate) fn create_methods(handle: Arc<EngineHandle>) -> Methods {
     registry.add_method(send_transactions);
     registry.add_subscription(feed::send_deposits);
     registry.add_subscription(feed::send_certificates);
-    registry.module.into()
+    let Registry { mut module, descriptions } = registry;
+    module
+        .register_method("rpc.discover", move |_, _, _| create_document(&descriptions))
+        .expect(UNIQUE_NAMES);
+    module.into()
 }
 
 struct Registry {
     module: RpcModule<EngineHandle>,
+    descriptions: Vec<DescribeMethod>,
 }
 
 impl Registry {
@@ -68,6 +74,7 @@ impl Registry {
             let parameters = parse_parameters(&parameters).map_err(convert_error)?;
             answer(handle, parameters).await.map_err(convert_error)
         };
+        self.descriptions.push(describe_method::<M>);
         self.module.register_async_method(M::NAME, callback).expect(UNIQUE_NAMES);
     }
 
@@ -81,6 +88,7 @@ impl Registry {
                 Err(error) => reject_subscription(pending, error).await,
             }
         };
+        self.descriptions.push(describe_subscription::<M>);
         self.module
             .register_subscription(M::NAME, NOTIFICATION_NAME, M::UNSUBSCRIBE_NAME, callback)
             .expect(UNIQUE_NAMES);
