@@ -19,6 +19,8 @@ mod schedule;
 mod shares;
 mod startup;
 mod step;
+#[cfg(test)]
+mod tests;
 mod validate;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};

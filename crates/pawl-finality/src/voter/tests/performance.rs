@@ -1,0 +1,76 @@
+//! Measurements with 300 voters, in simulated time:
+//! `cargo test --release -p pawl-finality --lib measure_ -- --ignored --nocapture`.
+
+use std::time::Duration;
+
+use super::{agreement::corrupt_third, fixtures::*, network::Network};
+
+/// Runs for `duration` after start-up, prints one row, and returns the mean wait.
+fn print_measurement(name: &str, mut network: Network, duration: Duration) -> Duration {
+    network.run_for(to_millis(999));
+    network.statistics = Default::default();
+    network.run_for(duration);
+    let (statistics, height) = (&network.statistics, network.get_height() as usize);
+    let mean_wait = statistics.waits.iter().sum::<Duration>() / statistics.waits.len() as u32;
+    let signer_heights = height * (network.nodes.len() - network.stopped.len());
+    let write_count: usize =
+        network.nodes.iter().map(|node| node.guard.lock_disk().write_count).sum();
+    println!(
+        "{name}: {height} checkpoints; wait mean {mean_wait:.2?}, p99 {:.2?}, max {:.2?}; per signer \
+         and checkpoint {:.1} messages, {:.2} guard syncs, {:.1} timers, {:.2?} CPU",
+        network.get_wait(99),
+        network.get_wait(100),
+        statistics.message_count as f64 / signer_heights as f64,
+        write_count as f64 / signer_heights as f64,
+        statistics.timer_count as f64 / signer_heights as f64,
+        statistics.node_time / signer_heights as u32,
+    );
+    mean_wait
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_calm() {
+    for seed in 1..=3 {
+        let mean_wait =
+            print_measurement("calm", Network::with_equal_seats(300, seed), to_seconds(600));
+        assert!(mean_wait <= to_millis(900));
+    }
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_real_signatures() {
+    let network = Network::new(Signers::with_bls(&[1; 300], 3600), 1);
+    print_measurement("calm, BLS", network, to_seconds(15));
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_dead_third() {
+    let mut network = Network::with_equal_seats(300, 1);
+    network.stop_nodes(1..100);
+    print_measurement("99 seats dead", network, to_seconds(600));
+    let mut network = Network::with_equal_seats(300, 1);
+    network.partitioned = (1..100).collect();
+    print_measurement("99 seats silent, links up", network, to_seconds(300));
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_malicious_third() {
+    let mut network = Network::with_equal_seats(300, 1);
+    corrupt_third(&mut network);
+    print_measurement("99 seats malicious", network, to_seconds(600));
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_lag() {
+    for (name, jitter) in [("gossip lag", 0), ("gossip and vote lag", 5)] {
+        let mut network = Network::with_equal_seats(300, 1);
+        network.add_gossip_lag(to_seconds(5));
+        network.jitter = to_seconds(jitter);
+        print_measurement(name, network, to_seconds(300));
+    }
+}

@@ -1,0 +1,118 @@
+//! A work chain whose blocks are a branch number and a height.
+
+use std::time::Duration;
+
+use pawl_certificate::{BlockId, Hash, hash_value};
+use pawl_store::StoreResult;
+
+use crate::{BlockState, Execution, WorkChain};
+
+/// The branch of blocks that no node holds.
+pub const UNKNOWN_BRANCH: u8 = u8::MAX;
+
+#[derive(Clone, Debug, Default)]
+pub struct ToyChain {
+    pub now: Duration,
+    /// When the pivot block at height `index + 1` becomes eligible, in ascending order.
+    pub eligible_times: Vec<Duration>,
+    pub final_height: u64,
+    /// The branch of the pivot chain. All branches share the blocks up to `fork_height`.
+    pub branch: u8,
+    pub fork_height: u64,
+    pub max_block_count: Option<u64>,
+    /// The height of a block that is overdue until it is final.
+    pub overdue_height: Option<u64>,
+    pub durable_count: usize,
+}
+
+pub fn create_block(branch: u8, height: u64) -> BlockId {
+    let mut hash = Hash([branch; 32]);
+    hash.0[..8].copy_from_slice(&height.to_be_bytes());
+    BlockId { height, hash }
+}
+
+fn parse_block(hash: &Hash) -> (u8, u64) {
+    (hash.0[8], u64::from_be_bytes(*hash.0.first_chunk().unwrap()))
+}
+
+impl ToyChain {
+    fn get_block(&self, branch: u8, height: u64) -> BlockId {
+        create_block(if height <= self.fork_height { 0 } else { branch }, height)
+    }
+
+    fn count_eligible(&self) -> usize {
+        self.eligible_times.partition_point(|time| *time <= self.now)
+    }
+
+    /// Panics like a real chain fails, if the voter breaks a precondition of [`WorkChain`].
+    fn parse_live_block(&self, hash: &Hash) -> (u8, u64) {
+        assert!(
+            matches!(self.get_block_state(hash), Ok(BlockState::Live { .. })),
+            "{hash} is not live"
+        );
+        parse_block(hash)
+    }
+}
+
+impl WorkChain for ToyChain {
+    fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState> {
+        let (branch, height) = parse_block(hash);
+        let is_held = branch != UNKNOWN_BRANCH
+            && height <= self.eligible_times.len() as u64
+            && self.get_block(branch, height).hash == *hash;
+        Ok(if !is_held {
+            BlockState::Missing
+        } else if height <= self.final_height {
+            BlockState::NotLive
+        } else if self.get_block(self.branch, height).hash == *hash {
+            let remaining_delay = self.eligible_times[height as usize - 1].saturating_sub(self.now);
+            BlockState::Live { height, remaining_delay }
+        } else {
+            BlockState::Live { height, remaining_delay: Duration::from_secs(180) }
+        })
+    }
+
+    fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
+        let height = self.count_eligible() as u64;
+        Ok((height > self.final_height).then(|| self.get_block(self.branch, height)))
+    }
+
+    fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>> {
+        Ok(self.eligible_times.get(self.count_eligible()).map(|time| *time - self.now))
+    }
+
+    fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>> {
+        let (branch, own_height) = self.parse_live_block(hash);
+        Ok((height <= own_height).then(|| self.get_block(branch, height).hash))
+    }
+
+    fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>> {
+        let (branch, height) = self.parse_live_block(hash);
+        let max_height = self.max_block_count.map_or(height, |count| self.final_height + count);
+        Ok(Some(self.get_block(branch, height.min(max_height))))
+    }
+
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<Execution> {
+        let block_count = (self.parse_live_block(pivot).1 - self.final_height) as u32;
+        Ok(Execution { block_count, receipt_count: 1, receipts_root: hash_value("toy", pivot) })
+    }
+
+    fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
+        assert_ne!(self.get_block_state(hash)?, BlockState::Missing);
+        Ok(parse_block(hash).1 <= self.parse_live_block(pivot).1)
+    }
+
+    fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>> {
+        let height = self.overdue_height.filter(|height| *height > self.parse_live_block(pivot).1);
+        Ok(height.map(|height| create_block(0, height).hash))
+    }
+
+    fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool> {
+        Ok(self.select_required_block(pivot)? == Some(*required))
+    }
+
+    fn make_durable(&mut self, _: Option<Hash>) -> StoreResult<()> {
+        self.durable_count += 1;
+        Ok(())
+    }
+}
