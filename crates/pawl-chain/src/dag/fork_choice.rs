@@ -17,7 +17,7 @@ use super::{
 };
 
 /// Rule W9. Interval after a deep reorg, per block of the two subtrees, before the next one.
-const REORG_INTERVAL_NS_PER_BLOCK: u64 = 250_000;
+const REORG_INTERVAL_NS_PER_BLOCK: u64 = 1_000_000;
 
 /// Rule W7. The greater rank wins: the heavier subtree, then the smaller hash.
 type Rank = (u64, Reverse<Hash>);
