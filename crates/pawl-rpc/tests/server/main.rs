@@ -1,0 +1,6 @@
+//! The server on a loopback port, with a real engine whose blocks and certificates the test supplies.
+
+mod feed;
+mod node;
+mod queries;
+mod transport;

@@ -1,0 +1,241 @@
+//! An engine with a stopped clock, a server, and one scripted peer that holds all stake.
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use pawl_certificate::*;
+use pawl_chain::*;
+use pawl_client::Client;
+use pawl_engine::*;
+use pawl_rpc::{RpcConfig, RpcServer};
+use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
+use pawl_store::{Batch, Entry, MemoryStore, Store, StoreResult, Table};
+use tokio::{sync::Notify, task::JoinSet};
+
+pub const TERM_LENGTH: u64 = 4;
+const NOW: Duration = Duration::ZERO;
+const PEER: ConnectionId = ConnectionId(1);
+
+struct CountingStore(Box<dyn Store>, Arc<AtomicUsize>);
+
+impl Store for CountingStore {
+    fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        self.0.get(table, key)
+    }
+
+    fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
+        self.0.scan(table, start, limit)
+    }
+
+    fn write(&self, batch: Batch) -> StoreResult<()> {
+        self.0.write(batch)
+    }
+
+    fn sync(&self) -> StoreResult<()> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.sync()
+    }
+}
+
+pub struct TestNode {
+    pub client: Client,
+    pub address: SocketAddr,
+    pub chain_id: Hash,
+    pub sync_count: Arc<AtomicUsize>,
+    engine: Arc<Mutex<Engine>>,
+    has_outputs: Arc<Notify>,
+    _event_loop: JoinSet<()>,
+}
+
+pub fn get_signing_key() -> BlsSecretKey {
+    BlsSecretKey::from_seed(&[7; 32])
+}
+
+pub fn get_sender() -> AccountKey {
+    AccountKey::derive_test_key(0)
+}
+
+/// Returns the receipt of the transfer `transaction`.
+pub fn create_receipt(transaction: &Transaction) -> Receipt {
+    let TransactionBody { sender, action, .. } = transaction.get_body().clone();
+    let Action::Transfer { recipient, amount, memo } = action else { panic!("not a transfer") };
+    Receipt { transaction_hash: transaction.get_hash(), sender, recipient, amount, memo }
+}
+
+impl TestNode {
+    pub async fn start() -> Self {
+        let node = Self::start_without_peer("test", Box::new(MemoryStore::default()), 512).await;
+        node.connect_peer();
+        node
+    }
+
+    /// Starts a node that reports `syncing` until [`Self::connect_peer`].
+    pub async fn start_without_peer(
+        name: &str,
+        store: Box<dyn Store>,
+        max_connections: u32,
+    ) -> Self {
+        let owner = get_sender().get_address();
+        let registration = create_registration(&get_signing_key(), &owner);
+        let genesis = Genesis {
+            version: FORMAT_VERSION,
+            name: name.into(),
+            parameters: Parameters {
+                difficulty: 1,
+                term_length: TERM_LENGTH,
+                ..Parameters::default()
+            },
+            accounts: vec![GenesisAccount { address: owner, balance: Amount(1 << 60) }],
+            stakes: vec![GenesisStake { owner, amount: Amount(1_000_000), registration }],
+        };
+        let (listen_address, sync_count) =
+            (([127, 0, 0, 1], 0).into(), Arc::<AtomicUsize>::default());
+        let store = Arc::new(CountingStore(store, sync_count.clone()));
+        let resources = Resources { store, scheme: Arc::new(Bls::default()), signer: None };
+        let config = EngineConfig::new(NodeId([0; 32]), listen_address, [0; 32]);
+        let engine = Arc::new(Mutex::new(Engine::open(config, &genesis, resources, NOW).unwrap()));
+        let server =
+            RpcServer::start(&RpcConfig { listen_address, max_connections }).await.unwrap();
+        let (address, has_outputs) = (server.get_local_address(), Arc::<Notify>::default());
+        let mut event_loop = JoinSet::new();
+        event_loop.spawn(run_event_loop(server, engine.clone(), has_outputs.clone()));
+        let client = Client::new(&format!("http://{address}")).unwrap();
+        let chain_id = genesis.compute_chain_id();
+        Self { client, address, chain_id, sync_count, engine, has_outputs, _event_loop: event_loop }
+    }
+
+    fn handle_input(&self, input: Input) {
+        let mut engine = self.engine.lock().unwrap();
+        engine.handle_input(NOW, input).unwrap();
+        engine.handle_input(NOW, Input::Timer).unwrap();
+        self.has_outputs.notify_one();
+    }
+
+    pub fn connect_peer(&self) {
+        let (connection, node_id, address) = (PEER, NodeId([1; 32]), ([127, 0, 0, 1], 1).into());
+        self.handle_input(Input::Connected { connection, node_id, address, is_outbound: false });
+        let tip = BlockId { height: 0, hash: self.chain_id };
+        let hello = Hello {
+            wire_version: WIRE_VERSION,
+            chain_id: self.chain_id,
+            advertised_address: address,
+            is_relay: true,
+            address_record: None,
+            instance_id: 1,
+            status: PeerStatus {
+                checkpoint_height: 0,
+                checkpoint_hash: Hash::ZERO,
+                tip,
+                address_digest: 0,
+            },
+        };
+        self.handle_input(Input::Received {
+            connection,
+            messages: vec![Message::Hello(Box::new(hello))],
+        });
+    }
+
+    pub fn disconnect_peer(&self) {
+        self.handle_input(Input::Disconnected { connection: PEER });
+    }
+
+    /// Returns a transfer of `nonce + 1` units to the address whose bytes are all `recipient`.
+    pub fn create_transfer(&self, nonce: u64, recipient: u8) -> Transaction {
+        let (recipient, amount) = (Address([recipient; 32]), Amount(nonce + 1));
+        let action = Action::Transfer { recipient, amount, memo: format!("memo {nonce}") };
+        get_sender().sign_transaction(&self.chain_id, nonce, action)
+    }
+
+    /// Extends the pivot chain by one block, and returns its hash.
+    pub fn mine_block(&self, transactions: &[Transaction]) -> Hash {
+        let mut engine = self.engine.lock().unwrap();
+        let parent = engine.get_dag().get_tip();
+        let header = Header {
+            version: FORMAT_VERSION,
+            parent_hash: parent.hash,
+            height: parent.height + 1,
+            references: Vec::new(),
+            transactions_root: compute_transactions_root(transactions),
+            miner_tag: 0,
+            timestamp_ms: 0,
+            nonce: 0,
+        };
+        let hash = header.compute_hash();
+        engine.submit_block(NOW, &Block { header, transactions: transactions.to_vec() }).unwrap();
+        hash
+    }
+
+    /// Returns the next checkpoint, at the tip, given all `transactions` above the last one.
+    pub fn create_checkpoint(&self, transactions: &[Transaction]) -> Checkpoint {
+        let engine = self.engine.lock().unwrap();
+        let (context, tip) = (engine.get_election().get_context(), engine.get_dag().get_tip());
+        let (parent, key) = (&context.parent, get_signing_key());
+        let receipts: Vec<_> = transactions.iter().map(create_receipt).collect();
+        let participation = Participation {
+            height: parent.height,
+            signers: [0].into_iter().collect(),
+            signature: key.sign_message(&context.parent_hash.0),
+        };
+        Checkpoint {
+            height: parent.height + 1,
+            parent_hash: context.parent_hash,
+            pivot_hash: tip.hash,
+            pivot_height: tip.height,
+            block_count: (tip.height - parent.pivot_height) as u32,
+            receipt_count: receipts.len() as u32,
+            receipts_root: compute_receipts_root(&receipts),
+            committee_hash: context.committee.get_hash(),
+            next_committee_hash: context.next_committee_hash,
+            participation: context.committee.covers_height(parent.height).then_some(participation),
+            ..parent.clone()
+        }
+    }
+
+    pub fn certify_checkpoint(&self, checkpoint: Checkpoint) -> Certificate {
+        let checkpoint_hash = checkpoint.compute_hash();
+        let signature = get_signing_key().sign_message(&checkpoint_hash.0);
+        let certificate = Certificate {
+            checkpoint,
+            checkpoint_hash,
+            signers: [0].into_iter().collect(),
+            signature,
+        };
+        let messages = vec![Message::Certificate(certificate.clone().into())];
+        self.handle_input(Input::Received { connection: PEER, messages });
+        certificate
+    }
+
+    /// Mines `transactions` and finalizes them in one checkpoint.
+    pub fn finalize_transactions(&self, transactions: &[Transaction]) -> Certificate {
+        self.mine_block(transactions);
+        self.certify_checkpoint(self.create_checkpoint(transactions))
+    }
+}
+
+async fn run_event_loop(
+    mut server: RpcServer,
+    engine: Arc<Mutex<Engine>>,
+    has_outputs: Arc<Notify>,
+) {
+    loop {
+        tokio::select! {
+            () = server.wait_for_requests() => {}
+            () = has_outputs.notified() => {}
+        }
+        let mut engine = engine.lock().unwrap();
+        let render_metrics =
+            |status: &pawl_api::Status| format!("height {}\n", status.checkpoint_height);
+        server.serve_requests(&mut engine, NOW, render_metrics).unwrap();
+        while let Some(output) = engine.poll_output() {
+            if let Output::Event(event) = output {
+                server.handle_event(&event);
+            }
+        }
+    }
+}

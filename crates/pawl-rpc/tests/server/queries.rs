@@ -1,0 +1,139 @@
+//! What the node reports as final, and what it says when it cannot tell.
+
+use pawl_api::{methods::*, *};
+use pawl_certificate::*;
+use pawl_client::ClientError;
+
+use crate::node::{TERM_LENGTH, TestNode, create_receipt, get_sender};
+
+#[track_caller]
+fn assert_code<T: std::fmt::Debug>(result: Result<T, ClientError>, code: ErrorCode) {
+    assert!(result.as_ref().is_err_and(|error| error.has_code(code)), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_transfer_is_pending_then_mined_then_final_with_a_proof() {
+    let node = TestNode::start().await;
+    let (client, transfers) = (&node.client, [node.create_transfer(0, 1)]);
+    let (hash, recipient) = (transfers[0].get_hash(), Address([1; 32]));
+    let get_unfinalized =
+        || client.call(GetUnfinalizedTransfers { address: recipient, limit: None });
+    let get_balance = async |block| client.get_account(recipient, block).await.unwrap().balance.0;
+    assert_code(client.get_transaction(hash).await, ErrorCode::NotFound);
+
+    assert_eq!(client.send_transaction(&transfers[0]).await.unwrap(), hash);
+    assert_eq!(client.get_transaction(hash).await.unwrap().status, TransactionStatus::Pending);
+    assert_eq!(get_unfinalized().await.unwrap()[0].status, TransactionStatus::Pending);
+    let sender =
+        client.get_account(get_sender().get_address(), StateSelector::Finalized).await.unwrap();
+    assert_eq!((sender.nonce, sender.next_nonce, sender.stakes[0].seats), (0, 1, 300));
+
+    let block_hash = node.mine_block(&transfers);
+    assert_eq!(client.get_transaction(hash).await.unwrap().block_hash, Some(block_hash));
+    assert_eq!(get_unfinalized().await.unwrap()[0].status, TransactionStatus::Mined);
+    assert_eq!(
+        (get_balance(StateSelector::Latest).await, get_balance(StateSelector::Finalized).await),
+        (1, 0)
+    );
+    assert!(!client.get_block(BlockSelector::Latest).await.unwrap().is_final);
+    assert_code(client.get_deposit_proof(hash).await, ErrorCode::NotFinal);
+    assert_code(client.call(GetHeaders { height: 1, limit: None }).await, ErrorCode::NotFinal);
+
+    node.certify_checkpoint(node.create_checkpoint(&transfers));
+    assert_eq!(client.get_transaction(hash).await.unwrap().checkpoint_height, Some(1));
+    assert_eq!(
+        (get_unfinalized().await.unwrap().len(), get_balance(StateSelector::Finalized).await),
+        (0, 1)
+    );
+    let block = client.get_block(BlockSelector::Finalized).await.unwrap();
+    assert!(block.is_final && block.hash == block_hash);
+    let proof = client.get_deposit_proof(hash).await.unwrap();
+    let committee = Committee::new(client.get_committee(1).await.unwrap()).unwrap();
+    proof.verify(&Bls::default(), &committee).unwrap();
+    assert_eq!(proof.receipt, create_receipt(&transfers[0]));
+}
+
+#[tokio::test]
+async fn a_certificate_whose_block_is_missing_is_not_reported() {
+    let node = TestNode::start().await;
+    let first = node.finalize_transactions(&[]);
+    node.certify_checkpoint(Checkpoint {
+        pivot_hash: Hash([9; 32]),
+        pivot_height: 2,
+        ..node.create_checkpoint(&[])
+    });
+    let (client, status) = (&node.client, node.client.get_status().await.unwrap());
+    assert_eq!((status.checkpoint_height, status.certified_height), (1, 2));
+    assert_code(client.get_certificate(2).await, ErrorCode::NotFinal);
+    assert_code(client.get_committee(TERM_LENGTH + 1).await, ErrorCode::NotFinal);
+    assert_eq!(client.call(GetCertificates { height: 1, limit: None }).await.unwrap(), [first]);
+    let parameters =
+        GetCheckpoints { height: 1, limit: None, include_committee: None, wait_ms: None };
+    assert_eq!(client.call(parameters).await.unwrap().checkpoints.len(), 1);
+}
+
+/// Asserts that the node, with one final checkpoint, serves it and answers `code` for anything newer.
+async fn check_absence_errors(node: &TestNode, code: ErrorCode) {
+    let client = &node.client;
+    let page =
+        client.call(GetDeposits { cursor: None, addresses: None, limit: None }).await.unwrap();
+    client.get_deposit_proof(page.deposits[0].receipt.transaction_hash).await.unwrap();
+    let cursor = Some(page.next_cursor);
+    assert_code(client.call(GetDeposits { cursor, addresses: None, limit: None }).await, code);
+    let addresses = Some(vec![Address::ZERO]);
+    assert_code(client.call(GetDeposits { cursor: None, addresses, limit: None }).await, code);
+    assert_code(
+        client
+            .call(GetCheckpoints { height: 2, limit: None, include_committee: None, wait_ms: None })
+            .await,
+        code,
+    );
+    assert_code(client.get_certificate(2).await, code);
+    assert_code(client.get_transaction(Hash::ZERO).await, code);
+    assert_code(client.get_deposit_proof(Hash::ZERO).await, code);
+    assert_code(client.get_block(BlockSelector::Hash(Hash::ZERO)).await, code);
+    assert_code(client.get_block(BlockSelector::PivotHeight(9)).await, code);
+}
+
+#[tokio::test]
+async fn a_syncing_node_never_answers_empty_or_not_found() {
+    let node = TestNode::start().await;
+    node.finalize_transactions(&[node.create_transfer(0, 1)]);
+    node.disconnect_peer();
+    check_absence_errors(&node, ErrorCode::Syncing).await;
+    assert_code(
+        node.client.get_account(Address::ZERO, StateSelector::Latest).await,
+        ErrorCode::Syncing,
+    );
+    assert_code(node.client.get_block(BlockSelector::Finalized).await, ErrorCode::Syncing);
+    assert_code(
+        node.client.send_transaction(&node.create_transfer(0, 2)).await,
+        ErrorCode::Syncing,
+    );
+}
+
+#[tokio::test]
+async fn a_node_in_conflict_says_so_and_exports_both_certificates() {
+    let node = TestNode::start().await;
+    let own = node.finalize_transactions(&[node.create_transfer(0, 1)]);
+    assert_eq!(node.client.call(GetConflict {}).await.unwrap(), None);
+    let other = node.certify_checkpoint(Checkpoint { round: 1, ..own.checkpoint.clone() });
+    check_absence_errors(&node, ErrorCode::Conflict).await;
+    let committee = node.client.get_committee(1).await.unwrap();
+    let evidence = node.client.call(GetConflict {}).await.unwrap();
+    assert_eq!(evidence, Some(ConflictEvidence { own, other, committee }));
+}
+
+#[tokio::test]
+async fn each_sent_transaction_gets_its_own_outcome() {
+    let node = TestNode::start().await;
+    node.finalize_transactions(&[node.create_transfer(0, 1)]);
+    let forged =
+        pawl_chain::Transaction::new(node.create_transfer(2, 1).get_body().clone(), [0; 64]);
+    let transactions = [node.create_transfer(0, 2), node.create_transfer(1, 1), forged];
+    let outcomes = node.client.send_transactions(&transactions).await.unwrap();
+    let codes = outcomes.iter().map(|outcome| outcome.error.as_ref().map(|error| error.code));
+    let expected =
+        [Some(ErrorCode::InapplicableTransaction), None, Some(ErrorCode::InvalidTransaction)];
+    assert_eq!(codes.collect::<Vec<_>>(), expected.map(|code| code.map(|code| code as i32)));
+}
