@@ -28,6 +28,10 @@ pub enum Action {
 }
 
 impl Action {
+    pub fn is_transfer(&self) -> bool {
+        matches!(self, Self::Transfer { .. })
+    }
+
     /// Returns whether the sender's account authorizes the action, as opposed to its content.
     pub fn uses_nonce(&self) -> bool {
         !matches!(self, Self::ResumeStake { .. } | Self::SubmitEvidence(_))

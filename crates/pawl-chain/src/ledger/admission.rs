@@ -6,10 +6,11 @@ use pawl_store::{Batch, StoreResult};
 use super::{
     Account, Admission, Ledger, Origin,
     execution::{Executor, SkipReason, State},
+    mempool::SenderQueue,
     transaction_queue::WaitingTransaction,
     verification::check_format,
 };
-use crate::{Action, Transaction, TransactionBody, TransactionError};
+use crate::{Transaction, TransactionBody, TransactionError};
 
 /// Upper bound on the transactions that cost pairings in one submission.
 const MAX_SUBMITTED_PAIRING_TRANSACTIONS: usize = 64;
@@ -114,13 +115,14 @@ impl Ledger {
         // Pending transfers to the sender count, so a payment may follow its funding at once.
         let credit = self.mempool.get_total_credit(&body.sender).unwrap_or(0);
         let funds = u128::from(account.balance.0) + credit;
-        let available = funds.saturating_sub(self.get_earlier_debit(body));
+        let earlier_debit = self.get_predecessors(body).map_or(0, |queue| queue.total_debit);
+        let available = funds.saturating_sub(earlier_debit);
         let amount = body.action.get_debit();
         if u128::from(amount.0) > available {
             let balance = Amount(available as u64);
             return refuse(SkipReason::InsufficientBalance { amount, balance });
         }
-        if funds == 0 && matches!(body.action, Action::Transfer { .. }) {
+        if funds == 0 && body.action.is_transfer() {
             return refuse("the sender's balance is 0");
         }
         if let Some(rival) = rival {
@@ -132,25 +134,29 @@ impl Ledger {
         } else if !self.mempool.has_capacity(&body.action, self.is_ready(body, account)) {
             return Ok(Err(TransactionError::MempoolFull));
         }
-        self.mempool.insert(self.start_waiting(transaction), account.nonce);
+        self.mempool.insert(self.start_waiting(transaction), account.nonce, false);
         Ok(Ok(Admission::Added))
     }
 
-    /// Returns what the sender's pending transactions spend, if `body` follows all of them. A
-    /// transaction that closes a gap is not charged for its successors.
-    fn get_earlier_debit(&self, body: &TransactionBody) -> u128 {
+    /// Returns the sender's pending transactions, if `body` follows all of them. A transaction that
+    /// closes a gap is not charged for its successors.
+    fn get_predecessors(&self, body: &TransactionBody) -> Option<&SenderQueue> {
         let queue = self.mempool.get_queue(&body.sender);
-        let earlier = queue.filter(|queue| queue.entries.range(body.nonce..).next().is_none());
-        earlier.map_or(0, |queue| queue.total_debit)
+        queue.filter(|queue| queue.entries.range(body.nonce..).next().is_none())
     }
 
-    /// Returns whether `body` continues the sender's nonces and the balance alone covers it.
+    /// Returns whether `body` is certain to take effect after the sender's earlier transactions.
     pub(super) fn is_ready(&self, body: &TransactionBody, account: Account) -> bool {
-        let queue = self.mempool.get_queue(&body.sender);
-        let debit = self.get_earlier_debit(body) + u128::from(body.action.get_debit().0);
-        !body.action.uses_nonce()
-            || (body.nonce == queue.map_or(account.nonce, |queue| queue.next_nonce)
-                && debit <= account.balance.0.into())
+        let next_nonce =
+            self.mempool.get_queue(&body.sender).map_or(account.nonce, |queue| queue.next_nonce);
+        let predecessors = self.get_predecessors(body);
+        let (earlier_debit, stake_count) =
+            predecessors.map_or((0, 0), |queue| (queue.total_debit, queue.stake_count));
+        let debit = earlier_debit + u128::from(body.action.get_debit().0);
+        let is_next =
+            body.nonce == next_nonce && debit <= account.balance.0.into() && stake_count == 0;
+        (is_next || !body.action.uses_nonce())
+            && Executor::new(&self.get_latest_view()).compute_stake(body).is_ok()
     }
 
     /// Returns whether `transaction` would take effect as the next one after the latest state.

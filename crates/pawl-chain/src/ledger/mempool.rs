@@ -1,8 +1,8 @@
 //! Verified transactions that have not taken effect in the latest state.
 //!
-//! A transaction is *ready* if its sender's pending nonces reach it without a gap, and *blocked*
-//! otherwise. Blocked transactions may fill only half of the mempool, so that the transaction which
-//! closes a gap always finds capacity. Rule L14.
+//! A transaction is *ready* if it is certain to take effect after its sender's earlier pending ones,
+//! and *blocked* otherwise. Blocked transactions may fill only half of the mempool, so that the
+//! transaction which closes a gap always finds capacity. Rule L14.
 
 use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
 
@@ -24,6 +24,8 @@ pub(super) struct Entry {
     pub sequence: u64,
     /// Whether the queue of client transactions has it.
     pub is_stored: bool,
+    /// Whether a stored block has contained it.
+    pub is_from_block: bool,
 }
 
 /// The pending transactions of one account.
@@ -34,6 +36,8 @@ pub(super) struct SenderQueue {
     /// The first nonce from `account_nonce` that no entry has.
     pub next_nonce: u64,
     pub total_debit: u128,
+    /// The number of entries that lock or unlock stake.
+    pub stake_count: usize,
 }
 
 impl SenderQueue {
@@ -142,27 +146,29 @@ impl Mempool {
         entry.map(|entry| &entry.waiting.transaction)
     }
 
-    /// Marks a pending transaction as stored, and returns whether it was pending and unmarked.
-    pub fn mark_stored(&mut self, transaction: &Transaction) -> bool {
+    pub fn get_entry_mut(&mut self, transaction: &Transaction) -> Option<&mut Entry> {
         let body = transaction.get_body();
         let entry = match get_effect(&body.action) {
             Some(effect) => self.by_effect.get_mut(&effect),
-            None => self
-                .by_sender
-                .get_mut(&body.sender)
-                .and_then(|queue| queue.entries.get_mut(&body.nonce)),
+            None => self.by_sender.get_mut(&body.sender)?.entries.get_mut(&body.nonce),
         };
-        entry
-            .filter(|entry| entry.waiting.transaction.get_hash() == transaction.get_hash())
-            .is_some_and(|entry| !std::mem::replace(&mut entry.is_stored, true))
+        entry.filter(|entry| entry.waiting.transaction.get_hash() == transaction.get_hash())
+    }
+
+    /// Marks a pending transaction as stored, and returns whether it was pending and unmarked.
+    pub fn mark_stored(&mut self, transaction: &Transaction) -> bool {
+        let entry = self.get_entry_mut(transaction);
+        entry.is_some_and(|entry| !std::mem::replace(&mut entry.is_stored, true))
     }
 
     pub fn is_full(&self) -> bool {
         self.byte_count >= self.byte_limit
     }
 
-    pub fn is_half_full(&self) -> bool {
-        2 * self.byte_count >= self.byte_limit || 2 * self.pairing_count >= MAX_PAIRING_TRANSACTIONS
+    /// Returns whether the bytes or the pairings have reached their limit divided by `divisor`.
+    pub fn has_reached_limit(&self, divisor: usize) -> bool {
+        divisor * self.byte_count >= self.byte_limit
+            || divisor * self.pairing_count >= MAX_PAIRING_TRANSACTIONS
     }
 
     pub fn has_capacity(&self, action: &Action, is_ready: bool) -> bool {
@@ -172,10 +178,11 @@ impl Mempool {
     }
 
     /// Adds a transaction that has no rival and whose nonce, if used, is at least `account_nonce`.
-    pub fn insert(&mut self, waiting: WaitingTransaction, account_nonce: u64) {
+    pub fn insert(&mut self, waiting: WaitingTransaction, account_nonce: u64, is_from_block: bool) {
         let transaction = waiting.transaction.clone();
         let body = transaction.get_body();
-        let entry = Entry { waiting, sequence: self.next_sequence, is_stored: false };
+        let entry =
+            Entry { waiting, sequence: self.next_sequence, is_stored: false, is_from_block };
         self.next_sequence += 1;
         if let Some(effect) = get_effect(&body.action) {
             self.by_effect.insert(effect, entry);
@@ -185,8 +192,10 @@ impl Mempool {
                 account_nonce,
                 next_nonce: account_nonce,
                 total_debit: 0,
+                stake_count: 0,
             });
             queue.total_debit += u128::from(body.action.get_debit().0);
+            queue.stake_count += usize::from(!body.action.is_transfer());
             queue.entries.insert(body.nonce, entry);
             queue.advance_next_nonce();
         }
@@ -219,6 +228,7 @@ impl Mempool {
             self.by_effect.remove(&effect);
         } else if let Some(queue) = self.by_sender.get_mut(&body.sender) {
             queue.entries.remove(&body.nonce);
+            queue.stake_count -= usize::from(!body.action.is_transfer());
             queue.total_debit -= u128::from(body.action.get_debit().0);
             if body.nonce >= queue.account_nonce {
                 queue.next_nonce = queue.next_nonce.min(body.nonce);

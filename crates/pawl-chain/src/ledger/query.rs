@@ -31,7 +31,7 @@ impl Ledger {
         let Some(queue) = self.mempool.get_queue(address) else { return Ok(nonce) };
         let Some(head) = queue.entries.get(&nonce) else { return Ok(nonce) };
         let transaction = &head.waiting.transaction;
-        let is_transfer = matches!(transaction.get_body().action, Action::Transfer { .. });
+        let is_transfer = transaction.get_body().action.is_transfer();
         Ok(if is_transfer || self.can_take_effect(transaction)? { queue.next_nonce } else { nonce })
     }
 

@@ -36,7 +36,8 @@ impl Ledger {
     ) -> StoreResult<()> {
         let transaction = &waiting.transaction;
         let (hash, body) = (transaction.get_hash(), transaction.get_body());
-        if self.mempool.get_pending(&hash).is_some() {
+        if let Some(entry) = self.mempool.get_entry_mut(transaction) {
+            entry.is_from_block = true;
             return Ok(());
         }
         let account = self.get_latest_view().get_account(&body.sender)?;
@@ -52,7 +53,7 @@ impl Ledger {
         }
         let is_ready = self.is_ready(body, account);
         if self.mempool.has_capacity(&body.action, is_ready) {
-            self.mempool.insert(waiting, account.nonce);
+            self.mempool.insert(waiting, account.nonce, true);
         } else if is_ready || !self.is_expired(&waiting) {
             self.push_overflow(&waiting, batch);
         }
@@ -92,26 +93,29 @@ impl Ledger {
         self.write_batch(batch)
     }
 
-    /// If the mempool is half full, drops the expired transactions that cannot be mined now. After
-    /// a reorg, which may have blocked all of them, also moves the others to the overflow queue.
-    pub(super) fn evict_blocked_transactions(&mut self, is_after_reorg: bool) -> StoreResult<()> {
-        if !self.mempool.is_half_full() {
+    /// Frees the capacity of transactions that cannot be mined now. A half full mempool drops the
+    /// expired ones, if `is_expiry_due`. A full one gives up all: those that only a peer sent are
+    /// dropped, since their first node relays them again, and the others go to the overflow queue.
+    pub(super) fn evict_blocked_transactions(&mut self, is_expiry_due: bool) -> StoreResult<()> {
+        let is_full = self.mempool.has_reached_limit(1);
+        if !(is_full || (is_expiry_due && self.mempool.has_reached_limit(2))) {
             return Ok(());
         }
         let view = self.get_latest_view();
         let mut executor = Executor::new(&view);
-        let mut blocked = Vec::new();
+        let mut evicted = Vec::new();
         for entry in self.mempool.iter_queues().flat_map(|(_, queue)| queue.entries.values()) {
-            if !executor.apply(entry.waiting.transaction.get_body())? {
-                blocked.push(entry.waiting.clone());
+            let is_blocked = !executor.apply(entry.waiting.transaction.get_body())?;
+            let is_expired = self.is_expired(&entry.waiting);
+            if is_blocked && (is_full || is_expired) {
+                let is_kept = !is_expired && (entry.is_stored || entry.is_from_block);
+                evicted.push((entry.waiting.clone(), is_kept));
             }
         }
         let mut batch = Batch::default();
-        for waiting in blocked {
-            if self.is_expired(&waiting) {
-                self.mempool.remove(&waiting.transaction.get_hash());
-            } else if is_after_reorg {
-                self.mempool.remove(&waiting.transaction.get_hash());
+        for (waiting, is_kept) in evicted {
+            self.mempool.remove(&waiting.transaction.get_hash());
+            if is_kept {
                 self.push_overflow(&waiting, &mut batch);
             }
         }

@@ -22,9 +22,8 @@ impl Ledger {
         if has_new_checkpoint || previous_tip != self.tip {
             self.follow_pivot_chain(dag)?;
             let get_interval = |tip: BlockId| tip.height / EXPIRY_INTERVAL;
-            if previous_tip.map(get_interval) != self.tip.map(get_interval) {
-                self.evict_blocked_transactions(false)?;
-            }
+            let is_expiry_due = previous_tip.map(get_interval) != self.tip.map(get_interval);
+            self.evict_blocked_transactions(is_expiry_due)?;
             self.drain_overflow_queue()?;
         }
         self.reload_client_transactions()?;
@@ -74,7 +73,6 @@ impl Ledger {
         }
         self.remove_inapplicable_transactions(&changed_senders)?;
 
-        let has_reorg = !undone_blocks.is_empty();
         undone_blocks.reverse();
         let mut displaced_blocks = Vec::new();
         for hash in undone_blocks {
@@ -85,10 +83,6 @@ impl Ledger {
         for hash in displaced_blocks.iter().chain(&blocks_with_skips) {
             // After a restart, the snapshot may name blocks that were recovered and discarded since.
             self.observe_body(&dag.get_transactions(hash)?.unwrap_or_default())?;
-        }
-        if has_reorg {
-            // Last, so that the overflow queue holds the earlier nonces before the later ones.
-            self.evict_blocked_transactions(true)?;
         }
         Ok(())
     }

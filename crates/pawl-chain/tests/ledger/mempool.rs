@@ -243,3 +243,27 @@ fn pause_spills_the_latest_state_and_a_restart_continues_from_it() {
         assert_eq!(node.count_rows(table), 0);
     }
 }
+
+#[test]
+fn transfers_behind_a_stake_transaction_that_is_skipped_cannot_fill_the_mempool() {
+    let mut node = Node::new(SMALL_LIMITS);
+    let unlocks = (0..2).map(|nonce| node.sign(0, nonce, create_unlock(0)));
+    let transfers = (2..20).map(|nonce| node.sign_transfer(0, nonce, 1, 1));
+    let transactions: Vec<_> = unlocks.chain(transfers).collect();
+    node.ledger.submit_transactions(&transactions, Origin::Peer).unwrap();
+    node.mine();
+    for nonce in 0..4 {
+        assert_eq!(node.submit(&node.sign_transfer(1, nonce, 2, 1)), Ok(Admission::Added));
+    }
+}
+
+#[test]
+fn transfers_whose_funds_a_rival_spent_do_not_keep_the_mempool_full() {
+    let mut node = Node::new(SMALL_LIMITS);
+    let transfers: Vec<_> = (0..20).map(|nonce| node.sign_transfer(1, nonce, 2, 1)).collect();
+    node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
+    let tip = node.extend(node.chain_id, 1, &[node.sign_transfer(1, 0, 2, BALANCE)]);
+    node.ledger.submit_transactions(&[node.sign_transfer(3, 0, 2, 1)], Origin::Peer).unwrap();
+    node.extend(tip, 1, &[]);
+    assert_eq!(node.ledger.count_pending_transactions(), 1);
+}
