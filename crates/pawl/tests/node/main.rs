@@ -1,5 +1,6 @@
 //! `pawl node`, `pawl key` and `pawl status` as real processes.
 
+mod accounts;
 mod fixture;
 mod keys;
 mod lifecycle;
