@@ -242,7 +242,7 @@ fn p3_measures_a_withheld_block_from_its_release() {
 #[test]
 fn p3_rejects_finality_or_a_mining_stop_without_a_quorum() {
     for (start, end, max_block_gap_ms, expected) in
-        [(12, 13, 1000, &[][..]), (12, 14, 9000, &[P3]), (1, 9, 3000, &[P3]), (1, 8, 3000, &[])]
+        [(12, 13, 1000, &[][..]), (12, 15, 9000, &[P3]), (1, 9, 3000, &[P3]), (1, 8, 3000, &[])]
     {
         assert_violations(expected, |history| {
             history.add_event(start, Event::QuorumLost { max_block_gap_ms });

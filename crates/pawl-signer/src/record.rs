@@ -109,7 +109,7 @@ impl GuardRecord {
     }
 
     /// Returns the Borsh encoding followed by its checksum.
-    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+    pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = encode(self);
         bytes.extend(compute_checksum(&bytes));
         bytes

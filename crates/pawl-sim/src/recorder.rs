@@ -36,7 +36,7 @@ pub(crate) struct Recorder {
     known_certificates: HashSet<Signature>,
     known_committees: HashSet<Hash>,
     adopted_committees: HashMap<usize, Hash>,
-    /// Malicious miners' blocks that no honest node has received.
+    /// Malicious miners' blocks that no other kind of node has received.
     withheld_blocks: HashSet<Hash>,
 }
 

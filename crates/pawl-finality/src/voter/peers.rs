@@ -63,7 +63,8 @@ impl Peers {
         let is_member = |key: &PublicKey| committee.find_member(key).is_some();
         self.reachable_seats = None;
         self.suspects.retain(|(key, _)| is_member(key));
-        self.culprits.retain(is_member);
+        // A key that was compromised and then repaired must not stay excluded from every quorum.
+        self.culprits.clear();
         self.newest_votes.retain(|key, _| is_member(key));
         self.newest_signs.retain(|key, _| is_member(key));
     }

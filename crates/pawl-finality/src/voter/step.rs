@@ -137,7 +137,7 @@ impl Step<'_> {
         self.send_to_others(&self.list_members(), message);
     }
 
-    /// Reports `member`, and ignores its votes and proposals for as long as it stays a member.
+    /// Reports `member`, and ignores its votes and proposals for the rest of the term.
     pub fn report_misbehavior(&mut self, member: MemberIndex, reason: String) {
         let key = self.get_key(member);
         if !self.is_own(member) && self.peers.culprits.insert(key) {

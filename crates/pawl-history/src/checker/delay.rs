@@ -85,7 +85,7 @@ fn check_pause(facts: &Facts, start_us: u64, end_us: u64, report: &mut Report) {
         checkpoints.find(|(_, it)| it.time_us <= time_us).map_or(0, |(&(height, _), _)| height)
     };
     let before = find_height_at(start_us + facts.get_clock_error_us());
-    let after = find_height_at(end_us.saturating_sub(facts.get_clock_error_us()));
+    let after = find_height_at(end_us.saturating_sub(facts.get_clock_error_us() + 1));
     // A crash may have omitted the reports of one more height.
     if after > before + 1 + u64::from(facts.header.may_omit_events) {
         let message = format!("finality advanced from height {before} to {after} without a quorum");

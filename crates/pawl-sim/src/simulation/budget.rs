@@ -14,17 +14,10 @@ use pawl_certificate::Committee;
 use pawl_chain::{Genesis, Parameters};
 use pawl_finality::election::{ElectionParameters, create_genesis_committee};
 use pawl_history::{Event, Id};
+use pawl_signer::{GuardRecord, Signer};
 
 use super::Simulation;
-use crate::{Action, Role};
-
-/// A key whose guard is missing or rolled back.
-struct LostGuard {
-    /// The record that was lost.
-    record: Option<Vec<u8>>,
-    /// The key is faulty until it is active above this height.
-    height: u64,
-}
+use crate::Action;
 
 /// A committee, and the nodes whose keys may misbehave in it.
 struct Term {
@@ -35,7 +28,9 @@ struct Term {
 pub(super) struct Budget {
     /// The current term and, once it is drawn, the next.
     terms: Vec<Term>,
-    lost_guards: BTreeMap<usize, LostGuard>,
+    /// The nodes whose guard is missing or rolled back. Each is faulty until it is active above
+    /// its height.
+    lost_guards: BTreeMap<usize, u64>,
     is_quorum_lost: bool,
 }
 
@@ -110,27 +105,42 @@ impl Simulation {
         }
         self.budget.terms.retain(|term| get_term(&term.committee) >= get_term(&current));
         for (index, owner) in owners.into_iter().enumerate() {
-            let is_unmodified = self.config.nodes[index].role == Role::Honest;
-            if !is_unmodified && self.budget.may_misbehave(owner) != could_misbehave[index] {
+            if self.budget.may_misbehave(owner) != could_misbehave[index]
+                && !self.nodes[index].is_honest
+            {
                 self.outcome.coverage.increment("malicious_role_changes");
-                self.stop_process(index, false);
-                self.schedule_action(self.now, Action::start_intact(index));
+                self.restart_with_repaired_guard(index, could_misbehave[index]);
             }
         }
         self.record_quorum_change();
     }
 
-    /// Gives operators their guards back while the lost ones alone exceed the newest term's budget.
+    /// Repairs lost guards while they alone exceed the newest term's budget.
     fn restore_excess_guards(&mut self) {
         let limit = self.config.max_faulty_seats.unwrap_or(u32::MAX);
         while self.budget.terms.last().is_some_and(|term| self.count_faulty_seats(term) > limit)
-            && let Some((node, lost)) = self.budget.lost_guards.pop_first()
+            && let Some((node, _)) = self.budget.lost_guards.pop_first()
         {
-            self.outcome.coverage.increment("guards_restored");
-            self.stop_process(node, false);
-            self.nodes[node].disk.lock_state().guard = lost.record;
-            self.schedule_action(self.now, Action::start_intact(node));
+            self.outcome.coverage.increment("guards_repaired");
+            let previous_index = self.budget.terms.len() - 2;
+            self.budget.terms[previous_index].malicious_owners.insert(node);
+            self.restart_with_repaired_guard(node, true);
         }
+    }
+
+    /// Restarts `node`. A repaired guard covers all that its key may have signed before the newest
+    /// term, so that the key is faulty until then and correct from then on.
+    fn restart_with_repaired_guard(&mut self, node: usize, needs_repair: bool) {
+        self.stop_process(node, false);
+        if let Some((key, term)) = self.get_public_key(node).zip(self.budget.terms.last())
+            && needs_repair
+        {
+            let record = GuardRecord::from_bytes(&Signer::create_guard_record(&key), &key);
+            let sign_only_height = term.committee.get_record().first_height - 1;
+            let record = GuardRecord { sign_only_height, ..record.expect("a new record is valid") };
+            self.nodes[node].disk.lock_state().guard = Some(record.to_bytes());
+        }
+        self.schedule_action(self.now, Action::start_intact(node));
     }
 
     /// Deletes or rolls back the guard of the stopped `node`, if the budget allows it.
@@ -143,10 +153,9 @@ impl Simulation {
             return;
         }
         let mut disk = self.nodes[node].disk.lock_state();
-        let replacement = disk.backup_guard.clone().filter(|_| is_rollback);
-        let record = std::mem::replace(&mut disk.guard, replacement);
+        disk.guard = disk.backup_guard.clone().filter(|_| is_rollback);
         // The key may have voted at the two heights after the newest that any node has reported.
-        self.budget.lost_guards.insert(node, LostGuard { record, height: self.final_height + 2 });
+        self.budget.lost_guards.insert(node, self.final_height + 2);
         self.outcome.faults.increment(if is_rollback { "old_guard" } else { "missing_guard" });
         if is_rollback {
             self.recorder
@@ -163,7 +172,7 @@ impl Simulation {
                     .budget
                     .lost_guards
                     .get(&node)
-                    .is_some_and(|it| it.height < status.checkpoint_height)
+                    .is_some_and(|it| *it < status.checkpoint_height)
             {
                 self.budget.lost_guards.remove(&node);
                 self.outcome.coverage.increment("guard_recoveries");

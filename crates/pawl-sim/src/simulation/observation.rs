@@ -8,7 +8,7 @@ use pawl_history::{Event as HistoryEvent, Id, VoteKind};
 
 use super::Simulation;
 use crate::{
-    Trigger,
+    Role, Trigger,
     recorder::{convert_vote_kind, to_id},
 };
 
@@ -27,22 +27,21 @@ const BLAMELESS_REASONS: &[&str] = &[
 impl Simulation {
     pub(super) fn observe_event(&mut self, node: usize, event: Event) {
         let is_honest = self.nodes[node].is_honest;
-        let coverage = &mut self.outcome.coverage;
         match event {
             Event::BlockMined { hash, header, .. } => {
                 self.record_block(node, hash, header.parent_hash, header.height)
             }
-            Event::BlockReceived { hash, .. } if is_honest => {
+            Event::BlockReceived { hash, .. } if !self.is_malicious_miner(node) => {
                 self.recorder.record_receipt(self.now, &hash)
             }
             Event::Reorg { depth } if is_honest => {
-                coverage.increment(if depth < 10 {
+                self.outcome.coverage.increment(if depth < 10 {
                     "reorgs"
                 } else {
                     "reorgs_of_10_or_more_blocks"
                 });
             }
-            Event::ForkRefused(_) if is_honest => coverage.increment("forks_refused"),
+            Event::ForkRefused(_) if is_honest => self.outcome.coverage.increment("forks_refused"),
             Event::Finalized { certificate, committee } => {
                 self.nodes[node].final_height = certificate.checkpoint.height;
                 self.nodes[node].disk.lock_state().count_trigger(Trigger::FinalityReport);
@@ -64,15 +63,20 @@ impl Simulation {
                 );
             }
             Event::Conflict { reason } if is_honest => {
-                coverage.increment("conflicts");
+                self.outcome.coverage.increment("conflicts");
                 self.record_conflict(node, reason);
             }
             _ => {}
         }
     }
 
+    fn is_malicious_miner(&self, node: usize) -> bool {
+        matches!(self.config.nodes[node].role, Role::MaliciousMiner(_))
+    }
+
+    /// A malicious signer may be honest in a later term, so a block that it holds is not withheld.
     fn record_block(&mut self, node: usize, hash: Hash, parent: Hash, height: u64) {
-        if !self.nodes[node].is_honest {
+        if self.is_malicious_miner(node) {
             self.recorder.withhold_block(hash);
         }
         let (node, block, parent) = (node as u32, to_id(&hash), to_id(&parent));
