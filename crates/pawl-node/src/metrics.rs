@@ -6,7 +6,7 @@ use pawl_api::{FinalityState, SignerState, SignerStatus, Status};
 use pawl_engine::Event;
 use pawl_network::Network;
 use prometheus_client::{
-    encoding::text::encode,
+    encoding::prometheus_text::encode,
     metrics::{
         counter::ConstCounter,
         family::Family,
@@ -123,7 +123,7 @@ impl Metrics {
         self.input_durations.observe(duration.as_secs_f64());
     }
 
-    /// Returns OpenMetrics text.
+    /// Returns the Prometheus text format, version 0.0.4.
     pub fn render_text(&self, status: &Status, network: &Network) -> String {
         let mut registry = Registry::with_prefix("pawl");
         add_status(&mut registry, status);

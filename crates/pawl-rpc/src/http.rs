@@ -30,7 +30,7 @@ const MAX_BUFFERED_MESSAGES: u32 = 32;
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const NO_PANIC: &str = "no code panics while it holds a request time";
-const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const METRICS_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub(crate) async fn accept_connections(
     listener: TcpListener,
@@ -137,9 +137,7 @@ async fn serve_path(path: &str, handle: &EngineHandle) -> Result<HttpResponse, R
             let page = include_str!("../assets/index.html");
             create_response(StatusCode::OK, "text/html; charset=utf-8", page.into())
         }
-        "/metrics" => {
-            create_response(StatusCode::OK, OPENMETRICS_TYPE, handle.render_metrics().await?)
-        }
+        "/metrics" => create_response(StatusCode::OK, METRICS_TYPE, handle.render_metrics().await?),
         "/healthy" => {
             let status = get_status().await?;
             report_check(status.peer_count > 0, &status)

@@ -88,7 +88,7 @@ impl RpcServer {
     }
 
     /// Answers a bounded number of waiting requests. All waiting transactions share one sync.
-    /// `render_metrics` returns OpenMetrics text and is called only for `GET /metrics`.
+    /// `render_metrics` returns Prometheus text and is called only for `GET /metrics`.
     /// The caller then performs the engine's outputs. An error is fatal to the node.
     pub fn serve_requests(
         &mut self,

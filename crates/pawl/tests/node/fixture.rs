@@ -12,7 +12,7 @@ use std::{
 
 use pawl_api::Status;
 use pawl_certificate::{Address, Amount};
-use pawl_chain::{Genesis, GenesisStake, Parameters};
+use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{keystore::KdfCost, signer_files::create_signer_files};
 use pawl_signer::{BlsSecretKey, create_registration};
 use serde_json::Value;
@@ -60,7 +60,10 @@ impl Fixture {
             version: 1,
             name: "test".into(),
             parameters: Parameters { confirmation_delay_ms: 200, ..Parameters::default() },
-            accounts: Vec::new(),
+            accounts: vec![GenesisAccount {
+                address: AccountKey::derive_test_key(0).get_address(),
+                balance: Amount(1 << 40),
+            }],
             stakes: vec![GenesisStake { owner, amount: Amount(1_000_000), registration }],
         };
         fixture.write_file("genesis.json", &serde_json::to_string(&genesis).unwrap());
@@ -101,6 +104,10 @@ impl Fixture {
         let Output { status, stdout, stderr } = self.create_command(arguments).output().unwrap();
         assert!(status.success(), "pawl {arguments}: {}", String::from_utf8_lossy(&stderr));
         String::from_utf8(stdout).unwrap()
+    }
+
+    pub fn get_status(&self, rpc_url: &str) -> Status {
+        serde_json::from_str(&self.run_pawl(&format!("status --json --rpc-url {rpc_url}"))).unwrap()
     }
 
     #[track_caller]
@@ -178,8 +185,7 @@ pub struct Node<'a> {
 
 impl Node<'_> {
     pub fn get_status(&self) -> Status {
-        let json = self.fixture.run_pawl(&format!("status --json --rpc-url {}", self.rpc_url));
-        serde_json::from_str(&json).unwrap()
+        self.fixture.get_status(&self.rpc_url)
     }
 
     pub fn wait_for_checkpoint(&self, height: u64) -> Status {

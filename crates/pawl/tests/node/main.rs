@@ -2,6 +2,7 @@
 
 mod accounts;
 mod fixture;
+mod guide;
 mod keys;
 mod lifecycle;
 mod peers;
