@@ -19,6 +19,7 @@
 //! Computation takes no simulated time.
 
 mod action;
+mod attack;
 mod campaign;
 mod config;
 mod disk;
@@ -31,6 +32,7 @@ mod scenario;
 mod simulation;
 
 pub use action::{Action, DiskFault, DiskFaultKind, Medium, Trigger};
+pub use attack::Attack;
 pub use campaign::{Campaign, FailedSeed, run_campaign};
 pub use config::{Config, NodeConfig, Role, Signatures, Traffic};
 pub use network::{Conditions, FrameFilter, Partition};

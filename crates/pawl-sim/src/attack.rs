@@ -1,0 +1,77 @@
+//! Measures the deposits' wait under a majority miner.
+
+use std::time::Duration;
+
+use pawl_adversary::{Activity, Behavior, MinerConfig, Release, SignerConfig, Strategy};
+
+use crate::{Config, NodeConfig, Outcome, Role, Simulation};
+
+/// 201 and 99 seats.
+const HONEST_STAKES: [u64; 6] = [33, 33, 33, 34, 34, 34];
+const COLLUDING_STAKES: [u64; 3] = [33; 3];
+const TOTAL_BLOCK_RATE: f64 = 2.0;
+
+/// Nine signers and one malicious miner, with the default delay and grace.
+#[derive(Clone, Debug)]
+pub struct Attack {
+    pub strategy: Strategy,
+    /// The miner's share of the hash rate.
+    pub hash_share: f64,
+    /// Whether 99 seats send false reports and propose useless requirements.
+    pub has_malicious_seats: bool,
+    /// For how long deposits are sent. The attack continues until all are final.
+    pub duration: Duration,
+    pub seed: u64,
+}
+
+impl Attack {
+    pub const DELAY: Duration = Duration::from_secs(180);
+
+    pub fn run_simulation(&self) -> Outcome {
+        let honest_rate = TOTAL_BLOCK_RATE * (1.0 - self.hash_share) / HONEST_STAKES.len() as f64;
+        let behaviors = vec![Behavior::UselessRequirement, Behavior::FalseReports];
+        let role = match self.has_malicious_seats {
+            true => Role::MaliciousSigner(SignerConfig { behaviors, ..SignerConfig::default() }),
+            false => Role::Honest,
+        };
+        let create_colluder =
+            |stake| NodeConfig { role: role.clone(), ..NodeConfig::create_signer(stake, 0.0) };
+        let miner = MinerConfig {
+            start: Duration::from_secs(5),
+            ..MinerConfig::new(self.strategy.clone())
+        };
+
+        let mut config = Config::with_equal_signers(1, Self::DELAY);
+        config.nodes =
+            Vec::from(HONEST_STAKES.map(|stake| NodeConfig::create_signer(stake, honest_rate)));
+        config.nodes.extend(COLLUDING_STAKES.map(create_colluder));
+        config
+            .nodes
+            .push(NodeConfig::create_malicious_miner(miner, TOTAL_BLOCK_RATE * self.hash_share));
+        config.seed = self.seed;
+        // Without a handoff, the colluders keep exactly 99 seats.
+        config.parameters.term_length = 1_000_000;
+        config.traffic.deposits_per_second = 0.5;
+        config.heal_timeout = 20 * Self::DELAY;
+
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(self.duration);
+        simulation.finish()
+    }
+
+    /// Yields each deposit's time from submission to credit, in delays; infinite without a credit.
+    pub fn iter_waits(outcome: &Outcome) -> impl Iterator<Item = f64> {
+        let waits = outcome.report.excess_waits.iter();
+        waits.map(|(_, excess_wait)| 1.0 + excess_wait / Self::DELAY.as_secs_f64())
+    }
+}
+
+impl Outcome {
+    /// Yields the releases of all malicious miners.
+    pub fn iter_releases(&self) -> impl Iterator<Item = &Release> {
+        self.adversary_reports.iter().filter_map(|(_, report)| match &report.activity {
+            Activity::Released(release) => Some(release),
+            _ => None,
+        })
+    }
+}
