@@ -3,13 +3,16 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::BlockId;
-use pawl_engine::{Announcement, MAX_FRAME_MESSAGES, Message, Output};
+use pawl_engine::{Announcement, Message, Output};
 
 use super::{
     MinerResult,
     context::{Context, Fork},
 };
 use crate::{Activity, Release};
+
+/// A node keeps only the last few offers of one frame.
+const ANNOUNCEMENTS_PER_FRAME: usize = 4;
 
 /// Further announcements of a released tip.
 pub(super) struct Replay {
@@ -108,7 +111,7 @@ impl Context {
             .map(|announcement| Message::Announce(Arc::new(announcement)))
             .collect();
         for &connection in &self.peers {
-            for frame in announcements.chunks(MAX_FRAME_MESSAGES) {
+            for frame in announcements.chunks(ANNOUNCEMENTS_PER_FRAME) {
                 self.outputs.push_back(Output::Send { connection, messages: frame.to_vec() });
             }
         }
