@@ -16,8 +16,6 @@ fn create_isolated_node() -> Network {
     network.partition_index = 1;
     network.run_for(4.0);
     network.attach_peer(1, network.create_hello());
-    network.answer_request(1, Response::Unavailable);
-    network.run_for(0.6);
     network
 }
 

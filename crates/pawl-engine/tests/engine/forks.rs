@@ -10,8 +10,6 @@ fn create_network() -> Network {
     let mut network = Network::new(2);
     network.run_for(8.0);
     network.attach_peer(1, network.create_hello());
-    network.answer_request(1, Response::Unavailable);
-    network.run_for(0.6);
     assert!(network.get_status(1).finalized_height > 2);
     network
 }
