@@ -65,7 +65,7 @@ pub struct TermSignature {
 /// The height, round and phase of a vote. One key's votes ascend in this order.
 pub type Position = (u64, u32, Phase);
 
-/// Rule G1.
+/// Rule G1. In JSON every field is required, so that a deleted line cannot lift a refusal.
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -74,6 +74,7 @@ pub struct GuardRecord {
     pub version: u16,
     pub public_key: PublicKey,
     /// `None` until the first vote.
+    #[serde(deserialize_with = "Deserialize::deserialize")]
     pub chain_id: Option<Hash>,
     pub status: GuardStatus,
     /// Prepare and Commit are refused up to and including this height.
@@ -81,13 +82,18 @@ pub struct GuardRecord {
     /// The height of the newest vote. Lower heights are refused.
     pub height: u64,
     /// The certificate at `height - 1`.
+    #[serde(deserialize_with = "Deserialize::deserialize")]
     pub parent_certificate: Option<Certificate>,
     /// The newest Prepare vote at `height`.
+    #[serde(deserialize_with = "Deserialize::deserialize")]
     pub prepared: Option<PreparedValue>,
     /// The prepare quorum of the newest Commit vote at `height`.
+    #[serde(deserialize_with = "Deserialize::deserialize")]
     pub lock: Option<Evidence>,
     /// The newest checkpoint signed on a commit quorum, at `height` or below.
+    #[serde(deserialize_with = "Deserialize::deserialize")]
     pub signed: Option<Evidence>,
+    #[serde(deserialize_with = "Deserialize::deserialize")]
     pub term_signature: Option<TermSignature>,
 }
 

@@ -1,8 +1,11 @@
 //! Tests of real voters and guards over a toy work chain and a simulated network.
 
 mod agreement;
+mod arbitrary;
 mod fixtures;
+mod model;
 mod network;
 mod performance;
 mod restart;
+mod threshold;
 mod toy_chain;

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     rc::Rc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use pawl_certificate::{Certificate, DoubleSignEvidence, Hash, PublicKey};
@@ -38,7 +38,6 @@ enum Event {
 pub struct Statistics {
     pub message_count: usize,
     pub timer_count: usize,
-    pub node_time: Duration,
     /// For each block and node 0: the time from eligible without lag to final.
     pub waits: Vec<Duration>,
 }
@@ -167,6 +166,11 @@ impl Network {
         }
     }
 
+    /// Delivers `message` at once, whatever the state of the network.
+    pub fn inject_message(&mut self, sender: usize, recipient: usize, message: VoterMessage) {
+        self.handle_event(Event::Message { sender, recipient, message: Rc::new(message) });
+    }
+
     pub fn get_height(&self) -> u64 {
         self.certificates.len() as u64
     }
@@ -268,11 +272,10 @@ impl Network {
         if self.stopped.contains(&index) || self.nodes[index].get_height() >= height {
             return;
         }
-        let (node, start) = (&mut self.nodes[index], Instant::now());
+        let node = &mut self.nodes[index];
         for certificate in &self.certificates[node.get_height() as usize..height as usize] {
             self.suspended.extend(node.add_certificate(&self.signers, certificate));
         }
-        self.statistics.node_time += start.elapsed();
         if index == 0 {
             let waits = &mut self.statistics.waits;
             let times = self.eligible_times.iter().take(node.chain.final_height as usize);
@@ -285,10 +288,9 @@ impl Network {
         if self.stopped.contains(&index) {
             return;
         }
-        let (node, start) = (&mut self.nodes[index], Instant::now());
+        let node = &mut self.nodes[index];
         node.chain.now = self.now;
         let outputs = call(node);
-        self.statistics.node_time += start.elapsed();
         let deadline = node.voter.get_deadline();
         if std::mem::replace(&mut self.timers[index], deadline) != deadline
             && let Some(time) = deadline

@@ -5,11 +5,19 @@ use std::time::Duration;
 
 use super::{agreement::corrupt_third, fixtures::*, network::Network};
 
+/// Returns this thread's CPU time, on Linux. It includes the simulated network and certificate checks.
+fn read_cpu_time() -> Duration {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(text.split(' ').next().unwrap().parse().unwrap())
+}
+
 /// Runs for `duration` after start-up, prints one row, and returns the mean wait.
 fn print_measurement(name: &str, mut network: Network, duration: Duration) -> Duration {
     network.run_for(to_millis(999));
     network.statistics = Default::default();
+    let start = read_cpu_time();
     network.run_for(duration);
+    let cpu_time = read_cpu_time() - start;
     let (statistics, height) = (&network.statistics, network.get_height() as usize);
     let mean_wait = statistics.waits.iter().sum::<Duration>() / statistics.waits.len() as u32;
     let signer_heights = height * (network.nodes.len() - network.stopped.len());
@@ -23,7 +31,7 @@ fn print_measurement(name: &str, mut network: Network, duration: Duration) -> Du
         statistics.message_count as f64 / signer_heights as f64,
         write_count as f64 / signer_heights as f64,
         statistics.timer_count as f64 / signer_heights as f64,
-        statistics.node_time / signer_heights as u32,
+        cpu_time / signer_heights as u32,
     );
     mean_wait
 }

@@ -1,0 +1,486 @@
+//! A model check of real voters and guards: four signers agree on one height.
+//!
+//! The adversary holds the malicious keys and the network. It can deliver any honest proposal, and
+//! any quorum that the released votes and its own keys allow, to any signer, in any order and any
+//! number of times; change any signer's round at will; and crash any signer any number of times.
+//!
+//! Four reductions keep the model small:
+//! - Time stands still. Timeout quorums are always available, which includes all that timers cause.
+//! - A quorum that the adversary can form is delivered with the signer set "all but the recipient",
+//!   since only its weight affects agreement.
+//! - Votes and reports that completed no quorum are dropped. They can be delivered again.
+//! - An action is any sequence of inputs to one signer that ends with its first new signature.
+//!   Inputs stay available and other signers see only signatures, so no order is lost.
+//!
+//! The larger bound: `cargo test --release -p pawl-finality --lib model -- --ignored --nocapture`.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    hash::Hash,
+    sync::{Arc, Mutex, RwLock},
+    time::Instant,
+};
+
+use pawl_certificate::Checkpoint;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::fixtures::*;
+use crate::voter::*;
+
+const SIGNER_COUNT: usize = 4;
+const QUORUM: usize = 3;
+const AGREEMENT: &str = "honest signers sign one checkpoint";
+
+/// The round that created a checkpoint, and its pivot height.
+type Value = (u8, u8);
+
+/// A signature that has left a guard. The round of Sign is 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Release {
+    Proposal { round: u8, value: Value, prepared_round: Option<u8> },
+    Vote { signer: u8, phase: Phase, round: u8, value: Value },
+    Sign { signer: u8, value: Value },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Input {
+    /// Reports from all others.
+    Reports {
+        pivot_height: u8,
+    },
+    Proposal {
+        round: u8,
+        value: Value,
+        prepared_round: Option<u8>,
+    },
+    /// Single votes to the round's proposer, which aggregates them; an aggregate to any other.
+    Quorum {
+        phase: Phase,
+        round: u8,
+        value: Value,
+    },
+    /// A prepare quorum that a timeout carries, also to a proposer.
+    Lock {
+        round: u8,
+        value: Value,
+    },
+    Timeouts {
+        round: u8,
+    },
+    Crash,
+}
+
+/// One signer: its index, its memory and its guard record.
+type LocalState = (usize, State, Option<Vec<u8>>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct GlobalState {
+    /// For each honest signer, an index into `LocalStates::states`.
+    locals: Vec<u32>,
+    releases: BTreeSet<Release>,
+}
+
+#[derive(Default)]
+struct LocalStates {
+    states: Vec<Arc<LocalState>>,
+    indexes: HashMap<Arc<LocalState>, u32>,
+}
+
+type Transition = (u32, Vec<Release>);
+type Cache<K, V> = RwLock<HashMap<K, V>>;
+
+struct AgreementModel {
+    signers: Signers,
+    honest_signers: Vec<usize>,
+    round_count: u8,
+    locals: Mutex<LocalStates>,
+    /// A voter is deterministic, so each of its transitions runs once.
+    transitions: Cache<(u32, Input), Transition>,
+    signing_transitions: Cache<(u32, Vec<Input>), Arc<BTreeSet<Transition>>>,
+}
+
+impl AgreementModel {
+    /// The malicious signers are the proposers of `malicious_rounds`.
+    fn new(round_count: u8, malicious_rounds: &[u32]) -> Self {
+        let signers = Signers::new(&[1; SIGNER_COUNT], 100);
+        let mut honest_signers = Vec::from_iter(0..SIGNER_COUNT);
+        honest_signers.retain(|&index| {
+            malicious_rounds.iter().all(|&round| signers.get_proposer(1, round) != index)
+        });
+        Self {
+            signers,
+            honest_signers,
+            round_count,
+            locals: Mutex::default(),
+            transitions: Cache::default(),
+            signing_transitions: Cache::default(),
+        }
+    }
+
+    fn create_checkpoint(&self, (round, pivot_height): Value) -> Checkpoint {
+        self.signers.create_checkpoint(round.into(), pivot_height.into())
+    }
+
+    fn list_values(&self) -> impl Iterator<Item = Value> + use<> {
+        (0..self.round_count).flat_map(|round| [(round, 1), (round, 2)])
+    }
+
+    fn has_quorum(&self, state: &GlobalState, create_release: impl Fn(u8) -> Release) -> bool {
+        let honest_signers = self.honest_signers.iter();
+        let absent_count = honest_signers
+            .filter(|&&signer| !state.releases.contains(&create_release(signer as u8)))
+            .count();
+        SIGNER_COUNT - absent_count >= QUORUM
+    }
+
+    fn has_votes(&self, state: &GlobalState, phase: Phase, round: u8, value: Value) -> bool {
+        self.has_quorum(state, |signer| Release::Vote { signer, phase, round, value })
+    }
+
+    fn list_inputs(&self, state: &GlobalState) -> Vec<Input> {
+        let mut inputs = vec![
+            Input::Crash,
+            Input::Reports { pivot_height: 1 },
+            Input::Reports { pivot_height: 2 },
+        ];
+        inputs.extend((0..self.round_count - 1).map(|round| Input::Timeouts { round }));
+        let is_malicious = |round: &u8| {
+            !self.honest_signers.contains(&self.signers.get_proposer(1, (*round).into()))
+        };
+        for value in self.list_values() {
+            if is_malicious(&value.0) {
+                inputs.push(Input::Proposal { round: value.0, value, prepared_round: None });
+            }
+            for round in value.0..self.round_count {
+                if self.has_votes(state, Phase::Prepare, round, value) {
+                    inputs.extend([
+                        Input::Quorum { phase: Phase::Prepare, round, value },
+                        Input::Lock { round, value },
+                    ]);
+                    let later_rounds = (round + 1..self.round_count).filter(is_malicious);
+                    let prepared_round = Some(round);
+                    inputs.extend(later_rounds.map(|round| Input::Proposal {
+                        round,
+                        value,
+                        prepared_round,
+                    }));
+                }
+                if self.has_votes(state, Phase::Commit, round, value) {
+                    inputs.push(Input::Quorum { phase: Phase::Commit, round, value });
+                }
+            }
+        }
+        for release in state.releases.iter() {
+            if let Release::Proposal { round, value, prepared_round } = *release {
+                inputs.push(Input::Proposal { round, value, prepared_round });
+            }
+        }
+        inputs
+    }
+
+    /// Returns the senders and messages of `input` for signer `index`.
+    fn create_messages(&self, index: usize, input: Input) -> Vec<(usize, VoterMessage)> {
+        let signers = &self.signers;
+        let others: Vec<_> = (0..SIGNER_COUNT).filter(|&other| other != index).collect();
+        let is_proposer = |round: u8| signers.get_proposer(1, round.into()) == index;
+        let create_votes = |statement| {
+            let create_message = |sender| VoterMessage::Vote {
+                vote: signers.create_vote(sender, statement),
+                prepared: None,
+            };
+            others.iter().map(|&sender| (sender, create_message(sender))).collect()
+        };
+        let create_evidence = |phase, round: u8, value| {
+            signers.create_evidence(&others, phase, round.into(), &self.create_checkpoint(value))
+        };
+        match input {
+            Input::Reports { pivot_height } if (0..self.round_count).any(is_proposer) => {
+                let eligible = self.create_checkpoint((0, pivot_height)).get_pivot();
+                others
+                    .iter()
+                    .map(|&sender| (sender, VoterMessage::Report { height: 1, eligible }))
+                    .collect()
+            }
+            Input::Proposal { round, value, prepared_round } => {
+                let checkpoint = self.create_checkpoint(value);
+                let message = signers.create_proposal(
+                    &others,
+                    round.into(),
+                    &checkpoint,
+                    prepared_round.map(u32::from),
+                );
+                vec![(signers.get_proposer(1, round.into()), message)]
+            }
+            Input::Quorum { phase, round, value } if is_proposer(round) => create_votes(
+                Statement::for_checkpoint(phase, round.into(), &self.create_checkpoint(value)),
+            ),
+            Input::Quorum { phase, round, value } => {
+                vec![(others[0], VoterMessage::Quorum(create_evidence(phase, round, value)))]
+            }
+            Input::Lock { round, value } => {
+                vec![(
+                    others[0],
+                    VoterMessage::Quorum(create_evidence(Phase::Prepare, round, value)),
+                )]
+            }
+            Input::Timeouts { round } => {
+                let quorum =
+                    signers.create_quorum(&others, Statement::for_timeout(1, round.into()));
+                vec![(others[0], VoterMessage::TimeoutQuorum(Box::new(quorum)))]
+            }
+            Input::Reports { .. } | Input::Crash => Vec::new(),
+        }
+    }
+
+    /// Returns the state of signer `index` after `input`, or after a start if `memory` is `None`.
+    fn run_voter(
+        &self,
+        index: usize,
+        memory: Option<State>,
+        record: Option<Vec<u8>>,
+        input: Input,
+    ) -> Transition {
+        let mut node = Node::new(&self.signers, index, create_eligible_chain(2));
+        node.guard.lock_disk().record = record;
+        node.restart_voter(&self.signers);
+        if let Some(memory) = memory {
+            node.voter.state = memory;
+        }
+        let mut outputs = node.advance_to(to_seconds(1));
+        for (sender, message) in self.create_messages(index, input) {
+            outputs.extend(node.deliver_message(self.signers.get_key(sender), message));
+        }
+        assert_eq!(node.voter.get_status().state, VoterState::Active);
+        let releases =
+            outputs.iter().filter_map(|output| self.parse_output(index as u8, output)).collect();
+        let memory = normalize_memory(node.voter.state);
+        let local = Arc::new((index, memory, node.guard.lock_disk().record.clone()));
+        let LocalStates { states, indexes } = &mut *self.locals.lock().unwrap();
+        let local_index = *indexes.entry(local.clone()).or_insert_with(|| {
+            states.push(local);
+            states.len() as u32 - 1
+        });
+        (local_index, releases)
+    }
+
+    fn parse_output(&self, signer: u8, output: &VoterOutput) -> Option<Release> {
+        let find_value = |hash| {
+            self.list_values()
+                .find(|&value| self.create_checkpoint(value).compute_hash() == hash)
+                .unwrap()
+        };
+        match *output {
+            VoterOutput::Send { message: VoterMessage::Proposal(ref proposal), .. } => {
+                Some(Release::Proposal {
+                    round: proposal.round as u8,
+                    value: find_value(proposal.checkpoint.compute_hash()),
+                    prepared_round: proposal
+                        .prepare_quorum
+                        .as_ref()
+                        .map(|quorum| quorum.statement.round as u8),
+                })
+            }
+            VoterOutput::Signed { kind, round, checkpoint_hash, .. } => {
+                let (round, value) = (round.unwrap_or(0) as u8, find_value(checkpoint_hash));
+                match kind {
+                    VoteKind::Propose => None,
+                    VoteKind::Prepare => {
+                        Some(Release::Vote { signer, phase: Phase::Prepare, round, value })
+                    }
+                    VoteKind::Commit => {
+                        Some(Release::Vote { signer, phase: Phase::Commit, round, value })
+                    }
+                    VoteKind::Sign => Some(Release::Sign { signer, value }),
+                }
+            }
+            VoterOutput::Misbehavior { ref reason, .. } => panic!("the model {reason}"),
+            _ => None,
+        }
+    }
+
+    fn get_transition(&self, local_index: u32, input: Input) -> Transition {
+        get_or_compute(&self.transitions, (local_index, input), || {
+            let local = self.locals.lock().unwrap().states[local_index as usize].clone();
+            let (index, memory, record) = (*local).clone();
+            self.run_voter(index, (input != Input::Crash).then_some(memory), record, input)
+        })
+    }
+
+    /// Returns the transitions that sign, from all states that `inputs` reach without a guard write.
+    fn list_signing_transitions(&self, start: u32, inputs: &[Input]) -> BTreeSet<Transition> {
+        let get_record = |index: u32| self.locals.lock().unwrap().states[index as usize].2.clone();
+        let (record, mut transitions) = (get_record(start), BTreeSet::new());
+        let (mut visited, mut pending) = (BTreeSet::from([start]), vec![start]);
+        while let Some(local_index) = pending.pop() {
+            for &input in inputs {
+                let (next_index, releases) = self.get_transition(local_index, input);
+                if !visited.contains(&next_index) && get_record(next_index) == record {
+                    visited.insert(next_index);
+                    pending.push(next_index);
+                }
+                assert!(visited.contains(&next_index) || !releases.is_empty());
+                if !releases.is_empty() {
+                    transitions.insert((next_index, releases));
+                }
+            }
+        }
+        transitions
+    }
+}
+
+fn get_or_compute<K: Eq + Hash, V: Clone>(
+    cache: &Cache<K, V>,
+    key: K,
+    compute: impl FnOnce() -> V,
+) -> V {
+    let cached = cache.read().unwrap().get(&key).cloned();
+    cached.unwrap_or_else(|| {
+        let value = compute();
+        cache.write().unwrap().insert(key, value.clone());
+        value
+    })
+}
+
+/// Keeps the round, the proposal, the quorums and the signer's own votes. The rest feeds timers,
+/// queries and incomplete quorums.
+fn normalize_memory(memory: State) -> State {
+    let (term, old) = memory.current.unwrap();
+    let mut instance = Instance::new(1, None, to_seconds(1));
+    instance.start_round(old.round, old.timeout_quorum, to_seconds(1));
+    let Instance { candidate, prepared, decided, own_vote, own_sign, .. } = old;
+    let instance = Instance { candidate, prepared, decided, own_vote, own_sign, ..instance };
+    let (peers, latency) = Default::default();
+    State { current: Some((term, instance)), peers, latency, deadline: None, ..memory }
+}
+
+/// Returns whether any two releases satisfy `is_match`.
+fn has_pair(state: &GlobalState, is_match: impl Fn(Release, Release) -> bool) -> bool {
+    state.releases.iter().any(|&first| state.releases.iter().any(|&second| is_match(first, second)))
+}
+
+impl Model for AgreementModel {
+    type State = GlobalState;
+    /// An index into `honest_signers`, and that signer's next state and signatures.
+    type Action = (usize, Transition);
+
+    fn init_states(&self) -> Vec<GlobalState> {
+        let start_signer = |&index: &usize| {
+            let record = pawl_signer::Signer::create_guard_record(&self.signers.get_key(index));
+            self.run_voter(index, None, Some(record), Input::Crash).0
+        };
+        vec![GlobalState {
+            locals: self.honest_signers.iter().map(start_signer).collect(),
+            releases: BTreeSet::new(),
+        }]
+    }
+
+    fn actions(&self, state: &GlobalState, actions: &mut Vec<Self::Action>) {
+        let inputs = self.list_inputs(state);
+        for (index, &local_index) in state.locals.iter().enumerate() {
+            let compute = || Arc::new(self.list_signing_transitions(local_index, &inputs));
+            let transitions =
+                get_or_compute(&self.signing_transitions, (local_index, inputs.clone()), compute);
+            let is_new = |(_, releases): &&Transition| {
+                releases.iter().any(|release| !state.releases.contains(release))
+            };
+            actions.extend(
+                transitions.iter().filter(is_new).map(|transition| (index, transition.clone())),
+            );
+        }
+    }
+
+    fn next_state(
+        &self,
+        state: &GlobalState,
+        (index, (local_index, releases)): Self::Action,
+    ) -> Option<GlobalState> {
+        let mut state = state.clone();
+        state.locals[index] = local_index;
+        state.releases.extend(releases);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        use Release::{Sign, Vote};
+        vec![
+            Property::always(AGREEMENT, |_, state| {
+                !has_pair(
+                    state,
+                    |first, second| matches!((first, second), (Sign { value, .. }, Sign { value: other, .. }) if value != other),
+                )
+            }),
+            Property::always("a signer casts one vote per round and phase", |_, state| {
+                !has_pair(state, |first, second| match (first, second) {
+                    (Vote { signer, phase, round, .. }, Vote { value, .. }) => {
+                        first != second && second == Vote { signer, phase, round, value }
+                    }
+                    _ => false,
+                })
+            }),
+            Property::sometimes(
+                "a checkpoint of the last round is certified",
+                |model: &Self, state| {
+                    model.has_quorum(state, |signer| Sign {
+                        signer,
+                        value: (model.round_count - 1, 1),
+                    })
+                },
+            ),
+            Property::sometimes(
+                "a signer commits two checkpoints in different rounds",
+                |_, state| {
+                    has_pair(state, |first, second| match (first, second) {
+                        (
+                            Vote { signer, phase: Phase::Commit, value, .. },
+                            Vote { round, value: other, .. },
+                        ) => {
+                            value != other
+                                && second
+                                    == Vote { signer, phase: Phase::Commit, round, value: other }
+                        }
+                        _ => false,
+                    })
+                },
+            ),
+        ]
+    }
+}
+
+fn check_model(round_count: u8, malicious_round: u32) {
+    let (model, start) = (AgreementModel::new(round_count, &[malicious_round]), Instant::now());
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let checker = model
+        .checker()
+        .threads(thread_count)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join();
+    println!(
+        "{round_count} rounds, malicious proposer of round {malicious_round}: {} states, {} transitions, \
+         {} voter states, {:.1?}",
+        checker.unique_state_count(),
+        checker.state_count(),
+        checker.model().locals.lock().unwrap().states.len(),
+        start.elapsed(),
+    );
+    checker.assert_properties();
+}
+
+#[test]
+fn two_rounds_are_safe_with_one_malicious_signer() {
+    (0..3).for_each(|malicious_round| check_model(2, malicious_round));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn three_rounds_are_safe_with_one_malicious_signer() {
+    (0..4).for_each(|malicious_round| check_model(3, malicious_round));
+}
+
+#[test]
+fn two_malicious_signers_break_agreement() {
+    let finish_condition = HasDiscoveries::AnyOf([AGREEMENT].into());
+    let checker =
+        AgreementModel::new(2, &[0, 1]).checker().finish_when(finish_condition).spawn_bfs().join();
+    println!("{:?}", checker.assert_any_discovery(AGREEMENT).into_actions());
+}

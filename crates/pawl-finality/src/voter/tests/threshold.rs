@@ -1,0 +1,216 @@
+//! Incidents 6 and 7: on every path, 200 seats fail, 201 pass, and a member counts once.
+
+use pawl_certificate::{Checkpoint, Signature};
+
+use super::{
+    fixtures::*,
+    restart::{create_answer, create_recovering_node},
+};
+use crate::voter::*;
+
+const MEMBER_COUNT: usize = 300;
+
+/// Runs `is_accepted` with the votes of 200 and of 201 other members, on a fresh voter that is no
+/// proposer in rounds 0 to 2 and has no eligible block.
+fn check_threshold(is_accepted: impl Fn(&Signers, &mut Node, &[usize], &Checkpoint) -> bool) {
+    let signers = Signers::new(&[1; MEMBER_COUNT], 100);
+    let index = signers.get_proposer(1, 3);
+    let others: Vec<_> = (0..MEMBER_COUNT).filter(|&other| other != index).collect();
+    for (count, expected) in [(200, false), (201, true)] {
+        let mut node = Node::new_active(&signers, index, 0);
+        let actual =
+            is_accepted(&signers, &mut node, &others[..count], &signers.create_checkpoint(0, 1));
+        assert_eq!(actual, expected, "{count} seats");
+    }
+}
+
+/// Delivers each member's message twice.
+fn deliver_twice(
+    signers: &Signers,
+    node: &mut Node,
+    senders: &[usize],
+    create_message: impl Fn(usize) -> VoterMessage,
+) -> Vec<VoterOutput> {
+    let senders = senders.iter().chain(senders);
+    senders
+        .flat_map(|&sender| node.deliver_message(signers.get_key(sender), create_message(sender)))
+        .collect()
+}
+
+#[test]
+fn aggregate_prepare_and_commit_quorums() {
+    for (phase, kind) in [(Phase::Prepare, VoteKind::Commit), (Phase::Commit, VoteKind::Sign)] {
+        check_threshold(|signers, node, senders, checkpoint| {
+            let message =
+                VoterMessage::Quorum(signers.create_evidence(senders, phase, 0, checkpoint));
+            list_signed(&node.deliver_message(signers.get_key(senders[0]), message)) == [kind]
+        });
+    }
+}
+
+#[test]
+fn quorums_that_votes_carry() {
+    check_threshold(|signers, node, senders, checkpoint| {
+        let vote = signers.create_vote(senders[0], Statement::for_timeout(1, 0));
+        let prepared = Some(signers.create_evidence(senders, Phase::Prepare, 0, checkpoint));
+        let outputs = node
+            .deliver_message(signers.get_key(senders[0]), VoterMessage::Vote { vote, prepared });
+        list_signed(&outputs) == [VoteKind::Commit]
+    });
+    check_threshold(|signers, node, senders, checkpoint| {
+        let vote = Box::new(signers.create_sign_vote(senders[0], checkpoint));
+        let commit_quorum =
+            Some(Box::new(signers.create_evidence(senders, Phase::Commit, 0, checkpoint).quorum));
+        let outputs = node.deliver_message(
+            signers.get_key(senders[0]),
+            VoterMessage::Sign { vote, commit_quorum },
+        );
+        list_signed(&outputs) == [VoteKind::Sign]
+    });
+}
+
+#[test]
+fn quorums_that_proposals_carry() {
+    check_threshold(|signers, node, senders, _| {
+        let message = signers.create_proposal(senders, 1, &signers.create_checkpoint(1, 1), None);
+        node.deliver_message(signers.get_key(signers.get_proposer(1, 1)), message);
+        node.voter.get_status().round == 1
+    });
+    check_threshold(|signers, node, senders, checkpoint| {
+        let everyone = Vec::from_iter(0..MEMBER_COUNT);
+        let timeouts = Box::new(signers.create_quorum(&everyone, Statement::for_timeout(1, 0)));
+        node.deliver_message(signers.get_key(senders[0]), VoterMessage::TimeoutQuorum(timeouts));
+        let message = signers.create_proposal(senders, 1, checkpoint, Some(0));
+        list_signed(&node.deliver_message(signers.get_key(signers.get_proposer(1, 1)), message))
+            == [VoteKind::Prepare]
+    });
+}
+
+#[test]
+fn single_prepare_and_commit_votes() {
+    for (phase, kind) in [(Phase::Prepare, VoteKind::Commit), (Phase::Commit, VoteKind::Sign)] {
+        check_threshold(|signers, node, senders, checkpoint| {
+            // The voter lacks the block, so it adds no vote. The proposal is one Prepare vote.
+            let proposer = signers.get_proposer(1, 0);
+            node.deliver_message(
+                signers.get_key(proposer),
+                signers.create_proposal(&[], 0, checkpoint, None),
+            );
+            let mut senders = senders.to_vec();
+            if !senders.contains(&proposer) {
+                senders[0] = proposer;
+            }
+            let statement = Statement::for_checkpoint(phase, 0, checkpoint);
+            let create_message = |sender| VoterMessage::Vote {
+                vote: signers.create_vote(sender, statement),
+                prepared: None,
+            };
+            list_signed(&deliver_twice(signers, node, &senders, create_message)) == [kind]
+        });
+    }
+}
+
+#[test]
+fn sign_votes() {
+    check_threshold(|signers, node, senders, checkpoint| {
+        let outputs = deliver_twice(signers, node, senders, |sender| VoterMessage::Sign {
+            vote: Box::new(signers.create_sign_vote(sender, checkpoint)),
+            commit_quorum: None,
+        });
+        assert!(!outputs.iter().any(|output| matches!(output, VoterOutput::DoubleSigned(_))));
+        outputs.iter().any(|output| matches!(output, VoterOutput::Certified(_)))
+    });
+}
+
+#[test]
+fn timeouts() {
+    // For a later round, which the voter does not join.
+    let statement = Statement::for_timeout(1, 1);
+    check_threshold(|signers, node, senders, _| {
+        deliver_twice(signers, node, senders, |sender| VoterMessage::Vote {
+            vote: signers.create_vote(sender, statement),
+            prepared: None,
+        });
+        node.voter.get_status().round == 2
+    });
+    check_threshold(|signers, node, senders, _| {
+        let message =
+            VoterMessage::TimeoutQuorum(Box::new(signers.create_quorum(senders, statement)));
+        node.deliver_message(signers.get_key(senders[0]), message);
+        node.voter.get_status().round == 2
+    });
+}
+
+#[test]
+fn reports() {
+    check_threshold(|signers, node, senders, checkpoint| {
+        let proposer = signers.get_proposer(1, 0);
+        let senders: Vec<_> = senders
+            .iter()
+            .map(|&sender| if sender == proposer { node.index } else { sender })
+            .collect();
+        *node = Node::new_active(signers, proposer, 0);
+        node.chain.eligible_times.push(to_seconds(100));
+        let outputs = deliver_twice(signers, node, &senders, |_| VoterMessage::Report {
+            height: 1,
+            eligible: checkpoint.get_pivot(),
+        });
+        list_signed(&outputs) == [VoteKind::Propose, VoteKind::Prepare]
+    });
+}
+
+#[test]
+fn recovery_answers_exclude_the_signer_itself() {
+    check_threshold(|signers, node, senders, _| {
+        *node = create_recovering_node(signers, node.index);
+        deliver_twice(signers, node, &[senders, &[node.index]].concat(), |_| create_answer(|_| ()));
+        node.voter.get_status().state == VoterState::SignOnly
+    });
+}
+
+#[test]
+fn start_answers_include_the_signer_itself() {
+    check_threshold(|signers, node, senders, _| {
+        *node = Node::new(signers, node.index, create_eligible_chain(0));
+        deliver_twice(signers, node, &senders[1..], |_| create_answer(|_| ()));
+        node.voter.get_status().state == VoterState::Active
+    });
+}
+
+#[test]
+fn invalid_shares_are_isolated_and_carry_no_weight() {
+    check_threshold(|signers, node, senders, checkpoint| {
+        let is_culprit = |index: &usize| *index != node.index && !senders.contains(index);
+        let culprits: Vec<_> = (0..MEMBER_COUNT).filter(is_culprit).collect();
+        let outputs = deliver_twice(signers, node, &[&culprits, senders].concat(), |sender| {
+            let mut vote = Box::new(signers.create_sign_vote(sender, checkpoint));
+            if culprits.contains(&sender) {
+                vote.signature =
+                    [Signature::ZERO, signers.keys[sender].sign_message(b"other")][sender % 2];
+            }
+            VoterMessage::Sign { vote, commit_quorum: None }
+        });
+        let accused = outputs.iter().filter_map(|output| match output {
+            VoterOutput::Misbehavior { member, .. } => Some(*member),
+            _ => None,
+        });
+        assert!(accused.eq(culprits.iter().map(|&index| signers.get_key(index))));
+        outputs.iter().any(|output| matches!(output, VoterOutput::Certified(_)))
+    });
+}
+
+#[test]
+fn two_sign_votes_for_one_height_are_evidence() {
+    let signers = Signers::new(&[1; 4], 100);
+    let mut node = Node::new_active(&signers, 0, 0);
+    let mut deliver_sign = |pivot_height| {
+        let vote =
+            Box::new(signers.create_sign_vote(1, &signers.create_checkpoint(0, pivot_height)));
+        node.deliver_message(signers.get_key(1), VoterMessage::Sign { vote, commit_quorum: None })
+    };
+    assert_eq!(deliver_sign(1), []);
+    let outputs = deliver_sign(2);
+    let VoterOutput::DoubleSigned(evidence) = &outputs[0] else { panic!("{outputs:?}") };
+    assert_eq!(evidence.public_key, signers.get_key(1));
+    assert_eq!(evidence.verify(&*signers.scheme, &CHAIN_ID), Ok(()));
+}
