@@ -224,9 +224,12 @@ impl Bench {
     /// Also checks the nonce of the busiest account.
     fn restart(&mut self) {
         let start = Instant::now();
-        (self.dag, self.ledger) = open(&self.store, &self.genesis, self.chain_id);
-        self.ledger.update_latest(&self.dag).unwrap();
-        println!("restart: {:.1?}", start.elapsed());
+        let (dag, mut ledger) = open(&self.store, &self.genesis, self.chain_id);
+        ledger.update_latest(&dag).unwrap();
+        let duration = start.elapsed();
+        let freed_bytes = -allocation_counter::measure(|| self.ledger = ledger).bytes_current;
+        self.dag = dag;
+        println!("restart: {duration:.1?}; the old ledger held {} KiB", freed_bytes / 1024);
         let account = self.ledger.get_account(&self.keys[0].get_address(), StateView::Latest);
         assert_eq!(account.unwrap().nonce, self.nonces[0]);
     }
