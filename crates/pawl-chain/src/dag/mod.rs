@@ -28,6 +28,10 @@ use self::{
 };
 use crate::{Block, Parameters, Transaction, has_valid_work};
 
+/// Upper bound on the transactions of a checkpoint with several epochs. Its receipts are held in
+/// memory, stored and proved as one list.
+pub const MAX_CHECKPOINT_TRANSACTIONS: u64 = 1 << 16;
+
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BlockStatus {
@@ -308,15 +312,21 @@ impl Dag {
     }
 
     /// Returns the newest ancestor of the live block `hash`, or the block itself, that adds at most
-    /// `max_epoch_blocks` blocks to the final ledger. `None` if `hash` is not live.
+    /// `max_epoch_blocks` blocks to the final ledger and, unless they are one epoch, at most
+    /// [`MAX_CHECKPOINT_TRANSACTIONS`] transactions. `None` if `hash` is not live. Rule W8.
     pub fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>> {
         let Some(block) = self.find_live_record(hash)? else { return Ok(None) };
-        let mut block_count = 0;
+        let (mut block_count, mut transaction_count) = (0, 0);
         let mut newest = None;
         for height in self.state.checkpoint.height + 1..=block.header.height {
             let ancestor = self.find_ancestor(block.clone(), height)?;
-            block_count += ancestor.iter_epoch().count();
-            if block_count > self.get_max_epoch_blocks() {
+            for index in ancestor.iter_epoch() {
+                block_count += 1;
+                transaction_count += u64::from(self.get_record(index)?.transaction_count);
+            }
+            if block_count > self.get_max_epoch_blocks()
+                || (newest.is_some() && transaction_count > MAX_CHECKPOINT_TRANSACTIONS)
+            {
                 break;
             }
             newest = Some(ancestor.get_id());

@@ -120,6 +120,20 @@ fn blocks_stay_within_the_size_limit() {
 }
 
 #[test]
+fn checkpoint_holds_a_limited_number_of_transactions_but_at_least_one_epoch() {
+    let mut node = create_node();
+    let body = vec![node.sign_transfer(1, 0, 2, 1); dag::MAX_CHECKPOINT_TRANSACTIONS as usize / 8];
+    let mut blocks = vec![node.chain_id];
+    for _ in 0..9 {
+        blocks.push(node.insert_block(*blocks.last().unwrap(), &[], &body));
+    }
+    let merger = node.insert_block(node.chain_id, &blocks[9..], &[]);
+    let get_limit = |hash| node.dag.limit_checkpoint(hash).unwrap().unwrap().hash;
+    assert_eq!(get_limit(&blocks[9]), blocks[8]);
+    assert_eq!(get_limit(&merger), merger);
+}
+
+#[test]
 fn blocked_transactions_leave_capacity_for_the_one_that_closes_the_gap() {
     let mut node = Node::new(SMALL_LIMITS);
     let mut fill = |sender, first_nonce| {

@@ -177,6 +177,7 @@ fn read_balances(path: &Path) -> Result<Vec<GenesisAccount>> {
             record[balance_index].parse().map_err(|reason| describe("balance", reason))?;
         accounts.push(GenesisAccount { address, balance });
     }
+    ensure!(!accounts.is_empty(), "no account follows the first line");
     accounts.sort_by_key(|account| account.address);
     Ok(accounts)
 }
