@@ -21,8 +21,13 @@ const MAX_EXPIRATIONS: usize = 8;
 /// Time without progress after which votes go to all members.
 const FIRST_RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
 const RETRANSMIT_INTERVAL: Duration = Duration::from_secs(2);
+/// Replaces both on a slow network, where the first copy of a vote has gone to all members.
+const SLOW_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(4);
 /// Above this median latency, the saved network delay outweighs the cost of sending votes to all.
 const SLOW_NETWORK_LATENCY: Duration = Duration::from_secs(1);
+/// Every this many heights votes go to the collector regardless, in case sending them to all is
+/// itself what keeps overloaded machines slow.
+const COLLECTOR_PROBE_PERIOD: u64 = 64;
 
 /// What the proposers of one height have been sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -93,6 +98,7 @@ impl Step<'_> {
 
     pub fn is_network_slow(&self) -> bool {
         self.latency.get_median() > SLOW_NETWORK_LATENCY
+            && !self.instance.height.is_multiple_of(COLLECTOR_PROBE_PERIOD)
     }
 
     /// Sends what is due and starts the timers. Returns whether it changed what is due.
@@ -286,7 +292,12 @@ impl Step<'_> {
     }
 
     fn run_retransmit_timer(&mut self) {
-        let deadline = self.now.max(self.instance.earliest_proposal_time) + FIRST_RETRANSMIT_DELAY;
+        let (first_delay, interval) = if self.is_network_slow() {
+            (SLOW_RETRANSMIT_INTERVAL, SLOW_RETRANSMIT_INTERVAL)
+        } else {
+            (FIRST_RETRANSMIT_DELAY, RETRANSMIT_INTERVAL)
+        };
+        let deadline = self.now.max(self.instance.earliest_proposal_time) + first_delay;
         let mut deadline = *self.instance.pacemaker.retransmit_deadline.get_or_insert(deadline);
         if self.now >= deadline {
             // Without links to a quorum, only a better connected proposer can make progress.
@@ -300,7 +311,7 @@ impl Step<'_> {
                 )
             };
             self.retransmit_state(&recipients);
-            deadline = self.now + RETRANSMIT_INTERVAL;
+            deadline = self.now + interval;
             self.instance.pacemaker.retransmit_deadline = Some(deadline);
         }
         self.schedule_wakeup(deadline);

@@ -11,8 +11,9 @@ use super::{
 };
 use crate::BlockState;
 
-/// After this many round changes at one height, a proposer opens no requirement. Rule A12.
-const MAX_ROUND_CHANGES_TO_REQUIRE: u32 = 2;
+/// After more round changes at one height, a proposer risks no disagreement: it opens no requirement
+/// (rule A12) and does not go beyond the reports.
+const MAX_OPTIMISTIC_ROUND_CHANGES: u32 = 2;
 
 impl Step<'_> {
     /// Returns whether this voter, as the round's proposer, has now chosen its value.
@@ -50,7 +51,7 @@ impl Step<'_> {
 
     fn select_pivot(&mut self) -> StoreResult<Option<BlockId>> {
         let block = match self.find_covered_block()? {
-            Some(block) => Some(block),
+            Some(block) => Some(self.extrapolate_reports(block)?),
             None => self.select_own_block()?,
         };
         let Some(block) = block else { return Ok(None) };
@@ -61,6 +62,20 @@ impl Step<'_> {
             return Ok(None);
         }
         Ok(pivot)
+    }
+
+    /// On a slow network the reports are seconds old, and the proposal takes as long again. Returns
+    /// this voter's newest eligible descendant of `covered`, which the members will have by then.
+    fn extrapolate_reports(&self, covered: BlockId) -> StoreResult<BlockId> {
+        if self.is_network_slow()
+            && self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES
+            && let Some(eligible) = self.chain.get_newest_eligible()?
+            && eligible.height > covered.height
+            && self.chain.get_ancestor(&eligible.hash, covered.height)? == Some(covered.hash)
+        {
+            return Ok(eligible);
+        }
+        Ok(covered)
     }
 
     /// After a round change that brought no common block, returns this voter's oldest eligible one,
@@ -148,7 +163,7 @@ impl Step<'_> {
         let Ok(vrf_proof) = self.signer.prove_vrf(height) else { return Ok(None) };
         let execution = self.chain.execute(&pivot.hash)?;
         let may_open_requirement = parent.required_block.is_none()
-            && self.instance.pacemaker.round_change_count <= MAX_ROUND_CHANGES_TO_REQUIRE;
+            && self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES;
         let required_block = if may_open_requirement {
             self.chain.select_required_block(&pivot.hash)?
         } else {
