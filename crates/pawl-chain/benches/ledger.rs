@@ -19,6 +19,8 @@ use rand_chacha::ChaCha8Rng;
 
 const ACCOUNT_COUNT: usize = 10_000;
 const DELAY_BLOCKS: u64 = 360;
+const REORG_BLOCKS: u64 = 200;
+const QUERY_COUNT: u64 = 10_000;
 /// Transfers per second of the standard load.
 const STANDARD_RATE: u64 = 11;
 
@@ -112,19 +114,23 @@ impl Bench {
     }
 
     fn insert_block(&mut self, transactions: Vec<Transaction>) {
-        let tip = self.dag.get_tip();
+        self.insert_child(self.dag.get_tip(), transactions);
+    }
+
+    fn insert_child(&mut self, parent: BlockId, transactions: Vec<Transaction>) -> BlockId {
         let header = Header {
             version: FORMAT_VERSION,
-            parent_hash: tip.hash,
-            height: tip.height + 1,
+            parent_hash: parent.hash,
+            height: parent.height + 1,
             references: Vec::new(),
             transactions_root: Hash::ZERO,
-            miner_tag: 0,
+            miner_tag: self.rng.random(),
             timestamp_ms: 0,
             nonce: 0,
         };
         let block = Block { header, transactions };
         self.measure("dag", |bench| bench.dag.insert_block(&block).unwrap().unwrap());
+        BlockId { height: block.header.height, hash: block.header.compute_hash() }
     }
 
     fn mine_block(&mut self, expected_count: usize) {
@@ -182,6 +188,11 @@ impl Bench {
         }
         self.report("steady state", rate * seconds);
         self.restart();
+        let height = self.dag.get_tip().height - REORG_BLOCKS;
+        let fork = BlockId { height, hash: self.dag.get_pivot_hash(height).unwrap().unwrap() };
+        (0..=REORG_BLOCKS).fold(fork, |parent, _| self.insert_child(parent, Vec::new()));
+        self.update_latest();
+        self.report("reorg", self.ledger.count_pending_transactions() as u64);
     }
 
     fn run_sync(&mut self, seconds: u64) {
@@ -197,6 +208,14 @@ impl Bench {
         }
         self.report("sync without signatures", STANDARD_RATE * seconds);
         self.restart();
+        for _ in 0..QUERY_COUNT {
+            let height = self.rng.random_range(1..=seconds);
+            self.measure("query", |bench| {
+                let receipts = bench.ledger.scan_receipts(height, 1).unwrap().remove(0).1;
+                bench.ledger.get_transaction(&receipts[0].transaction_hash).unwrap().unwrap()
+            });
+        }
+        self.report("queries", QUERY_COUNT);
     }
 
     fn run_pause(&mut self, seconds: u64) {

@@ -106,7 +106,11 @@ impl Ledger {
     }
 
     /// Returns, in a topological order, the blocks that a block on `template` adds to the ledger order.
-    fn list_merged_blocks(&self, dag: &Dag, template: &BlockTemplate) -> StoreResult<Vec<Hash>> {
+    pub(super) fn list_merged_blocks(
+        &self,
+        dag: &Dag,
+        template: &BlockTemplate,
+    ) -> StoreResult<Vec<Hash>> {
         let (mut blocks, mut visited) = (Vec::new(), HashSet::new());
         let mut stack: Vec<_> = template.references.iter().map(|hash| (*hash, false)).collect();
         while let Some((hash, is_expanded)) = stack.pop() {

@@ -26,6 +26,12 @@ impl Ledger {
             self.evict_blocked_transactions(is_expiry_due)?;
             self.drain_overflow_queue()?;
         }
+        if previous_tip.is_none() {
+            // The mempool of the previous process held the transactions of the side branches.
+            for hash in self.list_merged_blocks(dag, &dag.create_template()?)? {
+                self.observe_body(&load_body(dag, &hash)?)?;
+            }
+        }
         self.reload_client_transactions()?;
         if has_new_checkpoint {
             self.prune_client_queue()?;

@@ -214,6 +214,17 @@ fn client_transactions_survive_a_restart() {
 }
 
 #[test]
+fn side_branch_that_is_discarded_after_a_restart_is_mined_again() {
+    let mut node = create_node();
+    let transfers = [node.sign_transfer(1, 0, 2, 1)];
+    node.extend(node.chain_id, 3, &[]);
+    node.extend(node.chain_id, 2, &transfers);
+    node.restart();
+    node.finalize_tip();
+    assert_eq!(node.mine(), transfers);
+}
+
+#[test]
 fn miner_does_not_repeat_what_its_references_contain() {
     let mut node = create_node();
     let transfers = [node.sign_transfer(1, 0, 2, 1), node.sign_transfer(1, 1, 2, 1)];
