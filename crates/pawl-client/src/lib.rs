@@ -7,3 +7,7 @@ mod stream;
 pub use client::{Client, ClientError, Notifications};
 pub use cursor::StreamCursor;
 pub use stream::{DepositStream, NodeReport, StreamError, StreamHealth, VerifiedCheckpoint};
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/exchange.md")]
+struct ExchangeGuide;

@@ -43,10 +43,15 @@ impl WatchList {
         }
         for (line_number, line) in (1..).zip(BufReader::new(File::open(&self.path)?).lines()) {
             let line = line.with_context(|| format!("line {line_number}"))?;
+            // Otherwise a comment could hide the addresses after it.
+            ensure!(
+                !line.trim_end().contains('\r'),
+                "line {line_number}: a carriage return is not followed by a line feed"
+            );
             let text = line.split_once('#').map_or(&*line, |(text, _comment)| text);
             let text = text.trim_matches(|c: char| c.is_whitespace() || "\"\u{feff}".contains(c));
             if !text.is_empty() && !text.eq_ignore_ascii_case("address") {
-                let address = text.parse().map_err(|reason| {
+                let address = text.to_ascii_lowercase().parse().map_err(|reason| {
                     anyhow!(
                         "line {line_number}: {:?} is not one address: {reason}",
                         format!("{text:.80}")

@@ -1,0 +1,8 @@
+//! What an exchange and an auditor do, with the real binary.
+
+mod crediting;
+mod guides;
+mod verify;
+
+const PAWL: &str = env!("CARGO_BIN_EXE_pawl");
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
