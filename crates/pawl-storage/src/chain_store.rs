@@ -10,7 +10,7 @@ use std::{
 use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table};
 
 use crate::{
-    database::{Result, check_format_version, open_database, read_format_version, sync_wal},
+    database::{Result, Wal, check_format_version, open_database, read_format_version},
     directory::lock_directory,
     tables::Tables,
     write_buffer::WriteBuffer,
@@ -20,15 +20,13 @@ const FORMAT_VERSION: u32 = 1;
 /// The age at which the open transaction is due to commit. Bounds what a killed process loses.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 
-/// With `synchronous = NORMAL` a commit does not sync, and a power loss drops a suffix of commits.
-/// The page cache holds 4 MiB; a larger transaction spills to the log.
-const SETTINGS: &str = "PRAGMA synchronous = NORMAL; PRAGMA cache_size = -4096;
-    PRAGMA journal_size_limit = 67108864;";
+/// The page cache holds 4 MiB; a larger transaction spills to the write-ahead log.
+const SETTINGS: &str = "PRAGMA cache_size = -4096; PRAGMA journal_size_limit = 67108864;";
 
 struct Database {
     tables: Tables,
     buffer: WriteBuffer,
-    wal: File,
+    wal: Wal,
     /// Set while a transaction is open.
     commit_deadline: Option<Instant>,
     has_unsynced_writes: bool,
@@ -53,7 +51,7 @@ impl Database {
         Ok(Self {
             buffer: WriteBuffer::open(&tables)?,
             tables,
-            wal: sync_wal(directory, &path)?,
+            wal: Wal::open(directory, &path)?,
             commit_deadline: None,
             has_unsynced_writes: false,
             failure: None,
@@ -156,8 +154,7 @@ impl Store for SqliteStore {
         self.use_database(|database| {
             if database.has_unsynced_writes {
                 database.commit_transaction()?;
-                // SQLite itself syncs the database file before it reuses the log.
-                database.wal.sync_data()?;
+                database.wal.sync_commits()?;
                 database.has_unsynced_writes = false;
             }
             Ok(())

@@ -2,12 +2,15 @@
 
 use std::{
     fs::File,
+    io::{self, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
 };
 
 use rusqlite::Connection;
 
 use crate::sync_directory;
+
+const WAL_GROWTH_BYTES: u64 = 256 << 10;
 
 pub(crate) type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
@@ -16,11 +19,13 @@ pub(crate) fn get_wal_path(database_path: &Path) -> PathBuf {
 }
 
 /// Opens a database in WAL mode. Exclusive locking avoids the shared-memory index and all lock
-/// system calls after the first.
+/// system calls after the first. With `synchronous = NORMAL` a commit does not sync, and a power
+/// loss drops a suffix of the commits since [`Wal::sync_commits`].
 pub(crate) fn open_database(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
     connection.execute_batch(
-        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;",
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
+         PRAGMA synchronous = NORMAL; PRAGMA temp_store = MEMORY;",
     )?;
     Ok(connection)
 }
@@ -36,11 +41,26 @@ pub(crate) fn check_format_version(connection: &Connection, expected: u32) -> Re
     }
 }
 
-/// Syncs and returns the write-ahead log of an open database. A killed process can leave commits
-/// that are readable but not durable, and nothing may be derived from those.
-pub(crate) fn sync_wal(directory: &Path, database_path: &Path) -> Result<File> {
-    let wal = File::open(get_wal_path(database_path))?;
-    wal.sync_data()?;
-    sync_directory(directory)?;
-    Ok(wal)
+/// A second handle on the write-ahead log of an open database. Syncing it makes all commits
+/// durable: SQLite itself syncs the database file before it reuses the log.
+pub(crate) struct Wal(File);
+
+impl Wal {
+    /// Syncs the log. A killed process can leave commits that are readable but not durable, and
+    /// nothing may be derived from those.
+    pub fn open(directory: &Path, database_path: &Path) -> Result<Self> {
+        let wal = Self(File::options().write(true).open(get_wal_path(database_path))?);
+        wal.0.sync_data()?;
+        sync_directory(directory)?;
+        Ok(wal)
+    }
+
+    /// Must be called between transactions. Pads the file with zeros, which SQLite reads as the end
+    /// of the log, so that most syncs overwrite allocated blocks and write no file metadata.
+    pub fn sync_commits(&mut self) -> Result<()> {
+        let length = self.0.seek(SeekFrom::End(0))?;
+        let padding_length = length.next_multiple_of(WAL_GROWTH_BYTES) - length;
+        io::copy(&mut io::repeat(0).take(padding_length), &mut self.0)?;
+        Ok(self.0.sync_data()?)
+    }
 }

@@ -13,7 +13,7 @@ use pawl_store::{StoreError, StoreResult};
 use rusqlite::Connection;
 
 use crate::{
-    database::{Result, check_format_version, get_wal_path, open_database, sync_wal},
+    database::{Result, Wal, check_format_version, get_wal_path, open_database},
     directory::lock_directory,
     sync_directory,
 };
@@ -25,7 +25,7 @@ const DATABASE_NAME: &str = "guard.sqlite";
 pub struct SqliteGuardStore {
     directory: PathBuf,
     /// `None` while the guard is missing.
-    connection: Option<Connection>,
+    database: Option<(Connection, Wal)>,
     /// The number of saves since the guard was created.
     sequence: i64,
     /// Also holds a lower bound on the durable `sequence`. SQLite ignores a damaged or deleted
@@ -67,7 +67,7 @@ impl SqliteGuardStore {
     pub fn open(directory: &Path) -> StoreResult<Self> {
         let lock = lock_directory(directory, "guard.lock")
             .map_err(|error| describe_error(directory, &error))?;
-        let mut store = Self { directory: directory.into(), connection: None, sequence: 0, lock };
+        let mut store = Self { directory: directory.into(), database: None, sequence: 0, lock };
         store.connect_database().map_err(|error| {
             let reason = format!("{DATABASE_NAME} is unreadable or corrupt: {error}");
             describe_error(directory, &io::Error::other(reason))
@@ -81,7 +81,7 @@ impl SqliteGuardStore {
             return Ok(());
         }
         let connection = open_database(&path)?;
-        connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 256;")?;
+        connection.execute_batch("PRAGMA wal_autocheckpoint = 256")?;
         (self.sequence, _) = read_row(&connection)?;
         let mut bound_bytes = [0; 8];
         self.lock.read_at(&mut bound_bytes, 0)?;
@@ -89,8 +89,7 @@ impl SqliteGuardStore {
         if sequence < bound {
             return Err(format!("it holds save {sequence}, expected at least {bound}").into());
         }
-        sync_wal(&self.directory, &path)?;
-        self.connection = Some(connection);
+        self.database = Some((connection, Wal::open(&self.directory, &path)?));
         Ok(())
     }
 
@@ -111,22 +110,26 @@ impl SqliteGuardStore {
         write_row(&connection, 0, record)?;
         connection.execute_batch("COMMIT")?;
         drop(connection);
+        File::open(&temporary_path)?.sync_all()?;
         fs::rename(&temporary_path, &path)?;
         sync_directory(&self.directory)?;
         self.connect_database()
     }
 
     fn replace_record(&mut self, record: &[u8]) -> Result<()> {
-        let Some(connection) = &self.connection else { return self.create_database(record) };
+        let Some((connection, wal)) = &mut self.database else {
+            return self.create_database(record);
+        };
         self.sequence += 1;
         write_row(connection, self.sequence, record)?;
+        wal.sync_commits()?;
         Ok(self.lock.write_all_at(&self.sequence.to_le_bytes(), 0)?)
     }
 }
 
 impl GuardStore for SqliteGuardStore {
     fn load_record(&mut self) -> StoreResult<Option<Vec<u8>>> {
-        let row = self.connection.as_ref().map(read_row).transpose();
+        let row = self.database.as_ref().map(|(connection, _)| read_row(connection)).transpose();
         Ok(row.map_err(|error| describe_error(&self.directory, &*error))?.map(|(_, record)| record))
     }
 
