@@ -17,7 +17,7 @@ use rustls::{
         AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
-    sign::CertifiedKey,
+    sign::{CertifiedKey, SigningKey},
     version::TLS13,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -32,6 +32,10 @@ const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+fn derive_secret_key(seed: &[u8; 32]) -> Result<Arc<dyn SigningKey>, Error> {
+    ring::sign::any_eddsa_type(&[PRIVATE_KEY_PREFIX, seed].concat().into())
+}
 
 fn parse_public_key(der: &[u8]) -> Result<TransportKey, Error> {
     let key = der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
@@ -120,14 +124,18 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn from_seed(seed: &[u8; 32]) -> Result<Self, Error> {
+        let secret = derive_secret_key(seed)?;
+        let der = secret.public_key().expect("ring derives Ed25519 public keys").to_vec();
+        Self::from_key_pair(secret, der)
+    }
+
+    fn from_key_pair(secret: Arc<dyn SigningKey>, der: Vec<u8>) -> Result<Self, Error> {
         #[allow(deprecated, reason = "links carry public data and need no post-quantum secrecy")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
-        let secret = ring::sign::any_eddsa_type(&[PRIVATE_KEY_PREFIX, seed].concat().into())?;
-        let der = secret.public_key().expect("ring derives Ed25519 public keys").to_vec();
         let key = parse_public_key(&der)?;
         let certified_key = Arc::new(CertifiedKey::new(vec![der.into()], secret));
         let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
@@ -151,5 +159,30 @@ impl Identity {
         client.resumption = Resumption::disabled();
 
         Ok(Self { key, acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether the client and the server complete a handshake.
+    async fn run_handshake(client: &Identity, server: &Identity) -> (bool, bool) {
+        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
+        let (client, server) = tokio::join!(
+            client.connector.connect("peer".try_into().unwrap(), client_stream),
+            server.acceptor.accept(server_stream),
+        );
+        (client.is_ok(), server.is_ok())
+    }
+
+    #[tokio::test]
+    async fn public_key_without_its_secret_is_refused_by_both_sides() {
+        let [first, second] = [1, 2].map(|seed| Identity::from_seed(&[seed; 32]).unwrap());
+        let der = [PUBLIC_KEY_PREFIX, &second.key].concat();
+        let impostor = Identity::from_key_pair(derive_secret_key(&[3; 32]).unwrap(), der).unwrap();
+        assert_eq!(run_handshake(&first, &second).await, (true, true));
+        assert!(!run_handshake(&first, &impostor).await.0);
+        assert!(!run_handshake(&impostor, &first).await.1);
     }
 }

@@ -1,8 +1,9 @@
 //! Loading of config files.
 
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{fs, os::unix::fs::symlink, path::Path, time::Duration};
 
-use pawl_node::NodeConfig;
+use pawl_engine::{EngineConfig, NodeId};
+use pawl_node::{NodeConfig, config::DEFAULT_RPC_ADDRESS};
 use tempfile::tempdir;
 
 const MINIMAL: &str = "version = 1\ngenesis_file = 'genesis.json'\ndata_directory = 'data'\n";
@@ -41,6 +42,22 @@ fn documented_example_has_every_role_and_survives_a_round_trip() {
     assert_eq!(load_text(directory.path(), &text).unwrap(), config);
     for (field, _) in text.lines().filter_map(|line| line.split_once(" = ")) {
         assert!(reference.contains(&format!("{field}`")), "{field} is not documented");
+    }
+}
+
+#[test]
+fn documented_defaults_are_the_engines() {
+    let reference = include_str!("../../../docs/configuration.md");
+    let engine = EngineConfig::new(NodeId([0; 32]), DEFAULT_RPC_ADDRESS, [0; 32]);
+    let format_duration = |duration: Duration| format!("`\"{duration:?}\"`");
+    for (field, default) in [
+        ("network.outbound_peer_count", engine.outbound_peer_count.to_string()),
+        ("network.max_inbound_peer_count", engine.max_inbound_peer_count.to_string()),
+        ("network.transaction_batch_delay", format_duration(engine.transaction_batch_delay)),
+        ("signer.checkpoint_interval", format_duration(engine.voter.checkpoint_interval)),
+    ] {
+        let row = format!("| `{field}` | {default} |");
+        assert!(reference.contains(&row), "docs/configuration.md lacks {row}");
     }
 }
 

@@ -75,6 +75,24 @@ fn bad_file_stops_the_node_with_its_name() {
 }
 
 #[test]
+fn failed_write_stops_the_node_and_a_restart_resumes() {
+    let fixture = Fixture::new();
+    // Without a signer, only data_directory can reach the limit on file size.
+    let config = fixture.read_file("node.toml");
+    let miner_config = config.split_once("[signer]").unwrap().0;
+    fixture.write_file("miner.toml", &miner_config.replace("20000", "1000000"));
+    let script = "trap '' XFSZ; ulimit -f 600; exec timeout 60 \"$0\" node --config miner.toml";
+    let mut command = Command::new("bash");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_pawl")]).current_dir(fixture.get_path(""));
+    let output = command.output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && log.contains("stopping after an error"), "{log}");
+    assert!(log.contains("data_directory"), "{log}");
+
+    fixture.start_node().wait_for_checkpoint(1);
+}
+
+#[test]
 fn corrupt_guard_stops_the_node() {
     let fixture = Fixture::new();
     fixture.write_file("guard/guard.sqlite", "");
