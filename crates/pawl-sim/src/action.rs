@@ -15,7 +15,8 @@ pub enum Action {
     CutPower {
         node: usize,
     },
-    /// Starts a stopped node. A guard stays intact if its loss would exceed `max_faulty_seats`.
+    /// Starts a stopped node. If `max_faulty_seats` is set, a guard stays intact if its loss would
+    /// exceed that bound, and a disk if it may hold the only copy of a block that was voted for.
     Start {
         node: usize,
         disk: Medium,

@@ -116,6 +116,15 @@ impl DiskState {
         real_count - kept_count
     }
 
+    /// Makes all writes durable, unless the disk is failing. Returns whether it did.
+    pub fn write_back(&mut self) -> bool {
+        let is_working = self.struck_fault.is_none();
+        if is_working {
+            self.undo_log.clear();
+        }
+        is_working
+    }
+
     pub fn take_backup(&mut self) {
         (self.backup_tables, self.backup_guard) = (self.tables.clone(), self.guard.clone());
     }

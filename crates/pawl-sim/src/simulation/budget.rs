@@ -28,6 +28,7 @@ struct Term {
 pub(super) struct Budget {
     /// The current term and, once it is drawn, the next.
     terms: Vec<Term>,
+    past_terms: Vec<Term>,
     /// The nodes whose guard is missing or rolled back. Each is faulty until it is active above
     /// its height.
     lost_guards: BTreeMap<usize, u64>,
@@ -41,7 +42,12 @@ impl Budget {
         let stake = genesis.get_stake_table();
         let committee = create_genesis_committee(genesis.compute_chain_id(), &parameters, &stake);
         let term = Term { committee: Arc::new(committee), malicious_owners: BTreeSet::new() };
-        Self { terms: vec![term], lost_guards: BTreeMap::new(), is_quorum_lost: false }
+        Self {
+            terms: vec![term],
+            past_terms: Vec::new(),
+            lost_guards: BTreeMap::new(),
+            is_quorum_lost: false,
+        }
     }
 
     pub fn may_misbehave(&self, owner: usize) -> bool {
@@ -103,7 +109,9 @@ impl Simulation {
                 self.assign_malicious_keys();
             }
         }
-        self.budget.terms.retain(|term| get_term(&term.committee) >= get_term(&current));
+        let ended_terms =
+            self.budget.terms.extract_if(.., |term| get_term(&term.committee) < get_term(&current));
+        self.budget.past_terms.extend(ended_terms);
         for (index, owner) in owners.into_iter().enumerate() {
             if self.budget.may_misbehave(owner) != could_misbehave[index]
                 && !self.nodes[index].is_honest
@@ -148,12 +156,24 @@ impl Simulation {
         let Some(key) = self.get_public_key(node).filter(|_| self.nodes[node].is_honest) else {
             return;
         };
-        let is_faulty = self.budget.lost_guards.contains_key(&node);
-        if is_faulty || !self.budget.terms.iter().all(|term| self.has_room(term, node)) {
+        let replacement =
+            self.nodes[node].disk.lock_state().backup_guard.clone().filter(|_| is_rollback);
+        // A rolled-back guard can vote again at every height since its backup.
+        let record =
+            replacement.as_ref().and_then(|bytes| GuardRecord::from_bytes(bytes, &key).ok());
+        let first_height = record.map_or(u64::MAX, |record| record.height);
+        let is_exposed = |term: &Term| term.committee.get_record().last_height >= first_height;
+        let mut terms =
+            self.budget.past_terms.iter().filter(|term| is_exposed(term)).chain(&self.budget.terms);
+        if self.budget.lost_guards.contains_key(&node)
+            || !terms.all(|term| self.has_room(term, node))
+        {
             return;
         }
-        let mut disk = self.nodes[node].disk.lock_state();
-        disk.guard = disk.backup_guard.clone().filter(|_| is_rollback);
+        for term in self.budget.past_terms.iter_mut().filter(|term| is_exposed(term)) {
+            term.malicious_owners.insert(node);
+        }
+        self.nodes[node].disk.lock_state().guard = replacement;
         // The key may have voted at the two heights after the newest that any node has reported.
         self.budget.lost_guards.insert(node, self.final_height + 2);
         self.outcome.faults.increment(if is_rollback { "old_guard" } else { "missing_guard" });
@@ -161,6 +181,37 @@ impl Simulation {
             self.recorder
                 .record_event(self.now, Event::GuardRolledBack { key: Id::from_bytes(&key.0) });
         }
+    }
+
+    /// Returns whether the blocks that are final or voted for survive the loss of the disk of
+    /// `node`, because one honest node holds them all. No protocol survives the loss of the last copy.
+    pub(super) fn secure_other_copy(&mut self, node: usize) -> bool {
+        if self.config.max_faulty_seats.is_none() {
+            return true;
+        }
+        let read_guard = |index: usize| {
+            let bytes = self.nodes[index].disk.lock_state().guard.clone()?;
+            GuardRecord::from_bytes(&bytes, &self.get_public_key(index)?).ok()
+        };
+        let (mut height, mut blocks) = (self.final_height, Vec::new());
+        for record in (0..self.nodes.len()).filter_map(read_guard) {
+            height = height.max(record.height.saturating_sub(1));
+            let prepared = record.prepared.map(|value| value.checkpoint);
+            let voted = prepared.into_iter().chain(record.lock.map(|lock| lock.checkpoint));
+            let open = voted.filter(|checkpoint| checkpoint.height > self.final_height);
+            blocks.extend(open.flat_map(|it| it.required_block.into_iter().chain([it.pivot_hash])));
+        }
+        (0..self.nodes.len()).any(|other| {
+            let witness = &mut self.nodes[other];
+            let is_candidate = other != node && witness.is_honest && witness.final_height >= height;
+            is_candidate
+                && witness.get_engine().is_some_and(|engine| {
+                    blocks
+                        .iter()
+                        .all(|hash| matches!(engine.get_dag().get_status(hash), Ok(Some(_))))
+                })
+                && witness.disk.lock_state().write_back()
+        })
     }
 
     /// Returns the seats of the keys that have recovered from the loss of a guard to the budget.

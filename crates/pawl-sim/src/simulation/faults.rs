@@ -109,7 +109,7 @@ impl Simulation {
         if self.nodes[node].process.is_some() || is_retired {
             return;
         }
-        if disk != Medium::Intact {
+        if disk != Medium::Intact && self.secure_other_copy(node) {
             self.outcome.faults.increment(if disk == Medium::Backup {
                 "old_disk"
             } else {

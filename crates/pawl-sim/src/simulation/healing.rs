@@ -1,7 +1,7 @@
 //! The healed phase that ends a run.
 
 use pawl_api::SignerState;
-use pawl_chain::Action as ChainAction;
+use pawl_chain::{Action as ChainAction, ledger::StateView};
 use pawl_history::Event;
 
 use super::{Simulation, consumers::Consumer};
@@ -63,11 +63,15 @@ impl Simulation {
         *credited_count == self.clients.requests.len()
     }
 
-    /// Returns whether `node` has finalized `height` and, if it has a key, votes again.
+    /// Returns whether `node` has finalized `height` and, if its key has stake, votes again.
     fn is_recovered(&mut self, node: usize, height: u64) -> bool {
         self.nodes[node].final_height >= height
             && self.query_status(node).is_some_and(|status| {
-                status.signer.is_none_or(|signer| signer.state == SignerState::Active)
+                status.signer.is_none_or(|signer| {
+                    let ledger = self.get_engine(node).map(|engine| engine.get_ledger());
+                    let stake = ledger.map(|it| it.get_stake(&signer.public_key, StateView::Final));
+                    signer.state == SignerState::Active || stake == Some(Ok(None))
+                })
             })
     }
 

@@ -101,6 +101,10 @@ impl Simulation {
         self.network.filter = filter;
     }
 
+    pub fn set_heal_timeout(&mut self, heal_timeout: Duration) {
+        self.config.heal_timeout = heal_timeout;
+    }
+
     pub fn schedule_action(&mut self, time: Duration, action: Action) {
         self.queue.push(time.max(self.now), Task::Act(Box::new(action)));
     }

@@ -1,0 +1,54 @@
+//! Random runs: replay, a fixed set of seeds, and every seed that has ever failed.
+
+use pawl_sim::{Scale, Scenario, Signatures, run_campaign};
+
+/// `journal/simulator-findings.md` gives the cause of each.
+const REGRESSION_SEEDS: &[u64] = &[36, 40, 42, 118, 124, 145, 244, 410, 1203];
+
+fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) -> pawl_sim::Campaign {
+    let campaign = run_campaign(seeds, Scale::Small, |_, _| true);
+    assert!(campaign.failed_seeds.is_empty(), "{:#?}", campaign.failed_seeds);
+    campaign
+}
+
+#[test]
+fn a_seed_replays_exactly_and_other_seeds_differ() {
+    let run_seed = |seed| {
+        let outcome = Scenario::from_seed(seed, Scale::Small).run(|_| {});
+        (outcome.fingerprint, outcome.report, outcome.faults, outcome.coverage, outcome.messages)
+    };
+    // Each thread has other keys for its hash maps.
+    let replays = std::thread::spawn(move || [0, 1, 2].map(run_seed));
+    let runs = [0, 1, 2].map(run_seed);
+    assert_eq!(runs, replays.join().unwrap());
+    assert!(runs[0].0 != runs[1].0 && runs[1].0 != runs[2].0);
+}
+
+#[test]
+fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
+    let campaign = assert_seeds_pass(0..20);
+    let expected_faults = "connection_resets crash_after_finality_report crash_after_signature \
+        crash_at_guard_save crash_at_sync crash_at_write dead_fork_release disk_error disk_full \
+        duplication empty_disk guard_error kill live_fork_release loss missing_guard node_lag \
+        old_disk old_guard one_way_partition partition pause power_loss reordering \
+        seconds_of_jitter signer_misbehavior stake_lock stake_unlock wall_clock_step";
+    for name in expected_faults.split(' ') {
+        assert!(campaign.faults.get_count(name) > 0, "no seed injected {name}");
+    }
+    for name in ["handoffs", "checkpoints_after_round_change", "checkpoints_with_requirement"] {
+        assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
+    }
+}
+
+#[test]
+fn a_seed_with_real_signatures_passes() {
+    let uses_bls =
+        |&seed: &u64| Scenario::from_seed(seed, Scale::Small).config.signatures == Signatures::Bls;
+    let campaign = assert_seeds_pass((0..).filter(uses_bls).take(1));
+    assert!(campaign.coverage.get_count("checkpoints") > 0);
+}
+
+#[test]
+fn regression_seeds_pass() {
+    assert_seeds_pass(REGRESSION_SEEDS.iter().copied());
+}
