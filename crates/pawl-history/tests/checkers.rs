@@ -173,6 +173,11 @@ fn p1_rejects_two_checkpoints_and_names_their_common_signers() {
 }
 
 #[test]
+fn p1_rejects_honest_keys_that_sign_different_checkpoints() {
+    assert_violations(&[P1], |history| history.add_sign(18, Id(2), 2, Id(998)));
+}
+
+#[test]
 fn p1_rejects_a_pivot_that_reverts_a_final_block() {
     assert_violations(&[P1], |history| {
         let pivot = history.add_fork(9, 3);
@@ -253,7 +258,7 @@ fn p3_rejects_finality_or_a_mining_stop_without_a_quorum() {
 
 #[test]
 fn p4_rejects_a_second_signature_unless_the_guard_was_rolled_back_before_it() {
-    for (rollback_second, expected) in [(19, &[P4][..]), (17, &[])] {
+    for (rollback_second, expected) in [(19, &[P1, P4][..]), (17, &[P1])] {
         assert_violations(expected, |history| {
             history.add_sign(18, Id(1), 2, Id(998));
             history.add_event(rollback_second, Event::GuardRolledBack { key: Id(1) });

@@ -30,6 +30,7 @@ mod queue;
 mod recorder;
 mod scenario;
 mod simulation;
+mod vote_loss;
 
 pub use action::{Action, DiskFault, DiskFaultKind, Medium, Trigger};
 pub use attack::Attack;
@@ -39,3 +40,4 @@ pub use network::{Conditions, FrameFilter, Partition};
 pub use outcome::{Counters, Outcome};
 pub use scenario::{Scale, Scenario};
 pub use simulation::{Simulation, Trace};
+pub use vote_loss::{Step, VoteLoss};

@@ -6,7 +6,7 @@ use pawl_engine::Message;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::Config;
+use crate::{Config, VoteLoss};
 
 /// What happens to each frame on every link.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +17,7 @@ pub struct Conditions {
     pub jitter: Duration,
     /// Whether a frame may overtake an earlier one of its connection.
     pub reorders: bool,
+    pub vote_loss: Option<VoteLoss>,
 }
 
 #[derive(Clone, Debug)]

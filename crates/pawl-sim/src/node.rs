@@ -8,7 +8,7 @@ use std::{
 
 use pawl_adversary::{Adversary, MaliciousMiner, MaliciousSigner, Report};
 use pawl_engine::{Engine, Input, NodeId, Protocol};
-use pawl_signer::SecretKey;
+use pawl_signer::{GuardRecord, SecretKey};
 
 use crate::disk::Disk;
 
@@ -106,6 +106,12 @@ pub(crate) struct Node {
 impl Node {
     pub fn get_engine(&mut self) -> Option<&mut Engine> {
         self.process.as_mut().map(|process| process.get_protocol().get_engine())
+    }
+
+    /// Returns the durable guard record.
+    pub fn read_guard(&self) -> Option<GuardRecord> {
+        let bytes = self.disk.lock_state().guard.clone()?;
+        GuardRecord::from_bytes(&bytes, &self.key.as_ref()?.get_public_key()).ok()
     }
 
     pub fn is_responsive(&self) -> bool {

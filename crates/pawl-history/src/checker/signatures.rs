@@ -1,9 +1,12 @@
 //! P4: an honest key signs one checkpoint per height, and votes for one per step of a round.
+//!
+//! Two honest keys that sign different checkpoints of one height have lost agreement. That is
+//! reported under P1 even if neither checkpoint gets a certificate.
 
 use std::collections::{HashMap, HashSet};
 
 use super::{Facts, PromiseChecker, facts::KeySet};
-use crate::{Event, Id, Promise::P4, Record, Report, VoteKind};
+use crate::{Event, Id, Promise::{P1, P4}, Record, Report, VoteKind};
 
 type Step = (u64, Option<u32>, VoteKind);
 
@@ -49,6 +52,11 @@ impl PromiseChecker for SignatureChecker {
     }
 
     fn check_history(&self, facts: &Facts, report: &mut Report) {
+        let splits = self.votes.iter().filter(|(step, values)| step.2 == VoteKind::Sign && values.len() > 1);
+        if let Some((&(height, ..), values)) = splits.min_by_key(|(step, _)| step.0) {
+            let checkpoints = Vec::from_iter(values.iter().map(|(checkpoint, _)| checkpoint));
+            report.add_violation(P1, format!("honest keys signed {checkpoints:?} at height {height}"));
+        }
         for (time_us, key, message) in &self.conflicts {
             let latest_us = time_us + facts.get_clock_error_us();
             if self.rollback_times_us.get(key).is_none_or(|&rollback_us| latest_us < rollback_us) {

@@ -102,7 +102,7 @@ impl Generator {
             ReleaseTrigger::RivalEligible,
             ReleaseTrigger::RivalCertified,
         ];
-        PrivateForkConfig {
+        let mut fork = PrivateForkConfig {
             fork_point: self.draw_item(&fork_points),
             release: self.draw_item(&triggers),
             premined_block_count: self.draw_item(&[0, 0, 0, 5, 50]),
@@ -113,8 +113,10 @@ impl Generator {
             replay_count: self.draw_item(&[0, 3]),
             replay_interval: self.draw_duration(0.5..20.0),
             repeats: self.draw_bool(0.8),
-            sends_dead_headers: self.draw_bool(0.5),
             ..Default::default()
-        }
+        };
+        let sample: f64 = self.rng.random();
+        (fork.sends_dead_headers, fork.hides_certificates) = (sample < 0.5, sample < 0.25);
+        fork
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::Generator;
-use crate::{Action, Conditions, DiskFault, DiskFaultKind, Medium, Partition, Role, Trigger};
+use crate::{
+    Action, Conditions, DiskFault, DiskFaultKind, Medium, Partition, Role, Step, Trigger, VoteLoss,
+};
 
 /// Each adds one episode of faults that starts at the given time.
 const EPISODES: &[fn(&mut Generator, Duration)] = &[
@@ -20,6 +22,7 @@ const EPISODES: &[fn(&mut Generator, Duration)] = &[
     Generator::add_replaced_media,
     Generator::add_disk_faults,
     Generator::add_outage,
+    Generator::add_vote_loss,
 ];
 
 impl Generator {
@@ -47,7 +50,21 @@ impl Generator {
             duplication_probability: self.draw_item(&[0.0, 0.05, 0.3]),
             jitter: self.draw_duration(0.01..6.0),
             reorders: self.draw_bool(0.6),
+            vote_loss: None,
         };
+        self.add_conditions(start, conditions);
+    }
+
+    fn add_vote_loss(&mut self, start: Duration) {
+        let steps = [Step::Propose, Step::Prepare, Step::Commit, Step::Timeout, Step::Sign];
+        let probabilities =
+            steps.map(|step| (step, self.draw_item(&[0.0, 0.0, 0.0, 0.3, 0.7]))).to_vec();
+        let vote_loss =
+            Some(VoteLoss { probabilities, round_limit: self.draw_item(&[1, 2, 4, 16]) });
+        self.add_conditions(start, Conditions { vote_loss, ..self.config.conditions.clone() });
+    }
+
+    fn add_conditions(&mut self, start: Duration, conditions: Conditions) {
         self.add_action(start, Action::SetConditions(conditions));
         let end = start + self.draw_duration(2.0..120.0);
         self.add_action(end, Action::SetConditions(self.config.conditions.clone()));

@@ -17,7 +17,7 @@ use pawl_history::{Event, Id};
 use pawl_signer::{GuardRecord, Signer};
 
 use super::Simulation;
-use crate::Action;
+use crate::{Action, node::Node};
 
 /// A committee, and the nodes whose keys may misbehave in it.
 struct Term {
@@ -189,12 +189,8 @@ impl Simulation {
         if self.config.max_faulty_seats.is_none() {
             return true;
         }
-        let read_guard = |index: usize| {
-            let bytes = self.nodes[index].disk.lock_state().guard.clone()?;
-            GuardRecord::from_bytes(&bytes, &self.get_public_key(index)?).ok()
-        };
         let (mut height, mut blocks) = (self.final_height, Vec::new());
-        for record in (0..self.nodes.len()).filter_map(read_guard) {
+        for record in self.nodes.iter().filter_map(Node::read_guard) {
             height = height.max(record.height.saturating_sub(1));
             let prepared = record.prepared.map(|value| value.checkpoint);
             let voted = prepared.into_iter().chain(record.lock.map(|lock| lock.checkpoint));

@@ -95,6 +95,7 @@ impl Simulation {
             ("loss", conditions.loss_probability > 0.0),
             ("duplication", conditions.duplication_probability > 0.0),
             ("reordering", conditions.reorders),
+            ("vote_loss", conditions.vote_loss.is_some()),
             ("seconds_of_jitter", conditions.jitter >= Duration::from_secs(1)),
         ];
         for (name, _) in faults.into_iter().filter(|(_, is_present)| *is_present) {

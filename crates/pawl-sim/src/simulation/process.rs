@@ -74,10 +74,8 @@ impl Simulation {
         self.collect_adversary_reports(node);
         if let Some(mut process) = self.nodes[node].process.take() {
             while let Some(output) = process.get_protocol().poll_output() {
-                // These blocks may be on the disk although no one has heard of them.
-                if let Output::Event(
-                    event @ (Event::BlockMined { .. } | Event::BlockReceived { .. }),
-                ) = output
+                if let Output::Event(event) = output
+                    && self.may_be_durable(node, &event)
                 {
                     self.observe_event(node, event);
                 }
@@ -94,6 +92,18 @@ impl Simulation {
         drop(disk);
         self.close_connections_of(node);
         self.record_quorum_change();
+    }
+
+    /// Returns whether an event that a crash cut off can still have an effect, through a block or
+    /// a certificate on the disk.
+    fn may_be_durable(&self, node: usize, event: &Event) -> bool {
+        match *event {
+            Event::BlockMined { .. } | Event::BlockReceived { .. } => true,
+            Event::Signed { round: None, height, .. } => self.nodes[node]
+                .read_guard()
+                .is_some_and(|it| it.get_last_signed_height() >= height),
+            _ => false,
+        }
     }
 
     fn handle_fatal_error(&mut self, node: usize, error: &EngineError) {

@@ -143,6 +143,9 @@ impl Simulation {
             }
         }
         let receiver = self.transport.get_remote_node(connection);
+        if let Some(loss) = &self.network.conditions.vote_loss {
+            messages.retain(|message| !loss.is_dropped(receiver, message));
+        }
         if let Some(filter) = &mut self.network.filter {
             let mut delayed = Vec::new();
             messages.retain(|message| match filter(self.now, sender, receiver, message) {
