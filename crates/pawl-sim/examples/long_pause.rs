@@ -12,6 +12,8 @@ use pawl_sim::{Action, Config, Outcome, Simulation};
 /// Holds 40% of the seats, and is stopped during the pause.
 const ABSENT_NODE: usize = 4;
 const QUARTER_COUNT: usize = 4;
+/// Linear growth would double a figure from the first half of the pause to the second.
+const MAX_GROWTH: f64 = 1.5;
 
 struct Quarter {
     /// The heap of a signer that has run without a restart until the end of this quarter.
@@ -80,15 +82,18 @@ fn run_pause(pause: Duration, confirmation_delay: Duration) -> (Vec<Quarter>, Ou
     (quarters, outcome)
 }
 
-/// Compares the last quarter with the second, by which the caches have filled.
+/// Compares the halves of the pause. The heap of one quarter depends on when buffers were flushed.
 fn list_failures(quarters: &[Quarter], outcome: &Outcome) -> Vec<String> {
-    let (early, late) = (&quarters[1], &quarters[QUARTER_COUNT - 1]);
+    let (early, late) = quarters.split_at(QUARTER_COUNT / 2);
+    let find_peak =
+        |half: &[Quarter], read: fn(&Quarter) -> f64| half.iter().map(read).fold(0.0, f64::max);
+    let has_grown = |read| find_peak(late, read) > MAX_GROWTH * find_peak(early, read);
     let mut failures = outcome.list_failures();
-    if late.heap_bytes > early.heap_bytes + early.heap_bytes / 4 {
-        failures.push("the heap grew by more than a quarter in the second half".into());
+    if has_grown(|quarter| quarter.heap_bytes as f64) {
+        failures.push("the heap grew with the pause".into());
     }
-    if late.operations_per_block > 1.25 * early.operations_per_block {
-        failures.push("the cost per block grew by more than a quarter in the second half".into());
+    if has_grown(|quarter| quarter.operations_per_block) {
+        failures.push("the cost per block grew with the pause".into());
     }
     failures
 }

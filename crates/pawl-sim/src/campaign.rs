@@ -1,6 +1,6 @@
 //! Runs many seeds in parallel.
 
-use std::sync::Mutex;
+use std::{sync::Mutex, time::Instant};
 
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use serde::Serialize;
@@ -22,6 +22,8 @@ pub struct Campaign {
     pub block_count: u64,
     /// The longest healed phase, in seconds, and its seed.
     pub slowest_heal: (f64, u64),
+    /// The longest real time of one run, in seconds, and its seed.
+    pub slowest_run: (f64, u64),
     pub faults: Counters,
     pub coverage: Counters,
     pub messages: Counters,
@@ -59,8 +61,15 @@ pub fn run_campaign(
 ) -> Campaign {
     let campaign = Mutex::new(Campaign::default());
     seeds.par_bridge().all(|seed| {
+        let started_at = Instant::now();
         let outcome = Scenario::from_seed(seed, scale).run(|_| {});
-        campaign.lock().expect("adding an outcome cannot panic").add_outcome(seed, &outcome);
+        let run = (started_at.elapsed().as_secs_f64(), seed);
+        let mut totals = campaign.lock().expect("adding an outcome cannot panic");
+        totals.add_outcome(seed, &outcome);
+        if run > totals.slowest_run {
+            totals.slowest_run = run;
+        }
+        drop(totals);
         observe(seed, &outcome)
     });
     campaign.into_inner().expect("adding an outcome cannot panic")

@@ -60,8 +60,15 @@ impl Synchronizer {
             true => Some(state.election.get_context().parent_hash),
             false => state.certificates.get_certificate(height)?.map(|own| own.checkpoint_hash),
         };
-        if own_hash.is_some_and(|hash| hash != status.checkpoint_hash) && !state.is_halted() {
-            self.sources.entry(connection).or_default().disputed_height = Some(height);
+        let is_disputed = own_hash.is_some_and(|hash| hash != status.checkpoint_hash);
+        let disputed_height = match state.certificates.get_conflict() {
+            None => is_disputed.then_some(height),
+            // Only the rival of the own certificate's height names the double signers (rule C12).
+            Some(conflict) => Some(conflict.own.checkpoint.height)
+                .filter(|&own_height| !conflict.has_equal_heights() && own_height <= height),
+        };
+        if disputed_height.is_some() {
+            self.sources.entry(connection).or_default().disputed_height = disputed_height;
             self.wake();
         }
         let fetchable_at = context.now + STATUS_OFFER_DELAY;

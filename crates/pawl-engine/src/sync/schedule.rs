@@ -32,6 +32,7 @@ impl Synchronizer {
             for connection in Vec::from_iter(busy.map(|(connection, _)| *connection)) {
                 self.check_request(context, connection);
             }
+            self.schedule_disputes(context);
             if !context.state.is_halted() {
                 self.schedule_certificates(context);
                 if context.state.is_behind() {
@@ -81,7 +82,8 @@ impl Synchronizer {
         })
     }
 
-    fn schedule_certificates(&mut self, context: &mut Context<'_>) {
+    /// Fetches the certificates that peers hold in place of this node's, also after a halt.
+    fn schedule_disputes(&mut self, context: &mut Context<'_>) {
         let disputing = self.sources.iter().filter(|(_, source)| source.disputed_height.is_some());
         for connection in Vec::from_iter(disputing.map(|(connection, _)| *connection)) {
             if self.is_available(context.now, connection)
@@ -92,6 +94,9 @@ impl Synchronizer {
                 self.start_fetch(context, connection, Goal::Certificates, request);
             }
         }
+    }
+
+    fn schedule_certificates(&mut self, context: &mut Context<'_>) {
         let certified_height = context.state.get_certified_height();
         if self.claimed_height <= certified_height
             || certified_height - context.state.get_checkpoint().height >= MAX_CERTIFICATE_LEAD

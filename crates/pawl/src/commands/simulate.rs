@@ -130,11 +130,13 @@ fn print_totals(campaign: &Campaign, elapsed: Duration, is_large: bool) {
         failed.failures.iter().for_each(|failure| println!("  {failure}"));
     }
     let Campaign { seed_count, simulated_hours, block_count, deposit_count, .. } = campaign;
-    let (heal_seconds, heal_seed) = campaign.slowest_heal;
+    let ((heal_seconds, heal_seed), (run_seconds, run_seed)) =
+        (campaign.slowest_heal, campaign.slowest_run);
     println!(
         "{seed_count} seeds, {simulated_hours:.1} simulated hours, {block_count} blocks and \
-         {deposit_count} deposits in {elapsed:.1?}. The longest healed phase took \
-         {heal_seconds:.0} s (seed {heal_seed})."
+         {deposit_count} deposits in {elapsed:.1?}.\nThe longest healed phase took \
+         {heal_seconds:.0} simulated s (seed {heal_seed}), and the slowest run {run_seconds:.1} \
+         real s (seed {run_seed})."
     );
     match campaign.failed_seeds.first() {
         None => println!("All promises held."),
