@@ -39,6 +39,7 @@ pub trait WorkChain {
     fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>>;
 
     /// Returns the newest ancestor of a live block, or the block itself, that one checkpoint may cover.
+    /// The checkpoint's own pivot block is also accepted, here and as `pivot` below.
     fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>>;
 
     /// Executes up to `pivot`, which is live and within [`Self::limit_checkpoint`].
@@ -48,6 +49,7 @@ pub trait WorkChain {
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool>;
 
     /// Returns the block that a proposal for `pivot` should require, if blocks are overdue.
+    /// It strictly descends from `pivot`.
     fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>>;
 
     /// Returns whether a proposal for `pivot` may open a requirement for the held block `required`.

@@ -28,6 +28,7 @@ fn create_certificate(height: u64) -> CertificateFacts {
         checkpoint: get_checkpoint(height),
         parent: get_checkpoint(height - 1),
         pivot: get_block(height),
+        has_requirement: false,
         committee: COMMITTEES[(height as usize - 1) / 2],
         next_committee: COMMITTEES[height as usize / 2],
         signers: vec![0, 1],
@@ -217,6 +218,18 @@ fn p2_rejects_doctored_certificates() {
     ];
     for edit in edits {
         assert_violations(&[P2], |history| history.edit_certificate(3, edit));
+    }
+}
+
+#[test]
+fn p2_accepts_a_repeated_pivot_only_if_it_opens_a_requirement() {
+    for (had_requirement, expected) in [(false, &[][..]), (true, &[P2])] {
+        assert_violations(expected, |history| {
+            history.edit_certificate(2, |facts| facts.has_requirement = had_requirement);
+            history.edit_certificate(3, |facts| {
+                (facts.pivot, facts.has_requirement) = (get_block(2), true);
+            });
+        });
     }
 }
 

@@ -1,8 +1,8 @@
 //! Empty blocks that reach the pivot chain one per delay, each carried by the weight of its leaves.
 //!
 //! With a chain of length 1 this defeats a rule that counts only the work that includes the required
-//! block, because the leaves include it and their parent does not. With a longer chain, published at
-//! once, it defeats a rule that measures "overdue" from when the pivot block was first seen.
+//! block, because the leaves can include it while their parent does not. With a longer chain,
+//! published at once, it defeats a rule that measures "overdue" from when the pivot was first seen.
 
 use std::collections::VecDeque;
 
@@ -41,7 +41,7 @@ impl Bush {
 impl Attack for Bush {
     fn mine_block(&mut self, context: &mut Context) -> MinerResult {
         let fork = match &mut self.fork {
-            Some(fork) if context.is_extendable(fork.base)? => fork,
+            Some(fork) if context.is_viable(fork.base)? => fork,
             _ => {
                 *self = Self::new(self.chain_length);
                 self.fork.insert(Fork::new(context.get_dag().get_tip()))
@@ -53,7 +53,8 @@ impl Attack for Bush {
                 let is_diversion =
                     self.chain.len() > 1 && (1..=self.chain.len()).contains(&self.descendant_count);
                 self.descendant_count += 1;
-                context.mine_censoring_block(if is_diversion { fork.get_tip() } else { stem })?
+                context
+                    .mine_empty_block(if is_diversion { fork.get_tip() } else { stem }, Vec::new())
             }
             _ => {
                 let block = context.mine_empty_block(fork.get_tip(), Vec::new());

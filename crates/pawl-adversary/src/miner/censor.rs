@@ -20,10 +20,11 @@ impl Censor {
 impl Attack for Censor {
     fn mine_block(&mut self, context: &mut Context) -> MinerResult {
         let fork = match &mut self.fork {
-            Some(fork) if context.is_extendable(fork.base)? => fork,
+            Some(fork) if context.is_viable(fork.base)? => fork,
             slot => slot.insert(Fork::new(context.get_dag().get_tip())),
         };
-        context.extend_fork(fork)
+        context.extend_fork(fork);
+        Ok(())
     }
 
     fn release_blocks(&mut self, context: &mut Context) -> MinerResult {

@@ -26,8 +26,8 @@ impl MinerConfig {
     }
 }
 
-/// All strategies except `PrivateFork` mine empty blocks, and reference an honest block only when
-/// the inclusion rule makes that necessary.
+/// All strategies except `PrivateFork` mine empty blocks, and start again whenever a checkpoint or a
+/// required block has passed their fork.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Strategy {
@@ -41,14 +41,15 @@ pub enum Strategy {
     Flip,
     /// Mines new forks from one block in advance, and releases each as late as possible.
     Restart,
+    /// As `Restart`, but each fork references the blocks that it displaces.
+    MergingRestart,
     /// As `Withhold`, but releases one empty parent with many leaves.
     Bush,
     /// Publishes a chain early, and moves its blocks onto the pivot chain one per delay.
     EarlyPublish,
     /// As `Censor`, with blocks that reference everything from a parent that is about to be final.
     Decoy,
-    /// As `Restart`, but also displaces the honest blocks on its own forks, so that it delays first
-    /// the opening of a requirement and then the entry block.
+    /// As `Restart`, but also displaces the honest blocks on its own forks.
     Stall,
     /// As `Censor`, with blocks that pull dead forks, of `premined_block_count` blocks in all, into
     /// the epochs of honest blocks, so that those have no capacity to reference each other.
@@ -63,6 +64,7 @@ impl Strategy {
             ("withhold", Self::Withhold),
             ("flip", Self::Flip),
             ("restart", Self::Restart),
+            ("merging_restart", Self::MergingRestart),
             ("bush", Self::Bush),
             ("early_publish", Self::EarlyPublish),
             ("decoy", Self::Decoy),

@@ -24,8 +24,6 @@ const MIN_RELEASE_MARGIN: Duration = Duration::from_millis(600);
 pub(super) struct OwnBlock {
     pub block: Block,
     pub is_released: bool,
-    /// The newest required block that this block or an own ancestor references.
-    required_block: Option<Hash>,
 }
 
 /// The public pivot child of a block from which the miner forks.
@@ -165,13 +163,21 @@ impl Context {
         (prior_count + self.honest_block_count as f64) * duration.div_duration_f64(observation_time)
     }
 
-    /// Returns the required block of the open requirement, if it is held.
-    pub fn get_required_block(&self) -> MinerResult<Option<Hash>> {
-        let Some(hash) = self.engine.get_election().get_context().parent.required_block else {
-            return Ok(None);
-        };
-        let status = self.get_dag().get_status(&hash)?;
-        Ok(status.is_some_and(|status| status != BlockStatus::Final).then_some(hash))
+    /// Returns the block that every pivot chain passes through: the required one or the checkpoint.
+    pub fn get_forced_block(&self) -> MinerResult<BlockId> {
+        let dag = self.get_dag();
+        if let Some(hash) = self.engine.get_election().get_context().parent.required_block
+            && let Some(summary) = dag.get_summary(&hash)?
+        {
+            return Ok(BlockId { height: summary.header.height, hash });
+        }
+        Ok(dag.get_checkpoint())
+    }
+
+    /// Returns whether enough weight would put a child of the public block `base` on the pivot chain.
+    pub fn is_viable(&self, base: BlockId) -> MinerResult<bool> {
+        let forced = self.get_forced_block()?;
+        Ok(self.get_dag().get_ancestor(&base.hash, forced.height)? == Some(forced.hash))
     }
 
     /// Returns whether a child of the public block `base` would be live.
@@ -217,29 +223,8 @@ impl Context {
         Ok(self.get_dag().get_subtree_weight(hash)?.unwrap_or(0))
     }
 
-    /// Counts the own `blocks` that have weight under the open requirement.
-    pub fn count_effective_blocks(&self, blocks: &[BlockId]) -> MinerResult<u64> {
-        let Some(required) = self.get_required_block()? else { return Ok(blocks.len() as u64) };
-        Ok(blocks.iter().filter(|block| self.has_required(&block.hash, required)).count() as u64)
-    }
-
-    fn has_required(&self, hash: &Hash, required: Hash) -> bool {
-        *hash == required
-            || self.own_blocks.get(hash).is_some_and(|own| own.required_block == Some(required))
-    }
-
-    /// Mines an empty child of `parent` that references nothing but the required block.
-    pub fn mine_censoring_block(&mut self, parent: BlockId) -> MinerResult<BlockId> {
-        let required = self.get_required_block()?;
-        let reference = required.filter(|&required| !self.has_required(&parent.hash, required));
-        let block = self.mine_empty_block(parent, Vec::from_iter(reference));
-        self.own_blocks.entry(block.hash).and_modify(|own| own.required_block = required);
-        Ok(block)
-    }
-
-    pub fn extend_fork(&mut self, fork: &mut Fork) -> MinerResult {
-        fork.blocks.push(self.mine_censoring_block(fork.get_tip())?);
-        Ok(())
+    pub fn extend_fork(&mut self, fork: &mut Fork) {
+        fork.blocks.push(self.mine_empty_block(fork.get_tip(), Vec::new()));
     }
 
     pub fn mine_empty_block(&mut self, parent: BlockId, references: Vec<Hash>) -> BlockId {
@@ -271,7 +256,7 @@ impl Context {
         let hash = solve_work(&mut header, self.parameters.difficulty);
         let id = BlockId { height: header.height, hash };
         let block = Block { header, transactions };
-        self.own_blocks.insert(hash, OwnBlock { block, is_released: false, required_block: None });
+        self.own_blocks.insert(hash, OwnBlock { block, is_released: false });
         self.mining_order.push_back(hash);
         if self.mining_order.len() > MAX_OWN_BLOCKS {
             self.mining_order.pop_front().map(|oldest| self.own_blocks.remove(&oldest));

@@ -18,13 +18,14 @@ pub(super) struct Flip {
 impl Attack for Flip {
     fn mine_block(&mut self, context: &mut Context) -> MinerResult {
         let root = match self.root {
-            Some(root) if context.is_extendable(root)? => root,
+            Some(root) if context.is_viable(root)? => root,
             _ => {
                 self.trailing_fork = None;
                 *self.root.insert(context.get_dag().get_tip())
             }
         };
-        context.extend_fork(self.trailing_fork.get_or_insert(Fork::new(root)))
+        context.extend_fork(self.trailing_fork.get_or_insert(Fork::new(root)));
+        Ok(())
     }
 
     fn release_blocks(&mut self, context: &mut Context) -> MinerResult {
@@ -34,7 +35,7 @@ impl Attack for Flip {
         };
         let public_weight =
             if fork.base == root { 0 } else { context.get_weight(&fork.base.hash)? };
-        let weight = public_weight + context.count_effective_blocks(&fork.blocks)?;
+        let weight = public_weight + fork.blocks.len() as u64;
         // A lead of two blocks survives one in transit, and keeps the next flip cheap.
         let Some(surplus) = weight.checked_sub(rival.weight + 2) else { return Ok(()) };
         fork.blocks.truncate(fork.blocks.len().saturating_sub(surplus as usize));

@@ -34,7 +34,7 @@ impl Flood {
         let mine_segment = |_| {
             let mut fork = Fork::new(BlockId { height: 0, hash: context.chain_id });
             for _ in 0..segment_length {
-                fork.blocks.push(context.mine_empty_block(fork.get_tip(), Vec::new()));
+                context.extend_fork(&mut fork);
             }
             fork.blocks
         };

@@ -29,22 +29,23 @@ impl ForkQueue {
             // The margin is one standard deviation of the honest block count, plus those in transit.
             let honest_count = context.estimate_honest_blocks(remaining_delay);
             target_weight += honest_count + honest_count.sqrt() + 3.0;
-            if (context.count_effective_blocks(&fork.blocks)? as f64) < target_weight {
-                return context.extend_fork(fork).map(|()| true);
+            if (fork.blocks.len() as f64) < target_weight {
+                context.extend_fork(fork);
+                return Ok(true);
             }
             remaining_delay = context.delay;
         }
         Ok(false)
     }
 
-    pub fn start_fork(&mut self, context: &mut Context, base: BlockId) -> MinerResult {
-        context.extend_fork(self.0.push_back_mut(Fork::new(base)))
+    pub fn start_fork(&mut self, context: &mut Context, base: BlockId) {
+        context.extend_fork(self.0.push_back_mut(Fork::new(base)));
     }
 
     /// Releases the first fork if it is due and heavier than its rival, and returns it as it was.
     pub fn release_first_fork(&mut self, context: &mut Context) -> MinerResult<Option<Fork>> {
         let Some(fork) = self.0.front() else { return Ok(None) };
-        let weight = context.count_effective_blocks(&fork.blocks)?;
+        let weight = fork.blocks.len() as u64;
         let rival = context.get_rival(fork.base)?;
         let is_due = rival.is_some_and(|rival| rival.is_due && weight > rival.weight);
         let Some(fork) = self.0.pop_front_if(|_| is_due) else { return Ok(None) };
@@ -53,23 +54,38 @@ impl ForkQueue {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Restart {
+    /// Whether each fork ends in references to its rival, so that no honest block looks censored.
+    merges_rival: bool,
     root: Option<BlockId>,
     forks: ForkQueue,
+}
+
+impl Restart {
+    pub fn new(merges_rival: bool) -> Self {
+        Self { merges_rival, root: None, forks: ForkQueue::default() }
+    }
 }
 
 impl Attack for Restart {
     fn mine_block(&mut self, context: &mut Context) -> MinerResult {
         let root = match self.root {
-            Some(root) if context.is_extendable(root)? => root,
+            Some(root) if context.is_viable(root)? => root,
             _ => {
                 self.forks.0.clear();
                 *self.root.insert(context.get_dag().get_tip())
             }
         };
-        if !self.forks.extend_light_fork(context)? {
-            self.forks.start_fork(context, root)?;
+        if self.merges_rival
+            && let Some(fork) = self.forks.0.front_mut()
+            && context
+                .get_rival(root)?
+                .is_some_and(|rival| rival.remaining_delay < context.delay / 20)
+        {
+            let references = vec![context.get_dag().get_tip().hash];
+            fork.blocks.push(context.mine_empty_block(fork.get_tip(), references));
+        } else if !self.forks.extend_light_fork(context)? {
+            self.forks.start_fork(context, root);
         }
         Ok(())
     }

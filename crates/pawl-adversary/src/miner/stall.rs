@@ -1,10 +1,11 @@
-//! Delays each of the two checkpoints that the inclusion rule needs.
+//! Keeps honest blocks from becoming eligible, across checkpoints.
 //!
-//! A requirement opens only with a checkpoint, and closes only once an entry block is eligible.
 //! This miner restarts the timer several times at one root. It then lets its own last fork become
 //! eligible, but makes that fork's tip the next root, so that no honest block becomes final with it.
+//! It defeats a rule that opens a requirement only with an eligible block, or that lets weight
+//! decide among the forks that include the required block.
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::BlockId;
 
 use super::{Attack, MinerResult, context::Context, restart::ForkQueue};
 
@@ -17,13 +18,12 @@ pub(super) struct Stall {
     /// The tips of the forks of `root` that have been released.
     released_tips: Vec<BlockId>,
     forks: ForkQueue,
-    required_block: Option<Hash>,
 }
 
 impl Stall {
     /// Returns the parent of the oldest honest pivot block that there is still time to displace.
     fn select_root(context: &Context) -> MinerResult<BlockId> {
-        let mut root = context.get_dag().get_checkpoint();
+        let mut root = context.get_forced_block()?;
         while let Some(rival) = context.get_rival(root)? {
             let is_honest = !context.own_blocks.contains_key(&rival.hash);
             if is_honest && rival.remaining_delay > context.delay.mul_f64(0.9) {
@@ -37,12 +37,10 @@ impl Stall {
 
 impl Attack for Stall {
     fn mine_block(&mut self, context: &mut Context) -> MinerResult {
-        let required_block = context.get_required_block()?;
-        let has_new_requirement = required_block.is_some() && required_block != self.required_block;
         let root = match self.root {
-            Some(root) if !has_new_requirement && context.is_extendable(root)? => root,
+            Some(root) if context.is_viable(root)? => root,
             _ => {
-                *self = Self { required_block, ..Self::default() };
+                *self = Self::default();
                 *self.root.insert(Self::select_root(context)?)
             }
         };
@@ -55,7 +53,8 @@ impl Attack for Stall {
             Some(last) => last.base,
             None => root,
         };
-        self.forks.start_fork(context, base)
+        self.forks.start_fork(context, base);
+        Ok(())
     }
 
     fn release_blocks(&mut self, context: &mut Context) -> MinerResult {

@@ -41,7 +41,7 @@ impl<'a> PastQuery<'a> {
     }
 
     /// Returns the ancestor, or the block itself, whose epoch holds `target`.
-    pub fn find_merger(&mut self, target: &Record) -> StoreResult<Option<Link>> {
+    fn find_merger(&mut self, target: &Record) -> StoreResult<Option<Link>> {
         if target.pivot_merger.is_some_and(|merger| merger.height <= self.fork_height) {
             return Ok(target.pivot_merger);
         }
@@ -125,6 +125,14 @@ impl Dag {
         match self.find_record(hash)? {
             Some(block) if self.is_live(&block)? => Ok(Some(block)),
             _ => Ok(None),
+        }
+    }
+
+    /// Like [`Self::find_live_record`], but also accepts the checkpoint's pivot block.
+    pub(super) fn find_extendable_record(&self, hash: &Hash) -> StoreResult<Option<Arc<Record>>> {
+        match *hash == self.state.checkpoint.hash {
+            true => self.find_record(hash),
+            false => self.find_live_record(hash),
         }
     }
 

@@ -19,7 +19,7 @@ pub struct DiscardProgress {
 }
 
 impl Dag {
-    /// Deletes dead blocks that are in the past of no live block, required block or block in
+    /// Deletes dead blocks that are in the past of no live block and no block in
     /// `pinned`. Called about once a second, also during a pause; cheap when there are none.
     /// A fork of thousands of blocks takes several calls.
     pub fn discard_dead_blocks(&mut self, pinned: &[Hash]) -> StoreResult<()> {
@@ -35,7 +35,7 @@ impl Dag {
             if block.dependent_count > 0 || self.compute_status(&block)? != BlockStatus::Dead {
                 continue;
             }
-            if self.state.required_block == Some(block.hash) || pinned.contains(&block.hash) {
+            if pinned.contains(&block.hash) {
                 self.discard.is_clean = false;
                 continue;
             }

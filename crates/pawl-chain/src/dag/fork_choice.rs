@@ -1,4 +1,4 @@
-//! Incremental GHOST with entry blocks.
+//! Incremental GHOST from the checkpoint or the required block.
 //!
 //! A new block can change only the decision at the point where its branch leaves the pivot chain.
 //! So weights are maintained only there: in the record of each side root (a child of a pivot block
@@ -12,8 +12,7 @@ use pawl_store::StoreResult;
 
 use super::{
     Dag,
-    ancestry::PastQuery,
-    record::{Index, Link, MAX_MERGERS, Record},
+    record::{Index, Record},
 };
 
 /// Rule W9. Interval after a deep reorg, per block of the two subtrees, before the next one.
@@ -40,7 +39,7 @@ impl Dag {
         Ok(Some(weight))
     }
 
-    /// Returns the rank of a pivot block, a side root or an entry block.
+    /// Returns the rank of a pivot block or a side root.
     fn compute_rank(&self, block: &Record) -> StoreResult<Rank> {
         let height = block.header.height;
         let weight = match block.is_pivot() {
@@ -53,12 +52,8 @@ impl Dag {
     /// Updates fork choice for the new live block `index`. Returns the reorg depth.
     pub(super) fn add_live_block(&mut self, index: Index) -> StoreResult<u64> {
         let block = self.get_record(index)?;
-        let entry = match self.find_required_record()? {
-            Some(required) => PastQuery::new(self, block.clone())?.find_merger(&required)?,
-            None => None,
-        };
-        let mut challenge = None;
-        let mut side_root_index = None;
+        let is_required = self.state.required_block == Some(block.hash);
+        let mut challenger = None;
         if block.header.parent_hash == self.state.tip.hash {
             self.push_pivot_block(&block, false)?;
         } else {
@@ -67,35 +62,22 @@ impl Dag {
             self.get_record_mut(side_root.index)?.weight += 1;
             let fork_height = side_root.height - 1;
             self.side_weights.set(fork_height, self.side_weights.get(fork_height)? + 1)?;
-            side_root_index = Some(side_root.index);
-            if self.state.entry.is_none_or(|entry| entry.height <= fork_height) {
-                challenge = Some((side_root, Some(side_root.height)));
-            }
+            challenger = Some(side_root).filter(|_| fork_height >= self.state.forced_height);
         }
-        let rival_entry = entry.filter(|entry| Some(*entry) != self.state.entry);
-        if let Some(entry) = rival_entry {
-            if Some(entry.index) != side_root_index {
-                self.get_record_mut(entry.index)?.weight += 1;
-            }
-            challenge = Some((entry, self.state.entry.map(|incumbent| incumbent.height)));
+        if is_required {
+            let checkpoint = self.get_pivot_record(self.state.checkpoint.height)?;
+            return self.recompute_fork(checkpoint, self.state.required_block);
         }
         if self.is_deferred_reorg_due() {
             return self.refresh_fork_choice();
         }
-        let Some((challenger, incumbent_height)) = challenge else { return Ok(0) };
-        if let Some(height) = incumbent_height {
-            let challenger_rank = self.compute_rank(&*self.get_record(challenger.index)?)?;
-            let incumbent_rank = self.compute_rank(&*self.get_pivot_record(height)?)?;
-            if challenger_rank < incumbent_rank {
-                return Ok(0);
-            }
-            if self.defer_reorg(challenger_rank.0 + incumbent_rank.0) {
-                return Ok(0);
-            }
-        }
-        if rival_entry.is_some() {
-            self.state.entry = rival_entry;
-            self.state.forced_height = self.state.forced_height.max(challenger.height);
+        let Some(challenger) = challenger else { return Ok(0) };
+        let challenger_rank = self.compute_rank(&*self.get_record(challenger.index)?)?;
+        let incumbent_rank = self.compute_rank(&*self.get_pivot_record(challenger.height)?)?;
+        if challenger_rank < incumbent_rank
+            || self.defer_reorg(challenger_rank.0 + incumbent_rank.0)
+        {
+            return Ok(0);
         }
         self.move_pivot_chain(challenger.index)
     }
@@ -130,15 +112,20 @@ impl Dag {
         root: Arc<Record>,
         required_block: Option<Hash>,
     ) -> StoreResult<u64> {
-        let old_tip = self.get_pivot_record(self.state.tip.height)?;
-        let root_height = root.header.height;
-        if !self.is_deferred_reorg_due()
-            && root.is_pivot()
-            && required_block == self.state.required_block
-            && self.state.entry.is_none_or(|entry| entry.height > root_height)
-        {
+        let is_unchanged = root.is_pivot() && required_block == self.state.required_block;
+        if is_unchanged && !self.is_deferred_reorg_due() {
             return Ok(0);
         }
+        self.recompute_fork(root, required_block)
+    }
+
+    fn recompute_fork(
+        &mut self,
+        root: Arc<Record>,
+        required_block: Option<Hash>,
+    ) -> StoreResult<u64> {
+        let old_tip = self.get_pivot_record(self.state.tip.height)?;
+        let root_height = root.header.height;
         if self.state.is_fork_choice_stale {
             if self.is_deferred_reorg_due() {
                 self.defer_reorg(self.state.unfinalized_count); // Starts the next interval.
@@ -146,14 +133,14 @@ impl Dag {
             self.state.forced_height = self.state.tip.height;
         }
         self.move_pivot_chain(root.index)?;
-        self.state.entry = match required_block {
-            Some(hash) => self.select_entry(root.index, &hash)?,
-            None => None,
-        };
         let mut checked_height = root_height;
-        if let Some(entry) = self.state.entry {
-            self.move_pivot_chain(entry.index)?;
-            checked_height = entry.height;
+        if let Some(hash) = required_block
+            && let Some(required) = self.find_live_record(&hash)?
+            && required.header.height > root_height
+            && self.find_ancestor(required.clone(), root_height)?.index == root.index
+        {
+            self.move_pivot_chain(required.index)?;
+            checked_height = required.header.height;
         }
         for height in checked_height..=self.state.forced_height.min(self.state.tip.height) {
             if self.side_weights.get(height)? == 0 {
@@ -172,44 +159,6 @@ impl Dag {
             return Ok(0);
         }
         Ok(old_tip.header.height + 1 - self.find_side_root(old_tip)?.header.height)
-    }
-
-    /// Returns the required block if it is stored and not final.
-    pub(super) fn find_required_record(&self) -> StoreResult<Option<Arc<Record>>> {
-        let Some(hash) = self.state.required_block else { return Ok(None) };
-        Ok(self.find_record(&hash)?.filter(|required| !required.is_final()))
-    }
-
-    /// Computes the weight of every entry block below the pivot block `root`, and returns the best.
-    fn select_entry(&mut self, root: Index, required_block: &Hash) -> StoreResult<Option<Link>> {
-        let Some(required) = self.find_record(required_block)? else { return Ok(None) };
-        let root_height = self.get_record(root)?.header.height;
-        if required.pivot_merger.is_some_and(|merger| merger.height <= root_height) {
-            return Ok(None);
-        }
-        let listed = required.mergers.iter().map(|merger| merger.index).chain([required.index]);
-        let unlisted = match required.mergers.get(MAX_MERGERS - 1) {
-            Some(last_listed) => last_listed.index + 1..self.state.next_index,
-            None => 0..0,
-        };
-        let mut best: Option<(Rank, Link)> = None;
-        for index in listed.chain(unlisted) {
-            let Some(entry) = self.records.get(index)? else { continue };
-            if entry.epoch.is_none() || !entry.iter_epoch().any(|other| other == required.index) {
-                continue;
-            }
-            if !entry.is_pivot() {
-                if self.find_side_root(entry.clone())?.header.height <= root_height {
-                    continue;
-                }
-                self.compute_subtree_weights(index)?;
-            }
-            let rank = self.compute_rank(&*self.get_record(index)?)?;
-            if best.is_none_or(|(best_rank, _)| rank > best_rank) {
-                best = Some((rank, entry.get_link()));
-            }
-        }
-        Ok(best.map(|(_, entry)| entry))
     }
 
     /// Returns the child of the pivot block `parent` with the greatest rank.

@@ -40,7 +40,7 @@ pub enum BlockStatus {
     /// The checkpoint's pivot block, or in its past.
     Final,
     /// Neither, or its epoch or that of an ancestor exceeds `max_epoch_blocks`.
-    /// Kept only while it is in the past of a live, required or pinned block.
+    /// Kept only while it is in the past of a live or pinned block.
     Dead,
 }
 
@@ -208,7 +208,7 @@ impl Dag {
         Ok(())
     }
 
-    /// Moves the checkpoint to the live block `pivot`, sets the open requirement (whose block may
+    /// Moves the checkpoint to `pivot`, which is live or the checkpoint, sets the open requirement (whose block may
     /// not have arrived yet) and updates fork choice. Adds all writes to `batch`, which the caller
     /// writes before the next call. Returns the number of blocks that left the pivot chain.
     pub fn finalize(
@@ -219,7 +219,7 @@ impl Dag {
         batch: &mut Batch,
     ) -> StoreResult<u64> {
         // Rule W8.
-        let Some(pivot) = self.find_live_record(pivot)? else {
+        let Some(pivot) = self.find_extendable_record(pivot)? else {
             let message =
                 format!("pivot {pivot} of checkpoint {checkpoint_height} is not a live block");
             return Err(StoreError(message));
@@ -313,9 +313,10 @@ impl Dag {
 
     /// Returns the newest ancestor of the live block `hash`, or the block itself, that adds at most
     /// `max_epoch_blocks` blocks to the final ledger and, unless they are one epoch, at most
-    /// [`MAX_CHECKPOINT_TRANSACTIONS`] transactions. `None` if `hash` is not live. Rule W8.
+    /// [`MAX_CHECKPOINT_TRANSACTIONS`] transactions. `None` unless `hash` is live or the
+    /// checkpoint. Rule W8.
     pub fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>> {
-        let Some(block) = self.find_live_record(hash)? else { return Ok(None) };
+        let Some(block) = self.find_extendable_record(hash)? else { return Ok(None) };
         let (mut block_count, mut transaction_count) = (0, 0);
         let mut newest = None;
         for height in self.state.checkpoint.height + 1..=block.header.height {
@@ -331,7 +332,7 @@ impl Dag {
             }
             newest = Some(ancestor.get_id());
         }
-        Ok(newest)
+        Ok(newest.or(Some(self.state.checkpoint)))
     }
 
     /// Returns whether the stored block `hash` is final or in the past of the live block `pivot`,

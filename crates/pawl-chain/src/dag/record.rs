@@ -43,8 +43,7 @@ pub struct Record {
     pub mergers: Vec<Link>,
     /// The pivot block whose epoch holds this one; the block itself if it is a pivot block.
     pub pivot_merger: Option<Link>,
-    /// Size of the subtree. Maintained off the pivot chain only, for a child of a pivot block and
-    /// for an entry block.
+    /// Size of the subtree. Maintained off the pivot chain only, for a child of a pivot block.
     pub weight: u64,
     pub first_seen: Clock,
     /// Duration of the completed periods on the pivot chain, in nanoseconds.
@@ -135,9 +134,7 @@ pub struct State {
     pub checkpoint: BlockId,
     pub tip: BlockId,
     pub required_block: Option<Hash>,
-    /// The entry block on the pivot chain.
-    pub entry: Option<Link>,
-    /// A pivot block up to this height may have a heavier sibling.
+    /// The pivot chain up to this height leads to a checkpoint or a required block, whatever the weights.
     pub forced_height: u64,
     /// Whether fork choice has to be recomputed: it was deferred, or spilled before it completed.
     pub is_fork_choice_stale: bool,
@@ -154,7 +151,6 @@ impl State {
             checkpoint: genesis,
             tip: genesis,
             required_block: None,
-            entry: None,
             forced_height: 0,
             is_fork_choice_stale: false,
         }

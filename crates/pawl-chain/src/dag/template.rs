@@ -20,20 +20,13 @@ const CANDIDATE_COUNT: usize = 2 * MAX_REFERENCES;
 const MAX_OVERSIZED_BLOCKS: usize = 8;
 
 impl Dag {
-    /// Returns the pivot tip and references to the other live tips and the required block.
+    /// Returns the pivot tip and references to the other live tips.
     /// A backlog that exceeds one epoch is merged oldest first.
     pub fn create_template(&self) -> StoreResult<BlockTemplate> {
         // Rule W11.
         let mut merged = BTreeSet::new();
         let mut references = Vec::new();
-        if let Some(required) = self.find_required_record()?
-            && required.pivot_merger.is_none()
-            && let Some(past) = self.collect_unmerged_past(required.index, &merged)?
-        {
-            merged = past;
-            references.push(required.index);
-        }
-        let mut candidates = self.find_backlog_tips(merged.clone())?;
+        let mut candidates = self.find_backlog_tips()?;
         if candidates.len() > 2 * CANDIDATE_COUNT {
             candidates.drain(CANDIDATE_COUNT..candidates.len() - CANDIDATE_COUNT);
         }
@@ -81,14 +74,26 @@ impl Dag {
         merged: &BTreeSet<Index>,
     ) -> StoreResult<Option<BTreeSet<Index>>> {
         let limit = self.get_max_epoch_blocks() - 1 - merged.len();
-        self.collect_past(&[index], limit, |block| {
+        let past = self.collect_past(&[index], limit, |block| {
             Ok(block.pivot_merger.is_some() || merged.contains(&block.index))
-        })
+        })?;
+        let Some(past) = past else { return Ok(None) };
+        // Rule I7. A full epoch would keep other honest blocks from referencing this one.
+        let dead_count = self.count_dead_arrivals(&past)?;
+        let is_flood = dead_count > 0
+            && dead_count + self.count_dead_arrivals(merged)? > self.get_max_epoch_blocks() / 4;
+        Ok((!is_flood).then_some(past))
     }
 
-    /// Fills an epoch that holds `merged` with the oldest live blocks and their past, and returns
+    /// Counts the `blocks` that were dead on arrival.
+    fn count_dead_arrivals(&self, blocks: &BTreeSet<Index>) -> StoreResult<usize> {
+        blocks.iter().map(|&index| Ok(usize::from(self.get_record(index)?.epoch.is_none()))).sum()
+    }
+
+    /// Fills an epoch with the oldest live blocks and their past, and returns
     /// those of them that no other depends on, oldest first.
-    fn find_backlog_tips(&self, mut merged: BTreeSet<Index>) -> StoreResult<Vec<Index>> {
+    fn find_backlog_tips(&self) -> StoreResult<Vec<Index>> {
+        let mut merged = BTreeSet::new();
         let mut tips = BTreeSet::new();
         let mut oversized_count = 0;
         for index in self.scan_unmerged(0, 4 * self.get_max_epoch_blocks())? {

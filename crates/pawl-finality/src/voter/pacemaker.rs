@@ -116,7 +116,7 @@ impl Step<'_> {
             || instance.own_vote.is_some()
             || instance.own_sign.is_some()
             || instance.pacemaker.is_stalled
-            || instance.prepared.is_some() && self.is_active();
+            || self.is_active() && (instance.prepared.is_some() || self.is_requirement_due()?);
         if !has_work || !self.may_sign() {
             self.instance.pacemaker.restart_timers();
             return Ok(false);

@@ -12,7 +12,7 @@ use super::{
 use crate::BlockState;
 
 /// After more round changes at one height, a proposer risks no disagreement: it opens no requirement
-/// (rule A12) and does not go beyond the reports.
+/// unless it has nothing else to propose (rule A12), and does not go beyond the reports.
 const MAX_OPTIMISTIC_ROUND_CHANGES: u32 = 2;
 
 impl Step<'_> {
@@ -54,14 +54,20 @@ impl Step<'_> {
             Some(block) => Some(self.extrapolate_reports(block)?),
             None => self.select_own_block()?,
         };
-        let Some(block) = block else { return Ok(None) };
-        let pivot = self.chain.limit_checkpoint(&block.hash)?;
-        let has_backlog = pivot != Some(block);
+        let Some(block) = block else {
+            return Ok(self.is_requirement_due()?.then(|| self.context.parent.get_pivot()));
+        };
+        let Some(pivot) = self.chain.limit_checkpoint(&block.hash)? else { return Ok(None) };
+        // A report can predate the checkpoint that opened the requirement.
+        if !self.keeps_required_block(pivot)? {
+            return Ok(None);
+        }
+        let has_backlog = pivot != block;
         if !has_backlog && self.now < self.instance.earliest_proposal_time {
             self.schedule_wakeup(self.instance.earliest_proposal_time);
             return Ok(None);
         }
-        Ok(pivot)
+        Ok(Some(pivot))
     }
 
     /// On a slow network the reports are seconds old, and the proposal takes as long again. Returns
@@ -163,7 +169,8 @@ impl Step<'_> {
         let Ok(vrf_proof) = self.signer.prove_vrf(height) else { return Ok(None) };
         let execution = self.chain.execute(&pivot.hash)?;
         let may_open_requirement = parent.required_block.is_none()
-            && self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES;
+            && (self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES
+                || pivot == parent.get_pivot());
         let required_block = if may_open_requirement {
             self.chain.select_required_block(&pivot.hash)?
         } else {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{Checkpoint, FORMAT_VERSION, Hash, MemberIndex};
+use pawl_certificate::{BlockId, Checkpoint, FORMAT_VERSION, Hash, MemberIndex};
 use pawl_store::StoreResult;
 
 use super::{Step, VoterOutput, instance::Verdict};
@@ -10,6 +10,8 @@ use crate::{BlockState, Execution};
 
 /// How often a missing block is requested again.
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
+/// If a block is eligible within this time, its checkpoint can open a requirement.
+const MAX_ELIGIBLE_WAIT: Duration = Duration::from_secs(2);
 
 impl Step<'_> {
     /// Returns whether `checkpoint` extends the newest checkpoint, under the current committee.
@@ -55,7 +57,13 @@ impl Step<'_> {
     /// Compares `checkpoint` with this node's work chain. Rule A6.
     pub fn check_blocks(&mut self, checkpoint: &Checkpoint) -> StoreResult<Verdict> {
         let pivot = checkpoint.get_pivot();
+        let parent = &self.context.parent;
+        // Rule I6.
+        let is_repetition_allowed = pivot == parent.get_pivot()
+            && parent.required_block.is_none()
+            && checkpoint.required_block.is_some();
         let remaining_delay = match self.chain.get_block_state(&pivot.hash)? {
+            _ if is_repetition_allowed => Duration::ZERO,
             BlockState::Live { height, remaining_delay } if height == pivot.height => {
                 remaining_delay
             }
@@ -85,8 +93,12 @@ impl Step<'_> {
     /// Rule A12.
     fn check_requirement(&mut self, checkpoint: &Checkpoint) -> StoreResult<Verdict> {
         let pivot_hash = &checkpoint.pivot_hash;
-        if self.context.parent.required_block.is_some() {
-            let is_correct = checkpoint.required_block == self.get_open_requirement(pivot_hash)?;
+        if let Some(required) = self.context.parent.required_block {
+            if !self.is_held(&required)? {
+                return Ok(self.wait_for_block(required));
+            }
+            let is_correct = checkpoint.required_block == self.get_open_requirement(pivot_hash)?
+                && self.keeps_required_block(checkpoint.get_pivot())?;
             return Ok(if is_correct { Verdict::Accepted } else { Verdict::Rejected });
         }
         let Some(required) = checkpoint.required_block else { return Ok(Verdict::Accepted) };
@@ -108,6 +120,25 @@ impl Step<'_> {
         let is_covered =
             self.is_held(&required)? && self.chain.is_covered_by(&required, pivot_hash)?;
         Ok((!is_covered).then_some(required))
+    }
+
+    /// Returns whether the parent's required block, if any, is final or live once `pivot` is final.
+    pub fn keeps_required_block(&self, pivot: BlockId) -> StoreResult<bool> {
+        let Some(required) = self.get_open_requirement(&pivot.hash)? else { return Ok(true) };
+        Ok(self.chain.get_ancestor(&required, pivot.height)? == Some(pivot.hash))
+    }
+
+    /// Rule I6. Returns whether blocks are overdue and no eligible block is in sight, so that a
+    /// checkpoint should repeat its parent's pivot in order to open a requirement.
+    pub fn is_requirement_due(&self) -> StoreResult<bool> {
+        let parent = &self.context.parent;
+        Ok(parent.required_block.is_none()
+            && self.chain.get_newest_eligible()?.is_none()
+            && self
+                .chain
+                .get_time_to_next_eligible()?
+                .is_none_or(|delay| delay > MAX_ELIGIBLE_WAIT)
+            && self.chain.select_required_block(&parent.pivot_hash)?.is_some())
     }
 
     pub fn is_held(&self, hash: &Hash) -> StoreResult<bool> {

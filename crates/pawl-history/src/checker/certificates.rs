@@ -63,7 +63,8 @@ fn check_parent(facts: &Facts, certificate: &CertificateFacts, name: &str, repor
     let is_parent = |parent: &CertificateFacts| {
         parent.checkpoint == certificate.parent
             && parent.next_committee == certificate.committee
-            && parent.pivot != certificate.pivot
+            // Only a checkpoint that opens a requirement may repeat its parent's pivot.
+            && (parent.pivot != certificate.pivot || certificate.has_requirement && !parent.has_requirement)
     };
     if !is_parent(first) && !candidates.any(is_parent) {
         report.add_violation(P2, format!("{name} does not extend the previous certificate"));

@@ -25,6 +25,7 @@ impl PromiseChecker for ForkChoiceChecker {
     fn check_history(&self, facts: &Facts, report: &mut Report) {
         for (&(height, _), certified) in &facts.checkpoints {
             if let Some(pivot) = certified.variants.first().map(|it| it.pivot)
+                && pivot != facts.header.genesis_block
                 && !facts.parents.contains_key(&pivot)
             {
                 let message = format!("no miner produced pivot {pivot} of height {height}");

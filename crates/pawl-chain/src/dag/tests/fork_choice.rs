@@ -40,37 +40,31 @@ const CASES: &[Case] = &[
     // G - [a] - b - c - d
     //        \ x
     Case {
-        name: "a live required block is an entry block",
+        name: "a required block beats a heavier fork",
         script: "a<G b<a c<b x<a !a+x d<c",
         expected_chain: "Gax",
+    },
+    // G - [a] - b - c - d - h - i    (c references x)
+    //        \ x - e
+    //           \ f - g
+    Case {
+        name: "a repeated pivot opens a requirement, and GHOST continues from the required block",
+        script: "a<G !a x<a e<x b<a c<b+x d<c h<d i<h !a+x f<x g<f",
+        expected_chain: "Gaxfg",
     },
     // G - [a] - b - c - d
     //  \ x
     Case {
-        name: "GHOST applies without an entry block",
+        name: "a dead required block has no effect",
         script: "x<G a<G b<a !a+x c<b d<c",
         expected_chain: "Gabcd",
     },
-    // G - [a] - b - c - d - e    (d references x)
-    //  \ x   \ f - g - h        (f references x)
-    Case {
-        name: "blocks above an entry block add no weight to it",
-        script: "x<G a<G !a+x b<a c<b d<c+x e<d f<a+x g<f h<g",
-        expected_chain: "Gafgh",
-    },
-    // G - [a] - [b] - c - d
-    //  \ x   \ e - f - g - h    (e references x)
-    Case {
-        name: "GHOST resumes when a checkpoint passes every entry block",
-        script: "x<G a<G !a+x b<a c<b d<c e<a+x f<e g<f h<g !b+x",
-        expected_chain: "Gabcd",
-    },
-    // G - [a] - b - [c] - d      (b references x)
-    //  \ x            \ e - f
+    // G - [a] - b - c - d
+    //        \ x
     Case {
         name: "GHOST resumes when the requirement closes",
-        script: "x<G a<G !a+x b<a+x c<b d<c !c e<c f<e",
-        expected_chain: "Gabcef",
+        script: "a<G x<a b<a c<b d<c !a+x !a",
+        expected_chain: "Gabcd",
     },
 ];
 

@@ -13,15 +13,16 @@ fn is_accepted(fixture: &Fixture, pivot: Hash, required: Hash) -> bool {
     fixture.dag.check_required_block(&pivot, &required).unwrap()
 }
 
-/// Mines a censor's chain and a lighter honest one, a block per second. Returns both.
+/// Mines a censor's chain, two blocks per second, and each second an honest child of the pivot
+/// tip that the censor passes by. Returns both.
 fn mine_censored_chain(fixture: &mut Fixture, seconds: usize) -> (Vec<Hash>, Vec<Hash>) {
-    let censor_chain = fixture.add_chain(GENESIS, seconds + 1);
-    let mut honest_chain = Vec::new();
+    let (mut censor_chain, mut honest_blocks) = (fixture.add_chain(GENESIS, 2), Vec::new());
     for _ in 0..seconds {
-        honest_chain.push(fixture.add_block(*honest_chain.last().unwrap_or(&GENESIS), &[]));
+        honest_blocks.push(fixture.mine_template());
+        censor_chain.extend(fixture.add_chain(censor_chain[censor_chain.len() - 1], 2));
         fixture.advance_seconds(1);
     }
-    (censor_chain, honest_chain)
+    (censor_chain, honest_blocks)
 }
 
 #[test]
@@ -53,49 +54,64 @@ fn signer_accepts_before_a_proposer_selects() {
 #[test]
 fn useless_requirement_is_refused_and_a_lagging_one_is_accepted() {
     let mut fixture = Fixture::default();
-    let decoy = fixture.add_block(GENESIS, &[]);
-    let (censor_chain, honest_chain) = mine_censored_chain(&mut fixture, 240);
-    let pivot = censor_chain[0];
-    for useless in [decoy, censor_chain[100], honest_chain[0], honest_chain[100], Hash::ZERO] {
+    let (censor_chain, honest) = mine_censored_chain(&mut fixture, 240);
+    let pivot = fixture.dag.get_newest_eligible().unwrap().unwrap().hash;
+    for useless in [pivot, censor_chain[481], honest[0], honest[100], Hash::ZERO] {
         assert!(!is_accepted(&fixture, pivot, useless));
     }
-    assert!(is_accepted(&fixture, pivot, honest_chain[225]));
+    assert!(is_accepted(&fixture, pivot, honest[225]));
+}
+
+/// A rule that needs an eligible block to open a requirement lets a miner restart the timer first.
+#[test]
+fn requirement_opens_while_no_block_is_eligible() {
+    let mut fixture = Fixture::default();
+    let displaced = fixture.mine_template();
+    fixture.advance_seconds(177);
+    fixture.add_chain(GENESIS, 2);
+    fixture.mine_template();
+    fixture.advance_seconds(177);
+    assert_eq!(select_required_block(&fixture, GENESIS), None, "one reorg is not censorship");
+    fixture.add_chain(GENESIS, 4);
+    let honest = fixture.mine_template();
+    fixture.advance_seconds(37);
+    assert_eq!(fixture.dag.get_newest_eligible().unwrap(), None);
+    assert_eq!(select_required_block(&fixture, GENESIS), Some(honest));
+    fixture.finalize(GENESIS, Some(honest));
+
+    // No weight displaces the required block, even if it includes that block.
+    let rival = fixture.add_block(GENESIS, &[honest]);
+    fixture.add_chain(rival, 100);
+    fixture.advance_seconds(143);
+    assert_eq!(fixture.dag.get_newest_eligible().unwrap().unwrap().hash, honest);
+    fixture.finalize(honest, None);
+    assert_eq!(fixture.get_status(displaced), Some(BlockStatus::Final));
 }
 
 #[test]
-fn required_block_covers_the_oldest_half_epoch() {
-    let mut fixture = Fixture::with_max_epoch_blocks(64);
-    let (censor_chain, honest_chain) = mine_censored_chain(&mut fixture, 240);
-    assert_eq!(select_required_block(&fixture, censor_chain[0]), Some(honest_chain[31]));
-    assert!(is_accepted(&fixture, censor_chain[0], honest_chain[31]));
-    assert!(!is_accepted(&fixture, censor_chain[0], honest_chain[32]));
-}
-
-/// Covering the oldest blocks first would spend a whole requirement on a single leaf.
-#[test]
-fn flood_of_older_leaves_does_not_displace_honest_blocks() {
-    let mut fixture = Fixture::with_max_epoch_blocks(256);
-    let leaves = fixture.add_children(GENESIS, 300);
-    fixture.advance_seconds(20);
-    let (censor_chain, honest_chain) = mine_censored_chain(&mut fixture, 240);
-    assert_eq!(select_required_block(&fixture, censor_chain[0]), Some(honest_chain[127]));
-    assert!(!is_accepted(&fixture, censor_chain[0], leaves[0]));
+fn stockpiled_dead_blocks_add_nothing_to_a_score() {
+    let mut fixture = Fixture::default();
+    let (censor_chain, honest) = mine_censored_chain(&mut fixture, 100);
+    fixture.finalize(censor_chain[0], None);
+    let dead_tip = fixture.add_chain(GENESIS, 2000)[1999];
+    let carrier = fixture.add_block(censor_chain[200], &[dead_tip]);
+    fixture.advance_seconds(111);
+    assert_eq!(select_required_block(&fixture, censor_chain[0]), Some(honest[99]));
+    assert!(!is_accepted(&fixture, censor_chain[0], carrier));
 }
 
 /// Beats a rule that weighs a fork by its blocks that include the required block.
 #[test]
 fn empty_parent_with_many_including_children_does_not_win() {
     let mut fixture = Fixture::default();
-    let required = fixture.add_block(GENESIS, &[]);
     let checkpoint = fixture.add_block(GENESIS, &[]);
+    let required = fixture.add_block(checkpoint, &[]);
     fixture.finalize(checkpoint, Some(required));
-    let honest_entry = fixture.mine_template();
-    fixture.mine_template();
     let empty_parent = fixture.add_block(checkpoint, &[]);
     for _ in 0..100 {
         fixture.add_block(empty_parent, &[required]);
     }
-    assert!(fixture.is_pivot(honest_entry));
+    assert!(fixture.is_pivot(required));
 }
 
 /// Beats a rule that measures the age of a block against the first-seen time of the pivot block.
@@ -104,26 +120,29 @@ fn pivot_block_published_early_does_not_hide_overdue_blocks() {
     let mut fixture = Fixture::default();
     let early_chain = fixture.add_chain(GENESIS, 10);
     fixture.advance_seconds(60);
-    let honest = fixture.add_block(early_chain[0], &[]);
+    let overdue = fixture.add_block(early_chain[0], &[]);
     fixture.advance_seconds(211);
+    fixture.add_chain(early_chain[9], 2);
+    let honest = fixture.add_block(early_chain[9], &[overdue]);
     assert_eq!(select_required_block(&fixture, early_chain[0]), Some(honest));
 }
 
-/// Beats a rule that lets the required block be discarded.
+/// Beats a rule that accepts a required block which the same checkpoint passes by.
 #[test]
-fn required_decoy_outlives_the_checkpoint_that_passes_it() {
+fn decoy_is_neither_selected_nor_accepted() {
     let mut fixture = Fixture::default();
-    let (censor_chain, honest_chain) = mine_censored_chain(&mut fixture, 240);
-    let decoy = fixture.add_block(GENESIS, &[honest_chain[239]]);
-    assert!(is_accepted(&fixture, censor_chain[0], decoy));
-    fixture.finalize(censor_chain[0], Some(decoy));
-    fixture.restart(fixture.store.count_batches());
-    fixture.dag.discard_dead_blocks(&[]).unwrap();
-    assert_eq!(fixture.get_status(decoy), Some(BlockStatus::Dead));
+    let (censor_chain, honest) = mine_censored_chain(&mut fixture, 240);
+    let decoy = fixture.add_block(GENESIS, &[honest[239], censor_chain[481]]);
+    assert_eq!(select_required_block(&fixture, censor_chain[0]), Some(honest[239]));
+    assert!(!is_accepted(&fixture, censor_chain[0], decoy));
+}
 
-    let entry = fixture.mine_template();
-    fixture.add_chain(censor_chain[240], 10);
-    assert!(fixture.is_pivot(entry));
-    fixture.finalize(entry, None);
-    assert_eq!(fixture.get_status(honest_chain[0]), Some(BlockStatus::Final));
+#[test]
+fn required_block_stays_on_the_pivot_branch() {
+    let mut fixture = Fixture::default();
+    let (censor_chain, honest) = mine_censored_chain(&mut fixture, 240);
+    let pivot = fixture.dag.get_newest_eligible().unwrap().unwrap().hash;
+    let shortcut = fixture.add_block(pivot, &[honest[239], censor_chain[481]]);
+    assert_eq!(select_required_block(&fixture, pivot), Some(honest[239]));
+    assert!(!is_accepted(&fixture, pivot, shortcut));
 }

@@ -138,9 +138,6 @@ impl History {
 
     fn finalize(&mut self, pivot_offset: usize, requirement: Requirement) {
         let pivot = self.select_block(Selector::OldestUnfinalized(pivot_offset), true);
-        if pivot == self.reference.checkpoint {
-            return;
-        }
         let mut late_block = None;
         let required = match requirement {
             Requirement::None => None,
@@ -267,13 +264,15 @@ impl History {
         let epoch = compute_epoch(&template.references);
         let limit = reference.parameters.max_epoch_blocks as usize;
         assert!(epoch.len() < limit);
-        let mut roots = Vec::from_iter(reference.required_block);
-        roots.retain(|required| reference.blocks.contains_key(required));
-        let required_past = compute_epoch(&roots);
-        assert!(required_past.len() >= limit || required_past.is_subset(&epoch));
-        roots.extend(reference.list_live_blocks());
-        let backlog = compute_epoch(&roots);
-        if backlog.len() < limit && template.references.len() < MAX_REFERENCES {
+        let count_dead_arrivals = |blocks: &BTreeSet<Hash>| {
+            blocks.iter().filter(|hash| !reference.blocks[hash].was_live_on_arrival).count()
+        };
+        assert!(count_dead_arrivals(&epoch) <= limit / 4);
+        let backlog = compute_epoch(&reference.list_live_blocks());
+        if backlog.len() < limit
+            && count_dead_arrivals(&backlog) <= limit / 4
+            && template.references.len() < MAX_REFERENCES
+        {
             assert_eq!(epoch, backlog);
         }
     }
@@ -282,7 +281,7 @@ impl History {
         let (dag, reference) = (&self.fixture.dag, &self.reference);
         let pivot = self.select_block(Selector::OldestUnfinalized(1), true);
         let window_size = 2 * u64::from(reference.parameters.max_epoch_blocks);
-        if pivot == reference.checkpoint || dag.count_unfinalized_blocks() > window_size {
+        if dag.count_unfinalized_blocks() > window_size {
             return;
         }
         let scores = reference.score_required_blocks(&pivot);

@@ -18,6 +18,7 @@ pub struct ReferenceBlock {
     pub past: BTreeSet<Hash>,
     /// Whether its epoch or that of an ancestor exceeds `max_epoch_blocks`.
     is_oversized: bool,
+    pub was_live_on_arrival: bool,
     pub pivot_seconds: u64,
     pub age_seconds: u64,
     pub checkpoint_height: Option<u64>,
@@ -57,6 +58,8 @@ impl ReferenceDag {
             ..ReferenceBlock::default()
         };
         self.blocks.insert(hash, block);
+        let was_live_on_arrival = self.get_status(&hash) == BlockStatus::Live;
+        self.blocks.get_mut(&hash).unwrap().was_live_on_arrival = was_live_on_arrival;
     }
 
     pub fn finalize(&mut self, height: u64, pivot: Hash, required_block: Option<Hash>) {
@@ -76,7 +79,7 @@ impl ReferenceDag {
 
     pub fn discard_dead_blocks(&mut self, pinned: &[Hash]) {
         let mut roots = self.list_live_blocks();
-        roots.extend(pinned.iter().chain(&self.required_block).chain([&self.checkpoint]));
+        roots.extend(pinned.iter().chain([&self.checkpoint]));
         let pasts = roots.iter().filter_map(|root| self.blocks.get(root));
         let kept: BTreeSet<_> = pasts.flat_map(|block| block.past.clone()).collect();
         self.blocks.retain(|hash, _| kept.contains(hash));
@@ -114,12 +117,8 @@ impl ReferenceDag {
             let candidates = live_blocks.iter().copied().filter(is_candidate);
             candidates.max_by_key(|hash| (self.compute_weight(hash), Reverse(*hash)))
         };
-        let has_required = |hash: &Hash| {
-            self.required_block.is_some_and(|required| self.blocks[hash].past.contains(&required))
-        };
-        let is_entry =
-            |hash: &Hash| has_required(hash) && !has_required(&self.get_parent(hash).unwrap());
-        let mut tip = select_heaviest(&is_entry).unwrap_or(self.checkpoint);
+        let required = self.required_block.filter(|hash| live_blocks.contains(hash));
+        let mut tip = required.unwrap_or(self.checkpoint);
         while let Some(child) = select_heaviest(&|hash| self.get_parent(hash) == Some(tip)) {
             tip = child;
         }
@@ -153,18 +152,31 @@ impl ReferenceDag {
         })
     }
 
-    /// Returns the age sum of every block that a proposal for `pivot` could require.
+    /// Returns the score of every block that a proposal for `pivot` could require.
     pub fn score_required_blocks(&self, pivot: &Hash) -> BTreeMap<Hash, u64> {
         let eligible = self.find_newest_eligible().unwrap_or(self.checkpoint);
         let covered = &self.blocks[pivot].past | &self.blocks[&eligible].past;
         let overdue_ms = self.parameters.confirmation_delay_ms + self.parameters.inclusion_grace_ms;
-        let score_block = |hash: &Hash| {
-            let past = self.compute_unfinalized_past(hash);
-            let ages = past.difference(&covered).map(|other| self.blocks[other].age_seconds);
-            let is_candidate = past.len() <= self.parameters.max_epoch_blocks as usize / 2
-                && ages.clone().any(|age| age * 1000 > overdue_ms);
-            is_candidate.then(|| (*hash, ages.sum()))
+        let pivot_chain = self.compute_pivot_chain();
+        let merged = &self.blocks[&pivot_chain[pivot_chain.len() - 1]].past;
+        let has_overdue_block = self.blocks.iter().any(|(hash, block)| {
+            let extra_ms = u64::from(merged.contains(hash)) * self.parameters.confirmation_delay_ms;
+            !covered.contains(hash) && block.age_seconds * 1000 > overdue_ms + extra_ms
+        });
+        let base = if self.blocks[&eligible].ancestors.contains(pivot) { &eligible } else { pivot };
+        let score_block = |hash: Hash| {
+            let block = &self.blocks[&hash];
+            let score_member = |member: &Hash| {
+                let ReferenceBlock { was_live_on_arrival, age_seconds, pivot_seconds, .. } =
+                    self.blocks[member];
+                u64::from(was_live_on_arrival) * age_seconds
+                    + u64::from(block.ancestors.contains(member) && pivot_chain.contains(member))
+                        * pivot_seconds
+            };
+            let score = block.past.difference(&self.blocks[base].past).map(score_member).sum();
+            let is_candidate = has_overdue_block && hash != *base && block.ancestors.contains(base);
+            is_candidate.then_some((hash, score))
         };
-        self.blocks.keys().filter_map(score_block).collect()
+        self.list_live_blocks().into_iter().filter_map(score_block).collect()
     }
 }

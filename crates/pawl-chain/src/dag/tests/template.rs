@@ -32,16 +32,17 @@ fn displaced_blocks_make_progress_through_a_flood_of_leaves() {
 }
 
 #[test]
-fn required_block_precedes_an_older_backlog() {
+fn blocks_that_were_dead_on_arrival_fill_at_most_a_quarter_of_an_epoch() {
     let mut fixture = Fixture::with_max_epoch_blocks(16);
-    let required = fixture.add_chain(GENESIS, 8)[7];
-    let chain = fixture.add_chain(GENESIS, 60);
-    fixture.add_chain(chain[0], 50);
-    fixture.finalize(chain[0], Some(required));
-    let block = fixture.mine_template();
-    let epoch = fixture.dag.get_epoch(&block).unwrap().unwrap();
-    assert!(epoch.contains(&required));
-    assert_eq!(epoch.len(), 16);
+    let chain = fixture.add_chain(GENESIS, 4);
+    fixture.finalize(chain[0], None);
+    let carriers = [5, 3, 2, 1].map(|dead_count| {
+        let dead_chain = fixture.add_chain(GENESIS, dead_count);
+        fixture.add_block(chain[0], &dead_chain[dead_count - 1..])
+    });
+    let mut expected = [carriers[1], carriers[3]];
+    expected.sort();
+    assert_eq!(fixture.dag.create_template().unwrap().references, expected);
 }
 
 #[test]
