@@ -42,3 +42,33 @@ pub fn create_file(path: &Path) -> Result<BufWriter<File>> {
     let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
     Ok(BufWriter::new(file))
 }
+
+/// Removes a directory with its contents, if it exists.
+pub fn remove_directory(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// Replaces `destination` by a durable copy of `source`, which holds only files.
+pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    remove_directory(destination)?;
+    let copy = || {
+        pawl_storage::create_private_directory(destination)?;
+        for entry in fs::read_dir(source)? {
+            let entry = entry?;
+            let path = destination.join(entry.file_name());
+            fs::copy(entry.path(), &path)?;
+            File::open(path)?.sync_all()?;
+        }
+        pawl_storage::sync_directory(destination)
+    };
+    copy().with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))
+}
+
+/// Returns the total length of the files in a directory that may be in use.
+pub fn measure_directory(path: &Path) -> Result<u64> {
+    let entries = fs::read_dir(path).with_context(|| format!("cannot list {}", path.display()))?;
+    Ok(entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum())
+}

@@ -33,8 +33,9 @@ pub const DEFAULT_STAKE: u64 = 1_000_000_000;
 pub const MAX_NODE_COUNT: usize = 100_000;
 const MAX_ACCOUNT_COUNT: u64 = 1_000_000;
 const BOOTSTRAP_ADDRESS_COUNT: usize = 4;
+pub const CONFIG_FILE: &str = "config.toml";
 const GENESIS_FILE: &str = "genesis.json";
-const COMMITTEE_FILE: &str = "committee.json";
+pub const COMMITTEE_FILE: &str = "committee.json";
 const KEYSTORE_PASSWORD: &str = "test network";
 
 #[derive(Clone, Debug, Default)]
@@ -144,7 +145,7 @@ impl Layout {
         ManifestNode {
             name: format_node_name(node_index),
             host_index: self.hosts.get_host_index(node_index),
-            config_path: directory.join("config.toml"),
+            config_path: directory.join(CONFIG_FILE),
             data_directory: directory.join("data"),
             guard_directory: stake.map(|_| directory.join("guard")),
             public_key: stake.map(|_| derive_signing_key(self.seed, node_index).get_public_key()),
@@ -196,7 +197,7 @@ impl Layout {
     fn write_node(&self, network_directory: &Path, node_index: usize) -> Result<()> {
         let directory = network_directory.join(get_node_directory(node_index));
         create_directory(&directory.join("data"))?;
-        write_bytes(&directory.join("config.toml"), self.create_config(node_index).to_toml()?)?;
+        write_bytes(&directory.join(CONFIG_FILE), self.create_config(node_index).to_toml()?)?;
         if self.nodes[node_index].stake.is_some() {
             write_private_file(&directory.join("password.txt"), KEYSTORE_PASSWORD.as_bytes())?;
             let key = derive_signing_key(self.seed, node_index);

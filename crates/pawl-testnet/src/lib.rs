@@ -1,15 +1,21 @@
 //! Test networks of real processes: creation, launch, load, and fault scenarios.
 
 pub mod clock;
+mod digest;
 pub mod files;
 pub mod hosts;
 pub mod launcher;
 pub mod layout;
 pub mod load;
 pub mod manifest;
+mod measurement;
+pub mod node;
 pub mod ports;
 pub mod process;
+mod recorder;
+pub mod report;
 mod rpc;
+pub mod runner;
 pub mod scenario;
 mod submitter;
 pub mod trace;

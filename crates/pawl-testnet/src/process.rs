@@ -20,7 +20,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Process(Child);
 
 impl Process {
-    /// Starts `command`, appending its output to `log_path`. Call it from the main thread.
+    /// Starts `command`, appending its output to `log_path`. Call it from a thread that outlives the child.
     #[allow(unsafe_code)]
     pub fn spawn(mut command: Command, log_path: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log_path);

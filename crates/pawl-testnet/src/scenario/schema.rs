@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use pawl_chain::Parameters;
 use serde::{Deserialize, Serialize};
 
+use super::Fault;
 use crate::layout::DEFAULT_STAKE;
 
 pub const SCENARIO_VERSION: u32 = 1;
@@ -27,6 +28,8 @@ pub struct Scenario {
     pub groups: BTreeMap<String, Group>,
     pub traffic: Traffic,
     pub consumer: Consumer,
+    #[serde(default)]
+    pub faults: BTreeMap<String, Fault>,
     #[serde(default)]
     pub windows: BTreeMap<String, Window>,
     /// Bounds on the report's numbers, by their dotted path.

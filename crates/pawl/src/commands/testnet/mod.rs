@@ -1,9 +1,11 @@
 //! `pawl testnet`.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
+mod check;
 mod init;
 mod load;
+mod run;
 mod up;
 
 #[derive(clap::Args)]
@@ -20,6 +22,13 @@ enum Command {
     Up(up::Arguments),
     /// Sign and submit a trace of transfers, or generated traffic, open-loop
     Load(load::Arguments),
+    /// Run a scenario on real processes and check the promises
+    Run(run::Arguments),
+    /// Merge and check the outputs of a scenario's hosts
+    Check(check::Arguments),
+    /// Run one node of a scenario; started by `run`
+    #[command(hide = true)]
+    ScenarioNode { network_directory: PathBuf, node_index: usize },
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -27,5 +36,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Init(arguments) => init::run(arguments),
         Command::Up(arguments) => up::run(arguments),
         Command::Load(arguments) => load::run(arguments),
+        Command::Run(arguments) => run::run(arguments),
+        Command::Check(arguments) => check::run(arguments),
+        Command::ScenarioNode { network_directory, node_index } => {
+            pawl_testnet::node::run_scenario_node(&network_directory, node_index)?;
+            Ok(ExitCode::SUCCESS)
+        }
     }
 }

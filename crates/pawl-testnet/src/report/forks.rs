@@ -1,0 +1,142 @@
+//! What a pool released, and what the honest nodes did with it.
+
+use std::collections::HashSet;
+
+use pawl_adversary::Release;
+use pawl_history::{Id, Percentiles};
+use serde::Serialize;
+
+use super::{Analysis, Extent, faults::Occurrences, observations::TipChange, to_seconds};
+
+/// Counts and extents over the distinct releases.
+#[derive(Debug, Serialize)]
+pub struct ForkReport {
+    pub release_count: usize,
+    /// Those with more work than the public chain above their fork point.
+    pub heavier_count: usize,
+    /// Those that descended from the newest checkpoint, and so could win.
+    pub live_count: usize,
+    /// Those whose tip is a final pivot block at the end.
+    pub final_count: usize,
+    pub block_count: Extent,
+    pub fork_weight: Extent,
+    pub rival_weight: Extent,
+    /// The public pivot blocks above the fork point.
+    pub rival_depth: Extent,
+    /// The pivot blocks that did leave the pool's pivot chain.
+    pub displaced_depth: Extent,
+    /// The links on which the pool's nodes announced them.
+    pub announced_link_count: usize,
+    pub refusal_count: usize,
+    /// From the pool's announcement to an honest node's refusal.
+    pub refusal_s: Percentiles,
+    pub double_spent_count: usize,
+    /// The public halves of the double spends that the exchange credited.
+    pub double_spent_credited_count: usize,
+    pub before_first_handoff_count: usize,
+    pub after_first_handoff_count: usize,
+    /// The least time between a release and a handoff.
+    pub min_handoff_distance_s: f64,
+    /// The nodes with a replaced disk that adopted a fork from below the checkpoint.
+    pub deceived_node_count: usize,
+    /// From such a node's first verified certificate above the fork point until it left the fork.
+    pub deceived_recovery_s: Percentiles,
+}
+
+fn get_tip_id(release: &Release) -> Id {
+    Id::from_bytes(&release.tip.hash.0)
+}
+
+/// Returns how long a node stayed on `fork` after it knew better. `None` if it was never on it.
+fn measure_recovery(changes: &[TipChange], fork: &HashSet<Id>, fork_height: u64) -> Option<f64> {
+    let later = &changes[changes.iter().position(|change| fork.contains(&change.tip))?..];
+    let Some(recovery) = later.iter().position(|change| !fork.contains(&change.tip)) else {
+        return Some(f64::INFINITY);
+    };
+    let informed = later[..recovery].iter().find(|it| it.certified_pivot_height > fork_height);
+    let informed = informed.unwrap_or(&later[recovery]);
+    Some(to_seconds(
+        later[recovery].time_us.saturating_sub(informed.time_us) + informed.processing_us,
+    ))
+}
+
+impl Analysis<'_> {
+    /// Yields `tip` and its ancestors, as far as the history has them.
+    fn iter_chain(&self, tip: Id) -> impl Iterator<Item = Id> {
+        std::iter::successors(Some(tip), |id| self.observations.blocks.get(id).map(|it| it.parent))
+    }
+
+    fn list_refusal_times(&self, tips: &HashSet<Id>) -> Vec<f64> {
+        let refusals = self.observations.refusals.iter().filter(|(_, tip)| tips.contains(tip));
+        let measure_refusal = |(time_us, tip): &(u64, Id)| {
+            let announcements = self.observations.announcement_times_us[tip].iter();
+            // No announcement is earlier only if the hosts' clocks differ by more than the latency.
+            to_seconds(announcements.filter_map(|it| time_us.checked_sub(*it)).min().unwrap_or(0))
+        };
+        refusals.map(measure_refusal).collect()
+    }
+
+    fn list_recovery_times(&self, release: &Release) -> Vec<f64> {
+        let fork =
+            self.iter_chain(get_tip_id(release)).take(release.block_count as usize).collect();
+        let nodes = self.observations.tip_changes.values();
+        nodes.filter_map(|it| measure_recovery(it, &fork, release.fork_point.height)).collect()
+    }
+
+    pub(super) fn measure_forks(&self, occurrences: &Occurrences<'_>) -> ForkReport {
+        let observations = self.observations;
+        let is_own =
+            |fault_index: usize| occurrences.iter().any(|(index, _)| *index == fault_index);
+        let reports =
+            observations.releases.iter().filter(|(_, fault_index, _)| is_own(*fault_index));
+        let mut tips = HashSet::new();
+        let releases = reports.clone().filter(|(.., release)| tips.insert(get_tip_id(release)));
+        let (times_us, releases): (Vec<u64>, Vec<_>) =
+            releases.map(|(time, _, it)| (*time, it)).unzip();
+        let count = |predicate: &dyn Fn(&Release) -> bool| {
+            releases.iter().filter(|it| predicate(it)).count()
+        };
+        let measure = |get_value: fn(&Release) -> u64| {
+            Extent::from_values(releases.iter().map(|release| get_value(release) as f64))
+        };
+
+        let final_pivot = observations.certificates.values().last().map(|(_, facts)| facts.pivot);
+        let final_chain: HashSet<_> =
+            final_pivot.into_iter().flat_map(|it| self.iter_chain(it)).collect();
+        let refusal_times = self.list_refusal_times(&tips);
+        let dead_releases = releases.iter().filter(|release| !release.is_live);
+        let recovery_times: Vec<_> =
+            dead_releases.flat_map(|it| self.list_recovery_times(it)).collect();
+        let transactions = self.plan.create_fault_transactions(&self.network.manifest.chain_id);
+        let double_spends = transactions.iter().filter(|item| is_own(item.fault_index));
+        let double_spends = double_spends.map(|it| Id::from_bytes(&it.get_subject().get_hash().0));
+        let first_handoff_us = self.iter_handoff_times().next().unwrap_or(u64::MAX);
+        let early_count = times_us.iter().filter(|&&time_us| time_us < first_handoff_us).count();
+        let handoff_distances = (self.iter_handoff_times()).flat_map(|handoff_us| {
+            times_us.iter().map(move |time_us| time_us.abs_diff(handoff_us))
+        });
+        ForkReport {
+            release_count: releases.len(),
+            heavier_count: count(&|release| release.fork_weight > release.rival_weight),
+            live_count: count(&|release| release.is_live),
+            final_count: tips.intersection(&final_chain).count(),
+            block_count: measure(|release| release.block_count),
+            fork_weight: measure(|release| release.fork_weight),
+            rival_weight: measure(|release| release.rival_weight),
+            rival_depth: measure(|release| release.rival_depth),
+            displaced_depth: measure(|release| release.displaced_depth),
+            announced_link_count: reports.map(|(.., release)| release.peer_count).sum(),
+            refusal_count: refusal_times.len(),
+            refusal_s: Percentiles::from_samples(refusal_times),
+            double_spent_count: double_spends.clone().count(),
+            double_spent_credited_count: (double_spends)
+                .filter(|id| observations.credited_transactions.contains(id))
+                .count(),
+            before_first_handoff_count: early_count,
+            after_first_handoff_count: releases.len() - early_count,
+            min_handoff_distance_s: handoff_distances.min().map_or(f64::INFINITY, to_seconds),
+            deceived_node_count: recovery_times.len(),
+            deceived_recovery_s: Percentiles::from_samples(recovery_times),
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! Checks the outputs of a run, and writes `report.json` and `series.json`.
+
+mod expectations;
+mod faults;
+mod forks;
+mod interval;
+mod observations;
+mod series;
+mod summary;
+mod views;
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use pawl_history::{Id, RunHeader};
+use serde::Serialize;
+
+use self::{
+    expectations::Expectation, faults::FaultReport, interval::IntervalReport,
+    observations::Observations,
+};
+use crate::{
+    files::{create_directory, read_json, write_bytes, write_json},
+    layout::Network,
+    runner::RUN_FILE,
+    scenario::{Action, Plan, PlannedFault, RUN_VERSION, RunSettings},
+};
+
+pub const REPORT_FILE: &str = "report.json";
+const SERIES_FILE: &str = "series.json";
+const REPORT_VERSION: u32 = 1;
+/// Upper bounds on the difference between the clocks of two processes, and of two hosts.
+const PROCESS_CLOCK_ERROR_MS: u64 = 10;
+const HOST_CLOCK_ERROR_MS: u64 = 250;
+/// At most this many failures of nodes, clients and injections are listed.
+const MAX_LISTED_FAILURES: usize = 20;
+
+/// The content of `report.json`, in which an infinite number is `null`.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub version: u32,
+    pub passed: bool,
+    /// Broken promises, failed injections, unexpected exits and missed expectations.
+    pub violations: Vec<String>,
+    pub notes: Vec<String>,
+    pub description: String,
+    pub seed: u64,
+    pub node_count: usize,
+    pub host_count: usize,
+    /// How often a host repeated its command to resume its share.
+    pub resume_count: usize,
+    pub credited_count: u64,
+    pub double_spent_count: u64,
+    /// Checks that lack an event, which a kill or power loss kept from being recorded.
+    pub unverified_count: u64,
+    #[serde(flatten)]
+    pub run: IntervalReport,
+    pub windows: BTreeMap<String, IntervalReport>,
+    pub faults: BTreeMap<String, FaultReport>,
+    pub expectations: Vec<Expectation>,
+}
+
+/// The least and the greatest of some values; infinite if there is none.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Extent {
+    pub min: f64,
+    pub max: f64,
+}
+
+struct Analysis<'a> {
+    plan: &'a Plan,
+    network: &'a Network,
+    observations: &'a Observations,
+    /// The Unix time of the run's start.
+    start_us: u64,
+    pivot_waits: Vec<(u64, f64)>,
+}
+
+fn to_seconds(duration_us: u64) -> f64 {
+    duration_us as f64 / 1e6
+}
+
+fn to_microseconds(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
+impl Extent {
+    fn from_values(values: impl Iterator<Item = f64>) -> Self {
+        let empty = Self { min: f64::INFINITY, max: f64::NEG_INFINITY };
+        values.fold(empty, |Self { min, max }, value| Self {
+            min: min.min(value),
+            max: max.max(value),
+        })
+    }
+}
+
+/// Returns what the promise checkers are told about a run.
+pub(crate) fn create_run_header(plan: &Plan, network: &Network) -> RunHeader {
+    let parameters = &network.genesis.parameters;
+    let malicious_nodes = (0..plan.nodes.len()).filter(|&index| plan.is_malicious(index));
+    let malicious_keys =
+        malicious_nodes.clone().filter_map(|it| network.manifest.nodes[it].public_key);
+    let genesis_keys = network.genesis.stakes.iter().map(|stake| stake.registration.public_key);
+    let has_kills = plan.faults.iter().any(|fault| plan.get_action(fault).get_restart().is_some());
+    RunHeader {
+        genesis_block: Id::from_bytes(&network.manifest.chain_id.0),
+        confirmation_delay_ms: parameters.confirmation_delay_ms,
+        seat_count: parameters.seat_count,
+        term_length: parameters.term_length,
+        genesis_keys: genesis_keys.map(|key| Id::from_bytes(&key.0)).collect(),
+        malicious_keys: malicious_keys.map(|key| Id::from_bytes(&key.0)).collect(),
+        malicious_nodes: malicious_nodes.map(|index| index as u32).collect(),
+        clock_error_ms: if plan.is_distributed() {
+            HOST_CLOCK_ERROR_MS
+        } else {
+            PROCESS_CLOCK_ERROR_MS
+        },
+        may_omit_events: has_kills || plan.is_distributed(),
+    }
+}
+
+impl Analysis<'_> {
+    fn get_delay_us(&self) -> u64 {
+        to_microseconds(self.plan.get_scenario().chain.confirmation_delay)
+    }
+
+    fn to_run_seconds(&self, unix_us: u64) -> f64 {
+        to_seconds(unix_us.saturating_sub(self.start_us))
+    }
+
+    fn get_fault_range(&self, fault: &PlannedFault) -> Range<u64> {
+        let interval = self.plan.get_interval(fault);
+        to_microseconds(interval.start)..to_microseconds(interval.end)
+    }
+
+    fn list_violations(&self) -> Vec<String> {
+        let (plan, observations) = (self.plan, self.observations);
+        let mut failures = observations.failures.clone();
+        let hosts = 0..plan.settings.hosts.get_count();
+        let missing_hosts = hosts.filter(|index| !observations.ended_hosts.contains(index));
+        failures
+            .extend(missing_hosts.map(|index| format!("the output of host {index} is missing")));
+        for (fault_index, PlannedFault { name, start, .. }) in plan.faults.iter().enumerate() {
+            let reason = self.find_missing_evidence(fault_index);
+            failures.extend(
+                reason.map(|it| format!("fault {name} at {start:?} was not injected: {it}")),
+            );
+        }
+        if let Some(unlisted_count @ 1..) = failures.len().checked_sub(MAX_LISTED_FAILURES) {
+            failures.truncate(MAX_LISTED_FAILURES);
+            failures.push(format!("{unlisted_count} more failures"));
+        }
+        failures.extend(observations.promises.violations.iter().map(ToString::to_string));
+        failures
+    }
+
+    fn create_report(&self) -> Result<Report> {
+        let (plan, observations, scenario) =
+            (self.plan, self.observations, self.plan.get_scenario());
+        let mut notes = observations.notes.clone();
+        let power_losses =
+            scenario.faults.iter().filter(|(_, it)| matches!(it.action, Action::PowerLoss(_)));
+        notes.extend(power_losses.map(|(name, _)| {
+            format!(
+                "the power loss {name} was run as a kill: this machine cannot drop unsynced writes"
+            )
+        }));
+        let windows = scenario.windows.iter().map(|(name, window)| {
+            let [start_us, end_us] =
+                [window.start, window.end].map(|it| self.start_us + to_microseconds(it));
+            (name.clone(), self.measure_interval(start_us..end_us))
+        });
+        let faults = scenario.faults.keys().map(|name| {
+            let occurrences =
+                plan.faults.iter().enumerate().filter(|(_, fault)| fault.name == *name);
+            (name.clone(), self.measure_fault(&occurrences.collect::<Vec<_>>()))
+        });
+        let mut report = Report {
+            version: REPORT_VERSION,
+            passed: false,
+            violations: self.list_violations(),
+            notes,
+            description: scenario.description.clone(),
+            seed: plan.settings.seed,
+            node_count: plan.nodes.len(),
+            host_count: plan.settings.hosts.get_count(),
+            resume_count: observations.resume_count,
+            credited_count: observations.promises.credited_count,
+            double_spent_count: observations.promises.double_spent_count,
+            unverified_count: observations.promises.unverified_count,
+            run: self.measure_interval(self.start_us..u64::MAX),
+            windows: windows.collect(),
+            faults: faults.collect(),
+            expectations: Vec::new(),
+        };
+        let values = serde_json::to_value(&report)?;
+        let expectations = scenario.expectations.iter();
+        report.expectations =
+            expectations.map(|(path, it)| Expectation::evaluate(&values, path, it)).collect();
+        let missed = report.expectations.iter().filter(|expectation| !expectation.is_met);
+        report.violations.extend(missed.map(|expectation| format!("expectation: {expectation}")));
+        report.passed = report.violations.is_empty();
+        Ok(report)
+    }
+}
+
+fn read_settings(directories: &[PathBuf]) -> Result<RunSettings> {
+    let first_path = directories.first().context("expected at least one directory")?.join(RUN_FILE);
+    let first: serde_json::Value = read_json(&first_path)?;
+    for path in directories.iter().map(|directory| directory.join(RUN_FILE)) {
+        let is_equal = read_json::<serde_json::Value>(&path)? == first;
+        ensure!(
+            is_equal,
+            "{} and {} are from different runs",
+            first_path.display(),
+            path.display()
+        );
+    }
+    ensure!(
+        first["version"] == RUN_VERSION,
+        "{}: version is not {RUN_VERSION}",
+        first_path.display()
+    );
+    let settings: RunSettings = serde_json::from_value(first)?;
+    settings.scenario.validate().with_context(|| format!("invalid {}", first_path.display()))?;
+    Ok(settings)
+}
+
+/// Checks the output `directories` of all hosts of one run, and writes to `report_directory`.
+pub fn check_run(directories: &[PathBuf], report_directory: &Path) -> Result<Report> {
+    let (plan, network) = Plan::derive(read_settings(directories)?)?;
+    let observations =
+        Observations::read_directories(directories, create_run_header(&plan, &network))?;
+    observations.validate_node_indexes(plan.nodes.len())?;
+    let start_us = to_microseconds(plan.to_unix_time(Duration::ZERO));
+    let mut analysis = Analysis {
+        plan: &plan,
+        network: &network,
+        observations: &observations,
+        start_us,
+        pivot_waits: vec![],
+    };
+    analysis.pivot_waits = analysis.list_pivot_waits();
+    let report = analysis.create_report()?;
+    create_directory(report_directory)?;
+    write_json(&report_directory.join(REPORT_FILE), &report)?;
+    write_bytes(
+        &report_directory.join(SERIES_FILE),
+        serde_json::to_vec(&analysis.create_series())?,
+    )?;
+    Ok(report)
+}

@@ -1,0 +1,294 @@
+//! Reads the outputs of all hosts, feeds the promise checkers, and indexes what the report needs.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    fs::File,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use pawl_adversary::Release;
+use pawl_api::TransactionStatus;
+use pawl_history::{
+    CertificateFacts, Checker, CommitteeFacts, Event, Id, NodeIndex, Record, RunHeader, VoteKind,
+    read_history,
+};
+
+use crate::{
+    digest::extend_digest,
+    measurement::{Digest, DigestSource, Measurement, MeasurementRecord, Sample, View},
+    recorder::{HISTORY_FILE, MEASUREMENTS_FILE},
+};
+
+pub struct Block {
+    pub parent: Id,
+    pub height: u64,
+    pub mined_us: u64,
+}
+
+pub struct TipChange {
+    pub time_us: u64,
+    pub tip: Id,
+    pub certified_pivot_height: u64,
+    pub processing_us: u64,
+}
+
+/// All times are Unix times.
+#[derive(Default)]
+pub struct Observations {
+    pub promises: pawl_history::Report,
+    pub failures: Vec<String>,
+    pub notes: Vec<String>,
+    pub ended_hosts: HashSet<usize>,
+    pub resume_count: usize,
+    pub end_us: u64,
+    pub blocks: HashMap<Id, Block>,
+    /// When each withheld block was first released.
+    pub release_times_us: HashMap<Id, u64>,
+    /// By height, when an honest node first reported a checkpoint final, or the exchange verified it.
+    pub finality_times_us: BTreeMap<u64, u64>,
+    /// By height, when the exchange verified a certificate.
+    pub certificates: BTreeMap<u64, (u64, CertificateFacts)>,
+    /// By term.
+    pub committees: BTreeMap<u64, CommitteeFacts>,
+    pub credited_transactions: HashSet<Id>,
+    pub samples: BTreeMap<NodeIndex, Vec<(u64, Sample)>>,
+    pub disk_bytes: BTreeMap<NodeIndex, u64>,
+    /// By tick.
+    pub views: BTreeMap<u64, Vec<View>>,
+    /// By fault index and counter.
+    pub effects: BTreeMap<(usize, String), u64>,
+    /// The time and the fault index of each release.
+    pub releases: Vec<(u64, usize, Release)>,
+    /// By tip, the times of its releases and replays.
+    pub announcement_times_us: HashMap<Id, Vec<u64>>,
+    /// The time and the tip of each refusal by an honest node.
+    pub refusals: Vec<(u64, Id)>,
+    pub tip_changes: BTreeMap<NodeIndex, Vec<TipChange>>,
+    pub stake_statuses: Vec<(usize, NodeIndex, TransactionStatus)>,
+}
+
+struct Reader {
+    header: RunHeader,
+    malicious_nodes: HashSet<NodeIndex>,
+    checker: Checker,
+    observations: Observations,
+    /// What the exchange verified after the end; needed only for heights that were final before it.
+    late_records: Vec<Record>,
+    digests: Vec<(u64, Digest)>,
+}
+
+fn open_file(path: &Path) -> Result<BufReader<File>> {
+    Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
+}
+
+fn keep_minimum(time_us: &mut u64, other_us: u64) {
+    *time_us = other_us.min(*time_us);
+}
+
+impl Reader {
+    fn read_history(&mut self, path: &Path) -> Result<()> {
+        let (header, records) = read_history(open_file(path)?)?;
+        ensure!(header == self.header, "its header does not match run.json");
+        let mut end_us = u64::MAX;
+        for record in records {
+            let record = record?;
+            if let Event::Ended { .. } = record.event {
+                end_us = record.time_us;
+                self.observations.end_us = self.observations.end_us.max(end_us);
+            }
+            if record.time_us > end_us {
+                self.late_records.push(record);
+            } else {
+                self.observe_record(&record);
+            }
+        }
+        Ok(())
+    }
+
+    fn observe_record(&mut self, record: &Record) {
+        self.checker.observe_record(record);
+        let (time_us, observations) = (record.time_us, &mut self.observations);
+        let mut observe_finality = |height| {
+            keep_minimum(observations.finality_times_us.entry(height).or_insert(time_us), time_us);
+        };
+        match record.event {
+            Event::BlockMined { block, parent, height, .. } => {
+                observations.blocks.entry(block).or_insert(Block {
+                    parent,
+                    height,
+                    mined_us: time_us,
+                });
+            }
+            Event::BlockReleased { block } => {
+                keep_minimum(
+                    observations.release_times_us.entry(block).or_insert(time_us),
+                    time_us,
+                );
+            }
+            Event::Finalized { node, height, .. }
+            | Event::Status { node, checkpoint_height: height, .. }
+                if height > 0 && !self.malicious_nodes.contains(&node) =>
+            {
+                observe_finality(height);
+            }
+            Event::Certificate(ref facts) => {
+                observe_finality(facts.height);
+                observations.certificates.entry(facts.height).or_insert((time_us, facts.clone()));
+            }
+            Event::Committee(ref facts) => {
+                drop(observations.committees.insert(facts.term, facts.clone()))
+            }
+            Event::Credited { transaction, .. } => {
+                observations.credited_transactions.insert(transaction);
+            }
+            _ => {}
+        }
+    }
+
+    fn read_measurements(&mut self, path: &Path) -> Result<()> {
+        for (line, number) in open_file(path)?.lines().zip(1..) {
+            let record = serde_json::from_str(&line?).with_context(|| format!("line {number}"))?;
+            self.observe_measurement(record);
+        }
+        Ok(())
+    }
+
+    fn observe_measurement(
+        &mut self,
+        MeasurementRecord { time_us, measurement }: MeasurementRecord,
+    ) {
+        let observations = &mut self.observations;
+        match measurement {
+            Measurement::Sample(sample) if !self.malicious_nodes.contains(&sample.node) => {
+                observations.samples.entry(sample.node).or_default().push((time_us, sample));
+            }
+            Measurement::View(view) => {
+                observations.views.entry(view.tick_ms).or_default().push(view)
+            }
+            Measurement::Effect { fault, counter, count } => {
+                *observations.effects.entry((fault, counter)).or_default() += count;
+            }
+            Measurement::Released { fault, release, .. } => {
+                let tip = Id::from_bytes(&release.tip.hash.0);
+                observations.announcement_times_us.entry(tip).or_default().push(time_us);
+                observations.releases.push((time_us, fault, release));
+            }
+            Measurement::Replayed { tip } => {
+                observations.announcement_times_us.entry(tip).or_default().push(time_us);
+            }
+            Measurement::ForkRefused { node, tip } if !self.malicious_nodes.contains(&node) => {
+                observations.refusals.push((time_us, tip));
+            }
+            Measurement::TipChanged { node, tip, certified_pivot_height, processing_us } => {
+                let change = TipChange { time_us, tip, certified_pivot_height, processing_us };
+                observations.tip_changes.entry(node).or_default().push(change);
+            }
+            Measurement::StakeStatus { fault, node, status } => {
+                observations.stake_statuses.push((fault, node, status));
+            }
+            Measurement::DiskUsage { node, byte_count } => {
+                observations.disk_bytes.insert(node, byte_count);
+            }
+            Measurement::HostStarted { is_resumed, .. } => {
+                observations.resume_count += usize::from(is_resumed);
+            }
+            Measurement::HostEnded { host_index } => {
+                _ = observations.ended_hosts.insert(host_index)
+            }
+            Measurement::Digest(digest) => self.digests.push((time_us, digest)),
+            Measurement::Failure { message } => observations.failures.push(message),
+            Measurement::Note { message } => observations.notes.push(message),
+            Measurement::Sample(_)
+            | Measurement::ForkRefused { .. }
+            | Measurement::StepDone { .. } => {}
+        }
+    }
+
+    /// Compares a digest with the certified chain, and gives the checkers its signatures.
+    fn expand_digest(&mut self, time_us: u64, digest: Digest) {
+        let Digest { source, first_height, last_height, .. } = digest;
+        let is_malicious = match source {
+            DigestSource::Node(node) => self.malicious_nodes.contains(&node),
+            DigestSource::Key(key) => self.header.malicious_keys.contains(&key),
+        };
+        if is_malicious {
+            return;
+        }
+        let certificates = self.observations.certificates.range(first_height..);
+        let chain = certificates.map(|(&height, (_, facts))| (height, facts.checkpoint));
+        let chain = chain.take_while(|(height, _)| *height <= last_height);
+        if chain.clone().map(|(_, checkpoint)| checkpoint).fold(Id(0), extend_digest)
+            != digest.digest
+        {
+            return self.observations.failures.push(format!(
+                "the checkpoints of {source:?} at heights {first_height} to {last_height} are not \
+                 the certified ones"
+            ));
+        }
+        if let DigestSource::Key(key) = source {
+            for (height, checkpoint) in chain {
+                let event =
+                    Event::Signed { key, kind: VoteKind::Sign, height, round: None, checkpoint };
+                self.checker.observe_record(&Record { time_us, event });
+            }
+        }
+    }
+
+    fn finish(mut self) -> Observations {
+        let reported_heights = self.observations.finality_times_us.keys().copied();
+        let digest_heights = self.digests.iter().map(|(_, digest)| digest.last_height);
+        let final_height = reported_heights.chain(digest_heights).max().unwrap_or(0);
+        for record in std::mem::take(&mut self.late_records) {
+            match &record.event {
+                Event::Certificate(facts) if facts.height > final_height => {}
+                Event::Certificate(_) | Event::Committee(_) | Event::StakeLocked { .. } => {
+                    self.observe_record(&record);
+                }
+                _ => {}
+            }
+        }
+        for (time_us, digest) in std::mem::take(&mut self.digests) {
+            self.expand_digest(time_us, digest);
+        }
+        self.observations.releases.sort_by_key(|(time_us, ..)| *time_us);
+        Observations { promises: self.checker.create_report(), ..self.observations }
+    }
+}
+
+impl Observations {
+    /// Reads the output `directories` of the hosts of the run with `header`.
+    pub fn read_directories(directories: &[PathBuf], header: RunHeader) -> Result<Self> {
+        let mut reader = Reader {
+            malicious_nodes: header.malicious_nodes.iter().copied().collect(),
+            checker: Checker::new(header.clone()),
+            header,
+            observations: Self::default(),
+            late_records: Vec::new(),
+            digests: Vec::new(),
+        };
+        for directory in directories {
+            let [history, measurements] =
+                [HISTORY_FILE, MEASUREMENTS_FILE].map(|it| directory.join(it));
+            let host_count = reader.observations.ended_hosts.len();
+            reader.read_history(&history).with_context(|| history.display().to_string())?;
+            reader
+                .read_measurements(&measurements)
+                .with_context(|| measurements.display().to_string())?;
+            ensure!(
+                reader.observations.ended_hosts.len() > host_count,
+                "{} repeats the output of another host, or is incomplete",
+                directory.display()
+            );
+        }
+        Ok(reader.finish())
+    }
+
+    pub fn validate_node_indexes(&self, node_count: usize) -> Result<()> {
+        let viewers = self.views.values().flatten().map(|view| view.node);
+        let node = self.samples.keys().copied().chain(viewers).max().unwrap_or(0);
+        ensure!((node as usize) < node_count, "a measurement names node {node} of {node_count}");
+        Ok(())
+    }
+}

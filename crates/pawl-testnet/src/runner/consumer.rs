@@ -1,0 +1,160 @@
+//! The exchange of a scenario: it trusts only the genesis committee, and credits verified receipts.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use pawl_certificate::Hash;
+use pawl_client::{DepositStream, StreamCursor, VerifiedCheckpoint};
+use pawl_history::{CertificateFacts, CommitteeFacts, Event, Id};
+
+use super::{PROOF_COMMITTEE_FILE, PROOF_FILE, Shared};
+use crate::{
+    clock::{get_unix_time, sleep_until},
+    files::write_json,
+    measurement::{Measurement, counter},
+    scenario::Action,
+};
+
+/// Upper bound on the nodes that the exchange reads from.
+const MAX_NODE_COUNT: usize = 8;
+
+struct Consumer<'a> {
+    shared: &'a Shared,
+    /// The checkpoints that are credited, by height. A replay must repeat them exactly.
+    checkpoints: HashMap<u64, Id>,
+    /// Every cursor since this process started, with the time at which it was reached.
+    cursors: Vec<(Duration, StreamCursor)>,
+    committee_hash: Option<Hash>,
+    has_written_proof: bool,
+    /// The restart that causes the current replay.
+    restart_index: Option<usize>,
+}
+
+fn to_id(hash: &Hash) -> Id {
+    Id::from_bytes(&hash.0)
+}
+
+fn describe_certificate(verified: &VerifiedCheckpoint) -> Event {
+    let (certificate, checkpoint) = (&verified.certificate, &verified.certificate.checkpoint);
+    Event::Certificate(CertificateFacts {
+        height: checkpoint.height,
+        checkpoint: to_id(&certificate.checkpoint_hash),
+        parent: to_id(&checkpoint.parent_hash),
+        pivot: to_id(&checkpoint.pivot_hash),
+        committee: to_id(&checkpoint.committee_hash),
+        next_committee: to_id(&checkpoint.next_committee_hash),
+        signers: certificate.signers.iter().collect(),
+        // The stream delivers no other.
+        is_signature_valid: true,
+    })
+}
+
+fn describe_committee(verified: &VerifiedCheckpoint) -> Event {
+    let record = verified.committee.get_record();
+    let members = record.members.iter().map(|it| (Id::from_bytes(&it.public_key.0), it.seats));
+    let committee = to_id(&verified.committee.get_hash());
+    Event::Committee(CommitteeFacts { committee, term: record.term, members: members.collect() })
+}
+
+impl Consumer<'_> {
+    fn credit_checkpoint(&mut self, verified: &VerifiedCheckpoint) -> Result<()> {
+        let (journal, time) = (&self.shared.journal, get_unix_time());
+        self.cursors.push((time, verified.cursor));
+        let (height, id) =
+            (verified.cursor.checkpoint_height, to_id(&verified.certificate.checkpoint_hash));
+        if let Some(credited_id) = self.checkpoints.insert(height, id) {
+            // The checkpoint's hash covers its receipts, which the stream has verified.
+            if credited_id != id {
+                let message = format!("height {height} was {credited_id}, and {id} in a replay");
+                journal.record_measurement(Measurement::Failure { message })?;
+            }
+            let record_replay =
+                |fault| journal.record_effect(fault, counter::REPLAYED_CHECKPOINTS, 1);
+            return self.restart_index.map_or(Ok(()), record_replay);
+        }
+        let mut events = Vec::new();
+        let committee_hash = Some(verified.committee.get_hash());
+        if std::mem::replace(&mut self.committee_hash, committee_hash) != committee_hash {
+            events.push(describe_committee(verified));
+        }
+        for receipt in &verified.receipts {
+            let transaction = to_id(&receipt.transaction_hash);
+            if !journal.get_past().incomplete_credits.contains(&transaction) {
+                let (recipient, amount) = (Id::from_bytes(&receipt.recipient.0), receipt.amount.0);
+                events.push(Event::Credited {
+                    consumer: 0,
+                    transaction,
+                    recipient,
+                    amount,
+                    checkpoint_height: height,
+                });
+            }
+        }
+        // Last, because it tells a resumed run that the checkpoint's credits are complete.
+        events.push(describe_certificate(verified));
+        journal.record_events(events.into_iter().map(|event| (time, event)))?;
+        if !self.has_written_proof
+            && let Some(proof) = verified.create_proof(0)
+        {
+            let directory = &self.shared.output_directory;
+            write_json(&directory.join(PROOF_COMMITTEE_FILE), verified.committee.get_record())?;
+            write_json(&directory.join(PROOF_FILE), &proof)?;
+            self.has_written_proof = true;
+        }
+        Ok(())
+    }
+
+    /// Credits what `stream` delivers until the Unix time `end`.
+    async fn read_until(&mut self, stream: &mut DepositStream, end: Duration) -> Result<()> {
+        loop {
+            tokio::select! {
+                biased;
+                () = sleep_until(end) => return Ok(()),
+                result = stream.receive_checkpoint() => match result {
+                    Ok(verified) => self.credit_checkpoint(&verified)?,
+                    Err(conflict) => {
+                        let message = conflict.to_string();
+                        self.shared.journal.record_measurement(Measurement::Failure { message })?;
+                        std::future::pending().await
+                    }
+                },
+            }
+        }
+    }
+}
+
+/// Credits deposits, and carries out the faults on the consumer, until it is cancelled.
+pub(super) async fn consume_deposits(shared: Arc<Shared>) -> Result<()> {
+    let Shared { plan, network, journal, .. } = &*shared;
+    let scenario = plan.get_scenario();
+    let nodes = scenario.get_group_range(&scenario.consumer.group).take(MAX_NODE_COUNT);
+    let urls: Vec<_> = nodes.map(|node_index| shared.get_url(node_index)).collect();
+    let genesis_cursor = StreamCursor::from_committee(&network.committee);
+    let mut consumer = Consumer {
+        shared: &shared,
+        checkpoints: journal.get_past().checkpoints.clone(),
+        cursors: Vec::new(),
+        committee_hash: None,
+        has_written_proof: false,
+        restart_index: None,
+    };
+    let mut stream = DepositStream::new(&urls, genesis_cursor)?;
+    for (fault_index, fault) in plan.faults.iter().enumerate() {
+        let (action, interval) = (plan.get_action(fault), plan.get_interval(fault));
+        if !action.is_on_consumer() {
+            continue;
+        }
+        consumer.read_until(&mut stream, interval.start).await?;
+        let mut cursor = stream.get_cursor();
+        drop(stream);
+        journal.record_effect(fault_index, counter::CONSUMER_STOPS, 1)?;
+        if let Action::RestartConsumer { rewind } = *action {
+            consumer.cursors.retain(|(time, _)| time.saturating_add(rewind) <= interval.start);
+            cursor = consumer.cursors.last().map_or(genesis_cursor, |(_, cursor)| *cursor);
+            consumer.restart_index = Some(fault_index);
+        }
+        sleep_until(interval.end).await;
+        stream = DepositStream::new(&urls, cursor)?;
+    }
+    consumer.read_until(&mut stream, Duration::MAX).await
+}

@@ -1,0 +1,197 @@
+//! The records of a host's runner, and the progress that follows from them.
+
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use pawl_history::{Event, Id, Record};
+
+use crate::{
+    clock::get_unix_time,
+    measurement::{Measurement, MeasurementRecord},
+    recorder::{HISTORY_FILE, MEASUREMENTS_FILE, Recorder, read_records},
+    scenario::Plan,
+};
+
+/// The state of a run, for display.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// `None` before the scenario's clock starts.
+    pub elapsed: Option<Duration>,
+    pub submitted_count: u64,
+    pub credited_count: u64,
+    /// The newest checkpoint that the exchange has verified.
+    pub checkpoint_height: u64,
+    pub last_credit_height: u64,
+}
+
+/// What earlier processes of this host have done in this run.
+#[derive(Default)]
+pub struct Past {
+    pub is_resumed: bool,
+    pub has_ended: bool,
+    pub step_indexes: HashSet<usize>,
+    pub submissions: HashSet<Id>,
+    /// The checkpoints whose deposits are all credited, by height.
+    pub checkpoints: HashMap<u64, Id>,
+    /// The credits of a checkpoint whose records a power loss tore.
+    pub incomplete_credits: HashSet<Id>,
+}
+
+struct State {
+    recorder: Recorder,
+    progress: Progress,
+    /// Per transfer, its submissions minus its credits; entries of zero are removed.
+    balances: HashMap<Id, i32>,
+    /// The positive entries of `balances`.
+    uncredited_count: usize,
+    /// The clients that have yet to finish.
+    open_task_count: usize,
+    end_time_us: Option<u64>,
+}
+
+pub struct Journal {
+    past: Past,
+    state: Mutex<State>,
+}
+
+impl std::fmt::Display for Progress {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { submitted_count, credited_count, checkpoint_height, .. } = self;
+        let Some(elapsed) = self.elapsed else { return write!(formatter, "starting the nodes") };
+        write!(
+            formatter,
+            "{:3} s: {submitted_count} submitted, {credited_count} credited, checkpoint {checkpoint_height}",
+            elapsed.as_secs()
+        )
+    }
+}
+
+impl State {
+    fn add_balance(&mut self, transaction: Id, change: i32) {
+        let old_balance = self.balances.remove(&transaction).unwrap_or(0);
+        let balance = old_balance + change;
+        self.uncredited_count += usize::from(balance > 0);
+        self.uncredited_count -= usize::from(old_balance > 0);
+        self.balances.extend((balance != 0).then_some((transaction, balance)));
+    }
+
+    fn count_event(&mut self, time_us: u64, event: &Event) {
+        match event {
+            Event::Submitted(submission) if submission.is_accepted => {
+                self.progress.submitted_count += 1;
+                self.add_balance(submission.transaction, i32::from(!submission.is_double_spent));
+            }
+            &Event::Credited { transaction, checkpoint_height, .. } => {
+                self.progress.credited_count += 1;
+                self.progress.last_credit_height = checkpoint_height;
+                self.add_balance(transaction, -1);
+            }
+            Event::Certificate(certificate) => self.progress.checkpoint_height = certificate.height,
+            Event::Ended { .. } => self.end_time_us = Some(time_us),
+            _ => {}
+        }
+    }
+}
+
+impl Journal {
+    /// The traffic and the watcher of stake changes.
+    const CLIENT_TASK_COUNT: usize = 2;
+
+    pub fn open(directory: &Path, is_durable: bool) -> Result<Self> {
+        let mut state = State {
+            recorder: Recorder::open(directory, is_durable)?,
+            progress: Progress::default(),
+            balances: HashMap::new(),
+            uncredited_count: 0,
+            open_task_count: Self::CLIENT_TASK_COUNT,
+            end_time_us: None,
+        };
+        let mut past = Past::default();
+        for Record { time_us, event } in read_records(&directory.join(HISTORY_FILE))? {
+            state.count_event(time_us, &event);
+            match event {
+                Event::Submitted(submission) => _ = past.submissions.insert(submission.transaction),
+                Event::Credited { transaction, .. } => {
+                    _ = past.incomplete_credits.insert(transaction)
+                }
+                Event::Certificate(certificate) => {
+                    past.checkpoints.insert(certificate.height, certificate.checkpoint);
+                    past.incomplete_credits.clear();
+                }
+                _ => {}
+            }
+        }
+        for MeasurementRecord { measurement, .. } in
+            read_records(&directory.join(MEASUREMENTS_FILE))?
+        {
+            match measurement {
+                Measurement::HostStarted { .. } => past.is_resumed = true,
+                Measurement::HostEnded { .. } => past.has_ended = true,
+                Measurement::StepDone { step_index } => _ = past.step_indexes.insert(step_index),
+                _ => {}
+            }
+        }
+        Ok(Self { past, state: Mutex::new(state) })
+    }
+
+    pub fn get_past(&self) -> &Past {
+        &self.past
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no code panics while it holds the journal")
+    }
+
+    /// Writes events, each with its Unix time, in one write.
+    pub fn record_events(&self, events: impl IntoIterator<Item = (Duration, Event)>) -> Result<()> {
+        let mut state = self.lock_state();
+        for (unix_time, event) in events {
+            state.count_event(unix_time.as_micros() as u64, &event);
+            state.recorder.record_event(unix_time, event);
+        }
+        state.recorder.flush().context("cannot record the history")
+    }
+
+    pub fn record_event_at(&self, unix_time: Duration, event: Event) -> Result<()> {
+        self.record_events([(unix_time, event)])
+    }
+
+    pub fn record_event(&self, event: Event) -> Result<()> {
+        self.record_event_at(get_unix_time(), event)
+    }
+
+    pub fn record_measurement(&self, measurement: Measurement) -> Result<()> {
+        let mut state = self.lock_state();
+        state.recorder.record_measurement(get_unix_time(), measurement);
+        state.recorder.flush().context("cannot record a measurement")
+    }
+
+    pub fn record_effect(&self, fault: usize, counter: &str, count: u64) -> Result<()> {
+        self.record_measurement(Measurement::Effect { fault, counter: counter.into(), count })
+    }
+
+    /// Returns the Unix time of the `Ended` event.
+    pub fn get_end_time_us(&self) -> Option<u64> {
+        self.lock_state().end_time_us
+    }
+
+    pub fn finish_client_task(&self) {
+        self.lock_state().open_task_count -= 1;
+    }
+
+    /// Returns whether the clients have finished and every accepted transfer is credited.
+    pub fn is_settled(&self) -> bool {
+        let state = self.lock_state();
+        state.open_task_count == 0 && state.uncredited_count == 0
+    }
+
+    pub fn get_progress(&self, plan: &Plan) -> Progress {
+        let elapsed = get_unix_time().checked_sub(plan.to_unix_time(Duration::ZERO));
+        Progress { elapsed, ..self.lock_state().progress }
+    }
+}

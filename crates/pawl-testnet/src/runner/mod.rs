@@ -1,0 +1,211 @@
+//! Carries out one host's share of a scenario on real processes.
+
+mod clients;
+mod consumer;
+mod injector;
+mod journal;
+mod output;
+mod workspace;
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail};
+use futures::{StreamExt, stream};
+use pawl_client::Client;
+use pawl_history::Event;
+use tokio::task::JoinSet;
+
+use self::{injector::Injector, journal::Journal};
+pub use self::{
+    journal::Progress,
+    output::{PROOF_COMMITTEE_FILE, PROOF_FILE, RUN_FILE},
+};
+use crate::{
+    clock::{get_unix_time, sleep_until},
+    hosts::Hosts,
+    layout::Network,
+    measurement::Measurement,
+    ports::PortRange,
+    scenario::{Plan, Scenario},
+    trace::Transfer,
+};
+
+/// The host that runs the traffic and the exchange.
+const CLIENT_HOST_INDEX: usize = 0;
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long all nodes may take to reach the last credited checkpoint, and the exchange theirs.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the hosts of a distributed run go on after its end, so that the exchange verifies every
+/// certificate that any node reported before the end.
+const DISTRIBUTED_LINGER: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const CONCURRENT_QUERY_COUNT: usize = 32;
+
+pub struct RunOptions {
+    pub scenario: Scenario,
+    pub seed: u64,
+    pub hosts: Hosts,
+    pub host_index: usize,
+    /// By default, as soon as the nodes are expected to be up.
+    pub start_unix_ms: Option<u64>,
+    /// By default, free ports of this machine.
+    pub base_port: Option<u16>,
+    pub output_directory: PathBuf,
+    /// Holds the nodes' files, and the records until the run ends.
+    pub network_directory: PathBuf,
+    /// Whether the output has digests in place of most finality reports and signatures.
+    pub writes_digests: bool,
+}
+
+/// What the tasks of a run share.
+struct Shared {
+    plan: Plan,
+    network: Network,
+    trace: Vec<Transfer>,
+    journal: Journal,
+    output_directory: PathBuf,
+}
+
+/// This host's nodes, which are killed when it is dropped.
+pub struct Run {
+    shared: Arc<Shared>,
+    injector: Injector,
+    options: RunOptions,
+    _ports: Option<PortRange>,
+}
+
+impl Shared {
+    fn get_url(&self, node_index: usize) -> &str {
+        &self.network.manifest.nodes[node_index].rpc_url
+    }
+}
+
+impl Run {
+    /// Writes this host's part of the network, or finds that of an interrupted run with equal settings.
+    pub fn prepare(options: RunOptions) -> Result<Self> {
+        let (shared, ports) = workspace::open_workspace(&options)?;
+        let shared = Arc::new(shared);
+        let injector = Injector::new(shared.clone(), &options)?;
+        Ok(Self { shared, injector, options, _ports: ports })
+    }
+
+    pub fn get_plan(&self) -> &Plan {
+        &self.shared.plan
+    }
+
+    pub fn get_network(&self) -> &Network {
+        &self.shared.network
+    }
+
+    /// Starts the nodes and runs the scenario to its end. The nodes keep running. Call it on the
+    /// main thread.
+    pub async fn execute(&mut self, mut show_progress: impl FnMut(&Progress)) -> Result<()> {
+        let (shared, host_index) = (self.shared.clone(), self.options.host_index);
+        if shared.journal.get_past().has_ended {
+            return Ok(());
+        }
+        self.injector.start_nodes().await?;
+        let mut clients = JoinSet::new();
+        if host_index == CLIENT_HOST_INDEX {
+            clients.spawn(clients::submit_traffic(shared.clone()));
+            clients.spawn(clients::watch_stake_changes(shared.clone()));
+            clients.spawn(consumer::consume_deposits(shared.clone()));
+        }
+        let deadline = shared.plan.to_unix_time(shared.plan.get_scenario().duration);
+        while get_unix_time() < deadline && !self.is_complete() {
+            let wake_time = self.injector.get_deadline().min(get_unix_time() + POLL_INTERVAL);
+            tokio::select! {
+                Some(result) = clients.join_next() => result??,
+                () = sleep_until(wake_time.min(deadline)) => {}
+            }
+            self.injector.run_due_steps()?;
+            if let Some(message) = self.injector.find_unexpected_exit()? {
+                if get_unix_time() < shared.plan.to_unix_time(Duration::ZERO) {
+                    bail!("{message}");
+                }
+                shared.journal.record_measurement(Measurement::Failure { message })?;
+            }
+            show_progress(&shared.journal.get_progress(&shared.plan));
+        }
+        self.end_run().await?;
+        clients.shutdown().await;
+        self.injector.record_disk_usage()?;
+        shared.journal.record_measurement(Measurement::HostEnded { host_index })
+    }
+
+    /// Merges this host's records into the output directory.
+    pub fn write_output(&self) -> Result<()> {
+        output::write_output(&self.shared, &self.options)
+    }
+
+    pub fn stop_nodes(&mut self) {
+        self.injector.stop_nodes();
+    }
+
+    /// Removes the nodes' chain data, which is large. Their logs and records stay.
+    pub fn remove_chain_data(&self) -> Result<()> {
+        self.injector.remove_chain_data()
+    }
+
+    /// Returns whether a run on one machine has nothing left to wait for.
+    fn is_complete(&self) -> bool {
+        let Shared { plan, journal, .. } = &*self.shared;
+        let scenario = plan.get_scenario();
+        let fault_ends = plan.faults.iter().map(|fault| fault.end.unwrap_or(fault.start));
+        let last_end = fault_ends.chain(scenario.windows.values().map(|window| window.end)).max();
+        // The nodes record a fault's effects with their next sample.
+        let recorded_time = last_end.unwrap_or_default() + scenario.sample_interval + POLL_INTERVAL;
+        !plan.is_distributed()
+            && get_unix_time() >= plan.to_unix_time(recorded_time)
+            && journal.is_settled()
+    }
+
+    /// Returns the final heights of `nodes`, with `None` for those that do not answer.
+    async fn query_heights(&self, nodes: &[usize]) -> Vec<Option<u64>> {
+        let query_height = async |&node_index: &usize| {
+            let client =
+                Client::with_timeout(self.shared.get_url(node_index), STATUS_TIMEOUT).ok()?;
+            Some(client.get_status().await.ok()?.checkpoint_height)
+        };
+        stream::iter(nodes).map(query_height).buffered(CONCURRENT_QUERY_COUNT).collect().await
+    }
+
+    /// Records the end, once the nodes have reached the last credit, and lets the exchange verify
+    /// the certificates that the nodes have reported until then.
+    async fn end_run(&mut self) -> Result<()> {
+        let Shared { plan, journal, .. } = &*self.shared;
+        let live_nodes = self.injector.list_live_nodes();
+        let ending = Event::Ended {
+            live_nodes: live_nodes.iter().map(|&index| index as u32).collect(),
+            consumer_count: 1,
+        };
+        if plan.is_distributed() {
+            let end_time = plan.to_unix_time(plan.get_scenario().duration);
+            journal.record_event_at(end_time, ending)?;
+            sleep_until(end_time + DISTRIBUTED_LINGER).await;
+            return Ok(());
+        }
+        let honest_nodes: Vec<_> =
+            live_nodes.into_iter().filter(|&it| !plan.is_malicious(it)).collect();
+        let credited_height = Some(journal.get_progress(plan).last_credit_height);
+        let (mut lagging_nodes, start) = (honest_nodes.clone(), Instant::now());
+        while !lagging_nodes.is_empty() && start.elapsed() < CATCH_UP_TIMEOUT {
+            let mut heights = self.query_heights(&lagging_nodes).await.into_iter();
+            lagging_nodes.retain(|_| heights.next().flatten() < credited_height);
+            tokio::time::sleep(POLL_INTERVAL / 5).await;
+        }
+        journal.record_event(ending)?;
+        let newest_height = self.query_heights(&honest_nodes).await.into_iter().flatten().max();
+        let start = Instant::now();
+        while Some(journal.get_progress(plan).checkpoint_height) < newest_height
+            && start.elapsed() < CATCH_UP_TIMEOUT
+        {
+            tokio::time::sleep(POLL_INTERVAL / 5).await;
+        }
+        Ok(())
+    }
+}

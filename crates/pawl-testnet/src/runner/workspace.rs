@@ -1,0 +1,108 @@
+//! Creates the directories of a run, or reopens them after a crash or power loss.
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+
+use super::{RunOptions, Shared, journal::Journal};
+use crate::{
+    clock::get_unix_time,
+    files::{create_directory, read_json, remove_directory, write_bytes},
+    layout::Network,
+    measurement::Measurement,
+    node::PLAN_FILE,
+    ports::{PortRange, reserve_ports},
+    recorder::HISTORY_FILE,
+    scenario::{Plan, RUN_VERSION, RunSettings},
+};
+
+/// The first port of every host of a distributed run, unless another is given.
+const DISTRIBUTED_BASE_PORT: u16 = 7400;
+/// The time allowed for starting the nodes: a constant, and CPU time per node.
+const STARTUP_TIME: Duration = Duration::from_millis(1000);
+const STARTUP_CPU_TIME_PER_NODE: Duration = Duration::from_millis(250);
+
+fn estimate_start_time(node_count: usize) -> Result<Duration> {
+    let core_count = std::thread::available_parallelism()?.get() as u32;
+    Ok(get_unix_time() + STARTUP_TIME + STARTUP_CPU_TIME_PER_NODE * node_count as u32 / core_count)
+}
+
+/// Writes the network under another name first, so that `directory` is complete if it exists.
+fn create_network(options: &RunOptions, plan: &mut Plan, network: &Network) -> Result<()> {
+    let directory = &options.network_directory;
+    let partial = directory.with_added_extension("partial");
+    remove_directory(&partial)?;
+    network.write_files(&partial, Some(options.host_index))?;
+    if options.start_unix_ms.is_none() {
+        plan.settings.start_unix_ms = estimate_start_time(plan.nodes.len())?.as_millis() as u64;
+    }
+    write_bytes(&partial.join(PLAN_FILE), serde_json::to_vec(plan)?)?;
+    let sync = |path: &Path| match plan.is_distributed() {
+        true => Ok(rustix::fs::syncfs(fs::File::open(path)?)?),
+        false => anyhow::Ok(()),
+    };
+    sync(&partial)?;
+    fs::rename(&partial, directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    sync(directory)
+}
+
+fn require_equal_settings(directory: &Path, settings: &RunSettings) -> Result<()> {
+    let existing: Result<Plan> = read_json(&directory.join(PLAN_FILE));
+    let existing = existing.ok().map(|plan| serde_json::to_value(plan.settings)).transpose()?;
+    ensure!(
+        existing == Some(serde_json::to_value(settings)?),
+        "{} exists, and is not from a run with this scenario, seed, hosts, ports and --start-at",
+        directory.display()
+    );
+    Ok(())
+}
+
+pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<PortRange>)> {
+    let RunOptions { ref scenario, seed, ref hosts, host_index, .. } = *options;
+    let host_count = hosts.get_count();
+    ensure!(
+        host_index < host_count,
+        "--host-index is {host_index}, but there are {host_count} hosts"
+    );
+    let trace =
+        if host_index == super::CLIENT_HOST_INDEX { scenario.create_trace(seed)? } else { vec![] };
+    let last_time = Duration::from_millis(trace.last().map_or(0, |transfer| transfer.at_ms));
+    ensure!(
+        last_time + scenario.chain.confirmation_delay < scenario.duration,
+        "the last transfer, at {last_time:?}, cannot be final within the duration of {:?}",
+        scenario.duration
+    );
+    let node_count = scenario.groups.values().map(|group| group.count).sum();
+    let needs_ports = options.base_port.is_none() && host_count == 1;
+    let ports = needs_ports.then(|| reserve_ports(hosts.count_ports(node_count))).transpose()?;
+    let base_port = options.base_port.or(ports.as_ref().map(|ports| ports.base_port));
+    let mut settings = RunSettings {
+        version: RUN_VERSION,
+        scenario: scenario.clone(),
+        seed,
+        hosts: hosts.clone(),
+        base_port: base_port.unwrap_or(DISTRIBUTED_BASE_PORT),
+        start_unix_ms: options.start_unix_ms.unwrap_or(0),
+    };
+    // The path may differ between hosts, whose settings must be equal.
+    settings.scenario.traffic.trace = None;
+    let (mut plan, network) = Plan::derive(settings)?;
+
+    let directory = &options.network_directory;
+    let is_resumed = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    if is_resumed {
+        require_equal_settings(directory, &plan.settings)?;
+    } else {
+        let history_path = options.output_directory.join(HISTORY_FILE);
+        ensure!(!history_path.exists(), "{} exists; use another directory", history_path.display());
+        create_network(options, &mut plan, &network)?;
+    }
+    create_directory(&options.output_directory)?;
+    let journal = Journal::open(directory, plan.is_distributed())?;
+    if !journal.get_past().has_ended {
+        journal.record_measurement(Measurement::HostStarted { host_index, is_resumed })?;
+    }
+    let output_directory = options.output_directory.clone();
+    Ok((Shared { plan, network, trace, journal, output_directory }, ports))
+}

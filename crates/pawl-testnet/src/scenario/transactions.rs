@@ -1,0 +1,129 @@
+//! The traffic of a scenario, and the transactions that its faults send.
+
+use std::{collections::HashMap, time::Duration};
+
+use anyhow::Result;
+use pawl_certificate::{Address, Amount, Hash, hash_value};
+use pawl_chain::{AccountKey, Transaction};
+use pawl_signer::{SecretKey, create_registration};
+
+use super::{Action, Branch, Plan, Scenario};
+use crate::{
+    layout::{DEFAULT_STAKE, derive_owner_key, derive_signing_key},
+    trace::{Phase, Transfer, generate_trace, read_trace},
+};
+
+/// A public transaction follows its private rival by this much, so that the fork starts below it.
+const PUBLIC_DELAY: Duration = Duration::from_millis(300);
+const DOUBLE_SPEND_AMOUNT: Amount = Amount(1_000_000_000);
+
+/// The transactions with which a fault spends one nonce, on one branch or on both.
+#[derive(Clone)]
+pub struct FaultTransaction {
+    pub fault_index: usize,
+    /// The node whose stake it changes; `None` for a double spend.
+    pub node_index: Option<usize>,
+    /// When the public transaction is sent.
+    pub public_time: Duration,
+    pub public: Option<Transaction>,
+    /// The name of a `Mine` fault, and what its pool adds to the fork when this fault starts.
+    pub private: Option<(String, Transaction)>,
+}
+
+impl FaultTransaction {
+    /// Returns the stake change or the public deposit.
+    pub fn get_subject(&self) -> &Transaction {
+        let private = self.private.as_ref().map(|(_, transaction)| transaction);
+        self.public.as_ref().or(private).expect("it exists on at least one branch")
+    }
+}
+
+/// Returns the funded account from which a pool sends one double spend.
+pub fn derive_attacker_key(fault_index: usize, index: u32) -> AccountKey {
+    AccountKey::from_seed(hash_value("pawl/test-attacker", &(fault_index as u64, index)).0)
+}
+
+fn create_transfer(recipient: Address, amount: Amount) -> pawl_chain::Action {
+    pawl_chain::Action::Transfer { recipient, amount, memo: String::new() }
+}
+
+impl Scenario {
+    /// Reads the scenario's trace, or generates its traffic.
+    pub fn create_trace(&self, seed: u64) -> Result<Vec<Transfer>> {
+        let (traffic, account_count) = (&self.traffic, self.chain.account_count);
+        if let Some(path) = &traffic.trace {
+            return read_trace(path, account_count);
+        }
+        let (end, base_rate) = (traffic.duration, traffic.deposits_per_hour / 3600.0);
+        let (peak_start, peak_end, factor) = traffic
+            .peak
+            .as_ref()
+            .map_or((end, end, 1.0), |peak| (peak.start, peak.end, peak.factor));
+        let phases = [
+            (Duration::ZERO, peak_start, base_rate),
+            (peak_start, peak_end, base_rate * factor),
+            (peak_end, end, base_rate),
+        ];
+        let phases =
+            phases.map(|(start, end, transfers_per_s)| Phase { start, end, transfers_per_s });
+        generate_trace(&phases, account_count, seed)
+    }
+}
+
+impl Plan {
+    /// Returns the double spends and stake changes of all faults, sorted by time.
+    pub fn create_fault_transactions(&self, chain_id: &Hash) -> Vec<FaultTransaction> {
+        let seed = self.settings.seed;
+        let mut transactions = Vec::new();
+        let mut owner_nonces = HashMap::new();
+        for (fault_index, fault) in self.faults.iter().enumerate() {
+            let (action, public_time) = (self.get_action(fault), fault.start + PUBLIC_DELAY);
+            if let &Action::Mine { double_spend_count, .. } = action {
+                let exchange = AccountKey::derive_test_key(0).get_address();
+                transactions.extend((0..double_spend_count).map(|index| {
+                    let key = derive_attacker_key(fault_index, index);
+                    let [public, private] = [exchange, key.get_address()].map(|recipient| {
+                        key.sign_transaction(
+                            chain_id,
+                            0,
+                            create_transfer(recipient, DOUBLE_SPEND_AMOUNT),
+                        )
+                    });
+                    let (public, private) = (Some(public), Some((fault.name.clone(), private)));
+                    FaultTransaction { fault_index, node_index: None, public_time, public, private }
+                }));
+            }
+            let Some(change) = action.get_stake_change() else { continue };
+            for &node_index in &fault.nodes {
+                let (owner, key) =
+                    (derive_owner_key(seed, node_index), derive_signing_key(seed, node_index));
+                let stake_action = match action {
+                    Action::LockStake(_) => pawl_chain::Action::LockStake {
+                        amount: Amount(change.amount.unwrap_or(DEFAULT_STAKE)),
+                        registration: Box::new(create_registration(&key, &owner.get_address())),
+                    },
+                    _ => pawl_chain::Action::UnlockStake { public_key: key.get_public_key() },
+                };
+                let nonce = *owner_nonces.entry(node_index).and_modify(|it| *it += 1).or_insert(0);
+                let sign = |action| owner.sign_transaction(chain_id, nonce, action);
+                let (public, private) = match change.branch.clone() {
+                    Branch::Public => (Some(sign(stake_action)), None),
+                    Branch::Fork(name) => (None, Some((name, sign(stake_action)))),
+                    Branch::RivalOf(name) => {
+                        let conflict = sign(create_transfer(owner.get_address(), Amount(1)));
+                        (Some(sign(stake_action)), Some((name, conflict)))
+                    }
+                };
+                let node_index = Some(node_index);
+                transactions.push(FaultTransaction {
+                    fault_index,
+                    node_index,
+                    public_time,
+                    public,
+                    private,
+                });
+            }
+        }
+        transactions
+    }
+}

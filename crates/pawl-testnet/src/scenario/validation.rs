@@ -1,0 +1,208 @@
+//! Checks the values of a scenario and the names by which its parts refer to each other.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use pawl_adversary::Strategy;
+
+use super::{Action, Fault, Group, Role, Scenario, Storage, Target};
+use crate::layout::MAX_NODE_COUNT;
+
+const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_SITE_COUNT: usize = 256;
+const MAX_REPEAT_COUNT: u32 = 1000;
+const MAX_DOUBLE_SPEND_COUNT: u32 = 10_000;
+
+fn require_range(field: &str, value: f64, max: f64) -> Result<()> {
+    ensure!((0.0..=max).contains(&value), "{field} is {value}, not 0 to {max}");
+    Ok(())
+}
+
+impl Scenario {
+    pub(crate) fn validate(&self) -> Result<()> {
+        let Self { duration, sample_interval, .. } = *self;
+        ensure!(duration <= MAX_DURATION, "duration is {duration:?}, above {MAX_DURATION:?}");
+        ensure!(
+            (MIN_SAMPLE_INTERVAL..=duration).contains(&sample_interval),
+            "sample_interval is {sample_interval:?}, not {MIN_SAMPLE_INTERVAL:?} to duration"
+        );
+        require_range("chain.blocks_per_s", self.chain.blocks_per_s, 1000.0)?;
+        self.validate_sites().context("sites")?;
+        for (name, group) in &self.groups {
+            self.validate_group(group).with_context(|| format!("groups.{name}"))?;
+        }
+        let node_count: usize = self.groups.values().map(|group| group.count).sum();
+        ensure!(node_count <= MAX_NODE_COUNT, "groups: {node_count} nodes exceed {MAX_NODE_COUNT}");
+        let total_share: f64 = self.groups.values().map(|group| group.hash_share).sum();
+        ensure!(
+            (total_share - 1.0).abs() < 1e-6,
+            "groups: hash_share sums to {total_share}, not 1"
+        );
+        self.validate_traffic().context("traffic")?;
+        self.require_groups([&self.consumer.group]).context("consumer.group")?;
+        for (name, fault) in &self.faults {
+            self.validate_fault(fault).with_context(|| format!("faults.{name}"))?;
+        }
+        for (name, window) in &self.windows {
+            ensure!(window.start < window.end, "windows.{name}: start is not before end");
+            ensure!(window.end <= duration, "windows.{name}: end is after the run's duration");
+        }
+        for (path, bounds) in &self.expectations {
+            ensure!(bounds.min.or(bounds.max).is_some(), "expectations.{path}: needs min or max");
+        }
+        Ok(())
+    }
+
+    fn validate_sites(&self) -> Result<()> {
+        let (site_count, matrix) = (self.sites.names.len(), &self.sites.round_trips_ms);
+        ensure!(site_count <= MAX_SITE_COUNT, "names has more than {MAX_SITE_COUNT} entries");
+        let is_square =
+            matrix.len() == site_count && matrix.iter().all(|row| row.len() == site_count);
+        ensure!(
+            matrix.is_empty() || is_square,
+            "round_trips_ms needs {site_count} rows of {site_count} values, one per name"
+        );
+        for (row, column) in (0..matrix.len()).flat_map(|row| (0..row).map(move |it| (row, it))) {
+            ensure!(
+                matrix[row][column] == matrix[column][row],
+                "round_trips_ms is not symmetric at row {row}, column {column}"
+            );
+        }
+        Ok(())
+    }
+
+    fn require_groups<'a>(&self, names: impl IntoIterator<Item = &'a String>) -> Result<()> {
+        names.into_iter().try_for_each(|name| {
+            self.groups.get(name).map(drop).with_context(|| format!("there is no group {name:?}"))
+        })
+    }
+
+    fn require_sites(&self, names: &[String]) -> Result<()> {
+        names.iter().try_for_each(|name| {
+            ensure!(self.sites.names.contains(name), "there is no site {name:?}");
+            Ok(())
+        })
+    }
+
+    fn validate_group(&self, group: &Group) -> Result<()> {
+        let count = group.count;
+        ensure!(
+            (1..=MAX_NODE_COUNT).contains(&count),
+            "count is {count}, not 1 to {MAX_NODE_COUNT}"
+        );
+        require_range("hash_share", group.hash_share, 1.0)?;
+        require_range("stake_skew", group.stake_skew, 4.0)?;
+        self.require_sites(&group.sites)?;
+        self.require_groups(&group.bootstrap_group)
+    }
+
+    fn validate_traffic(&self) -> Result<()> {
+        let traffic = &self.traffic;
+        ensure!(!traffic.entry_groups.is_empty(), "entry_groups is empty");
+        self.require_groups(&traffic.entry_groups)?;
+        require_range("deposits_per_hour", traffic.deposits_per_hour, 1e9)?;
+        ensure!(traffic.duration <= self.duration, "duration exceeds the run's");
+        if let Some(peak) = &traffic.peak {
+            require_range("peak.factor", peak.factor, 1e6)?;
+            ensure!(
+                peak.start < peak.end && peak.end <= traffic.duration,
+                "peak needs start < end <= duration"
+            );
+        }
+        Ok(())
+    }
+
+    fn validate_target(&self, target: &Target) -> Result<()> {
+        ensure!(target.seats.zip(target.node_count).is_none(), "has both seats and node_count");
+        self.require_groups(&target.groups)?;
+        self.require_sites(&target.sites)
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> Result<()> {
+        let Fault { action, target, .. } = fault;
+        self.validate_target(target).context("target")?;
+        ensure!(
+            action.is_on_consumer() == (*target == Target::default()),
+            "target is required, except for an action on the consumer, which takes none"
+        );
+        ensure!(
+            !action.is_instantaneous() || fault.duration.is_none(),
+            "this action has no duration"
+        );
+        let duration = fault.duration.unwrap_or_default();
+        let mut last_end = fault.start.saturating_add(duration);
+        if let Some(repeat) = &fault.repeat {
+            let count = repeat.count;
+            ensure!(
+                (1..=MAX_REPEAT_COUNT).contains(&count),
+                "repeat.count is {count}, not 1 to {MAX_REPEAT_COUNT}"
+            );
+            ensure!(
+                action.is_instantaneous() || fault.duration.is_some(),
+                "repeat needs a duration"
+            );
+            ensure!(repeat.interval >= duration, "repeat.interval is shorter than duration");
+            last_end = last_end.saturating_add(repeat.interval.saturating_mul(count - 1));
+        }
+        ensure!(last_end < self.duration, "it ends at {last_end:?}, not before the run's duration");
+        self.validate_action(fault).context("action")
+    }
+
+    fn validate_action(&self, fault: &Fault) -> Result<()> {
+        let is_on_signers = |target: &Target| {
+            let has_keys = target.groups.iter().all(|name| self.groups[name].role == Role::Signer);
+            target.seats.is_some() || (has_keys && !target.groups.is_empty())
+        };
+        match &fault.action {
+            Action::Kill(restart) | Action::PowerLoss(restart) => {
+                let is_old = [restart.disk, restart.guard].contains(&Storage::Old);
+                ensure!(
+                    !is_old || restart.snapshot_at <= fault.start,
+                    "snapshot_at is after start"
+                );
+                let keeps_guard = restart.guard == Storage::Same;
+                ensure!(
+                    keeps_guard || is_on_signers(&fault.target),
+                    "guard needs signers as target"
+                );
+            }
+            Action::Partition { from, .. } => self.validate_target(from).context("from")?,
+            Action::Lag(lag) => {
+                let total = lag.delay.saturating_add(lag.spread).saturating_add(lag.jitter);
+                ensure!(
+                    !total.is_zero() && total <= self.duration,
+                    "delay, spread and jitter sum to {total:?}, not above 0 and within the run"
+                );
+            }
+            Action::ScaleHashRate { factor } => require_range("factor", *factor, 1000.0)?,
+            Action::LockStake(change) | Action::UnlockStake(change) => {
+                ensure!(is_on_signers(&fault.target), "the target must be groups of signers");
+                if let Some(name) = change.branch.get_fork_name() {
+                    let action = self.faults.get(name).map(|fork| &fork.action);
+                    ensure!(
+                        matches!(
+                            action,
+                            Some(Action::Mine { strategy: Strategy::PrivateFork(_), .. })
+                        ),
+                        "branch: there is no fault {name:?} that mines a private_fork"
+                    );
+                }
+            }
+            Action::Mine { strategy, double_spend_count } => {
+                let is_fork = matches!(strategy, Strategy::PrivateFork(_));
+                let limit = if is_fork { MAX_DOUBLE_SPEND_COUNT } else { 0 };
+                require_range("double_spend_count", (*double_spend_count).into(), limit.into())?;
+            }
+            Action::Misbehave { behaviors } => {
+                ensure!(!behaviors.is_empty(), "behaviors is empty");
+                ensure!(is_on_signers(&fault.target), "the target must be groups of signers");
+            }
+            Action::Pause {}
+            | Action::ClockSkew { .. }
+            | Action::PauseConsumer {}
+            | Action::RestartConsumer { .. } => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,6 @@
+//! `pawl testnet` and `pawl demo`, on real processes.
+
+mod commands;
+mod hosts;
+mod scenarios;
+mod support;

@@ -1,0 +1,140 @@
+//! The small scenarios and the demo pass, and the checks behind them can fail.
+
+use std::{fs, path::Path};
+
+use pawl_testnet::{
+    hosts::Hosts,
+    scenario::{Plan, RUN_VERSION, Role, RunSettings, Scenario},
+};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+/// Runs `NAME-small.toml` into `output` in a new directory, and asserts the exit code.
+fn run_scenario(name: &str, overrides: &[&str], expected_code: i32) -> (TempDir, String) {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let mut command = create_command(directory.path(), "testnet run --output-directory output");
+    command.arg(get_scenario_directory().join(format!("{}-small.toml", name.replace('_', "-"))));
+    command.args(overrides.iter().flat_map(|assignment| ["--set", assignment]));
+    let text = run_command(&mut command, expected_code);
+    (directory, text)
+}
+
+macro_rules! define_scenario_tests {
+    ($($name:ident),*) => {$(
+        #[test]
+        fn $name() {
+            let (directory, _) = run_scenario(stringify!($name), &[], 0);
+            let report = read_json(&directory.path().join("output/report.json"));
+            assert!(report["deposit_count"].as_u64() > Some(100), "{report}");
+            assert_eq!(report["credited_count"], report["deposit_count"]);
+        }
+    )*};
+}
+
+define_scenario_tests!(
+    split_votes,
+    handoff_reorg,
+    deep_fork,
+    shallow_fork,
+    censor,
+    signer_faults,
+    quorum_loss,
+    mixed_faults
+);
+
+/// Asserts that the check fails with `expected` once `edit` has changed the history's lines.
+fn assert_rejected(directory: &Path, expected: &str, edit: impl Fn(&mut Vec<String>)) {
+    let path = directory.join("output/history.jsonl");
+    let original = fs::read_to_string(&path).unwrap();
+    let mut lines = original.lines().map(String::from).collect();
+    edit(&mut lines);
+    fs::write(&path, lines.join("\n") + "\n").unwrap();
+    let text = run_command(&mut create_command(directory, "testnet check output"), 1);
+    assert!(text.contains(expected), "{text}");
+    fs::write(&path, original).unwrap();
+}
+
+#[test]
+fn calm_passes_and_its_edited_history_fails() {
+    let (directory, _) = run_scenario("calm", &[], 0);
+    let find_event = |lines: &[String], name: &str| {
+        lines.iter().position(|line| line.contains(&format!(r#""event":"{name}""#))).unwrap()
+    };
+    assert_rejected(directory.path(), "credited twice", |lines| {
+        let index = find_event(lines, "credited");
+        lines.insert(index, lines[index].clone());
+    });
+    assert_rejected(directory.path(), "never credited", |lines| {
+        lines.remove(find_event(lines, "credited"));
+    });
+    assert_rejected(directory.path(), "are both final at height 1", |lines| {
+        let index = find_event(lines, "finalized");
+        let mut record: serde_json::Value = serde_json::from_str(&lines[index]).unwrap();
+        record["checkpoint"] = "0123456789abcdef".into();
+        lines[index] = record.to_string();
+    });
+}
+
+#[test]
+fn fault_without_effect_and_missed_expectation_fail_the_run() {
+    // The exchange's nodes have no hash rate, so as a pool they release nothing.
+    let fault = r#"faults.idle = { start = "1s", duration = "1s", target = { groups = ["exchange"] }, action = { kind = "mine", strategy = { kind = "censor" } } }"#;
+    let (_, text) = run_scenario("calm", &[fault, "expectations.handoff_count.min = 1000"], 1);
+    assert!(text.contains("fault idle at 1s was not injected"), "{text}");
+    assert!(text.contains("expectation: handoff_count is"), "{text}");
+}
+
+#[test]
+fn invalid_scenario_is_refused_with_its_field() {
+    for (assignment, expected) in [
+        ("groups.relays.hash_share = 0.6", "hash_share sums to 1.1"),
+        ("groups.relays.cuont = 1", "unknown field `cuont`"),
+        ("consumer.group = 'bank'", "consumer.group: there is no group \"bank\""),
+        ("traffic.duration = '44s'", "cannot be final within the duration"),
+        (
+            "faults.a = { start = '1s', target = { seats = 7 }, action = { kind = 'kill' } }",
+            "faults.a: target: found no nodes with exactly 7 seats",
+        ),
+    ] {
+        let directory = TempDir::new().unwrap();
+        let mut command = create_command(directory.path(), "testnet run --output-directory output");
+        command.arg(get_scenario_directory().join("calm-small.toml")).args(["--set", assignment]);
+        let text = run_command(&mut command, 1);
+        assert!(text.contains(expected), "{text}");
+    }
+}
+
+#[test]
+fn full_scenarios_resolve_at_full_size() {
+    let paths = fs::read_dir(get_scenario_directory()).unwrap().map(|entry| entry.unwrap().path());
+    let paths: Vec<_> =
+        paths.filter(|path| !path.to_string_lossy().ends_with("-small.toml")).collect();
+    assert!(paths.len() >= 10);
+    for path in paths {
+        let (scenario, hosts) = (Scenario::load(&path, &[]).unwrap(), Hosts::load(None).unwrap());
+        let settings = RunSettings {
+            version: RUN_VERSION,
+            scenario,
+            seed: 1,
+            hosts,
+            base_port: 7400,
+            start_unix_ms: 0,
+        };
+        let (plan, _) = Plan::derive(settings).unwrap();
+        let signers =
+            (0..plan.nodes.len()).filter(|&index| plan.get_group(index).role == Role::Signer);
+        let expected_count = if path.ends_with("baseline.toml") { 400 } else { 1000 };
+        assert!(plan.nodes.len() >= expected_count && signers.count() >= 300, "{path:?}");
+    }
+}
+
+#[test]
+fn demo_refuses_the_fork_and_its_proof_verifies() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let text =
+        run_command(&mut create_command(directory.path(), "demo --output-directory demo"), 0);
+    assert!(text.contains("Nothing credited was reverted."), "{text}");
+    let printed_command = text.lines().find(|line| line.contains(" verify --committee ")).unwrap();
+    run_command(std::process::Command::new("sh").args(["-c", printed_command]), 0);
+}
