@@ -63,6 +63,12 @@ fn count_written_bytes() -> Result<u64, Box<dyn Error>> {
     Ok(count.ok_or("no wchar in /proc/self/io")?.parse()?)
 }
 
+/// Unlike elapsed time, this changes little on a loaded machine.
+fn read_cpu_time() -> Result<Duration, Box<dyn Error>> {
+    let text = fs::read_to_string("/proc/thread-self/schedstat")?;
+    Ok(Duration::from_nanos(text.split(' ').next().ok_or("empty schedstat")?.parse()?))
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<u64> =
         env::args().skip(1).map(|text| text.parse()).collect::<Result<_, _>>()?;
@@ -74,26 +80,30 @@ fn main() -> Result<(), Box<dyn Error>> {
     fill_index(&store, row_count)?;
 
     let (mut durations, initial_bytes) = (Vec::new(), count_written_bytes()?);
+    let cpu_start = read_cpu_time()?;
     for height in 0..checkpoint_count {
         let start = Instant::now();
         write_checkpoint(&store, height, transfer_count)?;
         durations.push(start.elapsed());
     }
     let mean = durations.iter().sum::<Duration>() / durations.len() as u32;
+    let cpu = (read_cpu_time()? - cpu_start) / durations.len().max(1) as u32;
     let max = durations.iter().max().ok_or("CHECKPOINT_COUNT is 0")?;
     let written_kib = (count_written_bytes()? - initial_bytes) / checkpoint_count / 1024;
-    println!("checkpoint: mean {mean:.2?}, max {max:.1?}, {written_kib} KiB written");
+    println!(
+        "checkpoint: mean {mean:.2?}, max {max:.1?}, CPU {cpu:.2?}, {written_kib} KiB written"
+    );
 
-    let start = Instant::now();
+    let start = read_cpu_time()?;
     for index in 0..READ_COUNT {
         let key = compute_fill_key(u64::from(index) * 7919 % row_count, row_count);
         store.get(Table::TransactionIndex, &key)?.ok_or("missing row")?;
     }
-    println!("random read: mean {:.1?}", start.elapsed() / READ_COUNT);
+    println!("random read: CPU {:.1?}", (read_cpu_time()? - start) / READ_COUNT);
 
     drop(store);
-    let start = Instant::now();
+    let start = read_cpu_time()?;
     let _store = SqliteStore::open(directory.path())?;
-    println!("open: {:.1?}", start.elapsed());
+    println!("open: CPU {:.1?}", read_cpu_time()? - start);
     Ok(())
 }

@@ -7,9 +7,9 @@
 //! batches.
 
 use std::{
+    array,
     collections::BTreeMap,
     mem,
-    ops::Bound,
     time::{Duration, Instant},
 };
 
@@ -20,8 +20,10 @@ use crate::{database::Result, tables::Tables};
 
 /// A larger value fills pages by itself, and goes straight to its table.
 const MAX_BUFFERED_VALUE_BYTES: usize = 2048;
-/// The memory of a map entry beyond its key and value.
-const ENTRY_OVERHEAD_BYTES: usize = 80;
+/// Hashes and addresses fit. A longer key goes straight to its table.
+const MAX_BUFFERED_KEY_BYTES: usize = 32;
+/// The memory of a map entry beyond its value.
+const ENTRY_OVERHEAD_BYTES: usize = 104;
 /// The age at which the map is frozen. It makes memory proportional to the write rate.
 const MAX_GENERATION_AGE: Duration = Duration::from_secs(30);
 /// The amount of writes at which the map is frozen. Bounds the memory of both maps together, and
@@ -39,14 +41,50 @@ enum LoggedWrite {
     Direct,
 }
 
-type Map = BTreeMap<Box<[u8]>, Option<Box<[u8]>>>;
+/// A key held inline, so that a search follows no pointer per comparison. Sorts as its bytes do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ShortKey {
+    /// Big-endian, padded with zeros.
+    words: [u64; MAX_BUFFERED_KEY_BYTES / 8],
+    length: usize,
+}
+
+impl ShortKey {
+    /// Keeps the first `MAX_BUFFERED_KEY_BYTES` of `key`.
+    fn from_prefix(key: &[u8]) -> Self {
+        let (mut bytes, length) =
+            ([0; MAX_BUFFERED_KEY_BYTES], key.len().min(MAX_BUFFERED_KEY_BYTES));
+        bytes[..length].copy_from_slice(&key[..length]);
+        Self {
+            words: array::from_fn(|index| u64::from_be_bytes(bytes.as_chunks().0[index])),
+            length,
+        }
+    }
+
+    fn new(key: &[u8]) -> Option<Self> {
+        (key.len() <= MAX_BUFFERED_KEY_BYTES).then(|| Self::from_prefix(key))
+    }
+
+    fn write_value(self, tables: &Tables, table: Table, value: Option<&[u8]>) -> Result<()> {
+        let bytes = self.words.map(u64::to_be_bytes);
+        tables.write_value(table, &bytes.as_flattened()[..self.length], value)
+    }
+}
+
+type Map = BTreeMap<ShortKey, Option<Box<[u8]>>>;
 
 fn create_maps() -> Vec<Map> {
     vec![Map::new(); Table::ALL.len()]
 }
 
-fn measure_entry(key: &[u8], value: Option<&[u8]>) -> usize {
-    ENTRY_OVERHEAD_BYTES + key.len() + value.map_or(0, <[u8]>::len)
+fn measure_entry(value: Option<&[u8]>) -> usize {
+    ENTRY_OVERHEAD_BYTES + value.map_or(0, <[u8]>::len)
+}
+
+/// Borrows a Borsh string or byte list from the front of `bytes`.
+fn split_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
+    let length = u32::deserialize(bytes)? as usize;
+    Ok(bytes.split_off(..length).ok_or("truncated row in write_log")?)
 }
 
 /// Both generations have one map per table. A key is in at most one of them.
@@ -75,13 +113,11 @@ impl WriteBuffer {
         tables.replay_log(|sequence, mut bytes| {
             buffer.last_sequence = sequence;
             while !bytes.is_empty() {
-                let (name, key, write) = <(String, _, _)>::deserialize(&mut bytes)?;
-                let table = Table::ALL.iter().find(|table| tables.get_name(**table) == name);
-                buffer.record_write(
-                    *table.ok_or_else(|| format!("unknown table {name:?}"))?,
-                    key,
-                    write,
-                );
+                let (name, key) = (split_field(&mut bytes)?, split_field(&mut bytes)?);
+                let has_name = |table: &&Table| tables.get_name(**table).as_bytes() == name;
+                let table = Table::ALL.iter().find(has_name).ok_or("unknown table in write_log")?;
+                let key = ShortKey::new(key).ok_or("oversized key in write_log")?;
+                buffer.record_write(*table, key, LoggedWrite::deserialize(&mut bytes)?);
             }
             Ok(())
         })?;
@@ -92,23 +128,28 @@ impl WriteBuffer {
     /// Returns `Some(None)` for a deleted key, and `None` if the table has the answer.
     pub fn get_value(&self, table: Table, key: &[u8]) -> Option<Option<&[u8]>> {
         let (active, frozen) = (&self.active[table as usize], &self.frozen[table as usize]);
-        active.get(key).or_else(|| frozen.get(key)).map(Option::as_deref)
+        let key = ShortKey::new(key)?;
+        active.get(&key).or_else(|| frozen.get(&key)).map(Option::as_deref)
     }
 
     pub fn write_batch(&mut self, tables: &Tables, batch: Batch) -> Result<()> {
         let (mut log_row, mut added_bytes) = (Vec::new(), 0);
         for Write { table, key, value } in batch.writes {
             let value = value.as_deref();
+            let Some(short_key) = ShortKey::new(&key) else {
+                tables.write_value(table, &key, value)?;
+                continue;
+            };
             let write = if value.is_some_and(|value| value.len() > MAX_BUFFERED_VALUE_BYTES) {
                 tables.write_value(table, &key, value)?;
-                added_bytes += measure_entry(&key, None);
+                added_bytes += measure_entry(None);
                 LoggedWrite::Direct
             } else {
-                added_bytes += measure_entry(&key, value);
+                added_bytes += measure_entry(value);
                 LoggedWrite::Buffered(value.map(Box::from))
             };
             (tables.get_name(table), &key, &write).serialize(&mut log_row)?;
-            self.record_write(table, key.into(), write);
+            self.record_write(table, short_key, write);
         }
         self.last_sequence += 1;
         tables.append_log(self.last_sequence, &log_row)?;
@@ -125,23 +166,22 @@ impl WriteBuffer {
     }
 
     pub fn has_entries_from(&self, table: Table, start: &[u8]) -> bool {
-        let range = (Bound::Included(start), Bound::Unbounded);
-        let has_entries =
-            |maps: &[Map]| maps[table as usize].range::<[u8], _>(range).next().is_some();
+        let start = ShortKey::from_prefix(start);
+        let has_entries = |maps: &[Map]| maps[table as usize].range(start..).next().is_some();
         has_entries(&self.active) || has_entries(&self.frozen)
     }
 
     /// Moves the entries of `table` whose keys are at least `start`, so that SQL can scan them.
     pub fn move_entries_from(&mut self, tables: &Tables, table: Table, start: &[u8]) -> Result<()> {
         for maps in [&mut self.frozen, &mut self.active] {
-            for (key, value) in maps[table as usize].split_off(start) {
-                tables.write_value(table, &key, value.as_deref())?;
+            for (key, value) in maps[table as usize].split_off(&ShortKey::from_prefix(start)) {
+                key.write_value(tables, table, value.as_deref())?;
             }
         }
         Ok(())
     }
 
-    fn record_write(&mut self, table: Table, key: Box<[u8]>, write: LoggedWrite) {
+    fn record_write(&mut self, table: Table, key: ShortKey, write: LoggedWrite) {
         self.frozen[table as usize].remove(&key);
         match write {
             LoggedWrite::Buffered(value) => self.active[table as usize].insert(key, value),
@@ -161,8 +201,8 @@ impl WriteBuffer {
         let mut moved_bytes = 0;
         for (table, map) in Table::ALL.iter().zip(&mut self.frozen) {
             while let Some((key, value)) = map.pop_first() {
-                tables.write_value(*table, &key, value.as_deref())?;
-                moved_bytes += measure_entry(&key, value.as_deref());
+                key.write_value(tables, *table, value.as_deref())?;
+                moved_bytes += measure_entry(value.as_deref());
                 if moved_bytes >= target_bytes {
                     return Ok(());
                 }

@@ -20,7 +20,9 @@ fn list_keys(directory: &Path) -> Vec<Vec<u8>> {
 }
 
 fn generate_write() -> impl Strategy<Value = Write> {
-    let key = vec(select(&[0, 1, 255][..]), 0..3);
+    // With the long prefix, keys lie on both sides of the write buffer's limit on key length.
+    let key = (select(&[0, 31][..]), vec(select(&[0, 255][..]), 0..3))
+        .prop_map(|(prefix_length, suffix)| [vec![0; prefix_length], suffix].concat());
     let value = option::of(prop_oneof![
         vec(any::<u8>(), 0..40),
         (any::<u8>(), 1000..3000usize).prop_map(|(byte, length)| vec![byte; length])
