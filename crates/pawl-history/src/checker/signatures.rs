@@ -6,7 +6,11 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Facts, PromiseChecker, facts::KeySet};
-use crate::{Event, Id, Promise::{P1, P4}, Record, Report, VoteKind};
+use crate::{
+    Event, Id,
+    Promise::{P1, P4},
+    Record, Report, VoteKind,
+};
 
 type Step = (u64, Option<u32>, VoteKind);
 
@@ -52,10 +56,14 @@ impl PromiseChecker for SignatureChecker {
     }
 
     fn check_history(&self, facts: &Facts, report: &mut Report) {
-        let splits = self.votes.iter().filter(|(step, values)| step.2 == VoteKind::Sign && values.len() > 1);
+        let splits =
+            self.votes.iter().filter(|(step, values)| step.2 == VoteKind::Sign && values.len() > 1);
         if let Some((&(height, ..), values)) = splits.min_by_key(|(step, _)| step.0) {
             let checkpoints = Vec::from_iter(values.iter().map(|(checkpoint, _)| checkpoint));
-            report.add_violation(P1, format!("honest keys signed {checkpoints:?} at height {height}"));
+            report.add_violation(
+                P1,
+                format!("honest keys signed {checkpoints:?} at height {height}"),
+            );
         }
         for (time_us, key, message) in &self.conflicts {
             let latest_us = time_us + facts.get_clock_error_us();
