@@ -1,0 +1,131 @@
+/** Rule F18: verifies any set of objects against one trusted record. */
+import type { Hex } from "./codec.js";
+import { Committee } from "./committee.js";
+import { verifyDraw } from "./draw.js";
+import { assertEqual, assertValid, ConflictError } from "./errors.js";
+import {
+  type Certificate,
+  type Checkpoint,
+  type CommitteeRecord,
+  hashCheckpoint,
+  hashHeader,
+  hashRecord,
+  hashStakeTable,
+  type Header,
+} from "./formats.js";
+import type { AuditObject } from "./input.js";
+import { verifyCompleteness, verifyPath } from "./receipts.js";
+
+/** Rule F10. Throws an `InvalidError` unless `checkpoint` extends `parent`. */
+export function verifyParentLink(parent: Checkpoint, checkpoint: Checkpoint): void {
+  const name = `checkpoint ${checkpoint.height} does not extend checkpoint ${parent.height}`;
+  assertEqual(`${name}: height`, checkpoint.height, parent.height + 1n);
+  assertEqual(`${name}: parent_hash`, checkpoint.parent_hash, hashCheckpoint(parent));
+  assertEqual(`${name}: committee_hash`, checkpoint.committee_hash, parent.next_committee_hash);
+}
+
+/** Rule F14. `checkpoints` are in ascending order of height. */
+function verifyAncestry(checkpoints: Checkpoint[], headers: Map<Hex, Header>): void {
+  const unusedHashes = new Set(headers.keys());
+  checkpoints.forEach((checkpoint, index) => {
+    const earlier = checkpoints[index - 1];
+    let hash = checkpoint.pivot_hash;
+    for (let height = checkpoint.pivot_height; height > (earlier?.pivot_height ?? 0n); height--) {
+      const header = headers.get(hash);
+      if (!header && !earlier) break;
+      assertValid(header !== undefined, `the header ${hash} at pivot height ${height} is missing`);
+      assertEqual(`the height of header ${hash}`, header.height, height);
+      unusedHashes.delete(hash);
+      hash = header.parent_hash;
+    }
+    assertValid(
+      !earlier || hash === earlier.pivot_hash,
+      `the pivot of checkpoint ${checkpoint.height} does not descend from the preceding one`,
+    );
+  });
+  const [unusedHash] = unusedHashes;
+  assertValid(
+    unusedHash === undefined,
+    `the header ${String(unusedHash)} is not an ancestor of a certified pivot block`,
+  );
+}
+
+/** Rules F9, F12 and F15. Returns the trusted committees, and one checkpoint per height in ascending order. */
+function verifyCertificates(trusted: Committee, certificates: Certificate[], records: Map<Hex, CommitteeRecord>) {
+  const committees = [trusted];
+  const checkpoints: Checkpoint[] = [];
+  const verifiedKeys = new Set<string>();
+  let committee = trusted;
+  let previous: Certificate | undefined;
+  const followHandoff = () => {
+    if (previous?.checkpoint.height !== committee.record.last_height) return;
+    const record = records.get(previous.checkpoint.next_committee_hash);
+    if (!record || hashRecord(record) === committee.hash) return;
+    committee = committee.verifyHandoff(previous, record);
+    committees.push(committee);
+  };
+  for (const certificate of certificates.toSorted((a, b) => Number(a.checkpoint.height - b.checkpoint.height))) {
+    const { checkpoint, checkpoint_hash, signers, signature } = certificate;
+    if (checkpoint.height > committee.record.last_height) followHandoff();
+    // The proofs of one checkpoint repeat its certificate, which needs only one pairing check.
+    const key = [hashCheckpoint(checkpoint), checkpoint_hash, signature, ...signers].join();
+    if (verifiedKeys.has(key)) continue;
+    committee.verifyCertificate(certificate);
+    verifiedKeys.add(key);
+    if (previous?.checkpoint.height !== checkpoint.height) checkpoints.push(checkpoint);
+    else if (previous.checkpoint_hash !== checkpoint_hash) {
+      const commonSigners = previous.signers.filter((index) => signers.includes(index));
+      const seats = `${committee.countSeats(commonSigners)} of ${committee.seatCount} seats`;
+      throw new ConflictError(
+        `two certificates conflict at height ${checkpoint.height}: ${seats} signed both (members ${commonSigners.join(", ")})`,
+      );
+    }
+    previous = certificate;
+  }
+  followHandoff();
+  return { committees, checkpoints };
+}
+
+export interface AuditResult {
+  /** The trusted committee and its successors. */
+  committees: Committee[];
+  /** The certified checkpoints, in ascending order of height. */
+  checkpoints: Checkpoint[];
+}
+
+/** Throws an `InvalidError` unless every one of `objects`, in any order, follows from `trustedRecord`. */
+export function auditObjects(trustedRecord: CommitteeRecord, objects: AuditObject[]): AuditResult {
+  const trusted = new Committee(trustedRecord);
+  const certificates: Certificate[] = [];
+  const records = new Map<Hex, CommitteeRecord>();
+  const headers = new Map<Hex, Header>();
+  for (const object of objects) {
+    if ("certificate" in object) certificates.push(object.certificate);
+    if (object.kind === "proof") verifyPath(object);
+    if (object.kind === "entry") verifyCompleteness(object);
+    if (object.kind === "record") records.set(hashRecord(object.record), object.record);
+    if (object.kind === "header") {
+      const hash = hashHeader(object.header);
+      assertEqual(`the hash field of header ${object.header.height}`, object.claimedHash ?? hash, hash);
+      headers.set(hash, object.header);
+    }
+  }
+
+  const { committees, checkpoints } = verifyCertificates(trusted, certificates, records);
+  const trustedHashes = new Set(committees.map((committee) => committee.hash));
+  for (const [hash, record] of records)
+    assertValid(trustedHashes.has(hash), `no certificate hands off to the record of term ${record.term}`);
+  checkpoints.forEach((checkpoint, index) => {
+    const parent = checkpoints[index - 1] ?? trusted.getGenesisCheckpoint();
+    if (parent?.height === checkpoint.height - 1n) verifyParentLink(parent, checkpoint);
+  });
+  if (headers.size > 0) verifyAncestry(checkpoints, headers);
+  for (const object of objects) {
+    if (object.kind !== "table") continue;
+    const hash = hashStakeTable(object.table);
+    const drawnCommittees = committees.filter(({ record }) => record.stake_table_hash === hash);
+    assertValid(drawnCommittees.length > 0, `no trusted record has the stake_table_hash ${hash}`);
+    for (const { record } of drawnCommittees) verifyDraw(record, object.table);
+  }
+  return { committees, checkpoints };
+}

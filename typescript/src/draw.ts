@@ -1,0 +1,68 @@
+/** Repeats the draw of a committee record from its stake table. */
+import { hashWithDomain, type Hex, toBytes, u32, u64 } from "./codec.js";
+import { assertEqual, assertValid } from "./errors.js";
+import { type CommitteeRecord, hashStakeTable, type StakeTable } from "./formats.js";
+
+const MAX_U128 = (1n << 128n) - 1n;
+
+const sumStake = (table: StakeTable): bigint => table.entries.reduce((sum, entry) => sum + entry.amount, 0n);
+
+/** Rule C2. Returns the holder of each seat of term 0. */
+function apportionSeats(table: StakeTable, seatCount: number, cohortSize: number): Hex[] {
+  const totalStake = sumStake(table);
+  const shares = table.entries.map(({ public_key, amount }) => {
+    const product = amount * BigInt(seatCount);
+    return { public_key, seats: Number(product / totalStake), remainder: product % totalStake };
+  });
+  const remainingSeatCount = shares.reduce((count, share) => count - share.seats, seatCount);
+  // The sort is stable, so equal remainders stay in ascending order of key.
+  for (const share of shares.toSorted((a, b) => Number(b.remainder - a.remainder)).slice(0, remainingSeatCount))
+    share.seats++;
+  const cohortCount = seatCount / cohortSize;
+  assertValid(Number.isInteger(cohortCount), `cohort_size ${cohortSize} does not divide the ${seatCount} seats`);
+  const holders: Hex[] = [];
+  shares
+    .flatMap((share) => Array<Hex>(share.seats).fill(share.public_key))
+    .forEach((key, index) => (holders[(index % cohortCount) * cohortSize + Math.floor(index / cohortCount)] = key));
+  return holders;
+}
+
+/** Rule C5. Returns the holder of each seat of the cohort that is drawn for `term`. `table` must have stake. */
+export function drawCohort(table: StakeTable, seed: Hex, term: bigint, cohortSize: number): Hex[] {
+  const totalStake = sumStake(table);
+  const drawSeat = (seat: number): Hex => {
+    for (let attempt = 0; ; attempt++) {
+      const digest = hashWithDomain(
+        "pawl/seat",
+        toBytes(seed),
+        u64.encode(term),
+        u32.encode(seat),
+        u32.encode(attempt),
+      );
+      const sample = BigInt(digest) >> 128n;
+      if (sample >= MAX_U128 - (MAX_U128 % totalStake)) continue;
+      let ticket = sample % totalStake;
+      for (const entry of table.entries) {
+        if (ticket < entry.amount) return entry.public_key;
+        ticket -= entry.amount;
+      }
+    }
+  };
+  return Array.from({ length: cohortSize }, (_, seat) => drawSeat(seat));
+}
+
+/** Rule F17. Throws an `InvalidError` unless the drawn seats of `record` follow from `table`. */
+export function verifyDraw(record: CommitteeRecord, table: StakeTable): void {
+  const { term, seed, cohort_size, seat_holders, members } = record;
+  assertEqual("the hash of the stake table", hashStakeTable(table), record.stake_table_hash);
+  if (sumStake(table) === 0n) return;
+  const expectedKeys =
+    term === 0n ? apportionSeats(table, seat_holders.length, cohort_size) : drawCohort(table, seed, term, cohort_size);
+  const firstSeat = seat_holders.length - expectedKeys.length;
+  seat_holders.slice(firstSeat).forEach((holder, index) => {
+    assertValid(
+      members[holder]?.public_key === expectedKeys[index],
+      `seat ${firstSeat + index} of term ${term} does not follow from the draw`,
+    );
+  });
+}

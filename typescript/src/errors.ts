@@ -1,0 +1,29 @@
+/** The input is not JSON, lacks a field, or has a value of the wrong type, length or range (rule F3). */
+export class UnreadableError extends Error {
+  override name = "UnreadableError";
+}
+
+/** The input is well-formed, but breaks a rule or does not follow from the trusted record (rule F3). */
+export class InvalidError extends Error {
+  override name = "InvalidError";
+}
+
+/** A quorum has signed two conflicting checkpoints (rules F15 and F16). Stop crediting. */
+export class ConflictError extends InvalidError {
+  override name = "ConflictError";
+}
+
+/** Throws an `InvalidError` with `message` unless `condition` holds. */
+export function assertValid(condition: boolean, message: string): asserts condition {
+  if (!condition) throw new InvalidError(message);
+}
+
+/** Throws an `InvalidError` that names `field` and both values unless they are equal. */
+export function assertEqual<T extends string | number | bigint>(field: string, actual: T, expected: T): void {
+  if (actual !== expected) throw new InvalidError(`${field} is ${String(actual)}, expected ${String(expected)}`);
+}
+
+/** Returns the message of a caught value. */
+export function getMessage(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

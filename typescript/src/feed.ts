@@ -1,0 +1,178 @@
+/** Rule F16: a deposit stream that trusts one committee record and no node. */
+import { setTimeout } from "node:timers/promises";
+import { stringify } from "lossless-json";
+import { createOptionCodec, createStructCodec, createVectorCodec, hash, type Hex, u16, u64 } from "./codec.js";
+import { Committee } from "./committee.js";
+import { assertEqual, assertValid, ConflictError } from "./errors.js";
+import {
+  Certificate,
+  CheckpointEntry,
+  CommitteeRecord,
+  FORMAT_VERSION,
+  hashCheckpoint,
+  type Receipt,
+  ReceiptList,
+} from "./formats.js";
+import { parseJson } from "./json.js";
+import { verifyCompleteness } from "./receipts.js";
+import { callRpc, RpcError } from "./rpc.js";
+
+const NODE_IN_CONFLICT_CODE = 1005;
+const PAGE_LIMIT = 100;
+
+const Cursor = createStructCodec({
+  version: u16,
+  chain_id: hash,
+  next_height: u64,
+  parent_hash: createOptionCodec(hash),
+  committee_hash: hash,
+});
+const Page = createStructCodec({
+  checkpoints: createVectorCodec(CheckpointEntry),
+  committee: createOptionCodec(CommitteeRecord),
+});
+const Conflict = createStructCodec({ own: Certificate, other: Certificate });
+
+export interface FeedOptions {
+  /** The only trusted input, besides `cursor`. Without a cursor the feed starts at its `first_height`. */
+  trustedRecord: CommitteeRecord;
+  /** The HTTP RPC addresses of one or more nodes. */
+  urls: string[];
+  /** The `cursor` of the last batch that the caller has stored. */
+  cursor?: string;
+  /** Ends the feed. */
+  signal?: AbortSignal;
+  /** Called before the feed fails over from the node at `url`. */
+  onNodeError?: (url: string, error: unknown) => void;
+  /** How long a node may hold a request that it has no checkpoint for. Default 2,000. */
+  waitMs?: number;
+  /** How much longer than `waitMs` a page, or the remaining receipts of a checkpoint, may take. Default 10,000. */
+  timeoutMs?: number;
+  /** The delay after every node in turn has delivered nothing. Default 250. */
+  retryDelayMs?: number;
+}
+
+/** All transfers that one checkpoint made final, in ledger order. */
+export interface DepositBatch {
+  checkpointHeight: bigint;
+  checkpointHash: Hex;
+  receipts: Receipt[];
+  /** Store it in the database transaction that credits `receipts`, to credit each exactly once. */
+  cursor: string;
+}
+
+/** Fetches the receipts that the node's page left out, then verifies the list. The certificate must be verified. */
+async function completeReceipts(url: string, entry: CheckpointEntry, signal: AbortSignal): Promise<void> {
+  const { height, receipt_count } = entry.certificate.checkpoint;
+  while (entry.receipts.length < receipt_count) {
+    const receipts = ReceiptList.decode(
+      await callRpc(url, "pawl_getReceipts", { height, index: entry.receipts.length }, signal),
+      "receipts",
+    );
+    assertValid(
+      receipts.length > 0,
+      `the node has ${entry.receipts.length} of the ${receipt_count} receipts of checkpoint ${height}`,
+    );
+    entry.receipts = entry.receipts.concat(receipts);
+  }
+  verifyCompleteness(entry);
+}
+
+/**
+ * Yields one verified batch per checkpoint height, with no gap and no repetition, until `signal` aborts.
+ * Fails over when a node is unreachable, has nothing new, or sends anything that does not verify.
+ * Throws a `ConflictError` if a quorum has signed a checkpoint that does not extend the last one delivered.
+ */
+export async function* streamDeposits(options: FeedOptions): AsyncGenerator<DepositBatch, void> {
+  const { trustedRecord, urls, signal, waitMs = 2000, timeoutMs = 10_000, retryDelayMs = 250 } = options;
+  if (urls.length === 0) throw new RangeError("urls is empty, expected at least one RPC address");
+  let committee = new Committee(trustedRecord);
+  const genesis = committee.getGenesisCheckpoint();
+  let cursor =
+    options.cursor === undefined
+      ? {
+          version: FORMAT_VERSION,
+          chain_id: trustedRecord.chain_id,
+          next_height: trustedRecord.first_height,
+          parent_hash: genesis && hashCheckpoint(genesis),
+          committee_hash: committee.hash,
+        }
+      : Cursor.decode(parseJson(options.cursor), "cursor");
+  assertEqual("the cursor's version", cursor.version, FORMAT_VERSION);
+  assertEqual("the cursor's chain_id", cursor.chain_id, trustedRecord.chain_id);
+
+  const createRequestSignal = () =>
+    AbortSignal.any([AbortSignal.timeout(waitMs + timeoutMs), ...(signal ? [signal] : [])]);
+
+  async function* readPage(url: string): AsyncGenerator<DepositBatch, void> {
+    const include_committee = committee.hash !== cursor.committee_hash;
+    const params = { height: cursor.next_height, limit: PAGE_LIMIT, include_committee, wait_ms: waitMs };
+    const page = Page.decode(await callRpc(url, "pawl_getCheckpoints", params, createRequestSignal()), "result");
+    for (const entry of page.checkpoints) {
+      if (committee.hash !== cursor.committee_hash) {
+        assertValid(page.committee !== null, `the page lacks the committee record for height ${cursor.next_height}`);
+        const offered = new Committee(page.committee);
+        assertEqual("the hash of the offered record", offered.hash, cursor.committee_hash);
+        committee = offered;
+      }
+      const { checkpoint, checkpoint_hash } = entry.certificate;
+      assertEqual("the height of the offered checkpoint", checkpoint.height, cursor.next_height);
+      committee.verifyCertificate(entry.certificate);
+      if (cursor.parent_hash !== null && checkpoint.parent_hash !== cursor.parent_hash) {
+        throw new ConflictError(
+          `certified checkpoint ${checkpoint.height} has parent_hash ${checkpoint.parent_hash}, expected ${cursor.parent_hash}`,
+        );
+      }
+      await completeReceipts(url, entry, createRequestSignal());
+      cursor = {
+        ...cursor,
+        next_height: checkpoint.height + 1n,
+        parent_hash: checkpoint_hash,
+        committee_hash: checkpoint.next_committee_hash,
+      };
+      yield {
+        checkpointHeight: checkpoint.height,
+        checkpointHash: checkpoint_hash,
+        receipts: entry.receipts,
+        cursor: String(stringify(cursor)),
+      };
+    }
+  }
+
+  /** Throws a `ConflictError` if the node proves its claim of a conflict under the current record. */
+  async function verifyConflictClaim(url: string): Promise<void> {
+    const { own, other } = Conflict.decode(await callRpc(url, "pawl_getConflict", {}, createRequestSignal()), "result");
+    committee.verifyCertificate(own);
+    committee.verifyCertificate(other);
+    const { height, parent_hash } = other.checkpoint;
+    const isConflict =
+      height === own.checkpoint.height
+        ? other.checkpoint_hash !== own.checkpoint_hash
+        : height === own.checkpoint.height + 1n && parent_hash !== own.checkpoint_hash;
+    if (isConflict)
+      throw new ConflictError(
+        `certificates ${own.checkpoint.height} and ${height} conflict; export pawl_getConflict from ${url}`,
+      );
+  }
+
+  while (!signal?.aborted) {
+    for (const url of urls) {
+      try {
+        for (let requestedHeight = -1n; requestedHeight !== cursor.next_height;) {
+          requestedHeight = cursor.next_height;
+          try {
+            yield* readPage(url);
+          } catch (error) {
+            if (error instanceof RpcError && error.code === NODE_IN_CONFLICT_CODE) await verifyConflictClaim(url);
+            throw error;
+          }
+        }
+      } catch (error) {
+        if (error instanceof ConflictError) throw error;
+        if (signal?.aborted) return;
+        options.onNodeError?.(url, error);
+      }
+    }
+    await setTimeout(retryDelayMs);
+  }
+}

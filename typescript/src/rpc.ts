@@ -1,0 +1,42 @@
+import { stringify } from "lossless-json";
+import { getField, getNumberText, isObject, parseJson } from "./json.js";
+
+/** The largest response that a node sends. */
+const MAX_RESPONSE_BYTES = 16 << 20;
+
+/** A JSON-RPC error response. */
+export class RpcError extends Error {
+  override name = "RpcError";
+
+  constructor(
+    readonly code: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** Calls `method` on the node at `url`. Returns the unverified result, with exact numbers. */
+export async function callRpc(url: string, method: string, params: object, signal: AbortSignal): Promise<unknown> {
+  const response = await fetch(url, {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: stringify({ jsonrpc: "2.0", id: 1, method, params }),
+    redirect: "error",
+    signal,
+  });
+  const chunks: Uint8Array[] = [];
+  let byteCount = 0;
+  for await (const chunk of (response.body ?? []) as AsyncIterable<Uint8Array>) {
+    byteCount += chunk.length;
+    if (byteCount > MAX_RESPONSE_BYTES)
+      throw new Error(`the response to ${method} exceeds ${MAX_RESPONSE_BYTES} bytes`);
+    chunks.push(chunk);
+  }
+  if (!response.ok) throw new Error(`${method} failed with HTTP status ${response.status}`);
+  const json = parseJson(Buffer.concat(chunks).toString());
+  const error = getField(json, "error");
+  if (!isObject(error)) return getField(json, "result");
+  const code = Number(getNumberText(error.code));
+  throw new RpcError(code, `${method} failed with code ${code}: ${String(stringify(error.message)).slice(0, 300)}`);
+}

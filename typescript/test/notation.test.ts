@@ -1,0 +1,44 @@
+/** Both verifiers give the specified result for unusual notations of one valid proof. */
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { binaryTestOptions, createTemporaryDirectory, getVectorPath, readVector, runBothVerifiers } from "./support.js";
+
+const readCompact = (name: string) => JSON.stringify(JSON.parse(readVector(name)));
+const proof = readCompact("valid/proof.json");
+const record = readCompact("committees/term-0.json");
+const invalidProof = readCompact("invalid/repeated-signer.json");
+const replaceFirstSigner = (text: string) => proof.replace(/"signers":\[0(?!.*"signers")/, `"signers":[${text}`);
+
+const cases: [name: string, text: string, expectedStatus: number][] = [
+  ["a byte order mark and CRLF", `\uFEFF${proof}\r\n`, 0],
+  ["concatenated values", `${proof}${proof}\n[${proof}]`, 0],
+  ["a notification", `{"params":{"subscription":1,"result":${proof}}}`, 0],
+  ["the trusted record alone", record, 0],
+  ["upper-case digits", proof.replace(/(?<="0x)\w+/g, (digits) => digits.toUpperCase()), 0],
+  ["no 0x", proof.replaceAll('"0x', '"'), 0],
+  ["the prefix 0X", proof.replaceAll('"0x', '"0X'), 0],
+  ["an amount with leading zeros", proof.replace('"amount":"', '"amount":"00'), 0],
+  ["an amount of 2^64", proof.replace(/"amount":"\d+/, '"amount":"18446744073709551616'), 2],
+  ["an index with a fraction", proof.replace(/"index":\d+/, "$&.0"), 2],
+  ["a signer index of 0.0", replaceFirstSigner("0.0"), 1],
+  ["a signer index of -0", replaceFirstSigner("-0"), 1],
+  ["a signer index of 1e30", replaceFirstSigner("1e30"), 1],
+  ["an unpaired surrogate", proof.replace('"memo":"', '"memo":"\\ud800'), 2],
+  ["an unknown field", proof.replace("{", '{"__proto__":{"result":null},"note":"}]\\"",'), 0],
+  ["a null result", '{"result":null}', 2],
+  ["trailing text", `${proof} x`, 2],
+  ["a truncated value", proof.slice(0, -1), 2],
+  ["an empty file", "", 2],
+  ["deep nesting", "[".repeat(100_000) + "]".repeat(100_000), 2],
+];
+
+const path = join(createTemporaryDirectory(), "input.json");
+for (const [name, text, expectedStatus] of cases) {
+  test(`${name} has exit status ${expectedStatus}`, binaryTestOptions, () => {
+    assert.notEqual(text, proof);
+    writeFileSync(path, text);
+    assert.equal(runBothVerifiers(name, getVectorPath("committees/term-0.json"), [path]), expectedStatus);
+  });
+}

@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { runCommand } from "../src/command.js";
+import { drawCohort } from "../src/draw.js";
+import { Committee, DepositProof, type Hex, InvalidError, parseRecord, UnreadableError } from "../src/index.js";
+import { u64 } from "../src/codec.js";
+import { getVectorPath, readVector } from "./support.js";
+
+const EXIT_STATUSES = { valid: 0, invalid: 1, unreadable: 2 };
+const cases = JSON.parse(readVector("index.json")) as {
+  name: string;
+  committee: string;
+  files: string[];
+  expected: keyof typeof EXIT_STATUSES;
+}[];
+const getArguments = ({ committee, files }: (typeof cases)[number]) => [
+  "--committee",
+  getVectorPath(committee),
+  ...files.map(getVectorPath),
+];
+
+for (const vector of cases) {
+  test(`vector ${vector.name} is ${vector.expected}`, () => {
+    const { status, output } = runCommand(getArguments(vector));
+    assert.equal(status, EXIT_STATUSES[vector.expected], output);
+  });
+}
+
+test("the executable exits with each status", () => {
+  for (const [expected, status] of Object.entries(EXIT_STATUSES)) {
+    const vector = cases.find((vector) => vector.expected === expected);
+    assert.ok(vector);
+    assert.equal(
+      spawnSync(process.execPath, [fileURLToPath(new URL("../src/cli.js", import.meta.url)), ...getArguments(vector)])
+        .status,
+      status,
+    );
+  }
+});
+
+test("a missing file or argument is unreadable, and an error names the field", () => {
+  const committee = ["--committee", getVectorPath("committees/term-0.json")];
+  for (const args of [[], committee, ["--unknown"], [...committee, getVectorPath("missing.json")]])
+    assert.equal(runCommand(args).status, 2);
+  assert.match(
+    runCommand([...committee, getVectorPath("unreadable/numeric-amount.json")]).output,
+    /numeric-amount\.json: \$\.receipt\.amount: expected a decimal string/,
+  );
+});
+
+test("the library verifies a proof from JSON.parse, and refuses a number that JSON.parse rounded", () => {
+  const committee = new Committee(parseRecord(readVector("committees/term-0.json")));
+  const proof = DepositProof.decode(JSON.parse(readVector("valid/proof.json")), "proof");
+  committee.verifyDepositProof(proof);
+  proof.receipt.amount++;
+  assert.throws(() => {
+    committee.verifyDepositProof(proof);
+  }, InvalidError);
+  assert.throws(() => u64.decode(JSON.parse("9007199254740993"), "nonce"), UnreadableError);
+});
+
+test("the draw matches the example of rule C5", () => {
+  const entries = [10n, 0n, 20n, 70n].map((amount, index) => ({ public_key: `0x${index}` as const, amount }));
+  const seed: Hex = `0x${"09".repeat(32)}`;
+  assert.deepEqual(drawCohort({ entries }, seed, 3n, 6).map(Number), [3, 2, 3, 3, 2, 3]);
+});
