@@ -8,7 +8,6 @@ import { binaryTestOptions, createTemporaryDirectory, getVectorPath, readVector,
 const readCompact = (name: string) => JSON.stringify(JSON.parse(readVector(name)));
 const proof = readCompact("valid/proof.json");
 const record = readCompact("committees/term-0.json");
-const invalidProof = readCompact("invalid/repeated-signer.json");
 const replaceFirstSigner = (text: string) => proof.replace(/"signers":\[0(?!.*"signers")/, `"signers":[${text}`);
 
 const cases: [name: string, text: string, expectedStatus: number][] = [
