@@ -35,12 +35,12 @@ pub enum Measurement {
     Replayed {
         tip: Id,
     },
-    /// A node's first refusal of this tip.
+    /// A node's first refusal of this announced tip.
     ForkRefused {
         node: NodeIndex,
         tip: Id,
     },
-    /// The tip or the newest verified certificate of a node with a replaced disk has changed.
+    /// The tip or the newest verified certificate of a node with an old disk has changed.
     TipChanged {
         node: NodeIndex,
         tip: Id,

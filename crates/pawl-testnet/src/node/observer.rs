@@ -1,7 +1,7 @@
 //! Turns what one node does into history events and measurements.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     fs, io,
     time::Duration,
 };
@@ -9,7 +9,7 @@ use std::{
 use pawl_adversary::{Activity, Release};
 use pawl_api::Status;
 use pawl_certificate::{BlockId, Hash};
-use pawl_engine::{Engine, Event};
+use pawl_engine::{Engine, Event, Message};
 use pawl_finality::voter;
 use pawl_history::{Event as HistoryEvent, Id, NodeIndex, VoteKind};
 use pawl_store::StoreResult;
@@ -22,6 +22,8 @@ use crate::{
 
 /// A block whose timestamp is further than this from the true time shows a clock skew.
 const SKEW_THRESHOLD: Duration = Duration::from_millis(250);
+/// A refusal counts if it follows the announcement by fewer other blocks than this.
+const MAX_ANNOUNCED_BLOCKS: usize = 256;
 
 pub struct Observer {
     pub recorder: Recorder,
@@ -36,6 +38,8 @@ pub struct Observer {
     term: Option<u64>,
     /// The parent of each own block that is not released. Grows with the attack's length.
     withheld_parents: HashMap<Hash, Hash>,
+    /// The newest blocks that peers have announced.
+    announced_blocks: VecDeque<Hash>,
     refused_tips: HashSet<Hash>,
     /// The tip and the certified pivot height of the last `TipChanged`.
     tip: Option<(Hash, u64)>,
@@ -66,8 +70,21 @@ impl Observer {
             key,
             term: None,
             withheld_parents: HashMap::new(),
+            announced_blocks: VecDeque::new(),
             refused_tips: HashSet::new(),
             tip: None,
+        }
+    }
+
+    pub fn observe_announcements(&mut self, messages: &[Message]) {
+        for message in messages {
+            if let Message::Announce(announcement) = message
+                && let hash = announcement.header.compute_hash()
+                && !self.announced_blocks.contains(&hash)
+            {
+                self.announced_blocks.truncate(MAX_ANNOUNCED_BLOCKS - 1);
+                self.announced_blocks.push_front(hash);
+            }
         }
     }
 
@@ -86,7 +103,11 @@ impl Observer {
                 }
             }
             Event::Reorg { depth } => self.sample.reorg_depth = self.sample.reorg_depth.max(depth),
-            Event::ForkRefused(ref fork) if self.refused_tips.insert(fork.tip_hash) => {
+            // A tip from a status message has no time of announcement to measure from.
+            Event::ForkRefused(ref fork)
+                if self.announced_blocks.contains(&fork.tip_hash)
+                    && self.refused_tips.insert(fork.tip_hash) =>
+            {
                 let tip = to_id(&fork.tip_hash);
                 self.recorder.record_measurement(time, Measurement::ForkRefused { node, tip });
             }

@@ -304,3 +304,6 @@ impl Shaper {
         *last_release
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -41,8 +41,10 @@ pub struct ScenarioNode {
     /// When a signer records its views: during each lag, and until its blocks are eligible.
     view_intervals: Vec<Range<Duration>>,
     next_view_time: Duration,
-    /// Whether every change of the tip is recorded, because the node's disk is replaced in this run.
+    /// Whether every change of the tip is recorded, because the node gets an old disk in this run.
     records_tips: bool,
+    /// Whether the run has a malicious miner, whose forks may be refused.
+    has_pool: bool,
     outputs: VecDeque<Output>,
     /// An error from `poll_output`, which the next input returns.
     failure: Option<EngineError>,
@@ -89,6 +91,10 @@ impl ScenarioNode {
             view_intervals: view_intervals.collect(),
             next_view_time: Duration::MAX,
             records_tips: restarts.any(|restart| restart.disk == Storage::Old),
+            has_pool: scenario
+                .faults
+                .values()
+                .any(|fault| matches!(fault.action, Action::Mine { .. })),
             outputs: VecDeque::new(),
             failure: None,
         };
@@ -216,6 +222,9 @@ impl Protocol for ScenarioNode {
         let time = self.get_time();
         if let Input::Received { messages, .. } = &input {
             self.observer.sample.received_bytes += measure_frame(messages);
+            if self.has_pool {
+                self.observer.observe_announcements(messages);
+            }
         }
         if !matches!(input, Input::Timer) {
             self.shaper.push_input(time, input);

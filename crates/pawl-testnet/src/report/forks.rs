@@ -37,7 +37,7 @@ pub struct ForkReport {
     pub after_first_handoff_count: usize,
     /// The least time between a release and a handoff.
     pub min_handoff_distance_s: f64,
-    /// The nodes with a replaced disk that adopted a fork from below the checkpoint.
+    /// The nodes with an old disk that adopted a fork from below the checkpoint.
     pub deceived_node_count: usize,
     /// From such a node's first verified certificate above the fork point until it left the fork.
     pub deceived_recovery_s: Percentiles,
@@ -67,8 +67,11 @@ impl Analysis<'_> {
     }
 
     fn list_refusal_times(&self, tips: &HashSet<Id>) -> Vec<f64> {
-        let refusals = self.observations.refusals.iter().filter(|(_, tip)| tips.contains(tip));
-        let measure_refusal = |(time_us, tip): &(u64, Id)| {
+        let refusals = self.observations.refusals.iter().filter(|(_, node, tip)| {
+            // A node with an old disk may rightly accept the fork at first.
+            tips.contains(tip) && !self.observations.tip_changes.contains_key(node)
+        });
+        let measure_refusal = |(time_us, _, tip): &(u64, _, Id)| {
             let announcements = self.observations.announcement_times_us[tip].iter();
             // No announcement is earlier only if the hosts' clocks differ by more than the latency.
             to_seconds(announcements.filter_map(|it| time_us.checked_sub(*it)).min().unwrap_or(0))

@@ -63,8 +63,8 @@ pub struct Observations {
     pub releases: Vec<(u64, usize, Release)>,
     /// By tip, the times of its releases and replays.
     pub announcement_times_us: HashMap<Id, Vec<u64>>,
-    /// The time and the tip of each refusal by an honest node.
-    pub refusals: Vec<(u64, Id)>,
+    /// The time, the node and the tip of each refusal by an honest node.
+    pub refusals: Vec<(u64, NodeIndex, Id)>,
     pub tip_changes: BTreeMap<NodeIndex, Vec<TipChange>>,
     pub stake_statuses: Vec<(usize, NodeIndex, TransactionStatus)>,
 }
@@ -179,7 +179,7 @@ impl Reader {
                 observations.announcement_times_us.entry(tip).or_default().push(time_us);
             }
             Measurement::ForkRefused { node, tip } if !self.malicious_nodes.contains(&node) => {
-                observations.refusals.push((time_us, tip));
+                observations.refusals.push((time_us, node, tip));
             }
             Measurement::TipChanged { node, tip, certified_pivot_height, processing_us } => {
                 let change = TipChange { time_us, tip, certified_pivot_height, processing_us };
