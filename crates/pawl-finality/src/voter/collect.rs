@@ -101,7 +101,9 @@ impl Step<'_> {
 
     pub fn adopt_candidate(&mut self, candidate: Candidate) {
         self.instance.candidate = Some(candidate);
-        self.instance.proposed_at.get_or_insert(self.now);
+        let is_remote = !self.is_own(self.get_proposer(self.instance.round));
+        let transit_time = self.latency.get_median() / 2 * u32::from(is_remote);
+        self.instance.proposed_at.get_or_insert(self.now.saturating_sub(transit_time));
         self.instance.pacemaker.restart_timers();
     }
 

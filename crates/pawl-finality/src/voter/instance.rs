@@ -94,7 +94,7 @@ pub(super) struct Instance {
     pub started_at: Duration,
     /// Before this time only a backlog is proposed.
     pub earliest_proposal_time: Duration,
-    /// When the first proposal of this height arrived.
+    /// When the first proposal of this height was sent, by this voter's estimate.
     pub proposed_at: Option<Duration>,
     pub round: u32,
     /// The quorum for `round - 1`. Absent in round 0, and if `prepared` is from `round`.

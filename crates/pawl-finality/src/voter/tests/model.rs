@@ -12,7 +12,8 @@
 //! - An action is any sequence of inputs to one signer that ends with its first new signature.
 //!   Inputs stay available and other signers see only signatures, so no order is lost.
 //!
-//! The larger bound: `cargo test --release -p pawl-finality --lib model -- --ignored --nocapture`.
+//! The larger bound:
+//! `cargo test --release -p pawl-finality --lib three_rounds -- --ignored --nocapture`.
 
 use std::{
     collections::{BTreeSet, HashMap},
