@@ -4,9 +4,11 @@ use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
 
 use pawl_api::{
     CheckpointEntry, CheckpointPage, Deposit, FinalityState,
+    limits::MAX_PAGE_CHECKPOINTS,
     methods::{GetCheckpoints, GetReceipts},
 };
 use pawl_certificate::{Bls, Certificate, Committee, DepositProof, Receipt};
+use rayon::prelude::*;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
@@ -120,8 +122,9 @@ pub struct DepositStream {
     /// The node that is considered first for the next poll.
     next_node_index: usize,
     polls: JoinSet<(usize, Result<CheckpointPage, String>)>,
-    /// The unverified rest of one page, and the node that sent it.
-    entries: VecDeque<CheckpointEntry>,
+    /// The rest of one page: each entry with the committee that signed it, or why it is invalid.
+    entries: VecDeque<Result<(Arc<Committee>, CheckpointEntry), String>>,
+    /// The node that sent that page.
     source_index: usize,
     last_progress_time: Instant,
     conflict: Option<StreamError>,
@@ -185,7 +188,7 @@ impl DepositStream {
     /// Returns the next checkpoint if it has already been downloaded, as while catching up.
     pub fn take_received_checkpoint(&mut self) -> Result<Option<VerifiedCheckpoint>, StreamError> {
         if let Some(entry) = self.entries.pop_front() {
-            match self.verify_entry(entry) {
+            match entry.and_then(|(committee, entry)| self.accept_entry(committee, entry)) {
                 Ok(checkpoint) => {
                     self.cursor = checkpoint.cursor;
                     self.last_progress_time = Instant::now();
@@ -201,11 +204,17 @@ impl DepositStream {
         self.committee.clone().filter(|known| known.get_hash() == self.cursor.committee_hash)
     }
 
-    /// Rule F16.
-    fn verify_entry(&mut self, entry: CheckpointEntry) -> Result<VerifiedCheckpoint, String> {
-        let committee = self.get_current_committee().ok_or("the committee record is missing")?;
-        let certificate = verify_certificate(&self.scheme, &committee, entry.certificate)?;
-        let (checkpoint, receipts) = (&certificate.checkpoint, entry.receipts);
+    /// Rule F16. The certificate has been verified under `committee`.
+    fn accept_entry(
+        &mut self,
+        committee: Arc<Committee>,
+        entry: CheckpointEntry,
+    ) -> Result<VerifiedCheckpoint, String> {
+        let CheckpointEntry { certificate, receipts } = entry;
+        let checkpoint = &certificate.checkpoint;
+        if committee.get_hash() != self.cursor.committee_hash {
+            return Err("the page continues beyond a handoff".into());
+        }
         let (height, expected_height) = (checkpoint.height, self.cursor.checkpoint_height + 1);
         if height != expected_height {
             return Err(format!("checkpoint height is {height}, expected {expected_height}"));
@@ -284,16 +293,26 @@ impl DepositStream {
         let delivered_height = self.cursor.checkpoint_height;
         let is_delivered =
             |entry: &CheckpointEntry| entry.certificate.checkpoint.height <= delivered_height;
-        self.entries = page.checkpoints.into_iter().skip_while(is_delivered).collect();
-        if !self.entries.is_empty() {
-            self.source_index = node_index;
-            node.state = PollState::Idle { next_poll_time: start_time };
+        let entries = page.checkpoints.into_iter().take(MAX_PAGE_CHECKPOINTS);
+        let entries: Vec<_> = entries.skip_while(is_delivered).collect();
+        if entries.is_empty() {
+            return;
         }
+        node.state = PollState::Idle { next_poll_time: start_time };
+        self.source_index = node_index;
         if let Some(Ok(committee)) = page.committee.map(Committee::new)
             && committee.get_hash() == self.cursor.committee_hash
         {
             self.committee = Some(Arc::new(committee));
         }
+        let (scheme, committee) = (&self.scheme, self.get_current_committee());
+        let verify_entry = |CheckpointEntry { certificate, receipts }| {
+            let committee = committee.clone().ok_or("the committee record is missing")?;
+            let certificate = verify_certificate(scheme, &committee, certificate)?;
+            Ok((committee, CheckpointEntry { certificate, receipts }))
+        };
+        // A single entry, the usual case, is verified on this thread.
+        self.entries = entries.into_par_iter().map(verify_entry).collect::<Vec<_>>().into();
     }
 }
 

@@ -6,7 +6,7 @@
 #[path = "../tests/server/node.rs"]
 mod node;
 
-use std::time::Instant;
+use std::{sync::atomic::Ordering, time::Instant};
 
 use futures::{StreamExt, stream};
 use node::TestNode;
@@ -118,11 +118,12 @@ async fn main() {
 
     let transfers = create_transfers(node, deposit_count, 2 * SEND_COUNT);
     let (single, grouped) = transfers.split_at(SEND_COUNT as usize);
-    let start = Instant::now();
+    let (start, sync_count) = (Instant::now(), node.counters.syncs.load(Ordering::Relaxed));
     let send_transfer =
         async |transfer| assert!(node.client.send_transaction(transfer).await.is_ok());
     stream::iter(single).for_each_concurrent(128, send_transfer).await;
     report_rate("pawl_sendTransaction, 128 connections", SEND_COUNT, start);
+    println!("  syncs: {}", node.counters.syncs.load(Ordering::Relaxed) - sync_count);
     let start = Instant::now();
     for group in grouped.chunks(500) {
         let outcomes = node.client.send_transactions(group).await.unwrap();

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Work of one turn of the event loop, in receipts read: about 2 ms.
-const SCAN_BUDGET: usize = 16_384;
+const SCAN_BUDGET: usize = 4096;
 /// The cost of reading one checkpoint, apart from its receipts.
 const CHECKPOINT_SCAN_COST: usize = 32;
 /// How long `pawl_getDeposits` scans for a first match of `addresses`.

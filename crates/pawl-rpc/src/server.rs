@@ -84,6 +84,10 @@ impl RpcServer {
                 Some(submission) = self.submission_queue.recv() => self.submissions.push(submission),
                 else => std::future::pending().await,
             }
+            if !self.submissions.is_empty() {
+                // Lets every connection with a readable request join the group before its sync.
+                tokio::task::yield_now().await;
+            }
         }
     }
 

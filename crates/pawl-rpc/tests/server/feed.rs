@@ -1,12 +1,17 @@
 //! Cursors, filters, subscriptions and the verified stream.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use pawl_api::{limits::MAX_PAGE_RECEIPTS, methods::*, *};
 use pawl_certificate::{Address, Committee, Receipt};
 use pawl_client::{ClientError, DepositStream, StreamCursor};
 use pawl_store::MemoryStore;
-use tokio::time::timeout;
+use serde_json::{Value, json};
+use tokio::{
+    net::TcpSocket,
+    time::{sleep, timeout},
+};
+use tokio_util::compat::TokioAsyncReadCompatExt;
 
 use crate::node::{TestNode, create_receipt};
 
@@ -151,4 +156,43 @@ async fn the_verified_stream_crosses_handoffs_and_checkpoints_larger_than_a_page
             .extend(timeout(TIMEOUT, stream.receive_checkpoint()).await.unwrap().unwrap().receipts);
     }
     assert_eq!(actual, expected);
+}
+
+#[tokio::test]
+async fn the_node_stops_reading_for_a_stalled_subscriber_and_then_leaves_no_gap() {
+    let node = TestNode::start().await;
+    // Each subscription has 1.3 MB to send, and all of them far more than the socket buffers hold.
+    let expected = finalize_transfers(&node, 0, &[100; 40]);
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1 << 16).unwrap();
+    let stream = socket.connect(node.address).await.unwrap().compat();
+    let mut handshake = soketto::handshake::Client::new(stream, "test", "/");
+    handshake.handshake().await.unwrap();
+    let (mut sender, mut receiver) = handshake.into_builder().finish();
+    for id in 0..16 {
+        let request = json!({ "jsonrpc": "2.0", "id": id, "method": SubscribeDeposits::NAME });
+        sender.send_text(request.to_string()).await.unwrap();
+    }
+    sender.flush().await.unwrap();
+
+    let count_scans = || node.counters.receipt_scans.load(Ordering::Relaxed);
+    let mut scan_count = 0;
+    while scan_count == 0 || scan_count != count_scans() {
+        scan_count = count_scans();
+        sleep(Duration::from_millis(200)).await;
+    }
+    assert!(scan_count < 16 * 40 * 3 / 4, "the node read {scan_count} pages ahead");
+    node.client.get_status().await.unwrap();
+
+    let mut received = std::collections::HashMap::<u64, Vec<Receipt>>::new();
+    while received.values().map(Vec::len).sum::<usize>() < 16 * expected.len() {
+        let mut bytes = Vec::new();
+        timeout(TIMEOUT, receiver.receive_data(&mut bytes)).await.unwrap().unwrap();
+        let mut parameters = serde_json::from_slice::<Value>(&bytes).unwrap()["params"].take();
+        if let Some(id) = parameters["subscription"].as_u64() {
+            let page = serde_json::from_value(parameters["result"].take()).unwrap();
+            received.entry(id).or_default().extend(list_receipts(&page));
+        }
+    }
+    assert!(received.values().all(|receipts| *receipts == expected));
 }

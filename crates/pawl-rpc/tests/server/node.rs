@@ -22,7 +22,13 @@ pub const TERM_LENGTH: u64 = 4;
 const NOW: Duration = Duration::ZERO;
 const PEER: ConnectionId = ConnectionId(1);
 
-struct CountingStore(Box<dyn Store>, Arc<AtomicUsize>);
+#[derive(Default)]
+pub struct StoreCounters {
+    pub syncs: AtomicUsize,
+    pub receipt_scans: AtomicUsize,
+}
+
+struct CountingStore(Box<dyn Store>, Arc<StoreCounters>);
 
 impl Store for CountingStore {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
@@ -30,6 +36,7 @@ impl Store for CountingStore {
     }
 
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
+        self.1.receipt_scans.fetch_add(usize::from(table == Table::Receipts), Ordering::Relaxed);
         self.0.scan(table, start, limit)
     }
 
@@ -38,7 +45,7 @@ impl Store for CountingStore {
     }
 
     fn sync(&self) -> StoreResult<()> {
-        self.1.fetch_add(1, Ordering::Relaxed);
+        self.1.syncs.fetch_add(1, Ordering::Relaxed);
         self.0.sync()
     }
 }
@@ -47,7 +54,7 @@ pub struct TestNode {
     pub client: Client,
     pub address: SocketAddr,
     pub chain_id: Hash,
-    pub sync_count: Arc<AtomicUsize>,
+    pub counters: Arc<StoreCounters>,
     engine: Arc<Mutex<Engine>>,
     has_outputs: Arc<Notify>,
     _event_loop: JoinSet<()>,
@@ -94,9 +101,9 @@ impl TestNode {
             accounts: vec![GenesisAccount { address: owner, balance: Amount(1 << 60) }],
             stakes: vec![GenesisStake { owner, amount: Amount(1_000_000), registration }],
         };
-        let (listen_address, sync_count) =
-            (([127, 0, 0, 1], 0).into(), Arc::<AtomicUsize>::default());
-        let store = Arc::new(CountingStore(store, sync_count.clone()));
+        let (listen_address, counters) =
+            (([127, 0, 0, 1], 0).into(), Arc::<StoreCounters>::default());
+        let store = Arc::new(CountingStore(store, counters.clone()));
         let resources = Resources { store, scheme: Arc::new(Bls::default()), signer: None };
         let config = EngineConfig::new(NodeId([0; 32]), listen_address, [0; 32]);
         let engine = Arc::new(Mutex::new(Engine::open(config, &genesis, resources, NOW).unwrap()));
@@ -107,7 +114,7 @@ impl TestNode {
         event_loop.spawn(run_event_loop(server, engine.clone(), has_outputs.clone()));
         let client = Client::new(&format!("http://{address}")).unwrap();
         let chain_id = genesis.compute_chain_id();
-        Self { client, address, chain_id, sync_count, engine, has_outputs, _event_loop: event_loop }
+        Self { client, address, chain_id, counters, engine, has_outputs, _event_loop: event_loop }
     }
 
     fn handle_input(&self, input: Input) {

@@ -120,9 +120,9 @@ async fn a_batch_of_sends_shares_one_sync() {
     let create_send = |nonce| {
         create_call("pawl_sendTransaction", json!({ "transaction": encode_transfer(&node, nonce) }))
     };
-    let sync_count = node.sync_count.load(Ordering::Relaxed);
+    let sync_count = node.counters.syncs.load(Ordering::Relaxed);
     let responses = post_json(&node, (0..500).map(create_send).collect()).await;
-    assert_eq!(node.sync_count.load(Ordering::Relaxed), sync_count + 1);
+    assert_eq!(node.counters.syncs.load(Ordering::Relaxed), sync_count + 1);
     for nonce in 0..500 {
         let hash = node.create_transfer(nonce, 1).get_hash();
         assert_eq!(responses[nonce as usize]["result"]["transaction_hash"], json!(hash));
