@@ -9,6 +9,8 @@ use pawl_history::Percentiles;
 use pawl_sim::{Attack, Outcome};
 use rayon::prelude::*;
 
+const DELAY: Duration = Duration::from_secs(180);
+
 fn main() -> Result<ExitCode, Box<dyn Error>> {
     let hash_share = env::args().nth(1).map_or(Ok(0.7), |text| text.parse())?;
     let seed_count = env::args().nth(2).map_or(Ok(4), |text| text.parse())?;
@@ -22,6 +24,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             strategy: strategy.clone(),
             hash_share,
             has_malicious_seats,
+            delay: DELAY,
             duration,
             seed,
         };
@@ -35,7 +38,8 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     println!("|---|---|---|---|---|---|---|---|");
     let mut exit_code = ExitCode::SUCCESS;
     for (((name, _), has_malicious_seats), outcomes) in cases.iter().zip(&results) {
-        let waits = Vec::from_iter(outcomes.iter().flat_map(Attack::iter_waits));
+        let waits =
+            Vec::from_iter(outcomes.iter().flat_map(|outcome| Attack::iter_waits(outcome, DELAY)));
         let (count, final_count) =
             (waits.len(), waits.iter().filter(|wait| wait.is_finite()).count());
         let Percentiles { p50, p99, max } = Percentiles::from_samples(waits);

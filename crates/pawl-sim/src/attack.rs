@@ -11,7 +11,7 @@ const HONEST_STAKES: [u64; 6] = [33, 33, 33, 34, 34, 34];
 const COLLUDING_STAKES: [u64; 3] = [33; 3];
 const TOTAL_BLOCK_RATE: f64 = 2.0;
 
-/// Nine signers and one malicious miner, with the default delay and grace.
+/// Nine signers and one malicious miner.
 #[derive(Clone, Debug)]
 pub struct Attack {
     pub strategy: Strategy,
@@ -19,14 +19,14 @@ pub struct Attack {
     pub hash_share: f64,
     /// Whether 99 seats send false reports and propose useless requirements.
     pub has_malicious_seats: bool,
+    /// The confirmation delay. The grace and the epoch limit scale with it, to the defaults at 180 s.
+    pub delay: Duration,
     /// For how long deposits are sent. The attack continues until all are final.
     pub duration: Duration,
     pub seed: u64,
 }
 
 impl Attack {
-    pub const DELAY: Duration = Duration::from_secs(180);
-
     pub fn run_simulation(&self) -> Outcome {
         let honest_rate = TOTAL_BLOCK_RATE * (1.0 - self.hash_share) / HONEST_STAKES.len() as f64;
         let behaviors = vec![Behavior::UselessRequirement, Behavior::FalseReports];
@@ -41,7 +41,7 @@ impl Attack {
             ..MinerConfig::new(self.strategy.clone())
         };
 
-        let mut config = Config::with_equal_signers(1, Self::DELAY);
+        let mut config = Config::with_equal_signers(1, self.delay);
         config.nodes =
             Vec::from(HONEST_STAKES.map(|stake| NodeConfig::create_signer(stake, honest_rate)));
         config.nodes.extend(COLLUDING_STAKES.map(create_colluder));
@@ -51,8 +51,9 @@ impl Attack {
         config.seed = self.seed;
         // Without a handoff, the colluders keep exactly 99 seats.
         config.parameters.term_length = 1_000_000;
+        config.parameters.max_epoch_blocks = (2048 * self.delay.as_secs() / 180) as u32;
         config.traffic.deposits_per_second = 0.5;
-        config.heal_timeout = 20 * Self::DELAY;
+        config.heal_timeout = 20 * self.delay;
 
         let mut simulation = Simulation::new(config);
         simulation.run_for(self.duration);
@@ -60,9 +61,9 @@ impl Attack {
     }
 
     /// Yields each deposit's time from submission to credit, in delays; infinite without a credit.
-    pub fn iter_waits(outcome: &Outcome) -> impl Iterator<Item = f64> {
+    pub fn iter_waits(outcome: &Outcome, delay: Duration) -> impl Iterator<Item = f64> {
         let waits = outcome.report.excess_waits.iter();
-        waits.map(|(_, excess_wait)| 1.0 + excess_wait / Self::DELAY.as_secs_f64())
+        waits.map(move |(_, excess_wait)| 1.0 + excess_wait / delay.as_secs_f64())
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 pub use config::{Behavior, SignerConfig};
-use pawl_certificate::{Hash, PublicKey, SignatureScheme, hash_value};
+use pawl_certificate::{Hash, PublicKey, hash_value};
 use pawl_chain::Genesis;
 use pawl_engine::{
     ConnectionId, Engine, EngineError, Input, MAX_FRAME_MESSAGES, Message, Output, Protocol,
@@ -56,7 +56,6 @@ impl MaliciousSigner {
         genesis: &Genesis,
         config: SignerConfig,
         key: Arc<dyn SecretKey>,
-        _scheme: Arc<dyn SignatureScheme>,
         setup: Setup,
     ) -> Self {
         Self {

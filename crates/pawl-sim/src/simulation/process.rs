@@ -60,9 +60,7 @@ impl Simulation {
             }
             Role::MaliciousSigner(attack) if self.budget.may_misbehave(node) => {
                 let key = machine.key.clone().expect("a malicious signer needs has_key");
-                let scheme = self.scheme.clone();
-                let signer =
-                    MaliciousSigner::new(engine, &self.genesis, attack, key, scheme, setup);
+                let signer = MaliciousSigner::new(engine, &self.genesis, attack, key, setup);
                 Process::Signer(Box::new(signer))
             }
             _ => Process::Honest(Box::new(engine)),

@@ -1,13 +1,13 @@
 //! The honest or malicious state machine of a node, and the changes that the plan makes to it.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
 use pawl_adversary::{
     Adversary, ForkPoint, MaliciousMiner, MaliciousSigner, MinerConfig, Report, Setup,
     SignerConfig, Strategy,
 };
-use pawl_certificate::{Bls, hash_value};
+use pawl_certificate::hash_value;
 use pawl_chain::Transaction;
 use pawl_engine::{Engine, Protocol};
 use pawl_node::StartContext;
@@ -113,10 +113,9 @@ impl Builder<'_> {
                 let Range { start, end } = self.get_monotonic_interval(fault);
                 let config = SignerConfig { start, end: Some(end), behaviors: behaviors.clone() };
                 let key = self.context.key.clone().context("a misbehaving node needs a key")?;
-                let (scheme, setup) =
-                    (Arc::new(Bls::default()), self.create_setup(self.node_index));
+                let setup = self.create_setup(self.node_index);
                 let genesis = self.context.genesis;
-                let signer = MaliciousSigner::new(engine, genesis, config, key, scheme, setup);
+                let signer = MaliciousSigner::new(engine, genesis, config, key, setup);
                 Participant::Signer(Box::new(signer))
             }
             _ => {
