@@ -161,7 +161,7 @@ fn unknown_invalid_or_early_proposal_is_never_prepared() {
         |checkpoint| checkpoint.receipts_root = Hash::ZERO,
         |checkpoint| checkpoint.block_count += 1,
         |checkpoint| checkpoint.next_committee_hash = Hash::ZERO,
-        |checkpoint| checkpoint.seed = Hash::ZERO,
+        |checkpoint| checkpoint.seed = checkpoint.parent_hash,
         |checkpoint| checkpoint.round += 1,
         |checkpoint| checkpoint.required_block = Some(create_block(0, 3999).hash),
         |checkpoint| checkpoint.required_block = Some(create_block(UNKNOWN_BRANCH, 1).hash),
@@ -286,6 +286,21 @@ fn requirement_opens_repeats_and_closes() {
         let expected = (checkpoint.pivot_height < 20).then(|| create_block(0, 20).hash);
         assert_eq!(checkpoint.required_block, expected);
     }
+}
+
+#[test]
+fn requirement_opens_on_a_repeated_pivot_if_no_block_becomes_eligible() {
+    let mut network = Network::with_equal_seats(4, 1);
+    network.nodes.iter_mut().for_each(|node| node.chain.eligible_times[5..].fill(to_seconds(1000)));
+    network.run_for(to_seconds(20));
+    let height = network.get_height();
+    network.nodes.iter_mut().for_each(|node| node.chain.overdue_height = Some(20));
+    network.stop_nodes([network.signers.get_proposer(height + 1, 0)]);
+    network.run_for(to_seconds(60));
+    assert_eq!(network.get_height(), height + 1);
+    let checkpoint = &network.certificates[height as usize].checkpoint;
+    assert_eq!((checkpoint.pivot_height, checkpoint.block_count), (5, 0));
+    assert_eq!(checkpoint.required_block, Some(create_block(0, 20).hash));
 }
 
 #[test]

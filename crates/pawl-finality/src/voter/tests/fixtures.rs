@@ -21,7 +21,8 @@ use crate::{
     voter::*,
 };
 
-pub const CHAIN_ID: Hash = Hash([7; 32]);
+/// The hash of the toy chain's block at height 0.
+pub const CHAIN_ID: Hash = Hash::ZERO;
 
 pub const fn to_millis(count: u64) -> Duration {
     Duration::from_millis(count)

@@ -44,12 +44,11 @@ impl ToyChain {
         self.eligible_times.partition_point(|time| *time <= self.now)
     }
 
-    /// Panics like a real chain fails, if the voter breaks a precondition of [`WorkChain`].
-    fn parse_live_block(&self, hash: &Hash) -> (u8, u64) {
-        assert!(
-            matches!(self.get_block_state(hash), Ok(BlockState::Live { .. })),
-            "{hash} is not live"
-        );
+    /// Panics unless `hash` is live or the checkpoint's pivot, as [`WorkChain`] requires.
+    fn parse_pivot(&self, hash: &Hash) -> (u8, u64) {
+        let is_live = matches!(self.get_block_state(hash), Ok(BlockState::Live { .. }));
+        let is_checkpoint = self.get_block(self.branch, self.final_height).hash == *hash;
+        assert!(is_live || is_checkpoint, "{hash} is not live");
         parse_block(hash)
     }
 }
@@ -82,28 +81,28 @@ impl WorkChain for ToyChain {
     }
 
     fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>> {
-        let (branch, own_height) = self.parse_live_block(hash);
+        let (branch, own_height) = self.parse_pivot(hash);
         Ok((height <= own_height).then(|| self.get_block(branch, height).hash))
     }
 
     fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>> {
-        let (branch, height) = self.parse_live_block(hash);
+        let (branch, height) = self.parse_pivot(hash);
         let max_height = self.max_block_count.map_or(height, |count| self.final_height + count);
         Ok(Some(self.get_block(branch, height.min(max_height))))
     }
 
     fn execute(&mut self, pivot: &Hash) -> StoreResult<Execution> {
-        let block_count = (self.parse_live_block(pivot).1 - self.final_height) as u32;
+        let block_count = (self.parse_pivot(pivot).1 - self.final_height) as u32;
         Ok(Execution { block_count, receipt_count: 1, receipts_root: hash_value("toy", pivot) })
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
         assert_ne!(self.get_block_state(hash)?, BlockState::Missing);
-        Ok(parse_block(hash).1 <= self.parse_live_block(pivot).1)
+        Ok(parse_block(hash).1 <= self.parse_pivot(pivot).1)
     }
 
     fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>> {
-        let height = self.overdue_height.filter(|height| *height > self.parse_live_block(pivot).1);
+        let height = self.overdue_height.filter(|height| *height > self.parse_pivot(pivot).1);
         Ok(height.map(|height| create_block(0, height).hash))
     }
 
