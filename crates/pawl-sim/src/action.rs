@@ -92,6 +92,8 @@ pub struct DiskFault {
     /// How many occurrences of `trigger` pass before the one at which the fault strikes.
     pub skip_count: u32,
     pub downtime: Duration,
+    /// Whether every node with a key loses power at the same instant.
+    pub is_widespread: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

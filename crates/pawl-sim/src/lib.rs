@@ -29,6 +29,7 @@ mod outcome;
 mod queue;
 mod recorder;
 mod scenario;
+mod shared_bls;
 mod simulation;
 mod vote_loss;
 

@@ -65,11 +65,19 @@ impl Generator {
         // The inclusion rule moves half of `max_epoch_blocks` per delay. Where that is less than
         // the blocks mined per delay, as it is not with the defaults, the attack must end.
         let parameters = &self.config.parameters;
-        let cycle = parameters.get_confirmation_delay() + parameters.get_inclusion_grace();
+        let delay = parameters.get_confirmation_delay();
+        let cycle = delay + parameters.get_inclusion_grace();
         let has_capacity =
             f64::from(parameters.max_epoch_blocks) >= 4.0 * self.block_rate * cycle.as_secs_f64();
         let start = self.draw_time() / 2;
         let end = (!has_capacity || self.draw_bool(0.5)).then(|| start + self.draw_time() / 2);
+        if end.is_none() {
+            // A censored block stays alive only if another honest block follows within the delay.
+            let honest_rate = self.block_rate * (1.0 - share);
+            let survival_probability = (honest_rate * delay.as_secs_f64()).min(1.0);
+            self.config.heal_timeout +=
+                Duration::from_secs_f64(10.0 / honest_rate / survival_probability);
+        }
         let attack = MinerConfig {
             start,
             end,
@@ -115,6 +123,8 @@ impl Generator {
             repeats: self.draw_bool(0.8),
             ..Default::default()
         };
+        // Premined blocks cost no work, so repeating them would exceed every share of the hash rate.
+        fork.repeats &= fork.premined_block_count == 0;
         let sample: f64 = self.rng.random();
         (fork.sends_dead_headers, fork.hides_certificates) = (sample < 0.5, sample < 0.25);
         fork

@@ -23,6 +23,7 @@ const EPISODES: &[fn(&mut Generator, Duration)] = &[
     Generator::add_disk_faults,
     Generator::add_outage,
     Generator::add_vote_loss,
+    Generator::add_outage_at_step,
 ];
 
 impl Generator {
@@ -157,11 +158,34 @@ impl Generator {
                 (Error, GuardSave),
             ]);
             let skip_count = self.draw_magnitude(1.0..20.0) as u32 - 1;
-            let fault =
-                DiskFault { kind, trigger, skip_count, downtime: self.draw_duration(0.01..5.0) };
+            let fault = DiskFault {
+                kind,
+                trigger,
+                skip_count,
+                downtime: self.draw_duration(0.01..5.0),
+                is_widespread: false,
+            };
             self.add_action(time, Action::ArmDiskFault { node, fault });
             time += self.draw_duration(0.5..15.0);
         }
+    }
+
+    /// Cuts the power of all signers in the middle of agreement, which random times rarely hit.
+    fn add_outage_at_step(&mut self, start: Duration) {
+        let fault = DiskFault {
+            kind: DiskFaultKind::PowerLoss,
+            trigger: self.draw_item(&[
+                Trigger::Signature,
+                Trigger::Signature,
+                Trigger::GuardSave,
+                Trigger::FinalityReport,
+            ]),
+            skip_count: self.rng.random_range(0..8),
+            downtime: self.draw_duration(0.01..5.0),
+            is_widespread: true,
+        };
+        let node = self.draw_victim();
+        self.add_action(start, Action::ArmDiskFault { node, fault });
     }
 
     /// Stops all nodes, or half of them, at one instant.

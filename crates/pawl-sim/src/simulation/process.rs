@@ -135,6 +135,15 @@ impl Simulation {
         let is_power_loss = fault.kind == DiskFaultKind::PowerLoss || self.rng.random();
         self.stop_process(node, is_power_loss);
         self.schedule_action(self.now + fault.downtime, Action::start_intact(node));
+        if fault.is_widespread {
+            self.outcome.faults.increment("all_signers_crash_at_once");
+            for node in 0..self.nodes.len() {
+                if self.nodes[node].key.is_some() && self.nodes[node].process.is_some() {
+                    self.schedule_action(self.now, Action::CutPower { node });
+                    self.schedule_action(self.now + fault.downtime, Action::start_intact(node));
+                }
+            }
+        }
     }
 
     /// Calls the process with its clock's reading and performs the outputs. `None` if the process is

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pawl_adversary::{FakeScheme, FakeSecretKey};
-use pawl_certificate::{Amount, Bls, FORMAT_VERSION, SignatureScheme, hash_value};
+use pawl_certificate::{Amount, FORMAT_VERSION, SignatureScheme, hash_value};
 use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake};
 use pawl_engine::NodeId;
 use pawl_history::{Id, RunHeader};
@@ -19,6 +19,7 @@ use crate::{
     node::{Clock, Node},
     queue::Queue,
     recorder::{Recorder, to_id},
+    shared_bls::SharedBls,
 };
 
 const ACCOUNT_BALANCE: Amount = Amount(1_000_000_000_000);
@@ -110,7 +111,7 @@ impl Simulation {
         genesis.validate().expect("the configuration must give a valid genesis");
         let scheme: Arc<dyn SignatureScheme> = match config.signatures {
             Signatures::Fake => Arc::new(FakeScheme),
-            Signatures::Bls => Arc::new(Bls::default()),
+            Signatures::Bls => Arc::new(SharedBls::default()),
         };
         let mut simulation = Self {
             chain_id: genesis.compute_chain_id(),
