@@ -1,0 +1,182 @@
+//! Malicious miners and signers against production engines. Each test first proves its attack.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use pawl_adversary::{
+    Activity, Behavior, ForkPoint, MinerConfig, PrivateForkConfig, Release, ReleaseTrigger,
+    SignerConfig, Strategy,
+};
+use pawl_history::Percentiles;
+use pawl_sim::{Action, Attack, Config, NodeConfig, Outcome, Role, Simulation};
+use rayon::prelude::*;
+
+const SIGNER_COUNT: usize = 4;
+const FORK_DELAY: Duration = Duration::from_secs(30);
+
+fn assert_no_failure(outcome: &Outcome, name: &str) {
+    assert_eq!(outcome.list_failures(), Vec::<String>::new(), "{name}");
+}
+
+fn iter_activities(outcome: &Outcome) -> impl Iterator<Item = &Activity> {
+    outcome.adversary_reports.iter().map(|(_, report)| &report.activity)
+}
+
+#[test]
+fn every_deposit_becomes_final_under_each_censoring_miner() {
+    let strategies = Strategy::list_censoring();
+    let cases = Vec::from_iter(strategies.iter().flat_map(|each| [(each, false), (each, true)]));
+    cases.into_par_iter().for_each(|((name, strategy), has_malicious_seats)| {
+        // The censor's bound holds for the default delay, of which a lucky honest lead is a small part.
+        let (delay_seconds, delay_count, max_wait) =
+            if *strategy == Strategy::Censor { (180, 3, 2.5) } else { (40, 6, 3.5) };
+        let delay = Duration::from_secs(delay_seconds);
+        let (strategy, duration) = (strategy.clone(), delay_count * delay);
+        let attack =
+            Attack { strategy, hash_share: 0.7, has_malicious_seats, delay, duration, seed: 0 };
+        let outcome = attack.run_simulation();
+        assert_no_failure(&outcome, name);
+        let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
+        assert!(wait > 1.8, "{name} delayed no deposit: {wait} delays");
+        assert!(wait <= max_wait, "{name} delayed a deposit by {wait} delays");
+    });
+}
+
+/// Returns four signers with 30% of the hash rate, and a 70% pool that starts its fork at 40 s.
+fn create_fork_config(fork: PrivateForkConfig) -> Config {
+    let mut config = Config::with_equal_signers(SIGNER_COUNT, FORK_DELAY);
+    config.nodes.iter_mut().for_each(|node| node.block_rate *= 0.3);
+    let start = Duration::from_secs(40);
+    let miner = MinerConfig { start, ..MinerConfig::new(Strategy::PrivateFork(fork)) };
+    config.nodes.push(NodeConfig::create_malicious_miner(miner, 1.4));
+    config
+}
+
+/// Returns the outcome with its only release, which is heavier than the public chain.
+fn run_fork(fork: PrivateForkConfig) -> (Outcome, Release) {
+    let mut simulation = Simulation::new(create_fork_config(fork));
+    simulation.run_for(Duration::from_secs(130));
+    let outcome = simulation.finish();
+    assert_no_failure(&outcome, "private fork");
+    let [release] = Vec::from_iter(outcome.iter_releases().cloned()).try_into().unwrap();
+    assert!(release.fork_weight > release.rival_weight && release.peer_count > 0, "{release:?}");
+    (outcome, release)
+}
+
+fn count_double_spends(outcome: &Outcome) -> u64 {
+    iter_activities(outcome).filter(|each| matches!(each, Activity::DoubleSpent(_))).count() as u64
+}
+
+#[test]
+fn heavier_fork_below_the_checkpoint_is_refused_without_a_body() {
+    for (premined_block_count, sends_dead_headers) in [(0, false), (0, true), (20_000, true)] {
+        let (outcome, release) = run_fork(PrivateForkConfig {
+            release: ReleaseTrigger::Depth(30),
+            premined_block_count,
+            filler_transaction_count: 2,
+            double_spend_accounts: vec![0, 1],
+            backdate: Duration::from_secs(3600),
+            replay_count: 3,
+            replay_interval: Duration::from_secs(2),
+            sends_dead_headers,
+            ..PrivateForkConfig::default()
+        });
+        assert!(release.fork_point.height < release.finalized_height && release.rival_depth >= 30);
+        assert!(count_double_spends(&outcome) > 0);
+        let count_activities =
+            |filter: fn(&&Activity) -> bool| iter_activities(&outcome).filter(filter).count();
+        assert_eq!(count_activities(|each| matches!(each, Activity::Replayed { .. })), 3);
+        assert_eq!(count_activities(|each| matches!(each, Activity::DeadBodiesServed { .. })), 0);
+        assert!(outcome.report.compute_excess_wait(..).max < 15.0);
+    }
+}
+
+#[test]
+fn heavier_fork_above_the_checkpoint_wins_and_opens_no_requirement() {
+    let mut simulation = Simulation::new(create_fork_config(PrivateForkConfig {
+        release: ReleaseTrigger::After(Duration::from_secs(25)),
+        double_spend_accounts: vec![0, 1],
+        ..PrivateForkConfig::default()
+    }));
+    simulation.run_for(Duration::from_secs(130));
+    let release = simulation.get_outcome().iter_releases().next().unwrap().clone();
+    assert!(release.is_live && release.displaced_depth >= 8, "{release:?}");
+    let engine = simulation.get_engine(0).unwrap();
+    assert!(engine.get_dag().get_checkpoint().height >= release.tip.height);
+    assert_eq!(engine.get_dag().get_pivot_hash(release.tip.height), Ok(Some(release.tip.hash)));
+    let certificates = engine.get_certificates().scan_certificates(1, usize::MAX).unwrap();
+    assert!(certificates.iter().all(|each| each.checkpoint.required_block.is_none()));
+
+    let outcome = simulation.finish();
+    assert_no_failure(&outcome, "shallow fork");
+    assert!(count_double_spends(&outcome) > 0);
+}
+
+#[test]
+fn fork_that_races_the_certificate_of_its_rival_reverts_nothing() {
+    for (release, is_live) in
+        [(ReleaseTrigger::RivalEligible, true), (ReleaseTrigger::RivalCertified, false)]
+    {
+        let (_, release) = run_fork(PrivateForkConfig { release, ..PrivateForkConfig::default() });
+        assert_eq!(release.is_live, is_live);
+    }
+}
+
+#[test]
+fn stake_that_exists_only_on_a_refused_fork_never_gets_a_seat() {
+    let fork = PrivateForkConfig {
+        fork_point: ForkPoint::BelowTip(2),
+        release: ReleaseTrigger::RivalCertified,
+        ..PrivateForkConfig::default()
+    };
+    let mut config = create_fork_config(fork);
+    config.parameters.term_length = 6;
+    config.nodes.extend([NodeConfig::create_signer(0, 0.0), NodeConfig::create_signer(0, 0.0)]);
+    let (private_staker, public_staker) = (SIGNER_COUNT + 1, SIGNER_COUNT + 2);
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(42));
+    for (node, private_miner) in [(private_staker, Some(SIGNER_COUNT)), (public_staker, None)] {
+        simulation.apply_action(Action::LockStake { node, stake: 100, private_miner });
+    }
+    simulation.run_for(Duration::from_secs(120));
+    assert_eq!(simulation.get_outcome().iter_releases().count(), 1);
+    let keys = [private_staker, public_staker].map(|node| simulation.get_public_key(node).unwrap());
+    let chain = simulation.get_engine(0).unwrap().get_certificates();
+    let was_seated = |key| {
+        (1..=chain.get_newest().height)
+            .any(|height| chain.get_committee(height).unwrap().unwrap().find_member(&key).is_some())
+    };
+    assert_eq!(keys.map(was_seated), [false, true]);
+    assert_no_failure(&simulation.finish(), "stake on a fork");
+}
+
+#[test]
+fn finality_continues_under_each_behavior_of_99_seats_within_its_interval() {
+    let single_behaviors = Behavior::ALL.iter().map(|&behavior| vec![behavior]);
+    let cases = Vec::from_iter(single_behaviors.chain([Behavior::ALL.to_vec()]));
+    cases.into_par_iter().for_each(|behaviors| {
+        let (start, end) = (Duration::from_secs(8), Duration::from_secs(50));
+        let role = Role::MaliciousSigner(SignerConfig {
+            start,
+            end: Some(end),
+            behaviors: behaviors.clone(),
+        });
+        let mut config = Config::with_equal_signers(1, Duration::from_secs(3));
+        config.nodes = vec![NodeConfig::create_signer(67, 0.6); 3];
+        config.nodes.extend(vec![NodeConfig { role, ..NodeConfig::create_signer(33, 0.0) }; 3]);
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(Duration::from_secs(60));
+        let (outcome, name) = (simulation.finish(), format!("{behaviors:?}"));
+        assert_no_failure(&outcome, &name);
+
+        let mut observed = BTreeSet::new();
+        for (_, report) in &outcome.adversary_reports {
+            assert!((start..end).contains(&report.time), "{name}: {report:?}");
+            if let Activity::Misbehaved { behavior, .. } = report.activity {
+                observed.insert(behavior);
+            }
+        }
+        assert!(observed.len() >= behaviors.len().min(5), "{name} showed only {observed:?}");
+        let wait = outcome.report.compute_excess_wait(..).max;
+        assert!(wait < 15.0, "{name} delayed a deposit by {wait} s");
+    });
+}
