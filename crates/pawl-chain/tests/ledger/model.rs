@@ -16,6 +16,8 @@ use crate::node::*;
 
 const KEY_COUNT: u8 = 3;
 const STEP_COUNT: usize = 150;
+/// Seeds that have found a bug.
+const REGRESSION_SEEDS: [u64; 1] = [205];
 
 #[derive(Clone, Default)]
 struct Model {
@@ -336,7 +338,7 @@ impl Run {
 /// `PAWL_LEDGER_SEEDS` sets the number of seeds.
 fn run_seeds(limits: LedgerLimits) {
     let seed_count = std::env::var("PAWL_LEDGER_SEEDS").map_or(16, |text| text.parse().unwrap());
-    for seed in 0..seed_count {
+    for seed in (0..seed_count).chain(REGRESSION_SEEDS) {
         println!("seed {seed}");
         let mut run = Run {
             node: Node::new(limits),
