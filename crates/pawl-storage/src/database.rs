@@ -2,15 +2,12 @@
 
 use std::{
     fs::File,
-    io::{self, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
 };
 
 use rusqlite::Connection;
 
 use crate::sync_directory;
-
-const WAL_GROWTH_BYTES: u64 = 256 << 10;
 
 pub(crate) type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
@@ -49,18 +46,13 @@ impl Wal {
     /// Syncs the log. A killed process can leave commits that are readable but not durable, and
     /// nothing may be derived from those.
     pub fn open(directory: &Path, database_path: &Path) -> Result<Self> {
-        let wal = Self(File::options().write(true).open(get_wal_path(database_path))?);
-        wal.0.sync_data()?;
+        let wal = Self(File::open(get_wal_path(database_path))?);
+        wal.sync_commits()?;
         sync_directory(directory)?;
         Ok(wal)
     }
 
-    /// Must be called between transactions. Pads the file with zeros, which SQLite reads as the end
-    /// of the log, so that most syncs overwrite allocated blocks and write no file metadata.
-    pub fn sync_commits(&mut self) -> Result<()> {
-        let length = self.0.seek(SeekFrom::End(0))?;
-        let padding_length = length.next_multiple_of(WAL_GROWTH_BYTES) - length;
-        io::copy(&mut io::repeat(0).take(padding_length), &mut self.0)?;
+    pub fn sync_commits(&self) -> Result<()> {
         Ok(self.0.sync_data()?)
     }
 }

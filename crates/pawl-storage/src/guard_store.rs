@@ -117,7 +117,7 @@ impl SqliteGuardStore {
     }
 
     fn replace_record(&mut self, record: &[u8]) -> Result<()> {
-        let Some((connection, wal)) = &mut self.database else {
+        let Some((connection, wal)) = &self.database else {
             return self.create_database(record);
         };
         self.sequence += 1;
