@@ -7,7 +7,7 @@ use pawl_adversary::{
     SignerConfig, Strategy,
 };
 use pawl_history::Percentiles;
-use pawl_sim::{Action, Attack, Config, NodeConfig, Outcome, Role, Simulation};
+use pawl_sim::{Action, Attack, Config, NodeConfig, Outcome, Partition, Role, Simulation};
 use rayon::prelude::*;
 
 const SIGNER_COUNT: usize = 4;
@@ -119,6 +119,34 @@ fn fork_that_races_the_certificate_of_its_rival_reverts_nothing() {
         let (_, release) = run_fork(PrivateForkConfig { release, ..PrivateForkConfig::default() });
         assert_eq!(release.is_live, is_live);
     }
+}
+
+#[test]
+fn restored_node_that_meets_only_the_attacker_follows_the_fork_and_then_drops_it() {
+    let mut config = create_fork_config(PrivateForkConfig {
+        release: ReleaseTrigger::Depth(30),
+        hides_certificates: true,
+        ..PrivateForkConfig::default()
+    });
+    config.nodes.push(NodeConfig::create_observer());
+    let (attacker, victim) = (SIGNER_COUNT, SIGNER_COUNT + 1);
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(35));
+    simulation.apply_action(Action::Kill { node: victim });
+    simulation.run_for(Duration::from_secs(95));
+    let tip = simulation.get_outcome().iter_releases().next().unwrap().tip;
+
+    let partition = Partition::isolate_group(victim + 1, &[attacker, victim]);
+    simulation.apply_action(Action::SetPartition(Some(partition)));
+    simulation.apply_action(Action::start_intact(victim));
+    let is_on_fork = |simulation: &mut Simulation| {
+        simulation.get_engine(victim).unwrap().get_dag().get_pivot_hash(tip.height)
+            == Ok(Some(tip.hash))
+    };
+    assert!(simulation.wait_until(Duration::from_secs(120), is_on_fork));
+    simulation.apply_action(Action::Heal);
+    assert!(simulation.wait_until(Duration::from_secs(120), |simulation| !is_on_fork(simulation)));
+    assert_no_failure(&simulation.finish(), "restored node");
 }
 
 #[test]

@@ -1,0 +1,92 @@
+# The inclusion rule
+
+Problem: a majority miner can keep every deposit from becoming final without breaking P1 to P5. The target is 5 delays at p99 against a 70% miner.
+
+## The starting design missed the target
+
+It named a required block and let weight choose among the *entry blocks* that include it. It held against the five modeled strategies, though `withhold` reached 4.9
+delays. Two new miners beat it:
+
+- **`stall`, 6.5 delays (9.8 at 90%).** Displacing a block just before it is eligible costs one delay of honest work the first time, two the second, and so on, so 70%
+  pays for three in a row. A requirement needs a checkpoint, which needs an eligible block: three restarts. Entry blocks compete by weight: three more.
+  The model's `restart` missed this because it let the honest blocks on its last fork become final.
+- **`flood`, 5.5 delays.** A live block references a reusable dead fork of 2,046 blocks. Honest blocks reference that block, so their epochs are full, no later honest block can
+  reference them, and they die after 180 s, before they are overdue.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse a proposal without a requirement in the first rounds | Not built. It stops only a malicious proposer's omission, and neither of the two stalls. |
+| Favor the incumbent fork by its pivot time | Not built. Any local threshold lets a timed release split the honest nodes, and on paper each split costs the attacker what a restart costs now. |
+| Choose the entry block with the lowest hash | Not built. The attacker withholds many and releases them in descending order. |
+| Route the pivot chain through the required block | Removes the second stall, and the entry-block code. The first stall remains: 4 delays at 70%, as for `restart`. |
+| Also let a checkpoint repeat its pivot to open the requirement | **Chosen.** The committee no longer needs the miner's consent, so the wait barely depends on the hash share. |
+
+The last two were measured only together. Details:
+
+- The score is a sum of ages, not "covers the oldest", because a flood of older leaves would spend a requirement on one leaf. A block's past is the union of its ancestors' epochs, so one
+  traversal scores all candidates, and the half-epoch limit that `flood` exploited is gone.
+- Pivot times are added so that a malicious proposer cannot force a one-block fork that merely references the tip. My first version counted displaced branches too; by arithmetic
+  that could have reverted a fork that had legitimately won.
+- My first version also made a block overdue at 210 s in all cases, so every reorg deeper than the grace would have opened a requirement, often with a repeated pivot. A block
+  in the past of the tip now gets a second delay. That costs one delay against `merging_restart`, which I wrote to exploit it, and keeps the pivot increasing in ordinary operation.
+- Miners keep blocks that were dead on arrival to a quarter of an epoch, which defeats `flood`.
+
+## Measurements
+
+Measured in the simulator: production engines, 9 signers with 300 seats and one miner, 180 s delay, 30 s grace, 2 blocks/s, 40 ms links,
+0.5 deposits/s. A wait runs from submission to verified credit, in delays. The malicious seats send false reports and propose useless
+requirements. Each row is 2 seeds of 3,600 s (`flood`: 1 seed of 1,200 s); no checker reported a violation. The current rule was measured at commit eb91602,
+and the starting design's entry blocks at dd998e5.
+
+    cargo run --release -p pawl-sim --example attack_figures -- 0.7 2 3600 STRATEGY
+
+With 70% of the hash rate:
+
+| Miner | Malicious seats | Deposits final | p50 | p99 | Max | Entry blocks: p50 | p99 | Max |
+|---|---|---|---|---|---|---|---|---|
+| `censor` | 0 | 3635 of 3635 | 1.59 | 2.16 | 2.24 | 1.63 | 2.21 | 2.27 |
+| `censor` | 99 | 3635 of 3635 | 1.59 | 2.16 | 2.21 | 1.63 | 2.20 | 2.26 |
+| `withhold` | 0 | 3635 of 3635 | 1.24 | 2.90 | 3.00 | 2.82 | 4.87 | 4.97 |
+| `withhold` | 99 | 3635 of 3635 | 1.28 | 2.92 | 3.00 | 2.80 | 4.91 | 5.00 |
+| `flip` | 0 | 3635 of 3635 | 1.25 | 2.01 | 2.05 | 1.83 | 2.94 | 2.98 |
+| `flip` | 99 | 3635 of 3635 | 1.24 | 2.03 | 2.06 | 1.83 | 2.95 | 3.03 |
+| `restart` | 0 | 3635 of 3635 | 1.05 | 2.00 | 2.04 | 1.94 | 3.92 | 4.00 |
+| `restart` | 99 | 3635 of 3635 | 1.05 | 2.00 | 2.04 | 1.94 | 3.92 | 4.00 |
+| `merging_restart` | 0 | 3635 of 3635 | 1.93 | 2.97 | 3.01 | not run | | |
+| `merging_restart` | 99 | 3635 of 3635 | 1.93 | 2.97 | 3.01 | not run | | |
+| `bush` | 0 | 3635 of 3635 | 1.05 | 2.00 | 2.04 | 1.50 | 2.97 | 3.03 |
+| `bush` | 99 | 3635 of 3635 | 1.05 | 2.00 | 2.05 | 1.58 | 2.97 | 3.03 |
+| `early_publish` | 0 | 3635 of 3635 | 1.05 | 2.00 | 2.04 | 1.58 | 2.97 | 3.03 |
+| `early_publish` | 99 | 3635 of 3635 | 1.05 | 2.00 | 2.05 | 1.50 | 2.97 | 3.03 |
+| `decoy` | 0 | 3635 of 3635 | 1.58 | 2.16 | 2.22 | 1.64 | 2.27 | 2.38 |
+| `decoy` | 99 | 3635 of 3635 | 1.57 | 2.16 | 2.21 | 1.63 | 2.27 | 2.38 |
+| `stall` | 0 | 3635 of 3635 | 1.05 | 2.00 | 2.04 | 2.17 | 6.48 | 6.87 |
+| `stall` | 99 | 3635 of 3635 | 1.08 | 2.59 | 2.98 | 2.17 | 6.49 | 6.88 |
+| `flood` | 0 | 608 of 608 | 1.58 | 2.15 | 2.20 | 2.65 | 5.45 | 5.48 |
+| `flood` | 99 | 608 of 608 | 1.59 | 2.16 | 2.18 | 2.66 | 5.45 | 5.48 |
+
+With 90% (1 seed):
+
+| Miner | Malicious seats | Deposits final | p50 | p99 | Max | Entry blocks: p50 | p99 | Max |
+|---|---|---|---|---|---|---|---|---|
+| `stall` | 0 | 1748 of 1748 | 1.09 | 2.05 | 2.10 | 3.58 | 6.87 | 7.00 |
+| `stall` | 99 | 1748 of 1748 | 1.09 | 2.05 | 2.10 | 3.73 | 9.82 | 10.00 |
+| `merging_restart` | 0 | 1748 of 1748 | 1.99 | 3.06 | 3.17 | not run | | |
+| `merging_restart` | 99 | 1748 of 1748 | 1.99 | 3.06 | 3.17 | not run | | |
+
+I expected the 99 seats to add several delays by omitting requirements. They added little under either rule at 70%, perhaps because they omit only half of the
+time and hold a third of the turns.
+
+Two mistakes in the tests: `bush` at first delayed nothing, because a node keeps 8 offers per peer and dropped most leaves of a frame; the regression test now
+requires each miner to delay a deposit. And the censor's bound of 2.5 delays failed with a 40 s delay (2.77), where a lucky honest lead of about 20 s is half a delay;
+that case now runs with the real 180 s.
+
+## Limits
+
+- While a requirement is open, the committee and not the heaviest fork decides the pivot chain up to the required block. A malicious proposer can open one after any reorg deeper than 15 s,
+  though only for a block that scores almost as high as the best.
+- A miner that staggers several reusable dead forks, with carriers on a chain that it published early, might still break the references between honest blocks. I have not built it.
+  Remembering the age of discarded blocks would make them overdue all the same.
+- No miner here controls the network or times a release to split the signers' views.
