@@ -25,7 +25,7 @@ pub enum ClientError {
     #[error(transparent)]
     Rpc(#[from] RpcError),
     /// A bad URL, no connection, a timeout or a malformed response.
-    #[error("no valid response from {url}: {reason}")]
+    #[error("cannot call {url}: {reason}")]
     Transport { url: String, reason: String },
 }
 
@@ -75,7 +75,10 @@ impl Client {
     pub fn with_timeout(url: &str, timeout: Duration) -> Result<Self, ClientError> {
         let builder =
             HttpClient::builder().max_response_size(MAX_RESPONSE_BYTES).request_timeout(timeout);
-        let transport = builder.build(url).map_err(|error| convert_error(url, error))?;
+        let transport = builder.build(url).map_err(|error| ClientError::Transport {
+            url: url.into(),
+            reason: format!("expected a URL such as http://127.0.0.1:7401: {error}"),
+        })?;
         Ok(Self { url: url.into(), transport: Arc::new(transport) })
     }
 

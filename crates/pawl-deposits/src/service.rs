@@ -107,7 +107,7 @@ async fn receive_checkpoints(
     let mut checkpoints = loop {
         match timeout(config.stall_timeout, stream.receive_checkpoint()).await {
             Ok(checkpoint) => break vec![checkpoint?],
-            Err(_) => tracing::warn!("finality has stalled: {}", stream.get_health()),
+            Err(_) => tracing::warn!("crediting has stalled: {}", stream.get_health()),
         }
     };
     while Some(stream.get_cursor().checkpoint_height) != config.until_height

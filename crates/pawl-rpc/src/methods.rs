@@ -1,6 +1,6 @@
 //! Binds each method's name and parameters to its implementation.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use jsonrpsee::{
     Methods, RpcModule,
@@ -13,6 +13,7 @@ use pawl_api::{
 };
 use pawl_chain::Transaction;
 use pawl_engine::Queries;
+use serde_json::value::to_raw_value;
 
 use crate::{
     answers,
@@ -47,8 +48,13 @@ pub(crate) fn create_methods(handle: Arc<EngineHandle>) -> Methods {
     registry.add_subscription(feed::send_deposits);
     registry.add_subscription(feed::send_certificates);
     let Registry { mut module, descriptions } = registry;
+    let document = OnceLock::new();
+    let render_document =
+        move || to_raw_value(&create_document(&descriptions)).expect("a Value is valid JSON");
     module
-        .register_method("rpc.discover", move |_, _, _| create_document(&descriptions))
+        .register_method("rpc.discover", move |_, _, _| {
+            Ok::<_, ErrorObjectOwned>(document.get_or_init(&render_document).clone())
+        })
         .expect(UNIQUE_NAMES);
     module.into()
 }

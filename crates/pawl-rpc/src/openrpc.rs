@@ -4,8 +4,8 @@ use pawl_api::methods::{Method, NOTIFICATION_NAME, Subscription};
 use schemars::{SchemaGenerator, generate::SchemaSettings};
 use serde_json::{Value, json};
 
-/// Returns the descriptions of a method and its companions. They are built only on request, so
-/// that an idle node holds none.
+/// Returns the descriptions of a method and its companions. They are built at the first
+/// request, so that most nodes hold none.
 pub(crate) type DescribeMethod = fn(&mut SchemaGenerator) -> Vec<Value>;
 
 pub(crate) fn describe_method<M: Method>(generator: &mut SchemaGenerator) -> Vec<Value> {
