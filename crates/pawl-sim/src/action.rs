@@ -94,6 +94,8 @@ pub struct DiskFault {
     pub downtime: Duration,
     /// Whether every node with a key loses power at the same instant.
     pub is_widespread: bool,
+    /// The guard with which the node starts again.
+    pub guard: Medium,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

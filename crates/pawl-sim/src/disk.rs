@@ -197,3 +197,59 @@ impl GuardStore for Disk {
         result.map(drop)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, time::Duration};
+
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// Writes batches 0 to 4, each of two keys, with a sync after the first two.
+    fn write_batches(seed: u64, armed_fault: Option<DiskFault>) -> Disk {
+        let disk = Disk::new(None, ChaCha8Rng::seed_from_u64(seed));
+        disk.lock_state().armed_fault = armed_fault;
+        for index in 0..5_u8 {
+            let mut batch = Batch::default();
+            batch.put(Table::Blocks, &[index], &index);
+            batch.put(Table::Metadata, b"count", &(index + 1));
+            disk.write(batch).unwrap();
+            if index == 1 {
+                disk.sync().unwrap();
+            }
+        }
+        disk
+    }
+
+    fn list_surviving_counts(armed_fault: Option<DiskFault>) -> Vec<usize> {
+        let count_survivors = |seed| {
+            let disk = write_batches(seed, armed_fault);
+            disk.lock_state().cut_power();
+            let count = disk.scan(Table::Blocks, &[], 10).unwrap().len();
+            let stored_count =
+                disk.get(Table::Metadata, b"count").unwrap().map_or(0, |bytes| bytes[0]);
+            assert_eq!(usize::from(stored_count), count, "a batch was torn");
+            count
+        };
+        Vec::from_iter(BTreeSet::from_iter((0..200).map(count_survivors)))
+    }
+
+    #[test]
+    fn a_power_loss_keeps_any_prefix_that_includes_the_synced_batches() {
+        assert_eq!(list_surviving_counts(None), [2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn nothing_after_a_crash_at_a_write_reaches_the_disk() {
+        let fault = DiskFault {
+            kind: DiskFaultKind::PowerLoss,
+            trigger: Trigger::Write,
+            skip_count: 1,
+            downtime: Duration::ZERO,
+            is_widespread: false,
+            guard: crate::Medium::Intact,
+        };
+        assert_eq!(list_surviving_counts(Some(fault)), [0, 1, 2]);
+    }
+}

@@ -18,6 +18,8 @@ pub struct Conditions {
     /// Whether a frame may overtake an earlier one of its connection.
     pub reorders: bool,
     pub vote_loss: Option<VoteLoss>,
+    /// Probability that a malicious node changes some bytes of a frame to an honest node.
+    pub corruption_probability: f64,
 }
 
 #[derive(Clone, Debug)]

@@ -27,7 +27,8 @@ fn a_seed_replays_exactly_and_other_seeds_differ() {
 #[test]
 fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
     let campaign = assert_seeds_pass(0..20);
-    let expected_faults = "connection_resets crash_after_finality_report crash_after_signature \
+    let expected_faults = "all_signers_crash_at_once corrupted_frame vote_loss \
+        connection_resets crash_after_finality_report crash_after_signature \
         crash_at_guard_save crash_at_sync crash_at_write dead_fork_release disk_error disk_full \
         duplication empty_disk guard_error kill live_fork_release loss missing_guard node_lag \
         old_disk old_guard one_way_partition partition pause power_loss reordering \

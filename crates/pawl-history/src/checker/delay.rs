@@ -25,7 +25,10 @@ impl PromiseChecker for DelayChecker {
     ) {
         self.end_time_us = self.end_time_us.max(time_us);
         match *event {
-            Event::BlockMined { block, .. } => drop(self.mining_times_us.insert(block, time_us)),
+            Event::BlockMined { block, .. } => {
+                let earliest = self.mining_times_us.entry(block).or_insert(time_us);
+                *earliest = time_us.min(*earliest);
+            }
             Event::BlockReleased { block } => {
                 let earliest = self.release_times_us.entry(block).or_insert(time_us);
                 *earliest = time_us.min(*earliest);

@@ -24,6 +24,7 @@ const EPISODES: &[fn(&mut Generator, Duration)] = &[
     Generator::add_outage,
     Generator::add_vote_loss,
     Generator::add_outage_at_step,
+    Generator::add_corruption,
 ];
 
 impl Generator {
@@ -51,7 +52,7 @@ impl Generator {
             duplication_probability: self.draw_item(&[0.0, 0.05, 0.3]),
             jitter: self.draw_duration(0.01..6.0),
             reorders: self.draw_bool(0.6),
-            vote_loss: None,
+            ..Conditions::default()
         };
         self.add_conditions(start, conditions);
     }
@@ -63,6 +64,14 @@ impl Generator {
         let vote_loss =
             Some(VoteLoss { probabilities, round_limit: self.draw_item(&[1, 2, 4, 16]) });
         self.add_conditions(start, Conditions { vote_loss, ..self.config.conditions.clone() });
+    }
+
+    fn add_corruption(&mut self, start: Duration) {
+        let corruption_probability = self.draw_item(&[0.01, 0.1, 0.5]);
+        self.add_conditions(
+            start,
+            Conditions { corruption_probability, ..self.config.conditions.clone() },
+        );
     }
 
     fn add_conditions(&mut self, start: Duration, conditions: Conditions) {
@@ -164,13 +173,15 @@ impl Generator {
                 skip_count,
                 downtime: self.draw_duration(0.01..5.0),
                 is_widespread: false,
+                guard: Medium::Intact,
             };
             self.add_action(time, Action::ArmDiskFault { node, fault });
             time += self.draw_duration(0.5..15.0);
         }
     }
 
-    /// Cuts the power of all signers in the middle of agreement, which random times rarely hit.
+    /// Cuts the power in the middle of agreement, which random times rarely hit. If all signers
+    /// lose it, none remembers the votes of one that also loses its guard.
     fn add_outage_at_step(&mut self, start: Duration) {
         let fault = DiskFault {
             kind: DiskFaultKind::PowerLoss,
@@ -182,7 +193,14 @@ impl Generator {
             ]),
             skip_count: self.rng.random_range(0..8),
             downtime: self.draw_duration(0.01..5.0),
-            is_widespread: true,
+            is_widespread: self.draw_bool(0.8),
+            guard: self.draw_item(&[
+                Medium::Intact,
+                Medium::Intact,
+                Medium::Empty,
+                Medium::Empty,
+                Medium::Backup,
+            ]),
         };
         let node = self.draw_victim();
         self.add_action(start, Action::ArmDiskFault { node, fault });

@@ -1,8 +1,9 @@
 //! The exchanges that credit deposits from a node's final ledger.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use pawl_certificate::Hash;
+use pawl_certificate::{Address, Hash};
+use pawl_chain::ledger::{StateView, TransactionState};
 use pawl_history::{Event, Id};
 
 use super::Simulation;
@@ -17,12 +18,20 @@ pub(super) struct Consumer {
     pub cursor: u64,
     /// When the cursor last advanced, or was at the network's final height.
     advanced_at: Duration,
-    pub credited: HashSet<Hash>,
+    /// The checkpoint height of each credited deposit.
+    pub credited: BTreeMap<Hash, u64>,
+    balances: BTreeMap<Address, u64>,
 }
 
 impl Consumer {
     pub fn new(node: usize) -> Self {
-        Self { node, cursor: 0, advanced_at: Duration::ZERO, credited: HashSet::new() }
+        Self {
+            node,
+            cursor: 0,
+            advanced_at: Duration::ZERO,
+            credited: BTreeMap::new(),
+            balances: BTreeMap::new(),
+        }
     }
 }
 
@@ -46,7 +55,8 @@ impl Simulation {
             for (checkpoint_height, receipts) in pages.into_iter().filter(|page| page.0 <= height) {
                 // A malicious miner's transfers to itself are not deposits.
                 for receipt in receipts.iter().filter(|it| it.recipient != it.sender) {
-                    consumer.credited.insert(receipt.transaction_hash);
+                    consumer.credited.insert(receipt.transaction_hash, checkpoint_height);
+                    *consumer.balances.entry(receipt.recipient).or_default() += receipt.amount.0;
                     let event = Event::Credited {
                         consumer: index as u32,
                         transaction: to_id(&receipt.transaction_hash),
@@ -57,6 +67,37 @@ impl Simulation {
                     self.recorder.record_event(self.now, event);
                 }
             }
+        }
+    }
+
+    /// Credits the whole ledger of `node` as a new consumer, and compares the credits with that
+    /// node's final balances and transaction index.
+    pub(super) fn audit_ledger(&mut self, node: usize) {
+        self.consumers.push(Consumer::new(node));
+        self.credit_deposits(node);
+        let Some((engine, consumer)) = self.nodes[node].get_engine().zip(self.consumers.last())
+        else {
+            return;
+        };
+        let ledger = engine.get_ledger();
+        let wrong_balance = consumer.balances.iter().find_map(|(address, &expected)| {
+            let actual =
+                ledger.get_account(address, StateView::Final).map(|account| account.balance.0);
+            (actual != Ok(expected))
+                .then(|| format!("{address} has {actual:?}, expected {expected}"))
+        });
+        let wrong_state = consumer.credited.iter().find_map(|(hash, &height)| {
+            match ledger.get_transaction(hash).map(|found| found.map(|(state, _)| state)) {
+                Ok(Some(TransactionState::Final { checkpoint_height, .. }))
+                    if checkpoint_height == height =>
+                {
+                    None
+                }
+                state => Some(format!("{hash} is {state:?}, expected final at height {height}")),
+            }
+        });
+        if let Some(difference) = wrong_balance.or(wrong_state) {
+            self.report_error("LedgerAudit", node, difference);
         }
     }
 

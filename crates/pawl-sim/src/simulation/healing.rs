@@ -4,7 +4,7 @@ use pawl_api::SignerState;
 use pawl_chain::{Action as ChainAction, ledger::StateView};
 use pawl_history::Event;
 
-use super::{Simulation, consumers::Consumer};
+use super::Simulation;
 use crate::{Action, Outcome};
 
 /// The whole ledger is read back from at most this many nodes.
@@ -34,8 +34,7 @@ impl Simulation {
         }
         self.outcome.heal_duration = self.now - healed_at;
         for &node in honest_nodes.iter().take(MAX_AUDITED_NODES) {
-            self.consumers.push(Consumer::new(node));
-            self.credit_deposits(node);
+            self.audit_ledger(node);
         }
         let live_nodes = honest_nodes.into_iter().map(|node| node as u32).collect();
         let consumer_count = self.consumers.len() as u32;
@@ -57,7 +56,7 @@ impl Simulation {
             let (hash, body) = (request.transaction.get_hash(), request.transaction.get_body());
             request.is_double_spent
                 || !matches!(body.action, ChainAction::Transfer { .. })
-                || self.consumers.iter().all(|consumer| consumer.credited.contains(&hash))
+                || self.consumers.iter().all(|consumer| consumer.credited.contains_key(&hash))
         });
         *credited_count += settled.count();
         *credited_count == self.clients.requests.len()

@@ -3,6 +3,7 @@
 mod budget;
 mod clients;
 mod consumers;
+mod corruption;
 mod faults;
 mod healing;
 mod observation;

@@ -70,12 +70,12 @@ impl Simulation {
         }
     }
 
-    fn is_malicious_miner(&self, node: usize) -> bool {
+    pub(super) fn is_malicious_miner(&self, node: usize) -> bool {
         matches!(self.config.nodes[node].role, Role::MaliciousMiner(_))
     }
 
     /// A malicious signer may be honest in a later term, so a block that it holds is not withheld.
-    fn record_block(&mut self, node: usize, hash: Hash, parent: Hash, height: u64) {
+    pub(super) fn record_block(&mut self, node: usize, hash: Hash, parent: Hash, height: u64) {
         if self.is_malicious_miner(node) {
             self.recorder.withhold_block(hash);
         }

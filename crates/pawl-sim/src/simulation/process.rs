@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::{Simulation, Task};
 use crate::{
-    Action, DiskFault, DiskFaultKind, Role, Trigger,
+    Action, DiskFault, DiskFaultKind, Medium, Role, Trigger,
     disk::is_injected,
     node::{Process, compute_address},
 };
@@ -134,7 +134,8 @@ impl Simulation {
         });
         let is_power_loss = fault.kind == DiskFaultKind::PowerLoss || self.rng.random();
         self.stop_process(node, is_power_loss);
-        self.schedule_action(self.now + fault.downtime, Action::start_intact(node));
+        let start = Action::Start { node, disk: Medium::Intact, guard: fault.guard };
+        self.schedule_action(self.now + fault.downtime, start);
         if fault.is_widespread {
             self.outcome.faults.increment("all_signers_crash_at_once");
             for node in 0..self.nodes.len() {

@@ -143,6 +143,7 @@ impl Simulation {
             }
         }
         let receiver = self.transport.get_remote_node(connection);
+        self.corrupt_frame(sender, receiver, &mut messages);
         if let Some(loss) = &self.network.conditions.vote_loss {
             messages.retain(|message| !loss.is_dropped(receiver, message));
         }
