@@ -1,0 +1,53 @@
+# The RPC server
+
+Figures are from `cargo bench -p pawl-rpc --bench queries`: a real engine on SQLite, with the client on the node's thread. They were
+taken on a 32-core machine at a load average of 85 to 170, so they are pessimistic and noisy.
+
+## Reaching the engine
+
+The event loop owns the engine. Connections send it closures over `Queries` through a bounded queue, and transactions through a second one.
+A turn serves at most 9 queries and about 1,024 transactions, so clients cannot starve votes. A lock around the engine was not tried: the
+outputs of a submission must be drained by the loop anyway. An idle server has no timer.
+
+## Grouping sends
+
+A send is acknowledged after a sync, so the rate is the group size over the sync time. The guess was that concurrent calls would group
+by themselves. They did only partly: the loop woke after the first few connections had been read.
+
+| 12,000 single sends on 128 connections | Syncs | Per second, three alternating runs |
+|---|---|---|
+| Serve as soon as one submission arrives | 389 | 5,088, 3,211, 2,348 |
+| Yield to the runtime once before serving (chosen) | 94 | 7,431, 5,590, 5,005 |
+| `pawl_sendTransactions`, 500 a call (six runs) | one a call | 16,539 to 39,468 |
+
+jsonrpsee runs the calls of a batch one after another, which would cost one sync each. A middleware runs a batch concurrently if it holds
+only sends; 500 then share one sync. Other batches stay sequential, since 1,000 concurrent pages could hold a gigabyte.
+
+## Cursors
+
+A cursor names the last receipt that was examined: height, count, and prefixes of the chain id and of that checkpoint's hash. Naming the node's newest
+checkpoint instead would make a node that is one empty checkpoint behind refuse it for no reason. The checkpoint prefix catches a test network that was
+recreated from the same genesis, and the other side of a conflict.
+
+## Filters
+
+An empty page must mean caught up, so a filtered call cannot stop at a work limit and return nothing.
+
+- An index by recipient would bound the work, at one more random write per receipt on every node, for a call that the verified stream never makes. Not built.
+- Chosen: scan 4,096 receipts per turn of the loop until there is a match or the ledger ends. After 10 s the call fails with its own code and a cursor.
+  The first budget, 16,384, was guessed to cost 2 ms a turn and cost 6 (p99 11.9 ms).
+
+## Subscriptions
+
+A subscription is a reader of the store that a change of finality wakes. It has no queue, so there is no overflow policy and no seam between history and live data.
+
+## Connections
+
+jsonrpsee's `max_connections` counts running requests and WebSockets, not idle HTTP connections. The server therefore has its own accept loop. Refusing
+at the limit was the first version; idle connections could then lock out `/healthy` for ever, so now the least recently used one is closed.
+
+## Known cost
+
+A checkpoint's receipts are one stored value. A page, and a proof, cost time in proportion to their whole checkpoint: a proof takes 0.1 ms among 11 receipts and
+4 ms among 6,000. After a long pause at thousands of transfers a second, one checkpoint can hold millions, and each such call blocks the loop for a second or more (extrapolated).
+Storing receipts in chunks with their subtree roots would remove that.
