@@ -11,7 +11,7 @@ use anyhow::{Result, bail, ensure};
 
 use crate::{
     manifest::{Manifest, ManifestNode},
-    process::{Process, listen_for_stop_signal, read_last_log_line, stop_processes},
+    process::{Process, listen_for_stop_signal, read_last_error, stop_processes},
     rpc::wait_for_status,
 };
 
@@ -65,7 +65,7 @@ async fn supervise_nodes<'a>(
             };
             let log_path = directory.join(&node.log_path);
             if !is_ready && status.code().is_some_and(|code| code != 0) {
-                bail!("{} failed to start: {}", node.name, read_last_log_line(&log_path));
+                bail!("{} failed to start: {}", node.name, read_last_error(&log_path));
             }
             eprintln!("{} ended ({status}); its log is {}", node.name, log_path.display());
             running.remove(index);

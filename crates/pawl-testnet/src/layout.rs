@@ -31,7 +31,7 @@ use crate::{
 pub const ACCOUNT_BALANCE: u64 = 1_000_000_000_000;
 pub const DEFAULT_STAKE: u64 = 1_000_000_000;
 pub const MAX_NODE_COUNT: usize = 100_000;
-const MAX_ACCOUNT_COUNT: u64 = 1_000_000;
+pub const MAX_ACCOUNT_COUNT: u64 = 1_000_000;
 const BOOTSTRAP_ADDRESS_COUNT: usize = 4;
 pub const CONFIG_FILE: &str = "config.toml";
 const GENESIS_FILE: &str = "genesis.json";

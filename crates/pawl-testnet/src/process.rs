@@ -107,10 +107,11 @@ pub fn run_to_completion<T>(future: impl Future<Output = Result<T>>) -> Result<T
     runtime?.block_on(future)
 }
 
-/// Returns the last line of a log, to explain why its process ended.
-pub fn read_last_log_line(log_path: &Path) -> String {
+/// Returns the last error of a log, or else its last line, to explain why its process ended.
+pub fn read_last_error(log_path: &Path) -> String {
     let bytes = fs::read(log_path).unwrap_or_default();
     let text = String::from_utf8_lossy(&bytes);
-    let is_message = |line: &&str| !line.trim().is_empty() && !line.starts_with("note: run with");
-    text.lines().rfind(is_message).unwrap_or("no output").to_owned()
+    let is_error = |line: &&str| line.starts_with("error: ") || line.contains(" ERROR ");
+    let line = text.lines().rfind(is_error).or(text.lines().next_back());
+    line.unwrap_or("no output").to_owned()
 }

@@ -23,6 +23,7 @@ pub struct IntervalReport {
     pub handoff_count: usize,
     /// The longest time without a new checkpoint, from the first delay onward.
     pub max_checkpoint_gap_s: f64,
+    /// On honest nodes that are not restored from an old disk.
     pub max_reorg_depth: u64,
     pub node_cpu_ms_per_s: Percentiles,
     pub node_peak_rss_mib: Percentiles,
@@ -142,7 +143,10 @@ impl Analysis<'_> {
     fn measure_node(&self, node: u32, range: &Range<u64>) -> Option<Usage> {
         let usage = sum_usage(self.observations.samples.get(&node)?, range);
         let disk_bytes = self.observations.disk_bytes.get(&node).copied();
-        (usage.duration_s > 0.0).then_some(Usage { disk_bytes, ..usage })
+        // A node with an old disk rightly follows and drops forks that the others refuse.
+        let has_old_disk = self.observations.tip_changes.contains_key(&node);
+        let reorg_depth = if has_old_disk { 0 } else { usage.reorg_depth };
+        (usage.duration_s > 0.0).then_some(Usage { disk_bytes, reorg_depth, ..usage })
     }
 
     /// Measures the part of `range` that is before the end of the run.

@@ -163,6 +163,15 @@ impl Analysis<'_> {
         let (plan, observations, scenario) =
             (self.plan, self.observations, self.plan.get_scenario());
         let mut notes = observations.notes.clone();
+        let first_samples = observations.samples.values().filter_map(|samples| samples.first());
+        if let Some(lateness_us @ 1..) =
+            first_samples.map(|it| it.0.saturating_sub(self.start_us)).max()
+        {
+            notes.push(format!(
+                "the last node started {:.1} s after the run",
+                to_seconds(lateness_us)
+            ));
+        }
         let power_losses =
             scenario.faults.iter().filter(|(_, it)| matches!(it.action, Action::PowerLoss(_)));
         notes.extend(power_losses.map(|(name, _)| {

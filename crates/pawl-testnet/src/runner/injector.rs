@@ -19,7 +19,7 @@ use crate::{
     files::{copy_directory, measure_directory, remove_directory},
     layout::get_node_directory,
     measurement::{Measurement, counter},
-    process::{Process, read_last_log_line, stop_processes},
+    process::{Process, read_last_error, stop_processes},
     recorder::Recorder,
     scenario::{Action, Plan, Restart, Storage},
 };
@@ -142,7 +142,7 @@ impl Injector {
             if let Some(status) = process.get_exit_status()? {
                 self.processes.remove(&node_index);
                 let node = &self.shared.network.manifest.nodes[node_index];
-                let line = read_last_log_line(&self.directory.join(&node.log_path));
+                let line = read_last_error(&self.directory.join(&node.log_path));
                 return Ok(Some(format!("{} ended unexpectedly ({status}): {line}", node.name)));
             }
         }

@@ -52,6 +52,7 @@ struct State {
     /// The clients that have yet to finish.
     open_task_count: usize,
     end_time_us: Option<u64>,
+    failures: Vec<String>,
 }
 
 pub struct Journal {
@@ -110,6 +111,7 @@ impl Journal {
             uncredited_count: 0,
             open_task_count: Self::CLIENT_TASK_COUNT,
             end_time_us: None,
+            failures: Vec::new(),
         };
         let mut past = Past::default();
         for Record { time_us, event } in read_records(&directory.join(HISTORY_FILE))? {
@@ -132,6 +134,7 @@ impl Journal {
             match measurement {
                 Measurement::HostStarted { .. } => past.is_resumed = true,
                 Measurement::HostEnded { .. } => past.has_ended = true,
+                Measurement::Failure { message } => state.failures.push(message),
                 Measurement::StepDone { step_index } => _ = past.step_indexes.insert(step_index),
                 _ => {}
             }
@@ -167,6 +170,9 @@ impl Journal {
 
     pub fn record_measurement(&self, measurement: Measurement) -> Result<()> {
         let mut state = self.lock_state();
+        if let Measurement::Failure { message } = &measurement {
+            state.failures.push(message.clone());
+        }
         state.recorder.record_measurement(get_unix_time(), measurement);
         state.recorder.flush().context("cannot record a measurement")
     }
@@ -178,6 +184,10 @@ impl Journal {
     /// Returns the Unix time of the `Ended` event.
     pub fn get_end_time_us(&self) -> Option<u64> {
         self.lock_state().end_time_us
+    }
+
+    pub fn list_failures(&self) -> Vec<String> {
+        self.lock_state().failures.clone()
     }
 
     pub fn finish_client_task(&self) {

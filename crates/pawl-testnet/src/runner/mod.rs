@@ -108,13 +108,13 @@ impl Run {
         if shared.journal.get_past().has_ended {
             return Ok(());
         }
-        self.injector.start_nodes().await?;
         let mut clients = JoinSet::new();
         if host_index == CLIENT_HOST_INDEX {
             clients.spawn(clients::submit_traffic(shared.clone()));
             clients.spawn(clients::watch_stake_changes(shared.clone()));
             clients.spawn(consumer::consume_deposits(shared.clone()));
         }
+        self.injector.start_nodes().await?;
         let deadline = shared.plan.to_unix_time(shared.plan.get_scenario().duration);
         while get_unix_time() < deadline && !self.is_complete() {
             let wake_time = self.injector.get_deadline().min(get_unix_time() + POLL_INTERVAL);
@@ -123,7 +123,7 @@ impl Run {
                 () = sleep_until(wake_time.min(deadline)) => {}
             }
             self.injector.run_due_steps()?;
-            if let Some(message) = self.injector.find_unexpected_exit()? {
+            while let Some(message) = self.injector.find_unexpected_exit()? {
                 if get_unix_time() < shared.plan.to_unix_time(Duration::ZERO) {
                     bail!("{message}");
                 }
@@ -135,6 +135,11 @@ impl Run {
         clients.shutdown().await;
         self.injector.record_disk_usage()?;
         shared.journal.record_measurement(Measurement::HostEnded { host_index })
+    }
+
+    /// Returns the failures of nodes, clients and injections that this host has recorded.
+    pub fn list_failures(&self) -> Vec<String> {
+        self.shared.journal.list_failures()
     }
 
     /// Merges this host's records into the output directory.

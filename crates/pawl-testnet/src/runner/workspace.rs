@@ -59,34 +59,30 @@ fn require_equal_settings(directory: &Path, settings: &RunSettings) -> Result<()
 }
 
 pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<PortRange>)> {
-    let RunOptions { ref scenario, seed, ref hosts, host_index, .. } = *options;
+    let RunOptions { seed, ref hosts, host_index, .. } = *options;
     let host_count = hosts.get_count();
     ensure!(
         host_index < host_count,
         "--host-index is {host_index}, but there are {host_count} hosts"
     );
-    let trace =
-        if host_index == super::CLIENT_HOST_INDEX { scenario.create_trace(seed)? } else { vec![] };
-    let last_time = Duration::from_millis(trace.last().map_or(0, |transfer| transfer.at_ms));
-    ensure!(
-        last_time + scenario.chain.confirmation_delay < scenario.duration,
-        "the last transfer, at {last_time:?}, cannot be final within the duration of {:?}",
-        scenario.duration
-    );
+    let mut scenario = options.scenario.clone();
+    let trace = match scenario.take_trace()? {
+        _ if host_index != super::CLIENT_HOST_INDEX => Vec::new(),
+        Some(trace) => trace,
+        None => scenario.generate_traffic(seed)?,
+    };
     let node_count = scenario.groups.values().map(|group| group.count).sum();
     let needs_ports = options.base_port.is_none() && host_count == 1;
     let ports = needs_ports.then(|| reserve_ports(hosts.count_ports(node_count))).transpose()?;
     let base_port = options.base_port.or(ports.as_ref().map(|ports| ports.base_port));
-    let mut settings = RunSettings {
+    let settings = RunSettings {
         version: RUN_VERSION,
-        scenario: scenario.clone(),
+        scenario,
         seed,
         hosts: hosts.clone(),
         base_port: base_port.unwrap_or(DISTRIBUTED_BASE_PORT),
         start_unix_ms: options.start_unix_ms.unwrap_or(0),
     };
-    // The path may differ between hosts, whose settings must be equal.
-    settings.scenario.traffic.trace = None;
     let (mut plan, network) = Plan::derive(settings)?;
 
     let directory = &options.network_directory;

@@ -2,14 +2,14 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use pawl_certificate::{Address, Amount, Hash, hash_value};
 use pawl_chain::{AccountKey, Transaction};
 use pawl_signer::{SecretKey, create_registration};
 
 use super::{Action, Branch, Plan, Scenario};
 use crate::{
-    layout::{DEFAULT_STAKE, derive_owner_key, derive_signing_key},
+    layout::{DEFAULT_STAKE, MAX_ACCOUNT_COUNT, derive_owner_key, derive_signing_key},
     trace::{Phase, Transfer, generate_trace, read_trace},
 };
 
@@ -48,12 +48,22 @@ fn create_transfer(recipient: Address, amount: Amount) -> pawl_chain::Action {
 }
 
 impl Scenario {
-    /// Reads the scenario's trace, or generates its traffic.
-    pub fn create_trace(&self, seed: u64) -> Result<Vec<Transfer>> {
+    /// Reads the scenario's trace, if it has one, and adapts the scenario: all senders are funded, and
+    /// the run is longer by as much as the trace exceeds `traffic.duration`.
+    pub fn take_trace(&mut self) -> Result<Option<Vec<Transfer>>> {
+        // The path is removed, because it may differ between hosts, whose settings must be equal.
+        let Some(path) = self.traffic.trace.take() else { return Ok(None) };
+        let trace = read_trace(&path, MAX_ACCOUNT_COUNT)?;
+        let account_counts = trace.iter().map(|transfer| transfer.sender_index + 1);
+        self.chain.account_count = account_counts.fold(self.chain.account_count, u64::max);
+        let trace_duration = Duration::from_millis(trace.last().map_or(0, |last| last.at_ms));
+        self.duration += trace_duration.saturating_sub(self.traffic.duration);
+        self.validate().with_context(|| format!("with the trace {}", path.display()))?;
+        Ok(Some(trace))
+    }
+
+    pub fn generate_traffic(&self, seed: u64) -> Result<Vec<Transfer>> {
         let (traffic, account_count) = (&self.traffic, self.chain.account_count);
-        if let Some(path) = &traffic.trace {
-            return read_trace(path, account_count);
-        }
         let (end, base_rate) = (traffic.duration, traffic.deposits_per_hour / 3600.0);
         let (peak_start, peak_end, factor) = traffic
             .peak

@@ -102,7 +102,12 @@ impl Scenario {
         ensure!(!traffic.entry_groups.is_empty(), "entry_groups is empty");
         self.require_groups(&traffic.entry_groups)?;
         require_range("deposits_per_hour", traffic.deposits_per_hour, 1e9)?;
-        ensure!(traffic.duration <= self.duration, "duration exceeds the run's");
+        ensure!(
+            traffic.duration.saturating_add(self.chain.confirmation_delay) < self.duration,
+            "a transfer at {:?} cannot be final within the duration of the run, {:?}",
+            traffic.duration,
+            self.duration
+        );
         if let Some(peak) = &traffic.peak {
             require_range("peak.factor", peak.factor, 1e6)?;
             ensure!(

@@ -86,6 +86,23 @@ fn fault_without_effect_and_missed_expectation_fail_the_run() {
 }
 
 #[test]
+fn trace_replaces_the_traffic_and_funds_its_senders() {
+    let directory = TempDir::new().unwrap();
+    let create_line = |index: u64| {
+        let transfer = serde_json::json!({
+            "at_ms": 100 * index, "sender_index": 9000 + index % 3, "recipient_index": 1,
+            "amount": 5, "is_deposit": index.is_multiple_of(2), "entry_node_index": index,
+        });
+        format!("{transfer}\n")
+    };
+    let path = directory.path().join("trace.jsonl");
+    fs::write(&path, (0..20).map(create_line).collect::<String>()).unwrap();
+    let (directory, _) = run_scenario("calm", &[&format!("traffic.trace = {path:?}")], 0);
+    let report = read_json(&directory.path().join("output/report.json"));
+    assert_eq!((&report["deposit_count"], &report["credited_count"]), (&10.into(), &10.into()));
+}
+
+#[test]
 fn invalid_scenario_is_refused_with_its_field() {
     for (assignment, expected) in [
         ("groups.relays.hash_share = 0.6", "hash_share sums to 1.1"),

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use pawl_testnet::{
     hosts::Hosts,
     layout::generate_seed,
@@ -109,6 +109,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     if run.get_plan().is_distributed() {
         println!("this host's share is complete; give all hosts' outputs to pawl testnet check");
+        let failures = run.list_failures();
+        ensure!(
+            failures.is_empty(),
+            "{} failures on this host, first: {}",
+            failures.len(),
+            failures[0]
+        );
         return Ok(ExitCode::SUCCESS);
     }
     let directory = arguments.output_directory;
