@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use pawl_certificate::Hash;
 use pawl_chain::Transaction;
 use pawl_history::{Event, Id, NodeIndex, Record, Submission};
 use serde::{Serialize, de::DeserializeOwned};
@@ -50,6 +51,10 @@ pub fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let bytes = read_complete_lines(path)?;
     let records: Result<_, _> = serde_json::Deserializer::from_slice(&bytes).into_iter().collect();
     records.with_context(|| format!("invalid {}", path.display()))
+}
+
+pub fn to_id(hash: &Hash) -> Id {
+    Id::from_bytes(&hash.0)
 }
 
 /// Describes a transfer that `node` has accepted as no deposit; `None` for any other transaction.

@@ -3,6 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use pawl_certificate::Amount;
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -23,10 +24,24 @@ pub struct Transfer {
     pub at_ms: u64,
     pub sender_index: u64,
     pub recipient_index: u64,
+    /// A number, or a decimal string as in the RPC.
+    #[serde(deserialize_with = "deserialize_amount")]
     pub amount: u64,
     pub is_deposit: bool,
     /// Taken modulo the number of entry nodes.
     pub entry_node_index: usize,
+}
+
+fn deserialize_amount<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected an unsigned 64-bit integer, or its decimal string")]
+    enum Encoding {
+        Number(u64),
+        Text(Amount),
+    }
+    let (Encoding::Number(amount) | Encoding::Text(Amount(amount))) =
+        Encoding::deserialize(deserializer)?;
+    Ok(amount)
 }
 
 /// An interval of constant mean rate.
@@ -135,6 +150,12 @@ mod tests {
         assert_eq!(unsorted, "line 3: at_ms 8 is before 9");
         assert!(get_error(format_line(0, 10)).contains("sender_index 10"));
         assert!(get_error(format_line(0, 0).replace('5', "-5")).contains("line 1: amount"));
+    }
+
+    #[test]
+    fn amount_may_be_a_decimal_string() {
+        let trace = parse_trace(&format_line(0, 0).replace('5', "\"5\""), 10).unwrap();
+        assert_eq!(trace, parse_trace(&format_line(0, 0), 10).unwrap());
     }
 
     #[test]

@@ -17,7 +17,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     measurement::{Measurement, Sample, View, counter},
-    recorder::Recorder,
+    recorder::{Recorder, to_id},
 };
 
 /// A block whose timestamp is further than this from the true time shows a clock skew.
@@ -43,10 +43,6 @@ pub struct Observer {
     refused_tips: HashSet<Hash>,
     /// The tip and the certified pivot height of the last `TipChanged`.
     tip: Option<(Hash, u64)>,
-}
-
-fn to_id(hash: &Hash) -> Id {
-    Id::from_bytes(&hash.0)
 }
 
 fn convert_vote_kind(kind: voter::VoteKind) -> VoteKind {

@@ -12,6 +12,7 @@ use crate::{
     clock::{get_unix_time, sleep_until},
     files::write_json,
     measurement::{Measurement, counter},
+    recorder::to_id,
     scenario::Action,
 };
 
@@ -28,10 +29,6 @@ struct Consumer<'a> {
     has_written_proof: bool,
     /// The restart that causes the current replay.
     restart_index: Option<usize>,
-}
-
-fn to_id(hash: &Hash) -> Id {
-    Id::from_bytes(&hash.0)
 }
 
 fn describe_certificate(verified: &VerifiedCheckpoint) -> Event {
