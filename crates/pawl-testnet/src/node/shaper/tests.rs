@@ -7,7 +7,7 @@ use crate::scenario::{RUN_VERSION, RunSettings, Scenario};
 const SCENARIO: &str = r#"
     version = 1
     description = ""
-    duration = "100s"
+    duration = "200s"
     chain.account_count = 0
     sites = { names = ["east", "west"], round_trips_ms = [[0, 200], [200, 0]] }
     groups.signers = { role = "signer", count = 2, hash_share = 1 }
