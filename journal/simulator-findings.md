@@ -1,0 +1,35 @@
+# What the simulator found
+
+Seeds are those of the commit on which they failed; all are in `REGRESSION_SEEDS`. Later changes to the protocol and to the fault mix
+have changed what they do.
+
+## In the product
+
+| Where | Symptom | Cause | Fix |
+|---|---|---|---|
+| Seed 124 | Finality stopped for good at a handoff. | A member that once misbehaved was ignored for as long as it kept a seat. Its key was repaired, drew 35% of the next committee, and no quorum could form without it. | The exclusion ends with the term. |
+| The test with 102 malicious seats | A node entered `conflict` with evidence that named nobody. | It met the rival chain at its next height, where only the parent differs. Only the rival certificate of its own height names the double signers, and a halted node fetched nothing. | A halted node disputes its own height until it has that certificate. |
+
+Not fixed: if two certified chains have already drawn different committees, each side takes the other's certificates for invalid, and
+nobody enters `conflict`. Finding the fork would take a backward search by term. This is from reading the code; no test shows it.
+
+## Limits of the design
+
+Each was first reported as a violation. In each the run was outside the assumptions, which the simulator now enforces.
+
+| Seed | Symptom | Lesson |
+|---|---|---|
+| 244 | Two certificates at height 52. | A signer was restored, disk and guard, to a term in which it had held 221 seats; in the current term it had almost none. A rolled-back guard counts toward the malicious third of every term since its backup, not only of the present one. |
+| 410 | Every node waited forever for certified blocks. | A signer with 211 seats certified alone during a partition and then lost its disk. A certificate proves that a quorum stored the blocks, and nothing more. |
+| 3212 | A 90% censor held deposits for more than 230 s, at a delay of 1.5 s. | Honest miners found a block every 16 s. A censored block is kept only while a live block references it, so it was discarded before it became overdue. The inclusion rule's bound needs several honest blocks per delay (the defaults give 108 against a 70% miner); below that, inclusion takes luck. The attack stays, and the timeout now grows as honest blocks become rare: this seed heals in 351 s. |
+| 1203 | A signer stayed in `recovering`. | It had no seat and, apparently, no stake left, so members refused its links. Only a staked key has to return to voting. |
+
+## In the simulator and the checkers
+
+| Seed | Symptom | Cause |
+|---|---|---|
+| 36, 118 | P3, by 3 to 150 ms. | A block counted as withheld until an always-honest node had it, although a key that was honest for that term had started its timer earlier. |
+| 40, 42 | Stall. | A twin's key became honest with a guard that lacked the twin's votes, and so was faulty in a term that had no room for it. It now gets a guard that covers the earlier terms. |
+| 145 | P3, finality without a quorum. | The checker's window included the instant at which the quorum returned. |
+| 1317 | P2, a signer that did not sign. | A crash dropped the `signed` event, while the certificate with that signature was on the disk. |
+| 2379 | 43 s for one seed. | An attacker that repeated a fork with premined blocks had an unbounded hash rate: 21,000 blocks in 3 minutes. Removing that took the mean cost of a seed from 0.64 to 0.29 CPU-seconds. |
