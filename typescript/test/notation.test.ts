@@ -19,13 +19,23 @@ const cases: [name: string, text: string, expectedStatus: number][] = [
   ["no 0x", proof.replaceAll('"0x', '"'), 0],
   ["the prefix 0X", proof.replaceAll('"0x', '"0X'), 0],
   ["an amount with leading zeros", proof.replace('"amount":"', '"amount":"00'), 0],
+  ["an amount with a sign", proof.replace('"amount":"', '"amount":"+'), 2],
   ["an amount of 2^64", proof.replace(/"amount":"\d+/, '"amount":"18446744073709551616'), 2],
   ["an index with a fraction", proof.replace(/"index":\d+/, "$&.0"), 2],
   ["a signer index of 0.0", replaceFirstSigner("0.0"), 1],
   ["a signer index of -0", replaceFirstSigner("-0"), 1],
   ["a signer index of 1e30", replaceFirstSigner("1e30"), 1],
   ["an unpaired surrogate", proof.replace('"memo":"', '"memo":"\\ud800'), 2],
+  ["a repeated field with another value", proof.replace('"amount":', '"amount":"999999","amount":'), 2],
   ["an unknown field", proof.replace("{", '{"__proto__":{"result":null},"note":"}]\\"",'), 0],
+  [
+    "a structure written as an array",
+    proof.replace(/"receipt":\{.*?"transaction_hash":"\w+"\}/, (field) => {
+      const { receipt } = JSON.parse(`{${field}}`) as { receipt: Record<string, string> };
+      return `"receipt":${JSON.stringify(["transaction_hash", "sender", "recipient", "amount", "memo"].map((name) => receipt[name]))}`;
+    }),
+    2,
+  ],
   ["a null result", '{"result":null}', 2],
   ["trailing text", `${proof} x`, 2],
   ["a truncated value", proof.slice(0, -1), 2],

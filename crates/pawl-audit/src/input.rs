@@ -6,10 +6,13 @@ use pawl_api::{CheckpointEntry, ConflictEvidence};
 use pawl_certificate::{
     Certificate, Committee, CommitteeRecord, DepositProof, Hash, Header, SignerSet, StakeTable,
 };
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
-use crate::Refusal;
+use crate::{
+    Refusal,
+    strict_json::{UnambiguousValue, has_positional_fields},
+};
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
@@ -67,7 +70,8 @@ impl Evidence {
         for value in
             serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}')).into_iter()
         {
-            let value = value.map_err(|error| Refusal::for_unreadable(&source, error))?;
+            let UnambiguousValue(value) =
+                value.map_err(|error| Refusal::for_unreadable(&source, error))?;
             object_count += self.add_value(&source, &value)?;
         }
         if object_count == 0 {
@@ -135,11 +139,21 @@ impl Evidence {
     }
 }
 
-fn parse_object<T: DeserializeOwned>(source: &str, value: &Value) -> Result<T, Refusal> {
-    serde_path_to_error::deserialize(value).map_err(|error| match find_signer_error(value) {
-        Some(reason) => Refusal::for_invalid(source, reason),
-        None => Refusal::for_unreadable(source, error),
-    })
+fn parse_object<T: DeserializeOwned + Serialize>(
+    source: &str,
+    value: &Value,
+) -> Result<T, Refusal> {
+    let object =
+        serde_path_to_error::deserialize(value).map_err(|error| {
+            match find_signer_error(value) {
+                Some(reason) => Refusal::for_invalid(source, reason),
+                None => Refusal::for_unreadable(source, error),
+            }
+        })?;
+    if has_positional_fields(value, &serde_json::json!(object)) {
+        return Err(Refusal::for_unreadable(source, "a structure is an array; expected an object"));
+    }
+    Ok(object)
 }
 
 /// Finds a `signers` list of numbers that is no set of member indexes. It is well-formed JSON

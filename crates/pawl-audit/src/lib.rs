@@ -3,6 +3,7 @@
 mod audit;
 mod input;
 mod report;
+mod strict_json;
 
 pub use audit::verify_evidence;
 pub use input::{Evidence, read_committee};

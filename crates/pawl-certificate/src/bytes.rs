@@ -106,6 +106,9 @@ impl FromStr for Amount {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        if text.starts_with('+') {
+            return Err("expected a decimal integer without a sign".into());
+        }
         text.parse().map(Self).map_err(|error| format!("expected a decimal integer: {error}"))
     }
 }
