@@ -22,7 +22,9 @@ use tokio::{
 };
 use tower::Service;
 
-use crate::{engine_handle::EngineHandle, methods::create_methods, send_batch::SendBatchService};
+use crate::{
+    engine_handle::EngineHandle, methods::create_methods, page, send_batch::SendBatchService,
+};
 
 /// Unsent messages, and running calls, per WebSocket connection.
 const MAX_BUFFERED_MESSAGES: u32 = 32;
@@ -133,10 +135,6 @@ impl Connections {
 async fn serve_path(path: &str, handle: &EngineHandle) -> Result<HttpResponse, RpcError> {
     let get_status = || handle.run_query(|queries| Ok(queries.status.clone()));
     Ok(match path {
-        "/" => {
-            let page = include_str!("../assets/index.html");
-            create_response(StatusCode::OK, "text/html; charset=utf-8", page.into())
-        }
         "/metrics" => create_response(StatusCode::OK, METRICS_TYPE, handle.render_metrics().await?),
         "/healthy" => {
             let status = get_status().await?;
@@ -149,7 +147,12 @@ async fn serve_path(path: &str, handle: &EngineHandle) -> Result<HttpResponse, R
                 !matches!(status.finality, FinalityState::Syncing | FinalityState::Conflict);
             report_check(is_ready, &status)
         }
-        _ => create_response(StatusCode::NOT_FOUND, "text/plain", "not found\n".into()),
+        _ => match page::find_asset(path) {
+            Some((content_type, text)) => {
+                create_response(StatusCode::OK, content_type, text.into())
+            }
+            None => create_response(StatusCode::NOT_FOUND, "text/plain", "not found\n".into()),
+        },
     })
 }
 
@@ -171,6 +174,7 @@ fn create_response(code: StatusCode, content_type: &'static str, body: String) -
         .status(code)
         .header(header::CONTENT_TYPE, content_type)
         .header(header::CACHE_CONTROL, "no-store")
+        .header(header::CONTENT_SECURITY_POLICY, page::CONTENT_SECURITY_POLICY)
         .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
         .body(body.into())
         .expect("the headers are constants")

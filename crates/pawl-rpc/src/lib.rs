@@ -21,6 +21,7 @@ mod feed;
 mod http;
 mod methods;
 mod openrpc;
+mod page;
 mod send_batch;
 mod server;
 

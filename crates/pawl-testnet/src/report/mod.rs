@@ -1,8 +1,9 @@
-//! Checks the outputs of a run, and writes `report.json` and `series.json`.
+//! Checks the outputs of a run, and writes `report.json`, `series.json` and `report.html`.
 
 mod expectations;
 mod faults;
 mod forks;
+mod html;
 mod interval;
 mod observations;
 mod series;
@@ -32,6 +33,7 @@ use crate::{
 };
 
 pub const REPORT_FILE: &str = "report.json";
+const PAGE_FILE: &str = "report.html";
 const SERIES_FILE: &str = "series.json";
 const REPORT_VERSION: u32 = 1;
 /// Upper bounds on the difference between the clocks of two processes, and of two hosts.
@@ -258,9 +260,9 @@ pub fn check_run(directories: &[PathBuf], report_directory: &Path) -> Result<Rep
     let report = analysis.create_report()?;
     create_directory(report_directory)?;
     write_json(&report_directory.join(REPORT_FILE), &report)?;
-    write_bytes(
-        &report_directory.join(SERIES_FILE),
-        serde_json::to_vec(&analysis.create_series())?,
-    )?;
+    let series = analysis.create_series();
+    write_bytes(&report_directory.join(SERIES_FILE), serde_json::to_vec(&series)?)?;
+    let page = html::render_page(&serde_json::json!({"report": report, "series": series}));
+    write_bytes(&report_directory.join(PAGE_FILE), page)?;
     Ok(report)
 }

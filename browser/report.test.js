@@ -1,0 +1,78 @@
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { MARKUP, openPage, outputDirectory, runPawl, saveScreenshot, TEST_OPTIONS } from "./support.js";
+
+const createScenario = (minimumHandoffCount) => `
+version = 1
+description = '${MARKUP}'
+duration = "16s"
+sample_interval = "500ms"
+chain = { confirmation_delay = "1s", blocks_per_s = 8, account_count = 20, difficulty = 64 }
+traffic = { entry_groups = ["exchange"], duration = "7s", deposits_per_hour = 20_000 }
+consumer = { group = "exchange" }
+
+[groups]
+exchange = { role = "relay", count = 2, hash_share = 0.5 }
+signers = { role = "signer", count = 4, hash_share = 0.5 }
+
+[faults.absence]
+start = "3s"
+duration = "3s"
+target = { seats = 150 }
+action = { kind = "pause" }
+breaks_quorum = true
+
+[expectations]
+checkpoint_count = { min = 1 }
+handoff_count = { min = ${minimumHandoffCount} }
+`;
+
+for (const [verdict, minimumHandoffCount] of [
+  ["Passed", 0],
+  ["Failed", 1000],
+]) {
+  test(`report.html agrees with report.json for a run that ${verdict.toLowerCase()}`, TEST_OPTIONS, async (context) => {
+    const directory = join(outputDirectory, verdict);
+    writeFileSync(`${directory}.toml`, createScenario(minimumHandoffCount));
+    const run = runPawl("testnet", "run", `${directory}.toml`, "--output-directory", directory);
+    await (verdict === "Passed" ? run : assert.rejects(run, { code: 1 }));
+    const [report, series] = ["report.json", "series.json"].map((name) =>
+      JSON.parse(readFileSync(join(directory, name))),
+    );
+    const { page, problems } = await openPage(context, pathToFileURL(join(directory, "report.html")).href);
+    await saveScreenshot(page, `report-${verdict.toLowerCase()}`);
+
+    assert.deepEqual(problems, []);
+    assert.ok((await page.textContent("#verdict h2")).startsWith(verdict));
+    assert.equal(await page.textContent("#verdict p"), MARKUP);
+    assert.deepEqual(await page.locator("#verdict li").allTextContents(), report.violations);
+    assert.deepEqual(await page.locator("#expectations strong").allTextContents(), [
+      "met",
+      report.passed ? "met" : "missed",
+    ]);
+    assert.equal(await page.textContent("#figures dd"), `${report.credited_count} of ${report.deposit_count}`);
+    assert.doesNotMatch(await page.innerText("body"), /NaN|undefined|null/);
+
+    const [{ start_s, end_s }] = series.faults;
+    const endTime = series.points.at(-1).time_s;
+    for (const id of ["wait", "finality", "unfinalized", "memory"]) {
+      const [axis, band, curve] = await Promise.all(
+        [".gridline", ".fault", ".series"].map((selector) =>
+          page
+            .locator(`#${id} ${selector}`)
+            .first()
+            .evaluate((element) => ({ x: element.getBBox().x, width: element.getBBox().width })),
+        ),
+      );
+      const toTime = (x) => ((x - axis.x) / axis.width) * endTime;
+      assert.ok(
+        Math.abs(toTime(band.x) - start_s) + Math.abs(toTime(band.x + band.width) - end_s) < 0.01,
+        `${id}: the fault's interval`,
+      );
+      assert.ok(curve.x < band.x && curve.width > band.width / 2, `${id}: the curve`);
+    }
+  });
+}

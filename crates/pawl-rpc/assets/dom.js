@@ -1,0 +1,40 @@
+// Creates elements and formats values. Strings only ever become text nodes or attribute values.
+
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export const createElement = (tag, attributes, ...children) =>
+  populateElement(document.createElement(tag), attributes, children);
+
+export const createSvgElement = (tag, attributes, ...children) =>
+  populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const getElement = (id) => document.getElementById(id);
+
+/** Replaces the children of the element `id` unless they are equal, which keeps a selection or focus in them. */
+export function setChildren(id, ...children) {
+  const element = getElement(id);
+  const replacement = element.cloneNode();
+  replacement.append(...children);
+  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
+}
+
+export function createTable(headings, rows) {
+  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement("table", {}, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+}
+
+export const createShortHex = (hex) => createElement("code", { title: hex }, `${hex.slice(0, 10)}…${hex.slice(-4)}`);
+
+/** Formats a number or a decimal string exactly. */
+export const formatInteger = (value) => BigInt(value).toLocaleString("en-US");
+
+export function formatDuration(durationMs) {
+  const seconds = durationMs / 1000;
+  if (seconds >= 7200) return `${(seconds / 3600).toFixed(1)} h`;
+  if (seconds >= 600) return `${Math.round(seconds / 60)} min`;
+  return `${Number(seconds.toFixed(seconds < 1 ? 2 : seconds < 10 ? 1 : 0))} s`;
+}

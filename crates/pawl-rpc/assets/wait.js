@@ -1,0 +1,63 @@
+// Plots the wait beyond the confirmation delay, from what the other views have fetched.
+import { createSvgElement, formatDuration, getElement, setChildren } from "./dom.js";
+
+const MAX_SAMPLE_COUNT = 60;
+const [AXIS_WIDTH, PLOT_TOP, PLOT_BOTTOM] = [46, 8, 150];
+
+/** Oldest first: the `excessMs` of a block that `isFinal`, or of the oldest one that waits in a pause. */
+const samples = [];
+let previousCheckpointHeight;
+
+function addSample(status, statusTimeMs, blocks) {
+  const isFinal = status.checkpoint_height > previousCheckpointHeight && status.finality !== "syncing";
+  previousCheckpointHeight = status.checkpoint_height;
+  if (!isFinal && status.finality !== "paused") return;
+  const pivot = blocks.find((block) => block.is_pivot && block.height === status.finalized_height + (isFinal ? 0 : 1));
+  if (!pivot) return;
+  const waitMs = statusTimeMs - (isFinal ? status.checkpoint_age_ms : 0) - pivot.timestamp_ms;
+  samples.push({ isFinal, excessMs: Math.max(0, waitMs - status.confirmation_delay_ms) });
+  if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
+}
+
+function summarizeSamples() {
+  const newest = samples.at(-1);
+  if (!newest) return "no checkpoint since this page opened";
+  if (!newest.isFinal) return `paused · ${formatDuration(newest.excessMs)} and growing`;
+  const waits = samples
+    .filter((sample) => sample.isFinal)
+    .map((sample) => sample.excessMs)
+    .sort((a, b) => a - b);
+  return `median ${formatDuration(waits[waits.length >> 1])} · maximum ${formatDuration(waits.at(-1))}`;
+}
+
+export function updateWait(status, statusTimeMs, blocks) {
+  addSample(status, statusTimeMs, blocks);
+  const width = getElement("wait").clientWidth;
+  const maximumMs = Math.max(100, ...samples.map((sample) => sample.excessMs));
+  const magnitude = 10 ** Math.floor(Math.log10(maximumMs));
+  const axisMs = magnitude * [1, 2, 4, 6, 10].find((factor) => factor * magnitude >= maximumMs);
+  const getY = (excessMs) => PLOT_BOTTOM - ((PLOT_BOTTOM - PLOT_TOP) * excessMs) / axisMs;
+  const gridlines = [0, axisMs / 2, axisMs].flatMap((excessMs) => [
+    createSvgElement("path", { class: "gridline", d: `M${AXIS_WIDTH} ${getY(excessMs)}H${width}` }),
+    createSvgElement(
+      "text",
+      { x: AXIS_WIDTH - 6, y: getY(excessMs) + 4, "text-anchor": "end" },
+      formatDuration(excessMs),
+    ),
+  ]);
+  const step = (width - AXIS_WIDTH) / MAX_SAMPLE_COUNT;
+  const bars = samples.map(({ isFinal, excessMs }, index) => {
+    const height = Math.max(1, PLOT_BOTTOM - getY(excessMs));
+    const x = width - (samples.length - index) * step;
+    return createSvgElement("rect", {
+      class: `bar ${isFinal ? "final" : "unfinalized"}`,
+      x,
+      y: PLOT_BOTTOM - height,
+      width: 0.75 * step,
+      height,
+    });
+  });
+  const newestLabel = createSvgElement("text", { x: width, y: PLOT_BOTTOM + 16, "text-anchor": "end" }, "newest");
+  setChildren("wait", ...gridlines, ...bars, newestLabel);
+  setChildren("wait-summary", summarizeSamples());
+}

@@ -1,0 +1,239 @@
+// Draws report.json and series.json, in which null stands for an infinite number. Strings only become text nodes.
+const { report, series } = JSON.parse(document.getElementById("data").textContent);
+
+const [WIDTH, PLOT_LEFT, PLOT_RIGHT, PLOT_TOP, PLOT_BOTTOM] = [1200, 56, 1185, 32, 156];
+const TIMELINE_ROW_HEIGHT = 30;
+const [BLUE, LIGHT_BLUE, GREEN, GRAY] = ["#2457c5", "#8fb0f2", "#0b7a55", "#7b8595"];
+const endTime = Math.max(1, series.points.at(-1)?.time_s ?? 0);
+
+/** Creates an HTML element, or an SVG element if `tag` starts with `svg:`. */
+function createNode(tag, attributes = {}, children = []) {
+  const node = tag.startsWith("svg:")
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag.slice(4))
+    : document.createElement(tag);
+  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
+  node.append(...children);
+  return node;
+}
+
+function formatNumber(value, unit = "") {
+  if (value === null) return "infinite";
+  return value.toLocaleString("en-US", { maximumFractionDigits: Math.abs(value) < 10 ? 2 : 1 }) + (unit && ` ${unit}`);
+}
+
+const createSection = (id, title, children) =>
+  createNode("section", { id }, [createNode("h2", {}, [title]), ...children]);
+const createList = (lines) =>
+  createNode(
+    "ul",
+    {},
+    lines.map((line) => createNode("li", {}, [line])),
+  );
+const createLabel = (x, y, text, attributes = {}) => createNode("svg:text", { x, y, ...attributes }, [text]);
+const getX = (time) => PLOT_LEFT + ((PLOT_RIGHT - PLOT_LEFT) * time) / endTime;
+
+/** Returns a section with one row per entry of `items` and one cell per entry of `columns`, or none if there is no item. */
+function createTableSection(id, title, items, columns) {
+  const headings = Object.keys(columns).map((heading) => createNode("th", {}, [heading]));
+  const rows = items.map((item) => Object.values(columns).map((getCell) => createNode("td", {}, [getCell(item)])));
+  return items.length
+    ? [
+        createSection(id, title, [
+          createNode(
+            "table",
+            {},
+            [headings, ...rows].map((cells) => createNode("tr", {}, cells)),
+          ),
+        ]),
+      ]
+    : [];
+}
+
+function createVerdict() {
+  const verdict = report.passed ? "Passed" : "Failed";
+  const facts = `${report.node_count} nodes on ${report.host_count === 1 ? "1 host" : `${report.host_count} hosts`} · confirmation delay ${formatNumber(series.confirmation_delay_s, "s")} · ${formatNumber(report.end_s, "s")} · seed ${report.seed}`;
+  const title = report.passed
+    ? "Passed: every promise and expectation held"
+    : `Failed: ${report.violations.length} violation${report.violations.length === 1 ? "" : "s"}`;
+  const section = createSection("verdict", title, [
+    createNode("p", {}, [report.description]),
+    createNode("small", {}, [facts]),
+  ]);
+  if (!report.passed) section.append(createList(report.violations));
+  section.className = verdict.toLowerCase();
+  document.title = `${verdict} · ${document.title}`;
+  return section;
+}
+
+function createFigures() {
+  const figures = {
+    "Deposits credited": `${formatNumber(report.credited_count)} of ${formatNumber(report.deposit_count)}`,
+    "p50 wait beyond delay": formatNumber(report.excess_wait_s.p50, "s"),
+    "p99 wait beyond delay": formatNumber(report.excess_wait_s.p99, "s"),
+    Checkpoints: formatNumber(report.checkpoint_count),
+    Handoffs: formatNumber(report.handoff_count),
+    "Deepest reorg": formatNumber(report.max_reorg_depth),
+    "Peak node memory": formatNumber(report.node_peak_rss_mib.max, "MiB"),
+  };
+  const items = Object.entries(figures).map(([name, value]) =>
+    createNode("div", {}, [createNode("dt", {}, [name]), createNode("dd", {}, [value])]),
+  );
+  return createNode("section", { id: "figures" }, [createNode("dl", {}, items)]);
+}
+
+/** Returns about `count` round values that cover `low` to `high`. */
+function listTicks(low, high, count) {
+  const magnitude = 10 ** Math.floor(Math.log10((high - low) / count));
+  const step = magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude * count >= (high - low) * 0.999);
+  const first = Math.floor(low / step);
+  return Array.from({ length: Math.ceil(high / step) - first + 1 }, (_, index) => (first + index) * step);
+}
+
+function createFaultRectangle({ name, start_s, end_s }, y, height, className) {
+  const attributes = { class: className, x: getX(start_s), y, width: Math.max(2, getX(end_s) - getX(start_s)), height };
+  return createNode("svg:rect", attributes, [
+    createNode("svg:title", {}, [`${name}: ${formatNumber(start_s)} to ${formatNumber(end_s, "s")}`]),
+  ]);
+}
+
+const createTimeMarkers = (times, top, bottom, className) =>
+  times.map((time) => createNode("svg:path", { class: className, d: `M${getX(time)} ${top}V${bottom}` }));
+
+/** One row per fault, so that overlapping faults stay distinguishable. */
+function createTimeline() {
+  const rows = [...Map.groupBy(series.faults, (fault) => fault.name)].map(([name, faults]) => ({
+    name,
+    start: faults[0].start_s,
+    draw: (y) => faults.map((fault) => createFaultRectangle(fault, y, 8, "fault")),
+  }));
+  for (const [name, times, className] of [
+    ["fork released", series.release_times_s, "release"],
+    ["handoff", series.handoff_times_s, "handoff"],
+  ]) {
+    if (times.length) rows.push({ name, start: times[0], draw: (y) => createTimeMarkers(times, y, y + 11, className) });
+  }
+  const shapes = rows.flatMap(({ name, start, draw }, index) => {
+    const y = index * TIMELINE_ROW_HEIGHT + 17;
+    return [
+      createLabel(getX(start), y - 4, name, { "text-anchor": start > 0.85 * endTime ? "end" : "start" }),
+      ...draw(y),
+    ];
+  });
+  return rows.length
+    ? [createNode("svg:svg", { id: "timeline", viewBox: `0 0 ${WIDTH} ${rows.length * TIMELINE_ROW_HEIGHT}` }, shapes)]
+    : [];
+}
+
+/** `lines` lists a `name`, a `color` and `getValue(point)`, which returns undefined where there is no sample. */
+function createPlot(id, title, lines) {
+  const samples = lines.map(({ getValue }) =>
+    series.points.map((point) => [point.time_s, getValue(point)]).filter(([, value]) => value !== undefined),
+  );
+  const values = samples.flat().map(([, value]) => value ?? 0);
+  const ticks = listTicks(Math.min(0, ...values), Math.max(0.1, ...values), 4);
+  const getY = (value) =>
+    (PLOT_BOTTOM - ((PLOT_BOTTOM - PLOT_TOP) * (value - ticks[0])) / (ticks.at(-1) - ticks[0])).toFixed(1);
+  const axes = [
+    ...ticks.flatMap((tick) => [
+      createNode("svg:path", { class: "gridline", d: `M${PLOT_LEFT} ${getY(tick)}H${PLOT_RIGHT}` }),
+      createLabel(PLOT_LEFT - 8, getY(tick), formatNumber(tick), { "text-anchor": "end", dy: 4 }),
+    ]),
+    ...listTicks(0, endTime, 14)
+      .filter((time) => time <= endTime)
+      .map((time) => createLabel(getX(time), PLOT_BOTTOM + 17, formatNumber(time, "s"), { "text-anchor": "middle" })),
+  ];
+  const curves = lines.map(({ color }, index) => {
+    // An infinite value interrupts the curve. `h0` makes an isolated point visible.
+    const commands = samples[index].map(([time, value], position, all) =>
+      value === null
+        ? ""
+        : `${position && all[position - 1][1] !== null ? "L" : "M"}${getX(time).toFixed(1)} ${getY(value)}h0`,
+    );
+    return createNode("svg:path", { class: "series", stroke: color, d: commands.join("") });
+  });
+  const infiniteTimes = new Set(
+    samples
+      .flat()
+      .filter(([, value]) => value === null)
+      .map(([time]) => time),
+  );
+  const infiniteMarkers = [...infiniteTimes].map((time) =>
+    createNode("svg:path", { class: "infinite", d: `M${getX(time)} ${PLOT_TOP - 4}l4 8h-8z` }),
+  );
+  const legend = lines.filter((_, index) => samples[index].length).map(({ name, color }) => ["━", name, color]);
+  if (infiniteTimes.size) legend.push(["▲", "never credited", "#c22f3a"]);
+  const legendSpans = legend.flatMap(([symbol, name, fill]) => [
+    createNode("svg:tspan", { fill, dx: 16 }, [symbol]),
+    ` ${name}`,
+  ]);
+  return createNode("svg:svg", { id, viewBox: `0 0 ${WIDTH} ${PLOT_BOTTOM + 22}`, role: "img", "aria-label": title }, [
+    createLabel(0, 16, title, { class: "title" }),
+    createNode("svg:text", { x: PLOT_RIGHT, y: 16, "text-anchor": "end" }, legendSpans),
+    ...series.faults.map((fault) => createFaultRectangle(fault, PLOT_TOP, PLOT_BOTTOM - PLOT_TOP, "fault band")),
+    ...axes,
+    ...createTimeMarkers(series.release_times_s, PLOT_TOP, PLOT_BOTTOM, "release"),
+    ...curves,
+    ...infiniteMarkers,
+  ]);
+}
+
+function createPlots() {
+  const selectWait = (percentile) => (point) => (point.deposit_count ? point.excess_wait_s[percentile] : undefined);
+  // A sample without memory is from a time in which no such node ran.
+  const selectMemory = (role) => (point) => point[role].peak_rss_mib.max || undefined;
+  return createSection("plots", series.faults.length ? "Faults and their effects" : "Time series", [
+    ...createTimeline(),
+    createPlot("wait", "Wait beyond the delay, by time of submission (s)", [
+      { name: "p99", color: LIGHT_BLUE, getValue: selectWait("p99") },
+      { name: "p50", color: BLUE, getValue: selectWait("p50") },
+    ]),
+    createPlot("finality", "Pivot height", [
+      { name: "tip", color: GRAY, getValue: (point) => point.tip_height },
+      { name: "final", color: GREEN, getValue: (point) => point.finalized_height },
+    ]),
+    createPlot("unfinalized", "Pivot blocks above the finality line", [
+      { name: "tip minus final", color: GREEN, getValue: (point) => point.tip_height - point.finalized_height },
+    ]),
+    createPlot("memory", "Resident memory of the largest honest node (MiB)", [
+      { name: "non-signers", color: LIGHT_BLUE, getValue: selectMemory("non_signers") },
+      { name: "signers", color: BLUE, getValue: selectMemory("signers") },
+    ]),
+  ]);
+}
+
+const formatBound = (bound) => (bound === null || bound === undefined ? "" : formatNumber(bound));
+const formatWait = (interval, percentile) =>
+  interval.deposit_count ? formatNumber(interval.excess_wait_s[percentile], "s") : "";
+
+document.body.append(
+  createVerdict(),
+  createFigures(),
+  createPlots(),
+  ...createTableSection("expectations", "Expectations", report.expectations, {
+    "Value in report.json": ({ path }) => path,
+    "At least": ({ min }) => formatBound(min),
+    "At most": ({ max }) => formatBound(max),
+    Actual: ({ actual }) => (actual === null ? "infinite or absent" : formatNumber(actual)),
+    Result: ({ is_met }) => createNode("strong", { class: is_met ? "passed" : "failed" }, [is_met ? "met" : "missed"]),
+  }),
+  ...createTableSection("faults", "Faults", Object.entries(report.faults), {
+    Fault: ([name]) => name,
+    Occurrences: ([, fault]) => formatNumber(fault.occurrence_count),
+    Nodes: ([, fault]) => formatNumber(fault.node_count),
+    "Most seats": ([, fault]) => formatBound(fault.seats.max),
+    "p99 wait during": ([, fault]) => formatWait(fault.during, "p99"),
+    "First certificate after": ([, fault]) => formatNumber(fault.first_certificate_after_s, "s"),
+    "Backlog credited after": ([, fault]) => formatNumber(fault.backlog_credited_after_s, "s"),
+  }),
+  ...createTableSection("windows", "Windows", [["whole run", report], ...Object.entries(report.windows)], {
+    Window: ([name, { start_s, end_s }]) => `${name} (${formatNumber(start_s)} to ${formatNumber(end_s, "s")})`,
+    Deposits: ([, interval]) => formatNumber(interval.deposit_count),
+    "p50 wait": ([, interval]) => formatWait(interval, "p50"),
+    "p99 wait": ([, interval]) => formatWait(interval, "p99"),
+    "Longest wait": ([, interval]) => formatWait(interval, "max"),
+    "Longest checkpoint gap": ([, interval]) => formatNumber(interval.max_checkpoint_gap_s, "s"),
+    "Median CPU": ([, interval]) => formatNumber(interval.node_cpu_ms_per_s.p50, "ms/s"),
+    "Peak memory": ([, interval]) => formatNumber(interval.node_peak_rss_mib.max, "MiB"),
+  }),
+  ...(report.notes.length ? [createSection("notes", "Notes", [createList(report.notes)])] : []),
+);
