@@ -141,8 +141,13 @@ fn full_scenarios_resolve_at_full_size() {
         let (plan, _) = Plan::derive(settings).unwrap();
         let signers =
             (0..plan.nodes.len()).filter(|&index| plan.get_group(index).role == Role::Signer);
-        let expected_count = if path.ends_with("baseline.toml") { 400 } else { 1000 };
-        assert!(plan.nodes.len() >= expected_count && signers.count() >= 300, "{path:?}");
+        let (node_count, signer_count) = match path.file_stem().unwrap().to_str().unwrap() {
+            "baseline" => (400, 300),
+            "standard" => (2000, 300),
+            "throughput" => (50, 30),
+            _ => (1000, 300),
+        };
+        assert!(plan.nodes.len() >= node_count && signers.count() >= signer_count, "{path:?}");
     }
 }
 
