@@ -1,8 +1,14 @@
 //! Creates the directories of a run, or reopens them after a crash or power loss.
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs, io,
+    path::{self, Path},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
+use pawl_storage::sync_directory;
+use rayon::prelude::*;
 
 use super::{RunOptions, Shared, journal::Journal};
 use crate::{
@@ -37,14 +43,23 @@ fn create_network(options: &RunOptions, plan: &mut Plan, network: &Network) -> R
         plan.settings.start_unix_ms = estimate_start_time(plan.nodes.len())?.as_millis() as u64;
     }
     write_bytes(&partial.join(PLAN_FILE), serde_json::to_vec(plan)?)?;
-    let sync = |path: &Path| match plan.is_distributed() {
-        true => Ok(rustix::fs::syncfs(fs::File::open(path)?)?),
-        false => anyhow::Ok(()),
-    };
-    sync(&partial)?;
+    if plan.is_distributed() {
+        sync_tree(&partial).with_context(|| format!("cannot sync {}", partial.display()))?;
+    }
     fs::rename(&partial, directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
-    sync(directory)
+    if let Some(parent) = path::absolute(directory)?.parent().filter(|_| plan.is_distributed()) {
+        sync_directory(parent).with_context(|| format!("cannot sync {}", parent.display()))?;
+    }
+    Ok(())
+}
+
+/// Syncs only these files. Syncing the file system would also wait for every other writer's data.
+fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.par_bridge().try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    fs::File::open(path)?.sync_all()
 }
 
 fn require_equal_settings(directory: &Path, settings: &RunSettings) -> Result<()> {

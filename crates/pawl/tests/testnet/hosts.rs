@@ -28,7 +28,12 @@ fn host_resumes_its_share_and_the_merged_history_passes() {
     };
     let mut hosts: Vec<_> = (0..HOST_COUNT).map(start_host).collect();
     let history_path = directory.join("host-0/network/history.jsonl");
+    let read_log =
+        |index: usize| fs::read_to_string(directory.join(format!("host-{index}.log"))).unwrap();
     wait_until("a deposit is credited", || {
+        for (index, host) in hosts.iter_mut().enumerate() {
+            assert_eq!(host.get_exit_status().unwrap(), None, "{}", read_log(index));
+        }
         fs::read_to_string(&history_path).is_ok_and(|text| text.contains("credited"))
     });
     let nodes = list_children(hosts[0].get_id());
@@ -39,8 +44,7 @@ fn host_resumes_its_share_and_the_merged_history_passes() {
     hosts.insert(0, start_host(0));
     for (index, host) in hosts.iter_mut().enumerate() {
         wait_until("the host has ended", || host.get_exit_status().unwrap().is_some());
-        let log = fs::read_to_string(directory.join(format!("host-{index}.log"))).unwrap();
-        assert!(host.get_exit_status().unwrap().unwrap().success(), "{log}");
+        assert!(host.get_exit_status().unwrap().unwrap().success(), "{}", read_log(index));
     }
 
     let check = |arguments: &str, expected_code| {

@@ -91,7 +91,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     eprintln!("{} nodes, seed {}", plan.nodes.len(), plan.settings.seed);
     let mut last_line_time = Instant::now();
     let show_progress = |progress: &Progress| {
-        if last_line_time.elapsed() >= PROGRESS_INTERVAL {
+        // Only host 0 has the traffic and the exchange, whose progress this is.
+        if arguments.host_index.unwrap_or(0) == 0 && last_line_time.elapsed() >= PROGRESS_INTERVAL {
             last_line_time = Instant::now();
             eprintln!("{progress}");
         }
