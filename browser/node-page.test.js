@@ -37,7 +37,7 @@ async function checkFinalityLine(page) {
     const listXs = (selector) => [...svg.querySelectorAll(selector)].map((element) => element.getBBox().x);
     return {
       lineX: listXs("#finality-line")[0],
-      width: svg.clientWidth,
+      width: svg.viewBox.baseVal.width,
       finalXs: listXs(".block.final"),
       unfinalizedXs: listXs(".block.unfinalized"),
     };
@@ -55,8 +55,7 @@ async function checkFinalityLine(page) {
 
 test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   const directory = join(outputDirectory, "network");
-  const options =
-    "--nodes 4 --confirmation-delay 1s --term-length 10 --cohorts 1 --block-rate 30 --difficulty 64 --accounts 10";
+  const options = "--nodes 4 --confirmation-delay 1s --term-length 10 --block-rate 30 --difficulty 64 --accounts 10";
   await runPawl("testnet", "init", directory, "--base-port", await findBasePort(), ...options.split(" "));
   const { nodes } = JSON.parse(readFileSync(join(directory, "manifest.json")));
   const startNode = (node) => startPawl(context, "node", "--config", resolve(directory, node.config_path));
@@ -125,7 +124,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   });
 
   await context.test("in a pause, never shows a mined deposit as final", async () => {
-    // Two of four equal stakes hold about 150 of the 300 drawn seats, with a standard deviation of 9.
+    // Two of four equal stakes hold about half of the seats, far from a quorum.
     await Promise.all(processes.slice(2).map((node) => node.stop()));
     await waitForText(page, "#finality", "paused");
     minedHash = await sendTransfer(77, `FINAL ${MARKUP}`);
@@ -200,7 +199,9 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   await context.test("fits a phone's width", async () => {
     await page.setViewportSize({ width: 390, height: 800 });
     await page.emulateMedia({ colorScheme: "dark" });
-    await page.waitForFunction(() => document.documentElement.scrollWidth <= 390);
+    await page.waitForFunction(() => document.getElementById("dag").viewBox.baseVal.width < 600);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+    await checkFinalityLine(page);
     await saveScreenshot(page, "phone");
   });
 
@@ -223,7 +224,7 @@ test("the page shows the fork that the demo's node refused", TEST_OPTIONS, async
   const { page, problems } = await openPage(context, url);
   await waitForText(page, "#dag .label.refused", "refused fork");
   assert.match(await page.textContent("#forks"), /does not descend from the final block/);
-  await page.locator("#wait .bar.final").nth(7).waitFor();
+  await page.locator("#wait .bar.final").nth(11).waitFor();
   await checkFinalityLine(page);
   await saveScreenshot(page, "node-page");
   assert.deepEqual(problems, []);

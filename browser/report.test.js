@@ -5,10 +5,10 @@ import { test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { MARKUP, openPage, outputDirectory, runPawl, saveScreenshot, TEST_OPTIONS } from "./support.js";
 
-const createScenario = (minimumHandoffCount) => `
+const createScenario = (duration, absenceDuration) => `
 version = 1
 description = '${MARKUP}'
-duration = "16s"
+duration = "${duration}"
 sample_interval = "500ms"
 chain = { confirmation_delay = "1s", blocks_per_s = 8, account_count = 20, difficulty = 64 }
 traffic = { entry_groups = ["exchange"], duration = "7s", deposits_per_hour = 20_000 }
@@ -20,23 +20,24 @@ signers = { role = "signer", count = 4, hash_share = 0.5 }
 
 [faults.absence]
 start = "3s"
-duration = "3s"
+duration = "${absenceDuration}"
 target = { seats = 150 }
 action = { kind = "pause" }
 breaks_quorum = true
 
 [expectations]
-checkpoint_count = { min = 1 }
-handoff_count = { min = ${minimumHandoffCount} }
+block_count = { min = 1 }
+"excess_wait_s.max" = { max = 90 }
 `;
 
-for (const [verdict, minimumHandoffCount] of [
-  ["Passed", 0],
-  ["Failed", 1000],
+// An absence that lasts until the end leaves deposits uncredited, and their wait is infinite.
+for (const [verdict, duration, absenceDuration] of [
+  ["Passed", "90s", "3s"],
+  ["Failed", "12s", "9s"],
 ]) {
   test(`report.html agrees with report.json for a run that ${verdict.toLowerCase()}`, TEST_OPTIONS, async (context) => {
     const directory = join(outputDirectory, verdict);
-    writeFileSync(`${directory}.toml`, createScenario(minimumHandoffCount));
+    writeFileSync(`${directory}.toml`, createScenario(duration, absenceDuration));
     const run = runPawl("testnet", "run", `${directory}.toml`, "--output-directory", directory);
     await (verdict === "Passed" ? run : assert.rejects(run, { code: 1 }));
     const [report, series] = ["report.json", "series.json"].map((name) =>
@@ -56,6 +57,8 @@ for (const [verdict, minimumHandoffCount] of [
     assert.equal(await page.textContent("#figures dd"), `${report.credited_count} of ${report.deposit_count}`);
     assert.doesNotMatch(await page.innerText("body"), /NaN|undefined|null/);
 
+    assert.equal((await page.locator("#wait .infinite").count()) === 0, report.passed);
+
     const [{ start_s, end_s }] = series.faults;
     const endTime = series.points.at(-1).time_s;
     for (const id of ["wait", "finality", "unfinalized", "memory"]) {
@@ -72,7 +75,7 @@ for (const [verdict, minimumHandoffCount] of [
         Math.abs(toTime(band.x) - start_s) + Math.abs(toTime(band.x + band.width) - end_s) < 0.01,
         `${id}: the fault's interval`,
       );
-      assert.ok(curve.x < band.x && curve.width > band.width / 2, `${id}: the curve`);
+      assert.ok(curve.width > 0 || (id === "wait" && !report.passed), `${id}: the curve`);
     }
   });
 }

@@ -4,7 +4,7 @@ import { callRpc } from "./rpc.js";
 
 const HISTORY_LENGTH = 20;
 
-/** The record for the newest checkpoint, and the one that preceded it on this page. */
+/** The record for the next checkpoint, and the one that preceded it on this page. */
 let records = [];
 /** For each recent checkpoint height, a map from each member's key to whether it is known to have signed. */
 const signatures = new Map();
@@ -21,12 +21,12 @@ function addSigners(height, signers) {
 }
 
 async function fetchSignatures(newestHeight) {
-  const recordHeight = Math.max(newestHeight, 1);
-  if (!findRecord(recordHeight))
-    records = [await callRpc("pawl_getCommittee", { height: recordHeight }), ...records.slice(0, 1)];
+  for (const height of [Math.max(newestHeight, 1), newestHeight + 1]) {
+    if (!findRecord(height)) records = [await callRpc("pawl_getCommittee", { height }), ...records.slice(0, 1)];
+  }
   const height = Math.max(fetchedHeight, newestHeight - HISTORY_LENGTH) + 1;
   if (height > newestHeight) return;
-  // A certificate needs only a quorum. The other signers appear in the `participation` of a later checkpoint.
+  // A certificate needs only a quorum. Other signers may appear in the `participation` of a later checkpoint.
   for (const { checkpoint, signers } of await callRpc("pawl_getCertificates", {
     height,
     limit: newestHeight - height + 1,
@@ -76,7 +76,7 @@ function renderMembers({ members }, ownKey) {
   setChildren(
     "members",
     createTable(
-      ["Member", "Seats", "Recent checkpoints", "Signed"],
+      ["Member", "Seats", "Recent checkpoints", "Included"],
       members.toSorted((a, b) => b.seats - a.seats).map(createRow),
     ),
   );
@@ -90,10 +90,10 @@ function describeSigner(signer) {
 
 export async function updateCommittee(status) {
   await fetchSignatures(status.checkpoint_height);
-  const record = findRecord(Math.max(status.checkpoint_height, 1));
+  const record = findRecord(status.checkpoint_height + 1);
   const heights = `checkpoints ${formatInteger(record.first_height)} to ${formatInteger(record.last_height)}`;
   setChildren("term", `term ${formatInteger(record.term)} · ${heights} · ${record.members.length} members`);
   setChildren("signer", describeSigner(status.signer));
-  renderSeats(record, status.checkpoint_height);
+  renderSeats(findRecord(Math.max(status.checkpoint_height, 1)), status.checkpoint_height);
   renderMembers(record, status.signer?.public_key);
 }

@@ -11,6 +11,8 @@ import {
 } from "./dom.js";
 import { callRpc } from "./rpc.js";
 
+/** On a narrower screen the drawing is scaled down. */
+const MIN_WIDTH = 560;
 const COLUMN_WIDTH = 34;
 const GAP_COLUMN_COUNT = 5;
 const PIVOT_Y = 96;
@@ -103,7 +105,7 @@ function drawFinalityLine(x, checkpointHeight) {
   return [
     createSvgElement("rect", { class: "region final", width: x, height: AXIS_Y + 10, rx: 4 }),
     createSvgElement("path", { id: "finality-line", class: "marker final", d: `M${x} 0V${AXIS_Y + 10}` }),
-    x > 220 ? createText(x - 8, 18, label, "label final", "end") : createText(x + 8, 18, label, "label final", "start"),
+    x > 260 ? createText(x - 8, 18, label, "label final", "end") : createText(x + 8, 18, label, "label final", "start"),
   ];
 }
 
@@ -154,7 +156,7 @@ function renderForkTable(forks) {
 /** Redraws the DAG if it has changed. Returns the blocks in view. */
 export async function updateDag(status) {
   const svg = getElement("dag");
-  const width = svg.clientWidth;
+  const width = Math.max(MIN_WIDTH, svg.clientWidth);
   // A refusal changes nothing in the status, so the DAG is also fetched every 10 s.
   const key = [status.tip_hash, status.checkpoint_height, width, Math.floor(performance.now() / 10_000)].join();
   if (key === view.key) return view.blocks;
@@ -165,7 +167,7 @@ export async function updateDag(status) {
   // The blocks can be newer than `status`, and the line must agree with their colors.
   const finalPivot = blocks.findLast((block) => block.is_pivot && block.is_final);
   const lineX = getHeightX(ranges, finalPivot?.height ?? status.finalized_height) + 13;
-  svg.setAttribute("height", forks.length ? FORK_Y + 12 : AXIS_Y + 10);
+  svg.setAttribute("viewBox", `0 0 ${width} ${forks.length ? FORK_Y + 12 : AXIS_Y + 10}`);
   svg.replaceChildren(
     ...drawFinalityLine(lineX, finalPivot?.checkpoint_height ?? status.checkpoint_height),
     ...drawGap(ranges),

@@ -122,7 +122,7 @@ async function describeRecipient(current) {
   );
   return [
     createParagraph(`No transaction has this hash. As an address, its final balance is ${formatInteger(balance)}.`),
-    ...createTransferTable("Unconfirmed: do not credit", unfinalized, createUnfinalizedBadge),
+    ...createTransferTable("Unconfirmed amount", unfinalized, createUnfinalizedBadge),
     ...createTransferTable("Amount", deposits, createFinalBadge),
     createElement(
       "p",

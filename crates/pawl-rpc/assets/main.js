@@ -12,7 +12,7 @@ const MAX_BLOCKS_PER_INTERVAL = 200;
 
 const CONSEQUENCES = {
   syncing: "What this page shows may be out of date.",
-  paused: "Mining continues, and nothing new is final.",
+  paused: "Nothing new is final.",
   conflict: "Stop crediting, and export pawl_getConflict.",
 };
 

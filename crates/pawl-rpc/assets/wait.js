@@ -2,7 +2,7 @@
 import { createSvgElement, formatDuration, getElement, setChildren } from "./dom.js";
 
 const MAX_SAMPLE_COUNT = 60;
-const [AXIS_WIDTH, PLOT_TOP, PLOT_BOTTOM] = [46, 8, 150];
+const [AXIS_WIDTH, PLOT_TOP, PLOT_BOTTOM] = [50, 8, 190];
 
 /** Oldest first: the `excessMs` of a block that `isFinal`, or of the oldest one that waits in a pause. */
 const samples = [];
@@ -45,7 +45,7 @@ export function updateWait(status, statusTimeMs, blocks) {
       formatDuration(excessMs),
     ),
   ]);
-  const step = (width - AXIS_WIDTH) / MAX_SAMPLE_COUNT;
+  const step = (width - AXIS_WIDTH) / Math.max(samples.length, MAX_SAMPLE_COUNT / 3);
   const bars = samples.map(({ isFinal, excessMs }, index) => {
     const height = Math.max(1, PLOT_BOTTOM - getY(excessMs));
     const x = width - (samples.length - index) * step;

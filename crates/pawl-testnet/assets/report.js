@@ -1,5 +1,5 @@
 // Draws report.json and series.json, in which null stands for an infinite number. Strings only become text nodes.
-const { report, series } = JSON.parse(document.getElementById("data").textContent);
+const { report, series, seed } = JSON.parse(document.getElementById("data").textContent);
 
 const [WIDTH, PLOT_LEFT, PLOT_RIGHT, PLOT_TOP, PLOT_BOTTOM] = [1200, 56, 1185, 32, 156];
 const TIMELINE_ROW_HEIGHT = 30;
@@ -51,7 +51,7 @@ function createTableSection(id, title, items, columns) {
 
 function createVerdict() {
   const verdict = report.passed ? "Passed" : "Failed";
-  const facts = `${report.node_count} nodes on ${report.host_count === 1 ? "1 host" : `${report.host_count} hosts`} · confirmation delay ${formatNumber(series.confirmation_delay_s, "s")} · ${formatNumber(report.end_s, "s")} · seed ${report.seed}`;
+  const facts = `${report.node_count} nodes on ${report.host_count === 1 ? "1 host" : `${report.host_count} hosts`} · confirmation delay ${formatNumber(series.confirmation_delay_s, "s")} · ${formatNumber(report.end_s, "s")} · seed ${seed}`;
   const title = report.passed
     ? "Passed: every promise and expectation held"
     : `Failed: ${report.violations.length} violation${report.violations.length === 1 ? "" : "s"}`;
@@ -59,6 +59,10 @@ function createVerdict() {
     createNode("p", {}, [report.description]),
     createNode("small", {}, [facts]),
   ]);
+  if (report.unverified_count)
+    section.append(
+      `Checks that lack an event because of a kill or power loss: ${formatNumber(report.unverified_count)}`,
+    );
   if (!report.passed) section.append(createList(report.violations));
   section.className = verdict.toLowerCase();
   document.title = `${verdict} · ${document.title}`;
@@ -68,8 +72,8 @@ function createVerdict() {
 function createFigures() {
   const figures = {
     "Deposits credited": `${formatNumber(report.credited_count)} of ${formatNumber(report.deposit_count)}`,
-    "p50 wait beyond delay": formatNumber(report.excess_wait_s.p50, "s"),
-    "p99 wait beyond delay": formatNumber(report.excess_wait_s.p99, "s"),
+    "p50 excess wait": formatNumber(report.excess_wait_s.p50, "s"),
+    "p99 excess wait": formatNumber(report.excess_wait_s.p99, "s"),
     Checkpoints: formatNumber(report.checkpoint_count),
     Handoffs: formatNumber(report.handoff_count),
     "Deepest reorg": formatNumber(report.max_reorg_depth),
@@ -183,7 +187,7 @@ function createPlots() {
   const selectMemory = (role) => (point) => point[role].peak_rss_mib.max || undefined;
   return createSection("plots", series.faults.length ? "Faults and their effects" : "Time series", [
     ...createTimeline(),
-    createPlot("wait", "Wait beyond the delay, by time of submission (s)", [
+    createPlot("wait", "Excess wait: submission to credit, minus the delay, by time of submission (s)", [
       { name: "p99", color: LIGHT_BLUE, getValue: selectWait("p99") },
       { name: "p50", color: BLUE, getValue: selectWait("p50") },
     ]),

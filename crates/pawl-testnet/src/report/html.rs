@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-/// Returns the page for `data`, which has the fields `report` and `series`.
+/// Returns the page for `data`, which has the fields `report`, `series` and `seed`.
 pub(super) fn render_page(data: &Value) -> String {
     // `<` occurs only in JSON strings. Escaped, it cannot end the script element or start a comment.
     let data = data.to_string().replace('<', "\\u003c");

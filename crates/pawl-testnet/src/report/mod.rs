@@ -262,7 +262,10 @@ pub fn check_run(directories: &[PathBuf], report_directory: &Path) -> Result<Rep
     write_json(&report_directory.join(REPORT_FILE), &report)?;
     let series = analysis.create_series();
     write_bytes(&report_directory.join(SERIES_FILE), serde_json::to_vec(&series)?)?;
-    let page = html::render_page(&serde_json::json!({"report": report, "series": series}));
+    // JavaScript would round a seed above 2^53.
+    let data =
+        serde_json::json!({"report": report, "series": series, "seed": report.seed.to_string()});
+    let page = html::render_page(&data);
     write_bytes(&report_directory.join(PAGE_FILE), page)?;
     Ok(report)
 }
