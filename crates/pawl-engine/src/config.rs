@@ -24,6 +24,8 @@ pub struct EngineConfig {
     pub max_inbound_peer_count: usize,
     /// How long relayed transactions wait to share a frame.
     pub transaction_batch_delay: Duration,
+    /// How many links get a frame when that time is over. The others wait for their next message.
+    pub transaction_push_count: usize,
     pub voter: VoterConfig,
     /// Seeds mining times and peer selection. Must differ between nodes and between starts.
     pub random_seed: [u8; 32],
@@ -42,6 +44,7 @@ impl EngineConfig {
             outbound_peer_count: 4,
             max_inbound_peer_count: 32,
             transaction_batch_delay: Duration::from_millis(100),
+            transaction_push_count: 2,
             voter: VoterConfig::default(),
             random_seed,
             unix_time_origin: Duration::ZERO,

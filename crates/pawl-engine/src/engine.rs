@@ -43,6 +43,7 @@ pub struct Engine {
     miner: Miner,
     rng: ChaCha8Rng,
     transaction_batch_delay: Duration,
+    transaction_push_count: usize,
     /// The time of the newest call.
     now: Duration,
     tick_at: Duration,
@@ -71,6 +72,7 @@ impl Engine {
             signing: signer.map(create_voter).map(Signing::new),
             started_at: now,
             transaction_batch_delay: config.transaction_batch_delay,
+            transaction_push_count: config.transaction_push_count,
             links: LinkManager::open(config, &state, &mut rng, now)?,
             state,
             miner,
@@ -178,9 +180,11 @@ impl Engine {
             .zip(&results)
             .filter(|(_, result)| **result == Ok(Admission::Added));
         let added = Vec::from_iter(added.map(|(transaction, _)| transaction.clone()));
-        // The first hop does not wait: until then only this node has the transaction.
-        let delay = if source.is_some() { self.transaction_batch_delay } else { Duration::ZERO };
-        self.peers.relay_transactions(&added, source, self.now + delay);
+        self.peers.relay_transactions(&added, source, self.now + self.transaction_batch_delay);
+        if source.is_none() {
+            // The first hop does not wait: until then only this node has the transaction.
+            self.peers.push_transactions(usize::MAX);
+        }
         Ok(results.into_iter().map(|result| result.map(drop)).collect())
     }
 
@@ -263,6 +267,9 @@ impl Engine {
         if let Some(block) = self.miner.mine_block(now, &mut self.state)? {
             let context = &mut Context { now, state: &mut self.state, peers: &mut self.peers };
             self.sync.import_local_block(context, block, Provenance::Mined)?;
+        }
+        if self.peers.get_batch_deadline().is_some_and(|deadline| deadline <= now) {
+            self.peers.push_transactions(self.transaction_push_count);
         }
         if now >= self.tick_at {
             self.handle_tick()?;
@@ -348,7 +355,7 @@ impl Engine {
 
     fn flush_links(&mut self) {
         let Self { peers, links, state, now, .. } = self;
-        peers.flush(*now, |peer| links.piggyback_status(*now, peer, state));
+        peers.flush(|peer| links.piggyback_status(*now, peer, state));
     }
 }
 

@@ -6,6 +6,7 @@ mod handshake;
 mod manager;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     net::SocketAddr,
@@ -58,7 +59,7 @@ pub(crate) struct Peers {
     signer_links: BTreeMap<PublicKey, Vec<ConnectionId>>,
     /// The links whose outbox is not empty.
     flushable_links: Vec<ConnectionId>,
-    /// When queued transactions are sent at the latest.
+    /// When the longest transaction queues are sent.
     batch_deadline: Option<Duration>,
     changes: VecDeque<LinkChange>,
     outputs: VecDeque<Output>,
@@ -132,14 +133,23 @@ impl Peers {
         is_within_share
     }
 
-    pub fn send(&mut self, connection: ConnectionId, message: Message) {
-        let Some(peer) = self.links.get_mut(&connection) else { return };
+    /// Schedules a frame on a link. Queued transactions go first, so that the receiver can rebuild
+    /// a block that is announced after them.
+    fn open_outbox(&mut self, connection: ConnectionId) -> Option<&mut Vec<Message>> {
+        let peer = self.links.get_mut(&connection)?;
         if peer.outbox.is_empty() {
             self.flushable_links.push(connection);
         }
-        // Queued transactions go first, so that the receiver can rebuild an announced block.
-        peer.drain_transactions();
-        peer.outbox.push(message);
+        let transactions = mem::take(&mut peer.transaction_queue);
+        let batches = transactions.chunks(MAX_BATCH_TRANSACTIONS);
+        peer.outbox.extend(batches.map(|batch| Message::Transactions(batch.to_vec())));
+        Some(&mut peer.outbox)
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, message: Message) {
+        if let Some(outbox) = self.open_outbox(connection) {
+            outbox.push(message);
+        }
     }
 
     pub fn send_to_signer(&mut self, signer: &PublicKey, message: &Message) {
@@ -161,7 +171,7 @@ impl Peers {
         }
     }
 
-    /// Queues `transactions` on every relay link but `source`, to be sent by `deadline` (rule S3).
+    /// Queues `transactions` on every relay link but `source`, and starts the batch timer (rule S3).
     pub fn relay_transactions(
         &mut self,
         transactions: &[Transaction],
@@ -175,7 +185,19 @@ impl Peers {
             let peer = self.links.get_mut(connection).expect("relay links are links");
             peer.transaction_queue.extend_from_slice(transactions);
         }
-        self.batch_deadline = Some(self.batch_deadline.map_or(deadline, |due| due.min(deadline)));
+        self.batch_deadline.get_or_insert(deadline);
+    }
+
+    /// Sends the `link_count` longest transaction queues. The others wait for a frame to share.
+    pub fn push_transactions(&mut self, link_count: usize) {
+        self.batch_deadline = None;
+        let queues =
+            self.iter_relay().map(|(id, peer)| (Reverse(peer.transaction_queue.len()), id));
+        let mut queues = Vec::from_iter(queues.filter(|(Reverse(length), _)| *length > 0));
+        queues.sort_unstable();
+        for (_, connection) in queues.into_iter().take(link_count) {
+            self.open_outbox(connection);
+        }
     }
 
     /// Drops from a link's queue the transactions that its peer has just sent.
@@ -191,18 +213,8 @@ impl Peers {
         self.batch_deadline
     }
 
-    /// Turns the outboxes, and the transaction queues if they are due, into frames.
-    /// `decorate` may add messages to a link that is written to in any case.
-    pub fn flush(&mut self, now: Duration, mut decorate: impl FnMut(&mut Peer) -> Option<Message>) {
-        if self.batch_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            for connection in &self.relay_links {
-                let peer = self.links.get_mut(connection).expect("relay links are links");
-                if peer.outbox.is_empty() && !peer.transaction_queue.is_empty() {
-                    self.flushable_links.push(*connection);
-                }
-                peer.drain_transactions();
-            }
-        }
+    /// Turns the outboxes into frames. `decorate` may add a message to a link that is written to.
+    pub fn flush(&mut self, mut decorate: impl FnMut(&mut Peer) -> Option<Message>) {
         for connection in self.flushable_links.drain(..) {
             let Some(peer) = self.links.get_mut(&connection) else { continue };
             let mut outbox = mem::take(&mut peer.outbox);
@@ -229,14 +241,6 @@ impl Peers {
 
     pub fn poll_change(&mut self) -> Option<LinkChange> {
         self.changes.pop_front()
-    }
-}
-
-impl Peer {
-    fn drain_transactions(&mut self) {
-        let transactions = mem::take(&mut self.transaction_queue);
-        let batches = transactions.chunks(MAX_BATCH_TRANSACTIONS);
-        self.outbox.extend(batches.map(|batch| Message::Transactions(batch.to_vec())));
     }
 }
 

@@ -42,6 +42,9 @@ impl Simulation {
             honest_nodes.take(BOOTSTRAP_ADDRESS_COUNT).map(compute_address).collect();
         config.outbound_peer_count = settings.outbound_peer_count;
         config.voter = self.config.voter.clone();
+        if let Some(batching) = self.config.transaction_batching {
+            (config.transaction_batch_delay, config.transaction_push_count) = batching;
+        }
         if !matches!(settings.role, Role::MaliciousMiner(_)) {
             config.hash_rate = hash_rate;
         }
