@@ -295,9 +295,7 @@ impl Engine {
         if !self.state.is_behind() {
             // The mempool takes back the transactions of a block before its body is deleted.
             self.update_latest()?;
-            let mut pinned = self.sync.list_pinned_blocks();
-            pinned.extend(self.state.voted_blocks.get_hashes());
-            self.state.dag.discard_dead_blocks(&pinned)?;
+            self.state.dag.discard_dead_blocks(&self.sync.list_pinned_blocks())?;
         }
         if now >= self.rebroadcast_at {
             self.rebroadcast_at = now + REBROADCAST_INTERVAL;

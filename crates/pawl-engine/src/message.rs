@@ -107,8 +107,7 @@ pub enum Request {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_LOCATOR_BLOCKS>")]
         locator: Vec<BlockId>,
     },
-    /// The part of this block's past that is not final for the responder; for a required block.
-    Past { target: Hash },
+
     /// The transactions of a prefix of these blocks.
     Bodies {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
@@ -127,8 +126,7 @@ pub enum Response {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_RESPONSE_CERTIFICATES>")]
         committees: Vec<CommitteeRecord>,
     },
-    /// For `Epochs`, whole epochs in ledger order; for `Past`, a topological order. At most
-    /// `max_epoch_blocks` headers, all in the past of the last.
+    /// Whole epochs in ledger order: at most `max_epoch_blocks` headers, all in the past of the last.
     Headers(Vec<Header>),
     /// No block of the locator is on the parent chain of the target: it forks below the checkpoint.
     NoCommonAncestor,

@@ -14,10 +14,7 @@ use pawl_finality::{
 };
 use pawl_store::{Batch, Store, StoreResult, Table};
 
-use crate::{
-    EngineError,
-    work_chain::{ChainAdapter, VotedBlocks},
-};
+use crate::{EngineError, work_chain::ChainAdapter};
 
 /// Version of the keys and values of all tables.
 const SCHEMA_VERSION: u16 = 1;
@@ -32,7 +29,7 @@ pub(crate) struct ChainState {
     pub ledger: Ledger,
     pub certificates: CertificateChain,
     pub election: Election,
-    pub voted_blocks: VotedBlocks,
+
     /// Why a valid certificate could not be reproduced. The node then finalizes nothing more.
     divergence: Option<String>,
 }
@@ -64,7 +61,7 @@ impl ChainState {
             ledger: Ledger::open(store.clone(), scheme.clone(), genesis, chain_id, &seated)?,
             certificates: CertificateChain::open(store.clone(), scheme.clone(), committee.clone())?,
             election: Election::open(store.clone(), election_parameters, committee, &stake)?,
-            voted_blocks: VotedBlocks::open(store.clone())?,
+
             divergence: None,
             store,
             scheme,
@@ -77,9 +74,9 @@ impl ChainState {
 
     /// Borrows the parts that a voter reads.
     pub fn split_for_voter(&mut self) -> (ChainAdapter<'_>, &HeightContext, &CertificateChain) {
-        let Self { dag, ledger, voted_blocks, parameters, election, certificates, .. } = self;
+        let Self { dag, ledger, store, parameters, election, certificates, .. } = self;
         let confirmation_delay = parameters.get_confirmation_delay();
-        let chain = ChainAdapter { dag, ledger, voted_blocks, confirmation_delay };
+        let chain = ChainAdapter { dag, ledger, store: &**store, confirmation_delay };
         (chain, election.get_context(), certificates)
     }
 
@@ -172,7 +169,7 @@ impl ChainState {
         let reorg_depth =
             self.dag.finalize(height, pivot, checkpoint.required_block, &mut batch)?;
         self.election.apply_checkpoint(checkpoint, stake, &mut batch)?;
-        self.voted_blocks.clear(&mut batch);
+
         self.store.write(batch)?;
         if term_change.is_some() {
             self.certificates.add_committee(self.election.get_context().committee.clone())?;

@@ -1,6 +1,6 @@
 //! Presents `pawl-chain` to the gadget as a `WorkChain`.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_chain::{
@@ -8,50 +8,12 @@ use pawl_chain::{
     ledger::{self, Ledger},
 };
 use pawl_finality::{BlockState, Execution, WorkChain};
-use pawl_store::{Batch, Store, StoreResult, Table};
-
-const VOTED_BLOCKS_KEY: &[u8] = b"engine/voted-blocks";
-/// One per round at most; only the newest rounds' values can still be decided on this node's vote.
-const MAX_VOTED_BLOCKS: usize = 64;
-
-/// The required blocks that this signer has voted for at the current height. They are kept, also
-/// across a restart, because the requirement could otherwise open for a block that nobody holds.
-pub(crate) struct VotedBlocks {
-    store: Arc<dyn Store>,
-    hashes: Vec<Hash>,
-}
-
-impl VotedBlocks {
-    pub fn open(store: Arc<dyn Store>) -> StoreResult<Self> {
-        let hashes = store.load(Table::Metadata, VOTED_BLOCKS_KEY)?.unwrap_or_default();
-        Ok(Self { store, hashes })
-    }
-
-    pub fn get_hashes(&self) -> &[Hash] {
-        &self.hashes
-    }
-
-    pub fn clear(&mut self, batch: &mut Batch) {
-        if !self.hashes.is_empty() {
-            self.hashes.clear();
-            batch.delete(Table::Metadata, VOTED_BLOCKS_KEY);
-        }
-    }
-
-    fn insert(&mut self, hash: Hash) -> StoreResult<()> {
-        self.hashes.retain(|other| *other != hash);
-        self.hashes.insert(0, hash);
-        self.hashes.truncate(MAX_VOTED_BLOCKS);
-        let mut batch = Batch::default();
-        batch.put(Table::Metadata, VOTED_BLOCKS_KEY, &self.hashes);
-        self.store.write(batch)
-    }
-}
+use pawl_store::{Store, StoreResult};
 
 pub(crate) struct ChainAdapter<'a> {
     pub dag: &'a Dag,
     pub ledger: &'a mut Ledger,
-    pub voted_blocks: &'a mut VotedBlocks,
+    pub store: &'a dyn Store,
     pub confirmation_delay: Duration,
 }
 
@@ -102,10 +64,7 @@ impl WorkChain for ChainAdapter<'_> {
         self.dag.check_required_block(pivot, required)
     }
 
-    fn make_durable(&mut self, required: Option<Hash>) -> StoreResult<()> {
-        if let Some(hash) = required {
-            self.voted_blocks.insert(hash)?;
-        }
-        self.voted_blocks.store.sync()
+    fn make_durable(&mut self) -> StoreResult<()> {
+        self.store.sync()
     }
 }

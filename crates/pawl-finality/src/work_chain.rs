@@ -55,7 +55,6 @@ pub trait WorkChain {
     /// Returns whether a proposal for `pivot` may open a requirement for the held block `required`.
     fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool>;
 
-    /// Makes every held block and certificate durable, and keeps `required` and its past until the
-    /// next checkpoint.
-    fn make_durable(&mut self, required: Option<Hash>) -> StoreResult<()>;
+    /// Makes every held block and certificate durable.
+    fn make_durable(&mut self) -> StoreResult<()>;
 }

@@ -87,7 +87,7 @@ impl NodeConfig {
             stake: 0,
             block_rate: 0.0,
             site: 0,
-            outbound_peer_count: 4,
+            outbound_peer_count: 3,
             clock_drift_ppm: 0,
         }
     }

@@ -58,7 +58,7 @@ impl Context {
     fn answer_request(&mut self, request: &Request) -> MinerResult<Option<Response>> {
         let subject = match request {
             Request::Certificates { .. } => None,
-            Request::Epochs { target, .. } | Request::Past { target } => Some(target),
+            Request::Epochs { target, .. } => Some(target),
             Request::Bodies { hashes } => hashes.first(),
             Request::BlockTransactions { hash, .. } => Some(hash),
         };
@@ -71,7 +71,7 @@ impl Context {
             return Ok(None);
         }
         Ok(match request {
-            Request::Certificates { .. } | Request::Past { .. } => None,
+            Request::Certificates { .. } => None,
             Request::Epochs { target, locator } => Some(self.answer_epochs(*target, locator)),
             Request::Bodies { hashes } => Some(self.answer_bodies(hashes)),
             Request::BlockTransactions { indexes, .. } => {

@@ -299,18 +299,6 @@ impl Dag {
             .transpose()
     }
 
-    /// Returns, in a topological order ending with the block itself, the part of any stored block's
-    /// past that is not final. `None` if the block is unknown or that part exceeds `limit` blocks.
-    pub fn get_unfinalized_past(
-        &self,
-        hash: &Hash,
-        limit: usize,
-    ) -> StoreResult<Option<Vec<Hash>>> {
-        let Some(block) = self.find_record(hash)? else { return Ok(None) };
-        let past = self.collect_past(&[block.index], limit, |block| Ok(block.is_final()))?;
-        past.map(|past| self.collect_hashes(past)).transpose()
-    }
-
     /// Returns the newest ancestor of the live block `hash`, or the block itself, that adds at most
     /// `max_epoch_blocks` blocks to the final ledger and, unless they are one epoch, at most
     /// [`MAX_CHECKPOINT_TRANSACTIONS`] transactions. `None` unless `hash` is live or the

@@ -32,7 +32,7 @@ pub(super) enum Goal {
     Certificates,
     /// The past of a certified pivot block.
     Certified(Hash),
-    /// A block that a proposal or requirement names.
+    /// A live block that a proposal or requirement names.
     Needed(Hash),
     /// A block that the peer offers, which must be live.
     Offered(BlockId),
@@ -195,12 +195,6 @@ impl Synchronizer {
             (Step::Headers { above_height }, Response::Headers(headers)) => {
                 self.receive_headers(context, connection, goal, above_height, headers)?
             }
-            (Step::Headers { .. }, Response::NoCommonAncestor | Response::Unavailable)
-                if matches!((goal, &request), (Goal::Needed(_), Request::Epochs { .. })) =>
-            {
-                let target = goal.get_target().expect("a needed block is a target");
-                Progress::Continue(Step::Headers { above_height: 0 }, Request::Past { target })
-            }
             (Step::Headers { .. }, Response::NoCommonAncestor) => match goal {
                 Goal::Offered(tip) => {
                     self.refuse_fork(context, connection, tip);
@@ -289,7 +283,7 @@ impl Synchronizer {
         let is_acceptable = match goal {
             // The target was chosen so that its past fits one response.
             Goal::Certified(_) => is_complete,
-            Goal::Needed(_) if is_complete => true,
+
             Goal::Offered(tip) if !headers.is_live && !headers.missing.is_empty() => {
                 self.refuse_fork(context, connection, tip);
                 return Ok(Progress::Complete);

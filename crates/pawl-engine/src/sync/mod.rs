@@ -26,7 +26,7 @@ use crate::{ConnectionId, RequestId, peers::Peers, state::ChainState};
 
 /// Upper bound on the blocks that the voter is waiting for.
 const MAX_NEEDS: usize = 8;
-/// How long a needed block is sought, and then kept, after the voter last asked for it.
+/// How long a needed block is sought after the voter last asked for it.
 const NEED_LIFETIME: Duration = Duration::from_secs(20);
 
 pub(crate) struct Context<'a> {
@@ -54,7 +54,7 @@ struct Source {
     has_overclaimed: bool,
 }
 
-/// A block that a proposal or a requirement names, live or not.
+/// A block that a proposal or a requirement names.
 struct Need {
     hash: Hash,
     /// The link to try first.
@@ -129,7 +129,7 @@ impl Synchronizer {
         }
     }
 
-    /// Fetches `hash` and its past, whether or not it is live, and keeps it for a while.
+    /// Fetches the live block `hash` and its past, from any peer and without a quota.
     pub fn need_block(&mut self, now: Duration, hash: Hash, connection: Option<ConnectionId>) {
         let expires_at = now + NEED_LIFETIME;
         if let Some(need) = self.needs.iter_mut().find(|need| need.hash == hash) {
@@ -143,10 +143,9 @@ impl Synchronizer {
         self.wake();
     }
 
-    /// Returns the blocks that must not be discarded although they may be dead.
+    /// Returns the blocks that fetches in progress depend on, which must not be discarded.
     pub fn list_pinned_blocks(&self) -> Vec<Hash> {
         let fetches = self.sources.values().filter_map(|source| source.fetch.as_ref());
-        let dependencies = fetches.flat_map(Fetch::get_dependencies).copied();
-        dependencies.chain(self.needs.iter().map(|need| need.hash)).collect()
+        fetches.flat_map(Fetch::get_dependencies).copied().collect()
     }
 }

@@ -17,10 +17,6 @@ pub(crate) fn answer_request(request: Request, state: &ChainState) -> StoreResul
     let response = match request {
         Request::Certificates { height } => serve_certificates(height, state)?,
         Request::Epochs { target, locator } => serve_epochs(&target, &locator, dag, max_blocks)?,
-        Request::Past { target } => match dag.get_unfinalized_past(&target, max_blocks)? {
-            Some(hashes) => load_headers(&hashes, dag)?,
-            None => None,
-        },
         Request::Bodies { hashes } => serve_bodies(&hashes, dag)?,
         Request::BlockTransactions { hash, indexes } => {
             let body = dag.get_transactions(&hash)?.filter(|_| indexes.is_sorted_by(|a, b| a < b));

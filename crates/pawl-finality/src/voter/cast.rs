@@ -42,7 +42,7 @@ impl Step<'_> {
             None => self.check_blocks(&checkpoint)?,
         };
         if verdict == Verdict::Accepted {
-            self.make_blocks_durable(&checkpoint)?;
+            self.make_blocks_durable()?;
         }
         if let Some(candidate) = &mut self.instance.candidate {
             candidate.verdict = verdict;
@@ -59,12 +59,8 @@ impl Step<'_> {
             .or(candidate.prepare_quorum.as_ref())
     }
 
-    pub fn make_blocks_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()> {
-        let required_block = match checkpoint.required_block {
-            Some(hash) if self.is_held(&hash)? => Some(hash),
-            _ => None,
-        };
-        self.chain.make_durable(required_block)?;
+    pub fn make_blocks_durable(&mut self) -> StoreResult<()> {
+        self.chain.make_durable()?;
         self.instance.is_parent_durable = true;
         Ok(())
     }
@@ -77,7 +73,7 @@ impl Step<'_> {
         if !self.is_held(&checkpoint.pivot_hash)? {
             self.fetch_block(checkpoint.pivot_hash, self.get_proposer(self.instance.round));
         }
-        self.make_blocks_durable(checkpoint)
+        self.make_blocks_durable()
     }
 
     fn cast_prepare(&mut self) -> StoreResult<bool> {

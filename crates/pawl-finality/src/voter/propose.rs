@@ -44,7 +44,7 @@ impl Step<'_> {
         } else {
             return Ok(false);
         };
-        self.make_blocks_durable(&checkpoint)?;
+        self.make_blocks_durable()?;
         self.adopt_candidate(Candidate::new(checkpoint, prepare_quorum, Verdict::Accepted));
         Ok(true)
     }

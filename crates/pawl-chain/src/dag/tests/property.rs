@@ -237,11 +237,6 @@ impl History {
             let expected = block.ancestors.get(height).filter(|_| has_epoch);
             assert_eq!(dag.get_ancestor(hash, height as u64).unwrap().as_ref(), expected);
         }
-        let past = dag.get_unfinalized_past(hash, 10).unwrap().map(BTreeSet::from_iter);
-        assert_eq!(
-            past,
-            Some(reference.compute_unfinalized_past(hash)).filter(|past| past.len() <= 10)
-        );
         if is_live {
             let limit = reference.parameters.max_epoch_blocks as usize;
             let fits = |other: &&Hash| reference.compute_unfinalized_past(other).len() <= limit;

@@ -110,7 +110,7 @@ impl WorkChain for ToyChain {
         Ok(self.select_required_block(pivot)? == Some(*required))
     }
 
-    fn make_durable(&mut self, _: Option<Hash>) -> StoreResult<()> {
+    fn make_durable(&mut self) -> StoreResult<()> {
         self.durable_count += 1;
         Ok(())
     }
