@@ -61,3 +61,17 @@ the node count, also when a node hangs. Acceptance by a node is not enough, beca
 its relay delay takes the nonce with it and blocks a hot sender for good. An acceptance is therefore
 remembered until the node answers a request that was sent a second later. Resubmitting everything to a
 second node was rejected, because it would hide a product that loses transactions in a reorg.
+
+With 4 nodes it had 90,000 transfers accepted at 6,000 a second, for 44 µs of its own CPU each.
+
+## Full-length timelines on few nodes
+
+Four full-size files were first run with 8 to 20 nodes and the real 180 s delay, on a machine that was
+overloaded about eightfold, so the times are upper bounds.
+
+- `handoff-reorg`: with 10 checkpoints per term, the release nearest to a handoff was 9.25 s away. Checkpoints
+  are scarce while the pool withholds, so terms are now 6 checkpoints.
+- `split-votes`: the last deposits of the block-lag window were still waiting when the vote lag began, so that
+  now starts 15 s later. "Each signs its own block" had a quorum at 6% of the ticks, and would have certified
+  10 blocks, with a gap of 79 s, where the real rule certified 62.
+- `deep-fork`: the restored node peaked at 44 MiB on the 20,000-block fork and took 6.3 s to leave it.
