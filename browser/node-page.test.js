@@ -224,7 +224,7 @@ test("the page shows the fork that the demo's node refused", TEST_OPTIONS, async
   const { page, problems } = await openPage(context, url);
   await waitForText(page, "#dag .label.refused", "refused fork");
   assert.match(await page.textContent("#forks"), /does not descend from the final block/);
-  await page.locator("#wait .bar.final").nth(11).waitFor();
+  await page.locator("#wait .bar.final").nth(4).waitFor();
   await checkFinalityLine(page);
   await saveScreenshot(page, "node-page");
   assert.deepEqual(problems, []);

@@ -20,7 +20,7 @@ signers = { role = "signer", count = 4, hash_share = 0.5 }
 
 [faults.absence]
 start = "3s"
-duration = "${absenceDuration}"
+${absenceDuration ? `duration = "${absenceDuration}"` : ""}
 target = { seats = 150 }
 action = { kind = "pause" }
 breaks_quorum = true
@@ -33,7 +33,7 @@ block_count = { min = 1 }
 // An absence that lasts until the end leaves deposits uncredited, and their wait is infinite.
 for (const [verdict, duration, absenceDuration] of [
   ["Passed", "90s", "3s"],
-  ["Failed", "12s", "9s"],
+  ["Failed", "12s", null],
 ]) {
   test(`report.html agrees with report.json for a run that ${verdict.toLowerCase()}`, TEST_OPTIONS, async (context) => {
     const directory = join(outputDirectory, verdict);

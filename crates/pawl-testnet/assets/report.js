@@ -52,9 +52,7 @@ function createTableSection(id, title, items, columns) {
 function createVerdict() {
   const verdict = report.passed ? "Passed" : "Failed";
   const facts = `${report.node_count} nodes on ${report.host_count === 1 ? "1 host" : `${report.host_count} hosts`} · confirmation delay ${formatNumber(series.confirmation_delay_s, "s")} · ${formatNumber(report.end_s, "s")} · seed ${seed}`;
-  const title = report.passed
-    ? "Passed: every promise and expectation held"
-    : `Failed: ${report.violations.length} violation${report.violations.length === 1 ? "" : "s"}`;
+  const title = report.passed ? "Passed: every promise and expectation held" : verdict;
   const section = createSection("verdict", title, [
     createNode("p", {}, [report.description]),
     createNode("small", {}, [facts]),
