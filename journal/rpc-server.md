@@ -51,3 +51,19 @@ at the limit was the first version; idle connections could then lock out `/healt
 A checkpoint's receipts are one stored value. A page, and a proof, cost time in proportion to their whole checkpoint: a proof takes 0.1 ms among 11 receipts and
 4 ms among 6,000. After a long pause at thousands of transfers a second, one checkpoint can hold millions, and each such call blocks the loop for a second or more (extrapolated).
 Storing receipts in chunks with their subtree roots would remove that.
+
+## Store size
+
+One run each, with 6,000 receipts per checkpoint and the first scan budget. The large run had a load average of 95 to 275, the small one about 85.
+
+| p50 / p99 | 60,000 deposits | 10 million deposits |
+|---|---|---|
+| `pawl_getStatus`, `pawl_getAccount`, `pawl_getCertificate`, `pawl_getTransaction` | p99 below 0.2 ms | p99 below 0.5 ms |
+| `pawl_getDepositProof` | 4.3 / 8.7 ms | 8.5 / 18.2 ms |
+| `pawl_getDeposits`, 1,000 a page | 5.4 / 6.4 ms | 11.9 / 19.9 ms |
+| `pawl_getDeposits`, one address in 251 | 6.3 / 11.9 ms | 17.2 / 32.2 ms |
+| A filter without a match, from genesis | 21 ms | incomplete after 10 s |
+| `pawl_sendTransactions` | 28,952 a second | 9,567 a second |
+
+Proofs and pages missed the target of 10 ms at p99 in the large run. Both runs read the same amount per call, so load or a cold cache may explain the
+difference; that has not been separated. With 11 receipts per checkpoint and 10,000 deposits, every method's p99 was below 8 ms.
