@@ -92,7 +92,7 @@ pub struct DiskFault {
     /// How many occurrences of `trigger` pass before the one at which the fault strikes.
     pub skip_count: u32,
     pub downtime: Duration,
-    /// Whether every node with a key loses power at the same instant.
+    /// Whether all nodes but the malicious miners lose power, and every unsynced write, at once.
     pub is_widespread: bool,
     /// The guard with which the node starts again.
     pub guard: Medium,

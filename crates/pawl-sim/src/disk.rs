@@ -35,6 +35,8 @@ pub(crate) struct DiskState {
     pub struck_fault: Option<DiskFault>,
     /// After a power loss, the process runs to the end of its input, and these batches are undone.
     phantom_batch_count: usize,
+    /// Whether the next power loss undoes every unsynced batch.
+    pub is_loss_total: bool,
     pub sync_count: u64,
     /// Reads, scanned entries and writes.
     pub operation_count: u64,
@@ -60,6 +62,7 @@ impl Disk {
             armed_fault: None,
             struck_fault: None,
             phantom_batch_count: 0,
+            is_loss_total: false,
             sync_count: 0,
             operation_count: 0,
             rng,
@@ -108,7 +111,8 @@ impl DiskState {
     /// Undoes a random suffix of the unsynced batches, often all, and returns their number.
     pub fn cut_power(&mut self) -> usize {
         let real_count = self.undo_log.len() - std::mem::take(&mut self.phantom_batch_count);
-        let kept_count = if self.rng.random() { 0 } else { self.rng.random_range(0..=real_count) };
+        let is_total = self.rng.random::<bool>() | std::mem::take(&mut self.is_loss_total);
+        let kept_count = if is_total { 0 } else { self.rng.random_range(0..=real_count) };
         for write in self.undo_log.split_off(kept_count).into_iter().flatten().rev() {
             self.apply_write(write);
         }

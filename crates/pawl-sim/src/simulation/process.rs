@@ -136,13 +136,15 @@ impl Simulation {
             (DiskFaultKind::Error, _) => "disk_error",
         });
         let is_power_loss = fault.kind == DiskFaultKind::PowerLoss || self.rng.random();
+        self.nodes[node].disk.lock_state().is_loss_total = fault.is_widespread;
         self.stop_process(node, is_power_loss);
         let start = Action::Start { node, disk: Medium::Intact, guard: fault.guard };
         self.schedule_action(self.now + fault.downtime, start);
         if fault.is_widespread {
             self.outcome.faults.increment("all_signers_crash_at_once");
             for node in 0..self.nodes.len() {
-                if self.nodes[node].key.is_some() && self.nodes[node].process.is_some() {
+                if !self.is_malicious_miner(node) && self.nodes[node].process.is_some() {
+                    self.nodes[node].disk.lock_state().is_loss_total = true;
                     self.schedule_action(self.now, Action::CutPower { node });
                     self.schedule_action(self.now + fault.downtime, Action::start_intact(node));
                 }
