@@ -33,3 +33,4 @@ Each was first reported as a violation. In each the run was outside the assumpti
 | 145 | P3, finality without a quorum. | The checker's window included the instant at which the quorum returned. |
 | 1317 | P2, a signer that did not sign. | A crash dropped the `signed` event, while the certificate with that signature was on the disk. |
 | 2379 | 43 s for one seed. | An attacker that repeated a fork with premined blocks had an unbounded hash rate: 21,000 blocks in 3 minutes. Removing that took the mean cost of a seed from 0.64 to 0.29 CPU-seconds. |
+| 11366 | P3, by the whole delay. | Two corruptions of a header cancelled out, and the simulator took the original block, long public, for a new withheld one. |

@@ -28,15 +28,16 @@ the keys that do not fit become honest for that term. Most early failures were h
 **Every fault kind is enabled per seed with some probability** (swarm testing), since with all kinds at once the network is rarely
 healthy long enough to reach a handoff.
 
-**Verification results are shared among the nodes of a BLS run.** Without that, 300 signers verify 90,000 address records before the
-first checkpoint.
+**Verification results are shared among the nodes of a BLS run.** Without that, each of 300 signers verifies every other's address
+record, and a large run spent nearly all its time in pairings.
 
 ## What the planted bugs changed
 
 | Bug | First attempt | Change |
 |---|---|---|
 | Guard not synced | Not found before the search was stopped. The members that saw the lost vote tell the restarted signer, which then treats its guard as stale. | All signers lose power at the instant that one releases a signature. Caught at seed 14. |
-| Missing guard recreated | Missed in 500 seeds: a guard was lost at random times, almost never between a proposal and its certificate. | The crash at a signature can also lose the guard. |
+| Missing guard recreated | Missed in 500 seeds: a guard was lost at random times, almost never between a proposal and its certificate. | The crash at a signature can also lose the guard. Caught at seed 573, which is still the hardest. |
 | Lock ignored | Expected to hide: with one Sign per height, two decisions rarely give two certificates, and random loss is repaired by retransmission. | The network hides one step of one round from one signer, retransmissions included, and P1 also rejects honest keys that sign different checkpoints. Caught at seed 8. |
 | No retransmission on the timer | Missed in 500 seeds. Timeouts carry the Sign again, and each new link gets the state, so the timer alone is not needed for liveness. | The patch removes both. The healed phase has a long timeout, so it detects stalls and not slow recoveries. |
+| Voted blocks not synced | Missed in 1,000 seeds. Every node has to lose the block, and each lost an independent random suffix. | A power loss of the whole network loses every unsynced write, on observers too. Caught at seed 58. |
 | Fork choice ignores the requirement | Missed in 400 seeds. The likely reason is that the censors obey an open requirement by themselves. | Dropped when the inclusion rule was redesigned. |

@@ -74,11 +74,7 @@ impl Simulation {
         matches!(self.config.nodes[node].role, Role::MaliciousMiner(_))
     }
 
-    /// A malicious signer may be honest in a later term, so a block that it holds is not withheld.
     pub(super) fn record_block(&mut self, node: usize, hash: Hash, parent: Hash, height: u64) {
-        if self.is_malicious_miner(node) {
-            self.recorder.withhold_block(hash);
-        }
         let (node, block, parent) = (node as u32, to_id(&hash), to_id(&parent));
         self.recorder
             .record_event(self.now, HistoryEvent::BlockMined { node, block, parent, height });
@@ -158,6 +154,10 @@ impl Simulation {
             self.print_trace(node, &report);
             let name = match report.activity {
                 Activity::BlockMined { block, parent_hash, .. } => {
+                    // A signer may be honest in a later term, so its own blocks count as public.
+                    if self.is_malicious_miner(node) {
+                        self.recorder.withhold_block(block.hash);
+                    }
                     self.record_block(node, block.hash, parent_hash, block.height);
                     continue;
                 }
