@@ -14,6 +14,7 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 use super::{
     Account, Execution, Stake, TermChange,
     buffered_table::BufferedTable,
+    epoch_quota::load_quota,
     execution::{Changes, Executor, State},
     load_body, load_epoch, require_stored,
 };
@@ -127,8 +128,8 @@ impl FinalState {
         let mut executor = Executor::new(self);
         let (mut receipts, mut stake_transaction_hashes) = (Vec::new(), Vec::new());
         let blocks = list_blocks(dag, pivot)?;
-        for block_hash in &blocks {
-            for transaction in load_body(dag, block_hash)? {
+        for (block_hash, quota) in &blocks {
+            for transaction in load_body(dag, block_hash)?.iter().take(*quota) {
                 let (transaction_hash, body) = (transaction.get_hash(), transaction.get_body());
                 match (executor.apply(body)?, &body.action) {
                     (false, _) => {}
@@ -297,8 +298,9 @@ fn write_genesis(
     Ok(metadata)
 }
 
-/// Returns the blocks that a checkpoint at the live block `pivot` finalizes, in ledger order.
-fn list_blocks(dag: &Dag, pivot: &Hash) -> StoreResult<Vec<Hash>> {
+/// Returns the blocks that a checkpoint at the live block `pivot` finalizes, in ledger order,
+/// each with the quota of its epoch.
+fn list_blocks(dag: &Dag, pivot: &Hash) -> StoreResult<Vec<(Hash, usize)>> {
     let checkpoint = dag.get_checkpoint();
     let mut blocks = Vec::new();
     let mut hash = *pivot;
@@ -306,7 +308,9 @@ fn list_blocks(dag: &Dag, pivot: &Hash) -> StoreResult<Vec<Hash>> {
         let summary = dag.get_summary(&hash)?;
         let summary = summary.filter(|summary| summary.header.height > checkpoint.height);
         let parent_hash = require_stored(summary, "the live block", hash)?.header.parent_hash;
-        blocks.extend(load_epoch(dag, &hash)?.into_iter().rev());
+        let epoch = load_epoch(dag, &hash)?;
+        let quota = load_quota(dag, &epoch, 0)?;
+        blocks.extend(epoch.into_iter().rev().map(|block_hash| (block_hash, quota)));
         hash = parent_hash;
     }
     blocks.reverse();

@@ -2,6 +2,7 @@
 
 mod admission;
 mod buffered_table;
+mod epoch_quota;
 mod execution;
 mod final_state;
 mod latest_state;
@@ -16,6 +17,7 @@ mod verification;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use epoch_quota::MAX_EPOCH_TRANSACTIONS;
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, SignatureScheme, StakeTable};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 pub use verification::MAX_BLOCK_PAIRING_TRANSACTIONS;

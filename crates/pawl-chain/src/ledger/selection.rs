@@ -9,8 +9,8 @@ use pawl_certificate::Hash;
 use pawl_store::StoreResult;
 
 use super::{
-    Ledger, MAX_BLOCK_PAIRING_TRANSACTIONS, execution::Executor, load_body, mempool::Entry,
-    require_stored,
+    Ledger, MAX_BLOCK_PAIRING_TRANSACTIONS, epoch_quota::load_quota, execution::Executor,
+    load_body, mempool::Entry, require_stored,
 };
 use crate::{
     MAX_BLOCK_TRANSACTION_BYTES, Transaction,
@@ -31,20 +31,25 @@ impl Ledger {
         let view = self.get_latest_view();
         let mut executor = Executor::new(&view);
         // What the referenced blocks do is not repeated. Under a censoring miner they are many.
-        for block_hash in self.list_merged_blocks(dag, template)? {
-            for transaction in load_body(dag, &block_hash)? {
+        let merged_blocks = self.list_merged_blocks(dag, template)?;
+        // The new body's length is not known yet. This bound can only repeat more transactions.
+        let quota = load_quota(dag, &merged_blocks, self.mempool.count_transactions())?;
+        for block_hash in &merged_blocks {
+            for transaction in load_body(dag, block_hash)?.iter().take(quota) {
                 executor.apply(transaction.get_body())?;
             }
         }
-        let (mut byte_count, mut pairing_count) = (0, 0);
+        let (mut transaction_count, mut byte_count, mut pairing_count) = (0, 0, 0);
         self.collect_applicable(executor, |entry| {
             let transaction = &entry.waiting.transaction;
             let new_byte_count = byte_count + transaction.get_byte_count();
             let needs_pairing = transaction.get_body().action.needs_pairing();
             let new_pairing_count = pairing_count + usize::from(needs_pairing);
-            let fits = new_byte_count <= MAX_BLOCK_TRANSACTION_BYTES
+            let fits = transaction_count < quota
+                && new_byte_count <= MAX_BLOCK_TRANSACTION_BYTES
                 && new_pairing_count <= MAX_BLOCK_PAIRING_TRANSACTIONS;
             if fits {
+                transaction_count += 1;
                 (byte_count, pairing_count) = (new_byte_count, new_pairing_count);
             }
             fits

@@ -6,7 +6,8 @@ use pawl_certificate::{Address, BlockId};
 use pawl_store::{Batch, StoreResult};
 
 use super::{
-    Ledger, execution::State, latest_state::UndoRecord, load_body, load_epoch, require_stored,
+    Ledger, epoch_quota::load_quota, execution::State, latest_state::UndoRecord, load_body,
+    load_epoch, require_stored,
 };
 use crate::dag::Dag;
 
@@ -59,8 +60,11 @@ impl Ledger {
         let mut blocks_with_skips = Vec::new();
         for height in executed_height.unwrap_or(checkpoint.height) + 1..=tip.height {
             let hash = require_stored(dag.get_pivot_hash(height)?, "pivot block", height)?;
-            for block_hash in load_epoch(dag, &hash)? {
+            let epoch = load_epoch(dag, &hash)?;
+            let quota = load_quota(dag, &epoch, 0)?;
+            for block_hash in epoch {
                 let mut transactions = load_body(dag, &block_hash)?;
+                let excess = transactions.split_off(quota.min(transactions.len()));
                 let record = self.latest_state.execute_block(
                     &self.final_state,
                     BlockId { height, hash },
@@ -68,7 +72,7 @@ impl Ledger {
                     &mut transactions,
                 )?;
                 changed_senders.extend(self.filter_senders(&record));
-                for transaction in transactions {
+                for transaction in transactions.into_iter().chain(excess) {
                     let hash = transaction.get_hash();
                     if self.mempool.get_pending(&hash).is_none() && !self.has_taken_effect(&hash)? {
                         blocks_with_skips.push(block_hash);

@@ -1,5 +1,6 @@
 //! Tests of the ledger on the real DAG.
 
+mod epoch_quota;
 mod formats;
 mod mempool;
 mod model;
