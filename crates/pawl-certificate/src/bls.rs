@@ -1,10 +1,10 @@
 //! The committee's signature scheme.
 
-use std::{collections::HashMap, sync::Mutex};
+use std::{collections::HashMap, sync::Mutex, thread};
 
-use blst::{BLST_ERROR::BLST_SUCCESS, min_pk};
+use blst::{BLST_ERROR::BLST_SUCCESS, blst_scalar, min_pk};
 
-use crate::{PublicKey, Signature};
+use crate::{Hash, PublicKey, Signature, hash_value};
 
 /// Ciphersuite of every committee signature. Domains are inside the signed hash.
 pub const SIGNATURE_CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -12,6 +12,19 @@ pub const SIGNATURE_CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_R
 pub const POSSESSION_CIPHERSUITE: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 /// At 144 bytes per entry, the key cache holds at most 576 KiB.
 const MAX_CACHED_KEYS: usize = 4096;
+/// A batch of at most this many signatures is verified on the calling thread.
+const MAX_INLINE_SIGNATURES: usize = 64;
+/// Upper bound on the threads that verify a larger batch.
+const MAX_BATCH_THREADS: usize = 8;
+/// The weights of a batch are public, so a forger can search offline: 64 bits would be too few.
+const WEIGHT_BITS: usize = 128;
+
+/// One element of a batch: the arguments of [`SignatureScheme::verify_aggregate`].
+pub struct SignedMessage<'a> {
+    pub keys: Vec<&'a PublicKey>,
+    pub message: Hash,
+    pub signature: &'a Signature,
+}
 
 /// Verification and aggregation of committee signatures. The simulator substitutes a fast model.
 pub trait SignatureScheme: Send + Sync {
@@ -28,6 +41,11 @@ pub trait SignatureScheme: Send + Sync {
     /// Returns whether `signature` is the signature of `key` on `message`.
     fn verify_signature(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
         self.verify_aggregate(&[key], message, signature)
+    }
+
+    /// Returns whether [`Self::verify_aggregate`] accepts every element of `batch`.
+    fn verify_batch(&self, batch: &[SignedMessage<'_>]) -> bool {
+        batch.iter().all(|item| self.verify_aggregate(&item.keys, &item.message.0, item.signature))
     }
 }
 
@@ -74,6 +92,38 @@ impl Bls {
         keys.iter().map(load_key).collect()
     }
 
+    fn sum_keys(&self, keys: &[&PublicKey]) -> Option<min_pk::PublicKey> {
+        let points = self.parse_keys(keys).filter(|points| !points.is_empty())?;
+        Some(blst::MultiPoint::add(points.as_slice()).to_public_key())
+    }
+
+    /// Checks one linear combination of the equations of `batch`, which is not empty. The weights
+    /// derive from every key, message and signature, so that errors cannot be chosen to cancel.
+    fn verify_combination(&self, batch: &[SignedMessage<'_>]) -> Option<()> {
+        let (mut keys, mut signatures, mut transcript) = (Vec::new(), Vec::new(), Vec::new());
+        for item in batch {
+            let key = self.sum_keys(&item.keys)?;
+            transcript.push((key.compress(), item.message, item.signature));
+            keys.push(key);
+            signatures.push(parse_signature(item.signature)?);
+        }
+        let seed = hash_value("pawl/bls-batch", &transcript);
+        let derive_weight =
+            |index: u64| blst_scalar { b: hash_value("pawl/bls-weight", &(seed, index)).0 };
+        // All points are in their subgroups, and a sum of keys that is the identity is refused.
+        let result = min_pk::Signature::verify_multiple_aggregate_signatures(
+            &Vec::from_iter(batch.iter().map(|item| item.message.0.as_slice())),
+            SIGNATURE_CIPHERSUITE,
+            &Vec::from_iter(&keys),
+            false,
+            &Vec::from_iter(&signatures),
+            false,
+            &Vec::from_iter((0..batch.len() as u64).map(derive_weight)),
+            WEIGHT_BITS,
+        );
+        (result == BLST_SUCCESS).then_some(())
+    }
+
     fn verify_in_suite(
         &self,
         keys: &[&PublicKey],
@@ -81,8 +131,7 @@ impl Bls {
         signature: &Signature,
         ciphersuite: &[u8],
     ) -> Option<()> {
-        let points = self.parse_keys(keys).filter(|points| !points.is_empty())?;
-        let key = blst::MultiPoint::add(points.as_slice()).to_public_key();
+        let key = self.sum_keys(keys)?;
         let signature = parse_signature(signature)?;
         // Both points are in their subgroups, and `verify` refuses a sum that is the identity.
         (signature.verify(false, message, ciphersuite, &[], &key, false) == BLST_SUCCESS)
@@ -93,6 +142,23 @@ impl Bls {
 impl SignatureScheme for Bls {
     fn verify_aggregate(&self, keys: &[&PublicKey], message: &[u8], signature: &Signature) -> bool {
         self.verify_in_suite(keys, message, signature, SIGNATURE_CIPHERSUITE).is_some()
+    }
+
+    fn verify_batch(&self, batch: &[SignedMessage<'_>]) -> bool {
+        let verify_chunk = |chunk| self.verify_combination(chunk).is_some();
+        match batch {
+            [] => return true,
+            [item] => return self.verify_aggregate(&item.keys, &item.message.0, item.signature),
+            _ if batch.len() <= MAX_INLINE_SIGNATURES => return verify_chunk(batch),
+            _ => {}
+        }
+        let thread_count = thread::available_parallelism().map_or(1, usize::from);
+        let chunks = batch.chunks(batch.len().div_ceil(thread_count.min(MAX_BATCH_THREADS)));
+        thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(chunks.map(|chunk| scope.spawn(move || verify_chunk(chunk))));
+            threads.into_iter().all(|thread| thread.join().expect("verification does not panic"))
+        })
     }
 
     fn aggregate_signatures(&self, signatures: &[Signature]) -> Option<Signature> {

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Committee, FORMAT_VERSION, Hash, Signature, SignatureScheme, SignerSet,
-    VerifyError, error::require_hash,
+    Checkpoint, Committee, FORMAT_VERSION, Hash, Signature, SignatureScheme, SignedMessage,
+    SignerSet, VerifyError, error::require_hash,
 };
 
 /// Certificates for one checkpoint may differ in `signers`; derive nothing from those bytes.
@@ -33,6 +33,32 @@ impl Certificate {
         scheme: &dyn SignatureScheme,
         committee: &Committee,
     ) -> Result<VerifiedCertificate, VerifyError> {
+        self.check_fields(committee)?;
+        committee.verify_quorum(scheme, &self.signers, &self.checkpoint_hash, &self.signature)?;
+        Ok(VerifiedCertificate(self))
+    }
+
+    /// Succeeds if [`Self::verify`] accepts each of `certificates`, and is faster.
+    pub fn verify_batch(
+        certificates: &[Self],
+        scheme: &dyn SignatureScheme,
+        committee: &Committee,
+    ) -> Result<(), VerifyError> {
+        let mut batch = Vec::with_capacity(certificates.len());
+        for certificate in certificates {
+            certificate.check_fields(committee)?;
+            committee.check_weight(&certificate.signers)?;
+            batch.push(SignedMessage {
+                keys: committee.collect_keys(&certificate.signers)?,
+                message: certificate.checkpoint_hash,
+                signature: &certificate.signature,
+            });
+        }
+        let error = VerifyError::InvalidSignature("an aggregate signature of the batch");
+        scheme.verify_batch(&batch).then_some(()).ok_or(error)
+    }
+
+    fn check_fields(&self, committee: &Committee) -> Result<(), VerifyError> {
         let (checkpoint, record) = (&self.checkpoint, committee.get_record());
         if checkpoint.version != FORMAT_VERSION {
             return Err(VerifyError::UnsupportedVersion(checkpoint.version));
@@ -43,9 +69,7 @@ impl Certificate {
             let (first, last) = (record.first_height, record.last_height);
             return Err(VerifyError::WrongTerm { height: checkpoint.height, first, last });
         }
-        require_hash("committee_hash", checkpoint.committee_hash, committee.get_hash())?;
-        committee.verify_quorum(scheme, &self.signers, &self.checkpoint_hash, &self.signature)?;
-        Ok(VerifiedCertificate(self))
+        require_hash("committee_hash", checkpoint.committee_hash, committee.get_hash())
     }
 }
 

@@ -141,6 +141,16 @@ impl Committee {
         signers.iter().map(|index| Ok(self.get_member(index)?.seats)).sum()
     }
 
+    pub(crate) fn collect_keys(&self, signers: &SignerSet) -> Result<Vec<&PublicKey>, VerifyError> {
+        signers.iter().map(|index| Ok(&self.get_member(index)?.public_key)).collect()
+    }
+
+    /// Checks that `signers` hold a quorum. Every path that accepts a quorum calls this.
+    pub(crate) fn check_weight(&self, signers: &SignerSet) -> Result<(), VerifyError> {
+        let (actual, quorum) = (self.count_seats(signers)?, self.get_quorum());
+        if actual < quorum { Err(VerifyError::BelowQuorum { actual, quorum }) } else { Ok(()) }
+    }
+
     /// Checks that `signature` aggregates the signatures of `signers` on `message`, of any weight.
     pub fn verify_aggregate(
         &self,
@@ -149,15 +159,14 @@ impl Committee {
         message: &Hash,
         signature: &Signature,
     ) -> Result<(), VerifyError> {
-        let keys = signers.iter().map(|index| Ok(&self.get_member(index)?.public_key));
-        if scheme.verify_aggregate(&keys.collect::<Result<Vec<_>, _>>()?, &message.0, signature) {
+        if scheme.verify_aggregate(&self.collect_keys(signers)?, &message.0, signature) {
             Ok(())
         } else {
             Err(VerifyError::InvalidSignature("the aggregate signature"))
         }
     }
 
-    /// Checks weight and signature. Every path that accepts a quorum calls this.
+    /// Checks weight and signature.
     pub fn verify_quorum(
         &self,
         scheme: &dyn SignatureScheme,
@@ -165,10 +174,7 @@ impl Committee {
         message: &Hash,
         signature: &Signature,
     ) -> Result<(), VerifyError> {
-        let (actual, quorum) = (self.count_seats(signers)?, self.get_quorum());
-        if actual < quorum {
-            return Err(VerifyError::BelowQuorum { actual, quorum });
-        }
+        self.check_weight(signers)?;
         self.verify_aggregate(scheme, signers, message, signature)
     }
 }

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Hash, PublicKey, Signature, SignatureScheme, encode, hash_value};
+use pawl_certificate::{
+    Hash, PublicKey, Signature, SignatureScheme, SignedMessage, encode, hash_value,
+};
 use pawl_signer::Signer;
 
 use crate::NodeId;
@@ -29,8 +31,20 @@ impl SignedAddressRecord {
         Self { signature: signer.sign_address_record(&encode(&record)), record }
     }
 
+    pub(crate) fn verify_batch(
+        records: &[Self],
+        scheme: &dyn SignatureScheme,
+        chain_id: &Hash,
+    ) -> bool {
+        let batch = records.iter().map(|Self { record, signature }| SignedMessage {
+            keys: vec![&record.public_key],
+            message: hash_value("pawl/address-record", &(chain_id, encode(record))),
+            signature,
+        });
+        scheme.verify_batch(&Vec::from_iter(batch))
+    }
+
     pub(crate) fn is_valid(&self, scheme: &dyn SignatureScheme, chain_id: &Hash) -> bool {
-        let message = hash_value("pawl/address-record", &(chain_id, encode(&self.record)));
-        scheme.verify_signature(&self.record.public_key, &message.0, &self.signature)
+        Self::verify_batch(std::slice::from_ref(self), scheme, chain_id)
     }
 }

@@ -139,6 +139,46 @@ impl CertificateChain {
         self.insert_certificate(certificate, &committee)
     }
 
+    /// Verifies in one batch, and stores without a sync, the leading `certificates` that extend the
+    /// chain within the newest committee's term. Returns their number, or stores none if one is invalid.
+    pub fn append_certificates(
+        &mut self,
+        certificates: &[Certificate],
+    ) -> StoreResult<Result<usize, VerifyError>> {
+        let committee = &self.newest_committee;
+        let checkpoints = certificates.iter().map(|certificate| &certificate.checkpoint);
+        let parents = std::iter::once(self.get_newest()).chain(checkpoints.clone());
+        let is_next = |(checkpoint, parent): &(&Checkpoint, &Checkpoint)| {
+            self.conflict.is_none()
+                && committee.covers_height(checkpoint.height)
+                && checkpoint.verify_parent(parent).is_ok()
+        };
+        let certificate_count = checkpoints.zip(parents).take_while(is_next).count();
+        let certificates = &certificates[..certificate_count];
+        if let Err(error) = Certificate::verify_batch(certificates, &*self.scheme, committee) {
+            return Ok(Err(error));
+        }
+        self.store_certificates(certificates)?;
+        Ok(Ok(certificate_count))
+    }
+
+    /// Appends `certificates`, which are verified and extend the chain.
+    fn store_certificates(&mut self, certificates: &[Certificate]) -> StoreResult<()> {
+        let Some(newest) = certificates.last() else { return Ok(()) };
+        let mut batch = Batch::default();
+        for certificate in certificates {
+            batch.put(
+                Table::Certificates,
+                &certificate.checkpoint.height.to_be_bytes(),
+                certificate,
+            );
+        }
+        batch.put(Table::Metadata, NEWEST_HEIGHT_KEY, &newest.checkpoint.height);
+        self.store.write(batch)?;
+        self.newest_certificate = Some(newest.clone());
+        Ok(())
+    }
+
     /// Stores `committee` if it is the missing one that the newest checkpoint names as next.
     pub fn add_committee(&mut self, committee: Arc<Committee>) -> StoreResult<bool> {
         // Rule C7.
@@ -239,12 +279,8 @@ impl CertificateChain {
         committee: &Committee,
     ) -> StoreResult<Outcome> {
         let height = certificate.checkpoint.height;
-        let mut batch = Batch::default();
         let Err(error) = certificate.verify_parent(self.get_newest()) else {
-            batch.put(Table::Certificates, &height.to_be_bytes(), &*certificate);
-            batch.put(Table::Metadata, NEWEST_HEIGHT_KEY, &height);
-            self.store.write(batch)?;
-            self.newest_certificate = Some(certificate.into_inner());
+            self.store_certificates(&[certificate.into_inner()])?;
             return Ok(Outcome::Appended);
         };
         // Rule C11. Checkpoint 0 has no certificate, so nothing conflicts with it.
@@ -253,6 +289,7 @@ impl CertificateChain {
         };
         let committee = committee.get_record().clone();
         let conflict = Conflict { own, other: certificate.into_inner(), committee };
+        let mut batch = Batch::default();
         batch.put(Table::Metadata, CONFLICT_KEY, &conflict);
         self.store.write(batch)?;
         self.store.sync()?;

@@ -139,6 +139,26 @@ impl Directory {
         Ok(RecordOutcome::Stored)
     }
 
+    /// Verifies `records` of staked keys in one batch, and stores and returns the new ones. `None` if
+    /// any is invalid.
+    pub fn add_records(
+        &mut self,
+        now: Duration,
+        records: Vec<SignedAddressRecord>,
+    ) -> StoreResult<Option<Vec<SignedAddressRecord>>> {
+        if !SignedAddressRecord::verify_batch(&records, &*self.scheme, &self.chain_id) {
+            return Ok(None);
+        }
+        let mut stored_records = Vec::new();
+        for signed in records {
+            if self.is_new(now, &signed.record) {
+                self.insert_record(now, signed.clone())?;
+                stored_records.push(signed);
+            }
+        }
+        Ok(Some(stored_records))
+    }
+
     /// Returns whether the key of `signed` has named its `node_id`. Costs a pairing only if no held
     /// record says the same.
     pub fn is_authentic(&self, signed: &SignedAddressRecord) -> bool {

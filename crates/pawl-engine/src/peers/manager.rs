@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     Peer, Peers,
-    directory::{Directory, RecordOutcome},
+    directory::Directory,
     discovery::{AddressState, Discovery},
     handshake::Handshake,
 };
@@ -276,18 +276,20 @@ impl LinkManager {
         peers: &mut Peers,
         state: &ChainState,
     ) -> StoreResult<()> {
+        let mut new_records = Vec::new();
         for signed in records {
-            if !self.directory.is_new(now, &signed.record)
-                || !state.is_staked(&signed.record.public_key)?
-                || !peers.charge_peer(now, connection, PAIRING_COST)
+            if self.directory.is_new(now, &signed.record)
+                && state.is_staked(&signed.record.public_key)?
+                && peers.charge_peer(now, connection, PAIRING_COST)
             {
-                continue;
+                new_records.push(signed);
             }
-            match self.directory.add_record(now, &signed)? {
-                RecordOutcome::Stored => self.fresh_records.push((signed, Some(connection))),
-                RecordOutcome::Ignored => {}
-                RecordOutcome::Invalid => peers.disconnect(connection, "invalid address record"),
-            }
+        }
+        match self.directory.add_records(now, new_records)? {
+            Some(stored) => self
+                .fresh_records
+                .extend(stored.into_iter().map(|signed| (signed, Some(connection)))),
+            None => peers.disconnect(connection, "invalid address record"),
         }
         Ok(())
     }

@@ -242,7 +242,8 @@ impl Synchronizer {
     ) -> StoreResult<Progress> {
         let mut committees = committees.into_iter().peekable();
         let (mut progress, mut newest) = (Progress::Failed, None);
-        for certificate in certificates {
+        let mut remaining = certificates.as_slice();
+        while let Some(certificate) = remaining.split_off_first() {
             let height = certificate.checkpoint.height;
             if let Some(record) = committees.next_if(|record| record.first_height == height) {
                 match Committee::new(record) {
@@ -253,7 +254,19 @@ impl Synchronizer {
                 };
             }
             match self.import_certificate(context, Some(connection), certificate.clone())? {
-                Outcome::Appended => newest = Some(certificate),
+                // Only a peer that has delivered a new certificate can cause the work of a batch.
+                Outcome::Appended => {
+                    match context.state.certificates.append_certificates(remaining)? {
+                        Ok(appended_count) => {
+                            let appended;
+                            (appended, remaining) = remaining.split_at(appended_count);
+                            newest = appended.last().or(Some(certificate));
+                        }
+                        Err(error) => {
+                            return Ok(Progress::Invalid(format!("invalid certificate: {error}")));
+                        }
+                    }
+                }
                 Outcome::Known => {}
                 Outcome::Ahead | Outcome::Invalid(_) | Outcome::Conflict => break,
             }
@@ -261,7 +274,8 @@ impl Synchronizer {
         }
         if let Some(certificate) = newest {
             self.sources.entry(connection).or_default().has_overclaimed = false;
-            relay_certificate(context.peers, Arc::new(certificate));
+            self.note_certified_height(context, connection, certificate.checkpoint.height);
+            relay_certificate(context.peers, Arc::new(certificate.clone()));
         }
         Ok(progress)
     }

@@ -212,3 +212,39 @@ fn handoff_accepts_only_the_named_committee() {
     let old_rival = Checkpoint { round: 1, ..certificates[0].checkpoint.clone() };
     assert_eq!(harness.add_checkpoint(&old_rival), Outcome::Conflict);
 }
+
+/// Returns the certificates of heights 1 to `count`, by member 0.
+fn certify_chain(harness: &Harness, count: usize) -> Vec<Certificate> {
+    let first = create_child(harness.chain.get_newest(), 0);
+    let checkpoints = std::iter::successors(Some(first), |parent| Some(create_child(parent, 0)));
+    checkpoints.take(count).map(|it| certify_checkpoint(&it, &harness.committee, 0..1)).collect()
+}
+
+#[test]
+fn batch_ends_at_a_gap_and_at_the_end_of_the_term() {
+    let mut harness = Harness::new(&[299, 1]);
+    let certificates = certify_chain(&harness, 6);
+    let with_gap = [certificates[0].clone(), certificates[2].clone()];
+    assert_eq!(harness.chain.append_certificates(&with_gap), Ok(Ok(1)));
+    assert_eq!(harness.chain.append_certificates(&certificates), Ok(Ok(0)));
+    assert_eq!(harness.chain.append_certificates(&certificates[1..]), Ok(Ok(3)));
+    harness.reopen_chain(harness.store.clone());
+    assert_eq!(harness.chain.get_newest().height, 4);
+    assert_eq!(harness.chain.scan_certificates(1, 10).unwrap(), certificates[..4]);
+}
+
+#[test]
+fn batch_with_one_invalid_certificate_stores_none() {
+    let mut harness = Harness::new(&[299, 1]);
+    let valid = certify_chain(&harness, 3);
+    let invalid_certificates = [
+        Certificate { signature: valid[0].signature, ..valid[1].clone() },
+        Certificate { checkpoint: valid[1].checkpoint.clone(), ..valid[0].clone() },
+        certify_checkpoint(&valid[1].checkpoint, &harness.committee, 1..2),
+    ];
+    for invalid in invalid_certificates {
+        let batch = [valid[0].clone(), invalid, valid[2].clone()];
+        assert!(harness.chain.append_certificates(&batch).unwrap().is_err());
+        assert_eq!(harness.chain.get_newest().height, 0);
+    }
+}
