@@ -28,14 +28,16 @@ pub(super) struct Offer {
     /// `None` if the block was only named in a `Status`.
     pub announcement: Option<Arc<Announcement>>,
     pub fetchable_at: Duration,
+    /// How many leading short ids the mempool has resolved, so that no pass repeats that search.
+    pub resolved_count: usize,
 }
 
 /// What an offer needs next.
 pub(super) enum OfferState {
     /// Stored, refused or invalid.
     Settled,
-    /// The past is stored, and these transactions are not in the mempool.
-    MissingTransactions(Vec<Option<Transaction>>),
+    /// The past is stored, and a transaction is not in the mempool.
+    MissingTransactions,
     MissingPast,
 }
 
@@ -75,7 +77,7 @@ impl Synchronizer {
         self.add_offer(
             context,
             connection,
-            Offer { block: status.tip, announcement: None, fetchable_at },
+            Offer { block: status.tip, announcement: None, fetchable_at, resolved_count: 0 },
         )
     }
 
@@ -95,7 +97,12 @@ impl Synchronizer {
             context.peers.disconnect(connection, "an announcement lists too many transactions");
             return Ok(());
         }
-        let offer = Offer { block, announcement: Some(announcement), fetchable_at: context.now };
+        let offer = Offer {
+            block,
+            announcement: Some(announcement),
+            fetchable_at: context.now,
+            resolved_count: 0,
+        };
         self.add_offer(context, connection, offer)
     }
 
@@ -128,7 +135,7 @@ impl Synchronizer {
         &mut self,
         context: &mut Context<'_>,
         connection: ConnectionId,
-        offer: &Offer,
+        offer: &mut Offer,
     ) -> StoreResult<OfferState> {
         let state = &*context.state;
         if state.has_block(&offer.block.hash)? {
@@ -154,11 +161,19 @@ impl Synchronizer {
             }
         }
         let find = |short_id: &u64| state.ledger.find_by_short_id(*short_id);
-        let slots = Vec::from_iter(announcement.short_ids.iter().map(find));
-        if slots.iter().any(Option::is_none) {
-            return Ok(OfferState::MissingTransactions(slots));
+        let (resolved_ids, other_ids) = announcement.short_ids.split_at(offer.resolved_count);
+        let last_transactions = Vec::from_iter(other_ids.iter().map_while(find));
+        offer.resolved_count += last_transactions.len();
+        if last_transactions.len() < other_ids.len() {
+            return Ok(OfferState::MissingTransactions);
         }
-        let transactions = slots.into_iter().flatten().collect();
+        let mut transactions = Vec::from_iter(resolved_ids.iter().map_while(find));
+        if transactions.len() < resolved_ids.len() {
+            // The mempool has dropped a transaction since an earlier pass.
+            offer.resolved_count = transactions.len();
+            return Ok(OfferState::MissingTransactions);
+        }
+        transactions.extend(last_transactions);
         Ok(
             match self.complete_offer(
                 context,

@@ -182,14 +182,17 @@ impl Synchronizer {
         connections.sort();
         let mut open_offers = Vec::new();
         for (_, connection) in connections {
-            for offer in self.sources[&connection].offers.clone() {
-                match self.settle_offer(context, connection, &offer)? {
-                    OfferState::Settled => {
-                        let offers = &mut self.sources.entry(connection).or_default().offers;
-                        offers.retain(|other| other.block != offer.block);
-                    }
-                    state => open_offers.push((connection, offer, state)),
+            for mut offer in self.sources[&connection].offers.clone() {
+                let state = self.settle_offer(context, connection, &mut offer)?;
+                let offers = &mut self.sources.entry(connection).or_default().offers;
+                if matches!(state, OfferState::Settled) {
+                    offers.retain(|other| other.block != offer.block);
+                    continue;
                 }
+                if let Some(queued) = offers.iter_mut().find(|other| other.block == offer.block) {
+                    queued.resolved_count = offer.resolved_count;
+                }
+                open_offers.push((connection, offer, state));
             }
         }
         // A stored block may settle more offers, so requests wait for a pass that stores none.
@@ -200,7 +203,7 @@ impl Synchronizer {
         // past usually holds the peer's other offers.
         let (rebuildable, mut others): (Vec<_>, Vec<_>) = mem::take(&mut open_offers)
             .into_iter()
-            .partition(|(_, _, state)| matches!(state, OfferState::MissingTransactions(_)));
+            .partition(|(_, _, state)| matches!(state, OfferState::MissingTransactions));
         others.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::reverse);
         for (connection, offer, state) in rebuildable.into_iter().chain(others) {
             self.fetch_offer(context, connection, offer, state)?;
@@ -212,7 +215,7 @@ impl Synchronizer {
         &mut self,
         context: &mut Context<'_>,
         connection: ConnectionId,
-        Offer { block, announcement, fetchable_at }: Offer,
+        Offer { block, announcement, fetchable_at, .. }: Offer,
         state: OfferState,
     ) -> StoreResult<()> {
         let now = context.now;
@@ -239,7 +242,9 @@ impl Synchronizer {
             return Ok(());
         }
         let request = match (state, announcement.clone()) {
-            (OfferState::MissingTransactions(slots), Some(announcement)) => {
+            (OfferState::MissingTransactions, Some(announcement)) => {
+                let find = |short_id: &u64| context.state.ledger.find_by_short_id(*short_id);
+                let slots = Vec::from_iter(announcement.short_ids.iter().map(find));
                 let indexes =
                     (0..).zip(&slots).filter(|(_, slot)| slot.is_none()).map(|(index, _)| index);
                 let request =
