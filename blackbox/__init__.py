@@ -1,0 +1,1 @@
+"""Black-box recorder and checker for networks of `pawl node` processes."""

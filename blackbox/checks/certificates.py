@@ -1,0 +1,148 @@
+"""P2 and P4: certificates, committees and signers."""
+
+import functools
+import itertools
+import struct
+from collections import Counter
+from collections.abc import Iterator
+
+from blspy import G1Element, G2Element, PopSchemeMPL
+
+from ..encoding import (
+    Json,
+    compute_hash,
+    decode_hex,
+    hash_checkpoint,
+    hash_committee,
+    hash_stake_table,
+)
+from .record import Record, describe_call
+
+
+@functools.cache
+def verify_aggregate(keys: tuple[str, ...], message: str, signature: str) -> bool:
+    try:
+        points = [G1Element.from_bytes(decode_hex(key)) for key in keys]
+        aggregate = G2Element.from_bytes(decode_hex(signature))
+    except ValueError:
+        return False
+    is_valid = PopSchemeMPL.fast_aggregate_verify(points, decode_hex(message), aggregate)
+    return bool(is_valid and aggregate != G2Element())
+
+
+def check_checkpoint_hashes(record: Record) -> Iterator[str]:
+    for call, certificate in record.certificates:
+        if hash_checkpoint(certificate["checkpoint"]) != certificate["checkpoint_hash"]:
+            yield f"checkpoint_hash is not the checkpoint's hash: {describe_call(call)}"
+
+
+def check_certificate_weight(record: Record) -> Iterator[str]:
+    for call, certificate in record.certificates:
+        members = record.get_committee(certificate["checkpoint"]["height"])["members"]
+        signers = certificate["signers"]
+        seats = sum(member["seats"] for index, member in enumerate(members) if index in signers)
+        if 3 * seats <= 2 * record.run["parameters"]["seat_count"]:
+            yield f"signers hold {seats} seats: {describe_call(call)}"
+        if signers != sorted(set(signers) & set(range(len(members)))):
+            yield f"signers {signers} are not sorted member indexes: {describe_call(call)}"
+
+
+def check_signatures(record: Record) -> Iterator[str]:
+    def is_signed(aggregate: Json, height: int, message: str) -> bool:
+        members = record.get_committee(height)["members"]
+        keys = tuple(members[index]["public_key"] for index in aggregate["signers"])
+        return verify_aggregate(keys, message, aggregate["signature"])
+
+    for call, item in record.certificates:
+        if not is_signed(item, item["checkpoint"]["height"], item["checkpoint_hash"]):
+            yield f"invalid aggregate signature: {describe_call(call)}"
+    for height, checkpoint in record.checkpoints.items():
+        if aggregate := checkpoint["participation"]:
+            signed_height = aggregate["height"]
+            if not is_signed(aggregate, signed_height, record.checkpoints[signed_height]["hash"]):
+                yield f"checkpoint {height} has an invalid participation signature"
+
+
+def check_parent_links(record: Record) -> Iterator[str]:
+    for parent, child in itertools.pairwise(record.checkpoints.values()):
+        seed_input = decode_hex(parent["seed"]) + decode_hex(child["vrf_proof"])
+        expected = {
+            "version": 1,
+            "chain_id": parent["chain_id"],
+            "height": parent["height"] + 1,
+            "parent_hash": parent["hash"],
+            "committee_hash": parent["next_committee_hash"],
+            "seed": compute_hash("pawl/seed", seed_input),
+        }
+        for field, value in expected.items():
+            if child[field] != value:
+                yield f"checkpoint {child['height']} has {field} {child[field]}, expected {value}"
+
+
+def check_unique_checkpoints(record: Record) -> Iterator[str]:
+    for call, certificate in record.certificates:
+        height = certificate["checkpoint"]["height"]
+        if certificate["checkpoint_hash"] != record.checkpoints[height]["hash"]:
+            yield f"a second checkpoint at height {height}: {describe_call(call)}"
+    for call, status in record.iter_results("getStatus"):
+        if status["finality"] == "conflict":
+            yield f"finality is conflict: {describe_call(call)}"
+
+
+def draw_seat(seed: str, term: int, seat: int, entries: list[Json]) -> str:
+    """Rule C5. Return the public key that wins `seat`."""
+    running_sums = list(itertools.accumulate(int(entry["amount"]) for entry in entries))
+    total, maximum = running_sums[-1], 2**128 - 1
+    for attempt in itertools.count():
+        payload = decode_hex(seed) + struct.pack("<QII", term, seat, attempt)
+        number = int(compute_hash("pawl/seat", payload)[2:34], 16)
+        if number < maximum - maximum % total:
+            break
+    return str(entries[sum(value <= number % total for value in running_sums)]["public_key"])
+
+
+def list_seat_keys(committee: Json) -> list[str]:
+    return [committee["members"][index]["public_key"] for index in committee["seat_holders"]]
+
+
+def check_committees(record: Record) -> Iterator[str]:
+    parameters = record.run["parameters"]
+    length, seat_count = parameters["term_length"], parameters["seat_count"]
+    cohort_size = seat_count // parameters["cohort_count"]
+    tables = {
+        call["params"]["term"]: table["entries"]
+        for call, table in record.iter_results("getStakeTable")
+    }
+    hashes = {term: hash_committee(committee) for term, committee in record.committees.items()}
+    for height, checkpoint in record.checkpoints.items():
+        if height and checkpoint["committee_hash"] != hashes[(height - 1) // length]:
+            yield f"checkpoint {height} does not name the committee record of its term"
+    for term, committee in record.committees.items():
+        keys = list_seat_keys(committee)
+        members = [(member["public_key"], member["seats"]) for member in committee["members"]]
+        if len(keys) != seat_count or members != sorted(Counter(keys).items()):
+            yield f"term {term}: members do not match {seat_count} seat_holders"
+        heights = committee["first_height"], committee["last_height"]
+        if heights != (term * length + 1, (term + 1) * length):
+            yield f"term {term} covers the heights {heights}"
+        if hash_stake_table(tables[term]) != committee["stake_table_hash"]:
+            yield f"term {term}: the stake table does not have stake_table_hash"
+        if term:
+            seed = record.checkpoints[(term - 1) * length + length // 2]["seed"]
+            drawn = [draw_seat(seed, term, seat, tables[term]) for seat in range(cohort_size)]
+            if keys != list_seat_keys(record.committees[term - 1])[cohort_size:] + drawn:
+                yield f"term {term}: seat_holders do not follow from the draw"
+
+
+def check_signing_history(record: Record) -> Iterator[str]:
+    """A signer that keeps its guard never forgets a height that it has signed."""
+    signed_heights: dict[tuple[int, int], int] = {}
+    for call, status in record.iter_results("getStatus"):
+        if signer := status["signer"]:
+            key = call["node"], record.get_disk_generation(call, "guard")
+            height, previous = signer["last_signed_height"] or 0, signed_heights.get(key, 0)
+            if height < previous:
+                yield f"last_signed_height fell from {previous} to {height}: {describe_call(call)}"
+            if signer["state"] == "failed":
+                yield f"the signer failed: {describe_call(call)}"
+            signed_heights[key] = height

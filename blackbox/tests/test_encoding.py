@@ -1,0 +1,27 @@
+import pytest
+
+from ..checks.certificates import draw_seat
+from ..encoding import compute_merkle_root, fold_path, hash_pair
+from ..wallet import multiply_base
+
+LEAVES = ["0x" + f"{index:02x}" * 32 for index in range(3)]
+
+
+def test_draw_matches_the_example_of_rule_c5():
+    entries = [{"public_key": i, "amount": amount} for i, amount in enumerate([10, 0, 20, 70])]
+    assert [draw_seat("09" * 32, 3, seat, entries) for seat in range(6)] == list("323323")
+
+
+def test_base_point_has_its_standard_encoding():
+    assert multiply_base(1).hex() == "58" + "66" * 31
+
+
+def test_unpaired_leaf_is_not_duplicated():
+    pair = hash_pair(LEAVES[0], LEAVES[1])
+    expected = hash_pair(pair, LEAVES[2])
+    assert compute_merkle_root(LEAVES) == fold_path(LEAVES[2], 2, 3, [pair]) == expected
+
+
+@pytest.mark.parametrize(("index", "path"), [(3, LEAVES[:1]), (2, []), (2, LEAVES[:2])])
+def test_path_that_does_not_fit_is_rejected(index, path):
+    assert fold_path(LEAVES[2], index, 3, path) is None
