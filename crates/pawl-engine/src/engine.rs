@@ -68,7 +68,7 @@ impl Engine {
         let mut engine = Self {
             peers: Peers::default(),
             sync: Synchronizer::default(),
-            finalizer: Finalizer::new(),
+            finalizer: Finalizer::new(signer.is_some()),
             signing: signer.map(create_voter).map(Signing::new),
             started_at: now,
             transaction_batch_delay: config.transaction_batch_delay,
@@ -134,6 +134,7 @@ impl Engine {
     /// Returns a read-only view for answering clients.
     pub fn query(&mut self, now: Duration) -> Result<Queries<'_>, EngineError> {
         self.set_time(now);
+        self.finalizer.prepare_query(self.now, &self.state, &mut self.peers)?;
         self.update_latest()?;
         let ChainState { dag, ledger, certificates, election, .. } = &self.state;
         let (status, refused_forks) =

@@ -28,6 +28,7 @@ pub enum Event {
     },
     ForkRefused(RefusedFork),
     /// The checkpoint is verified, reproduced and durable, and queries now report it final.
+    /// Up to 4 s late on a node that has no signing key and that nobody queries.
     /// One event per height, in order; a crash can omit those of the last durable heights.
     Finalized {
         certificate: Arc<Certificate>,

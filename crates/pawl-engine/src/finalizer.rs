@@ -4,11 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use pawl_store::StoreResult;
 
-use crate::{Event, peers::Peers, state::ChainState};
+use crate::{
+    Event,
+    peers::Peers,
+    state::{ChainState, Finalization},
+};
 
 /// A node that is catching up returns to its host after this many checkpoints or blocks.
 const MAX_CHECKPOINTS_PER_STEP: usize = 256;
 const MAX_BLOCKS_PER_STEP: u32 = 512;
+/// A node with no signing key and no client syncs and reports after this long or this many checkpoints.
+const REPORT_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_UNREPORTED_CHECKPOINTS: usize = 16;
 
 pub(crate) struct Finalizer {
     /// Whether a certificate may have become executable.
@@ -18,11 +25,25 @@ pub(crate) struct Finalizer {
     /// Since when there has been a certificate that is not executed.
     pub behind_since: Option<Duration>,
     has_reported_halt: bool,
+    /// Executed, and not yet durable.
+    unreported: Vec<Finalization>,
+    /// The time from which the next checkpoint is reported at once.
+    report_at: Duration,
+    report_interval: Duration,
 }
 
 impl Finalizer {
-    pub fn new() -> Self {
-        Self { is_due: true, finalized_at: None, behind_since: None, has_reported_halt: false }
+    /// A signer syncs at once, since its next vote would otherwise wait for that.
+    pub fn new(is_signer: bool) -> Self {
+        Self {
+            report_interval: if is_signer { Duration::ZERO } else { REPORT_INTERVAL },
+            is_due: true,
+            finalized_at: None,
+            behind_since: None,
+            has_reported_halt: false,
+            unreported: Vec::new(),
+            report_at: Duration::ZERO,
+        }
     }
 
     /// Notes new blocks and certificates, and reports a halt once.
@@ -43,31 +64,54 @@ impl Finalizer {
         state: &mut ChainState,
         peers: &mut Peers,
     ) -> StoreResult<bool> {
-        let (mut finalizations, mut block_count) = (Vec::new(), 0);
+        let (mut checkpoint_count, mut block_count) = (0, 0);
         while self.is_due
-            && finalizations.len() < MAX_CHECKPOINTS_PER_STEP
+            && checkpoint_count < MAX_CHECKPOINTS_PER_STEP
             && block_count < MAX_BLOCKS_PER_STEP
         {
-            match state.finalize_next()? {
-                Some(finalization) => {
-                    block_count += finalization.certificate.checkpoint.block_count;
-                    finalizations.push(finalization);
-                }
-                None => self.is_due = false,
-            }
-        }
-        if finalizations.is_empty() {
-            return Ok(false);
-        }
-        state.store.sync()?;
-        self.finalized_at = Some(now);
-        for finalization in finalizations {
+            let Some(finalization) = state.finalize_next()? else {
+                self.is_due = false;
+                break;
+            };
             if finalization.reorg_depth > 0 {
                 peers.emit(Event::Reorg { depth: finalization.reorg_depth });
             }
-            let certificate = Arc::new(finalization.certificate);
-            peers.emit(Event::Finalized { certificate, committee: finalization.committee });
+            checkpoint_count += 1;
+            block_count += finalization.certificate.checkpoint.block_count;
+            self.finalized_at = Some(now);
+            self.unreported.push(finalization);
         }
-        Ok(true)
+        if now >= self.report_at || self.unreported.len() >= MAX_UNREPORTED_CHECKPOINTS {
+            self.report_checkpoints(now, state, peers)?;
+        }
+        Ok(checkpoint_count > 0)
+    }
+
+    /// Makes the final state durable for a client, who is also told of the next checkpoint at once.
+    pub fn prepare_query(
+        &mut self,
+        now: Duration,
+        state: &ChainState,
+        peers: &mut Peers,
+    ) -> StoreResult<()> {
+        self.report_checkpoints(now, state, peers)?;
+        self.report_at = now;
+        Ok(())
+    }
+
+    fn report_checkpoints(
+        &mut self,
+        now: Duration,
+        state: &ChainState,
+        peers: &mut Peers,
+    ) -> StoreResult<()> {
+        if !self.unreported.is_empty() {
+            state.store.sync()?;
+            self.report_at = now + self.report_interval;
+        }
+        for Finalization { certificate, committee, .. } in self.unreported.drain(..) {
+            peers.emit(Event::Finalized { certificate: Arc::new(certificate), committee });
+        }
+        Ok(())
     }
 }
