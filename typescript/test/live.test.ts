@@ -30,7 +30,7 @@ import {
   runBothVerifiers,
 } from "./support.js";
 
-const NODE_COUNT = 4;
+const NETWORK_SIZE = 4;
 const TERM_LENGTH = 4;
 
 const runPawl = async (...args: (string | number)[]) =>
@@ -50,13 +50,13 @@ async function findFreePorts(portCount: number): Promise<number> {
 }
 
 async function startNetwork(context: TestContext, directory: string): Promise<string[]> {
-  const basePort = await findFreePorts(2 * NODE_COUNT);
+  const basePort = await findFreePorts(2 * NETWORK_SIZE);
   await runPawl(
     "testnet",
     "init",
     directory,
     "--nodes",
-    NODE_COUNT,
+    NETWORK_SIZE,
     "--term-length",
     TERM_LENGTH,
     "--base-port",

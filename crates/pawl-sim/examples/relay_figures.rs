@@ -1,6 +1,6 @@
 //! Prints the deposits' wait and the frames per node for several relay settings.
 //!
-//! `cargo run --release -p pawl-sim --example relay_figures -- [NODE_COUNT [DEPOSITS_PER_SECOND [SECONDS]]]`
+//! `cargo run --release -p pawl-sim --example relay_figures -- [NODES [DEPOSITS_PER_SECOND [SECONDS]]]`
 
 use std::{env, error::Error, time::Duration};
 

@@ -12,13 +12,13 @@ use tempfile::TempDir;
 
 use crate::support::*;
 
-const NODE_COUNT: usize = 6;
+const NETWORK_SIZE: usize = 6;
 
 /// Starts a network in `directory/network`, and returns its launcher and its nodes' process ids.
 fn start_network(directory: &Path) -> (PortRange, Process, Vec<u32>) {
-    let ports = reserve_ports(2 * NODE_COUNT).unwrap();
+    let ports = reserve_ports(2 * NETWORK_SIZE).unwrap();
     let arguments = format!(
-        "testnet init network --nodes {NODE_COUNT} --signers 4 --confirmation-delay 1s \
+        "testnet init network --nodes {NETWORK_SIZE} --signers 4 --confirmation-delay 1s \
          --accounts 10 --base-port {}",
         ports.base_port
     );
@@ -30,7 +30,7 @@ fn start_network(directory: &Path) -> (PortRange, Process, Vec<u32>) {
         fs::read_to_string(&log_path).unwrap().contains("ready:")
     });
     let nodes = list_children(launcher.get_id());
-    assert_eq!(nodes.len(), NODE_COUNT);
+    assert_eq!(nodes.len(), NETWORK_SIZE);
     (ports, launcher, nodes)
 }
 
