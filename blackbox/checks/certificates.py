@@ -140,6 +140,11 @@ def check_signing_history(record: Record) -> Iterator[str]:
     for call, status in record.iter_results("getStatus"):
         if signer := status["signer"]:
             key = call["node"], record.get_disk_generation(call, "guard")
+            if signer["state"] == "recovering":
+                # Rules G7 and G8: the signer has no usable guard, so it has no signed height.
+                if not key[1]:
+                    yield f"the signer recovers although its guard was kept: {describe_call(call)}"
+                continue
             height, previous = signer["last_signed_height"] or 0, signed_heights.get(key, 0)
             if height < previous:
                 yield f"last_signed_height fell from {previous} to {height}: {describe_call(call)}"

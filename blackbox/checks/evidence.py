@@ -1,6 +1,7 @@
 """Evidence that the faults and the load really happened."""
 
 import itertools
+import signal
 from collections.abc import Iterator
 
 from .finality import is_quorum_lost
@@ -81,7 +82,14 @@ def check_fault_evidence(record: Record) -> Iterator[str]:
 
 def check_processes(record: Record) -> Iterator[str]:
     for event in record.events["node_exit"]:
-        yield f"node {event['node']} exited by itself with code {event['exit_code']}"
+        # An external kill can reach a node before it reaches the supervisor.
+        if event["exit_code"] != -signal.SIGKILL or not any(
+            outage.kind in ("kill", "power_loss")
+            and event["node"] in outage.nodes
+            and outage.start - outage.margin_s < event["time"] < outage.start + outage.margin_s
+            for outage in record.outages
+        ):
+            yield f"node {event['node']} exited by itself with code {event['exit_code']}"
     for event in record.events["client_error"]:
         yield f"a client did not finish: {event['message']}"
     for node in record.nodes - {event["node"] for event in record.events["audit"]}:

@@ -121,6 +121,12 @@ def forget_signature(record):
     status["signer"]["last_signed_height"] = 1
 
 
+@rejected_by("signing_history", "its guard was kept")
+def lose_guard_without_fault(record):
+    status = next(status for call, status in record.iter_results("getStatus") if call["node"] == 0)
+    status["signer"]["state"] = "recovering"
+
+
 @rejected_by("monotonic_finality", "checkpoint_height fell")
 def lower_checkpoint_height(record):
     find_last(record, "getStatus")["result"]["checkpoint_height"] = 1
