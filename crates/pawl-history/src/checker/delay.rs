@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use super::{Facts, PromiseChecker};
-use crate::{Event, Id, Promise::P3, Record, Report};
+use crate::{Event, Id, Promise::P3, Record, Report, VoteKind};
 
 #[derive(Default)]
 pub(super) struct DelayChecker {
@@ -13,6 +13,8 @@ pub(super) struct DelayChecker {
     /// The start of each loss of quorum, with its `max_block_gap_ms`.
     losses: Vec<(u64, u64)>,
     restoration_times_us: Vec<u64>,
+    /// The time of the first Sign signature at each height.
+    sign_times_us: HashMap<u64, u64>,
     end_time_us: u64,
 }
 
@@ -34,6 +36,10 @@ impl PromiseChecker for DelayChecker {
                 *earliest = time_us.min(*earliest);
             }
             Event::QuorumLost { max_block_gap_ms } => self.losses.push((time_us, max_block_gap_ms)),
+            Event::Signed { kind: VoteKind::Sign, height, .. } => {
+                let earliest = self.sign_times_us.entry(height).or_insert(time_us);
+                *earliest = time_us.min(*earliest);
+            }
             Event::QuorumRestored => self.restoration_times_us.push(time_us),
             _ => {}
         }
@@ -61,7 +67,11 @@ impl PromiseChecker for DelayChecker {
         for &(start_us, max_block_gap_ms) in &self.losses {
             let later = self.restoration_times_us.iter().filter(|&&time_us| time_us >= start_us);
             let end_us = later.min().copied().unwrap_or(self.end_time_us);
-            check_pause(facts, start_us, end_us, report);
+            let latest_start_us = start_us + facts.get_clock_error_us();
+            let signed =
+                self.sign_times_us.iter().filter(|&(_, &time_us)| time_us <= latest_start_us);
+            let signed_height = signed.map(|(&height, _)| height).max().unwrap_or(0);
+            check_pause(facts, signed_height, start_us, end_us, report);
             self.check_mining(start_us, end_us, max_block_gap_ms, report);
         }
     }
@@ -81,13 +91,15 @@ impl DelayChecker {
     }
 }
 
-/// The height that was being signed when the quorum was lost may still be certified.
-fn check_pause(facts: &Facts, start_us: u64, end_us: u64, report: &mut Report) {
+/// The height that was being signed when the quorum was lost may still be certified. It is at least
+/// `signed_height`, whose parent may have been certified by a node that had not yet reported it.
+fn check_pause(facts: &Facts, signed_height: u64, start_us: u64, end_us: u64, report: &mut Report) {
     let find_height_at = |time_us: u64| {
         let mut checkpoints = facts.checkpoints.iter().rev();
         checkpoints.find(|(_, it)| it.time_us <= time_us).map_or(0, |(&(height, _), _)| height)
     };
-    let before = find_height_at(start_us + facts.get_clock_error_us());
+    let before =
+        find_height_at(start_us + facts.get_clock_error_us()).max(signed_height.saturating_sub(1));
     let after = find_height_at(end_us.saturating_sub(facts.get_clock_error_us() + 1));
     // A crash may have omitted the reports of one more height.
     if after > before + 1 + u64::from(facts.header.may_omit_events) {

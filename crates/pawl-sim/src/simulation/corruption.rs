@@ -1,10 +1,15 @@
 //! Malicious nodes that send well-formed frames with arbitrary values in them.
 
+use std::time::Duration;
+
 use pawl_certificate::Header;
 use pawl_engine::{Message, Response, decode_frame, encode_frame};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::Simulation;
+
+/// A new block is relayed and corrupted again, so without a limit their number grows exponentially.
+const HEADER_CORRUPTION_INTERVAL: Duration = Duration::from_millis(500);
 
 fn list_headers(messages: &[Message]) -> Vec<Header> {
     let list_own_headers = |message: &Message| match message {
@@ -49,13 +54,20 @@ impl Simulation {
             };
         }
         let Ok(corrupted) = decode_frame(&bytes) else { return };
-        self.outcome.faults.increment("corrupted_frame");
         // At a low difficulty, a changed header is often a new block.
-        for header in list_headers(&corrupted) {
-            if !list_headers(messages).contains(&header) {
-                self.record_block(sender, header.compute_hash(), header.parent_hash, header.height);
+        let (original_headers, mut new_headers) =
+            (list_headers(messages), list_headers(&corrupted));
+        new_headers.retain(|header| !original_headers.contains(header));
+        if !new_headers.is_empty() {
+            if self.now < self.network.next_header_corruption_at {
+                return;
             }
+            self.network.next_header_corruption_at = self.now + HEADER_CORRUPTION_INTERVAL;
         }
+        for header in new_headers {
+            self.record_block(sender, header.compute_hash(), header.parent_hash, header.height);
+        }
+        self.outcome.faults.increment("corrupted_frame");
         *messages = corrupted;
     }
 }
