@@ -52,6 +52,9 @@ pub struct Network {
     pub jitter: Duration,
     /// A further delay to and from each node.
     pub node_delays: Vec<Duration>,
+    /// A further delay to each node. If set, each link also delivers in order.
+    receive_delays: Option<Vec<Duration>>,
+    last_arrivals: HashMap<(usize, usize), Duration>,
     pub loss_rate: f64,
     pub duplication_rate: f64,
     pub rewrite: Option<Rewrite>,
@@ -94,6 +97,8 @@ impl Network {
             delay: to_millis(80),
             jitter: Duration::ZERO,
             node_delays: vec![Duration::ZERO; node_count],
+            receive_delays: None,
+            last_arrivals: HashMap::new(),
             loss_rate: 0.0,
             duplication_rate: 0.0,
             rewrite: None,
@@ -121,15 +126,24 @@ impl Network {
         Self::new(Signers::new(&vec![1; node_count], 100_000), seed)
     }
 
-    /// Makes each block eligible up to `max_lag` later, by a different time for each node.
+    /// Makes each block eligible later: by up to half of `max_lag` per node, and as much per block.
     pub fn add_gossip_lag(&mut self, max_lag: Duration) {
         for node in &mut self.nodes {
-            let (node_lag, mut latest) = (max_lag.mul_f64(self.random.random()), Duration::ZERO);
+            let draw_lag = |random: &mut ChaCha8Rng| max_lag.mul_f64(random.random_range(0.0..0.5));
+            let (node_lag, mut latest) = (draw_lag(&mut self.random), Duration::ZERO);
             for time in &mut node.chain.eligible_times {
-                latest = latest.max(*time + node_lag.mul_f64(self.random.random_range(0.5..1.0)));
+                latest = latest.max(*time + node_lag + draw_lag(&mut self.random));
                 *time = latest;
             }
         }
+    }
+
+    /// Lags messages as the test network's shaper does: by a constant of up to half of `max_lag`
+    /// per recipient, and as much again per message, without reordering a link.
+    pub fn add_vote_lag(&mut self, max_lag: Duration) {
+        self.jitter = max_lag / 2;
+        let draw_delay = |_| self.jitter.mul_f64(self.random.random());
+        self.receive_delays = Some((0..self.nodes.len()).map(draw_delay).collect());
     }
 
     pub fn stop_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
@@ -232,7 +246,13 @@ impl Network {
         if !is_cut && !self.random.random_bool(self.loss_rate) {
             let node_delay = self.node_delays[sender] + self.node_delays[recipient];
             let delay = self.delay + node_delay + self.jitter.mul_f64(self.random.random());
-            self.add_event(self.now + delay, event);
+            let mut arrival = self.now + delay;
+            if let Some(delays) = &self.receive_delays {
+                let last_arrival = self.last_arrivals.entry((sender, recipient)).or_default();
+                arrival = (arrival + delays[recipient]).max(*last_arrival);
+                *last_arrival = arrival;
+            }
+            self.add_event(arrival, event);
         }
     }
 

@@ -82,3 +82,32 @@ fn measure_lag() {
         print_measurement(name, network, to_seconds(300));
     }
 }
+
+/// As `scenarios/split-votes.toml`: gossip lags throughout, and votes begin to lag at 30 s.
+#[test]
+#[ignore = "benchmark"]
+fn measure_lag_onset() {
+    let member_count = std::env::var("MEMBER_COUNT").map_or(300, |text| text.parse().unwrap());
+    for seed in 1..=(1200 / member_count as u64) {
+        let mut network = Network::with_equal_seats(member_count, seed);
+        network.add_gossip_lag(to_seconds(5));
+        network.run_for(to_seconds(30));
+        network.add_vote_lag(to_seconds(5));
+        let (height, block_count) = (network.get_height(), network.statistics.waits.len());
+        network.statistics.message_count = 0;
+        network.run_for(to_seconds(160));
+        let waits = &network.statistics.waits[block_count..];
+        let (onset_waits, later_waits) = waits.split_at(waits.len().min(80));
+        let checkpoints = &network.certificates[height as usize..];
+        println!(
+            "seed {seed}: mean {:.1?}, p99 {:.1?}; max {:.1?} in the first 80 blocks, then {:.1?}; \
+             {} messages per signer and checkpoint; rounds {:?}",
+            waits.iter().sum::<Duration>() / waits.len() as u32,
+            network.get_wait(99),
+            onset_waits.iter().max().unwrap(),
+            later_waits.iter().max().unwrap(),
+            network.statistics.message_count / member_count / checkpoints.len(),
+            checkpoints.iter().map(|value| value.checkpoint.round).collect::<Vec<_>>(),
+        );
+    }
+}
