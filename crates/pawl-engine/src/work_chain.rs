@@ -38,6 +38,13 @@ impl WorkChain for ChainAdapter<'_> {
         self.dag.get_time_to_next_eligible()
     }
 
+    fn forecast_eligible(
+        &self,
+        lead_time: Duration,
+    ) -> StoreResult<(Option<BlockId>, Option<Duration>)> {
+        self.dag.forecast_eligible(lead_time)
+    }
+
     fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>> {
         self.dag.get_ancestor(hash, height)
     }

@@ -35,6 +35,13 @@ pub trait WorkChain {
     /// Returns how long it takes until the next pivot block is eligible, if the pivot chain stays.
     fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>>;
 
+    /// Returns the newest block above the checkpoint that is eligible within at most `lead_time` if
+    /// the pivot chain stays, and how long it takes until that is another block.
+    fn forecast_eligible(
+        &self,
+        lead_time: Duration,
+    ) -> StoreResult<(Option<BlockId>, Option<Duration>)>;
+
     /// Returns the ancestor at `height` of a live block, or the block itself at its own height.
     fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>>;
 

@@ -174,7 +174,7 @@ impl MaliciousSigner {
         Proposal {
             round,
             checkpoint,
-            signature: vote.signature,
+            signature: Some(vote.signature),
             timeout_quorum,
             prepare_quorum: None,
         }

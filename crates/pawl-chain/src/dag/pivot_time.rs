@@ -48,6 +48,24 @@ impl Dag {
         self.compute_remaining_delay(height + 1).map(Some)
     }
 
+    /// Returns the newest block above the checkpoint that is eligible within `lead_time` if the
+    /// pivot chain stays, and how long it takes until that is another block. `lead_time` is limited
+    /// to a quarter of the confirmation delay, since newer blocks often leave the pivot chain.
+    pub fn forecast_eligible(
+        &self,
+        lead_time: Duration,
+    ) -> StoreResult<(Option<BlockId>, Option<Duration>)> {
+        let lead_time = lead_time.min(self.parameters.get_confirmation_delay() / 4);
+        let height = self.find_height_eligible_within(lead_time)?;
+        let block = (height > self.state.checkpoint.height).then(|| self.get_pivot_record(height));
+        let delay =
+            (height < self.state.tip.height).then(|| self.compute_remaining_delay(height + 1));
+        Ok((
+            block.transpose()?.map(|block| block.get_id()),
+            delay.transpose()?.map(|delay| delay.saturating_sub(lead_time)),
+        ))
+    }
+
     /// Rule T1. Returns nanoseconds.
     pub(super) fn compute_pivot_time(&self, block: &Record) -> u64 {
         let current_period =
@@ -61,15 +79,19 @@ impl Dag {
         Ok(delay.saturating_sub(Duration::from_nanos(pivot_time)))
     }
 
-    /// Rule T2. Returns the height of the newest eligible pivot block, or of the checkpoint. Pivot
-    /// time never increases with height, so an exponential search from the checkpoint finds it.
+    /// Rule T2. Returns the height of the newest eligible pivot block, or of the checkpoint.
     pub(super) fn find_eligible_height(&self) -> StoreResult<u64> {
+        self.find_height_eligible_within(Duration::ZERO)
+    }
+
+    /// Pivot time never increases with height, so this is an exponential search from the checkpoint.
+    fn find_height_eligible_within(&self, lead_time: Duration) -> StoreResult<u64> {
         let (mut eligible, mut ineligible) =
             (self.state.checkpoint.height, self.state.tip.height + 1);
         let mut step = 1;
         while ineligible - eligible > 1 {
             let height = eligible + step.min((ineligible - eligible) / 2);
-            if self.compute_remaining_delay(height)?.is_zero() {
+            if self.compute_remaining_delay(height)? <= lead_time {
                 eligible = height;
                 step = step.saturating_mul(2);
             } else {

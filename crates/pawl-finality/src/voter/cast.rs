@@ -11,6 +11,11 @@ use super::{
     instance::{Verdict, VerifiedEvidence},
 };
 
+/// On a slow network, every this many heights votes go to a few collectors and not to all members,
+/// in case that traffic is itself what keeps overloaded machines slow.
+const DRAIN_PERIOD: u64 = 16;
+const DRAIN_COLLECTOR_COUNT: u32 = 16;
+
 impl Step<'_> {
     /// Casts at most one vote, and returns whether it did.
     pub fn cast_votes(&mut self) -> StoreResult<bool> {
@@ -96,7 +101,9 @@ impl Step<'_> {
                 Some(vote.statement.round),
                 candidate.checkpoint_hash,
             );
-            self.broadcast_message(proposal);
+            if !candidate.is_announced {
+                self.broadcast_message(proposal);
+            }
         }
         self.send_vote(VoteKind::Prepare, vote);
         Ok(true)
@@ -105,13 +112,16 @@ impl Step<'_> {
     /// Returns this voter's proposal, while it awaits the prepare quorum.
     pub fn create_proposal_message(&self) -> Option<VoterMessage> {
         let instance = &*self.instance;
-        let vote = instance.own_vote.filter(|vote| vote.statement.phase == Phase::Prepare)?;
         let candidate = instance.candidate.as_ref()?;
-        self.is_own(self.get_proposer(instance.round)).then(|| {
+        let is_open = match instance.own_vote {
+            Some(vote) => vote.statement.phase == Phase::Prepare,
+            None => candidate.is_announced,
+        };
+        (is_open && self.is_own(self.get_proposer(instance.round))).then(|| {
             VoterMessage::Proposal(Box::new(Proposal {
                 round: instance.round,
                 checkpoint: candidate.checkpoint.clone(),
-                signature: vote.signature,
+                signature: instance.own_vote.map(|vote| vote.signature),
                 timeout_quorum: instance.timeout_quorum.as_ref().map(VerifiedQuorum::to_quorum),
                 prepare_quorum: candidate.prepare_quorum.as_ref().map(VerifiedQuorum::to_quorum),
             }))
@@ -135,8 +145,8 @@ impl Step<'_> {
     fn send_vote(&mut self, kind: VoteKind, vote: Vote) {
         self.report_signature(kind, Some(vote.statement.round), vote.statement.checkpoint_hash);
         self.instance.vote_sent_at = Some(self.now);
-        self.instance.pacemaker.retransmit_deadline = None;
-        let is_slow = self.is_network_slow();
+        self.instance.pacemaker.restart_retransmit_timer();
+        let is_slow = self.latency.is_slow();
         let prepared = self.instance.prepared.as_ref().filter(|_| is_slow);
         let prepared = prepared.map(VerifiedEvidence::to_evidence);
         self.send_message(&self.list_collectors(), VoterMessage::Vote { vote, prepared });
@@ -144,10 +154,22 @@ impl Step<'_> {
 
     /// Returns the recipients of a new vote. A voter counts its own, in case others send to all.
     fn list_collectors(&self) -> Vec<MemberIndex> {
-        if self.is_network_slow() {
+        let is_slow = self.latency.is_slow();
+        if is_slow && !self.is_drain_height() || super::flag("ALL", 0) == 1 {
             return self.list_members();
         }
-        self.term.own_index.into_iter().chain([self.get_proposer(self.instance.round)]).collect()
+        let collectors = self.list_round_collectors(self.instance.round, is_slow);
+        self.term.own_index.into_iter().chain(collectors).collect()
+    }
+
+    fn is_drain_height(&self) -> bool {
+        self.instance.height.is_multiple_of(super::flag("DRAIN", DRAIN_PERIOD))
+    }
+
+    /// Returns the members that send the quorums of `round` to all. Rule A13.
+    pub fn list_round_collectors(&self, round: u32, is_slow: bool) -> Vec<MemberIndex> {
+        let count = if is_slow && self.is_drain_height() { super::flag("K", DRAIN_COLLECTOR_COUNT as u64) as u32 } else { 1 };
+        (0..count).map(|offset| self.get_proposer(round.wrapping_add(offset))).collect()
     }
 
     /// Signs the decided checkpoint, and sends the signature to each collector once. Rule A8.
@@ -168,7 +190,7 @@ impl Step<'_> {
         let mut recipients = Vec::from_iter(std::mem::take(&mut self.instance.sign_requests));
         recipients.retain(|&member| self.instance.sign_recipients.insert(member));
         if !recipients.is_empty()
-            && let Some(message) = self.create_sign_message(self.is_network_slow())
+            && let Some(message) = self.create_sign_message(self.latency.is_slow())
         {
             self.send_message(&recipients, message);
         }

@@ -41,7 +41,8 @@ impl Step<'_> {
         let Some((statement, checkpoint)) = self.find_complete_votes() else { return false };
         let Some(quorum) = self.aggregate_votes(statement) else { return false };
         let evidence = VerifiedEvidence { checkpoint, quorum };
-        if self.is_own(self.get_proposer(statement.round)) {
+        let collectors = self.list_round_collectors(statement.round, true);
+        if collectors.into_iter().any(|member| self.is_own(member)) {
             self.broadcast_message(VoterMessage::Quorum(evidence.to_evidence()));
         }
         self.adopt_evidence(evidence);

@@ -74,6 +74,8 @@ pub(super) struct Candidate {
     pub checkpoint_hash: Hash,
     pub prepare_quorum: Option<VerifiedQuorum>,
     pub verdict: Verdict,
+    /// Whether this voter has sent it to the members ahead of its own Prepare.
+    pub is_announced: bool,
 }
 
 impl Candidate {
@@ -82,7 +84,8 @@ impl Candidate {
         prepare_quorum: Option<VerifiedQuorum>,
         verdict: Verdict,
     ) -> Self {
-        Self { checkpoint_hash: checkpoint.compute_hash(), checkpoint, prepare_quorum, verdict }
+        let checkpoint_hash = checkpoint.compute_hash();
+        Self { checkpoint, checkpoint_hash, prepare_quorum, verdict, is_announced: false }
     }
 }
 

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// Assumed until votes have been measured.
 const INITIAL_LATENCY: Duration = Duration::from_millis(150);
+/// Above this latency, the saved network delay outweighs the cost of sending votes to all.
+const SLOW_NETWORK_LATENCY: Duration = Duration::from_secs(1);
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers a guard sync, execution and the isolation of invalid shares.
@@ -15,11 +17,13 @@ const ROUNDS_WITHOUT_BACKOFF: u32 = 2;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LatencyEstimate {
     samples: [Duration; 5],
+    /// The round trip of the newest answered ping, or a shorter sample since.
+    ping_time: Duration,
 }
 
 impl Default for LatencyEstimate {
     fn default() -> Self {
-        Self { samples: [INITIAL_LATENCY; 5] }
+        Self { samples: [INITIAL_LATENCY; 5], ping_time: Duration::ZERO }
     }
 }
 
@@ -27,6 +31,24 @@ impl LatencyEstimate {
     pub fn add_sample(&mut self, latency: Duration) {
         self.samples.rotate_right(1);
         self.samples[0] = latency.min(MAX_TIMEOUT);
+        self.ping_time = self.ping_time.min(latency);
+    }
+
+    pub fn set_ping_time(&mut self, round_trip: Duration) {
+        self.ping_time = round_trip.min(MAX_TIMEOUT);
+    }
+
+    pub fn is_ping_time_suspect(&self) -> bool {
+        self.ping_time > SLOW_NETWORK_LATENCY.max(2 * self.get_median())
+    }
+
+    /// Returns the median, or the ping time if that is longer: it shows a new delay before votes do.
+    pub fn get_estimate(&self) -> Duration {
+        self.get_median().max(self.ping_time)
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.get_estimate() > SLOW_NETWORK_LATENCY
     }
 
     pub fn get_median(&self) -> Duration {
@@ -38,7 +60,7 @@ impl LatencyEstimate {
     /// Returns the time allowed for one step, after `round_change_count` round changes at a height.
     pub fn compute_timeout(&self, round_change_count: u32) -> Duration {
         let exponent = round_change_count.saturating_sub(ROUNDS_WITHOUT_BACKOFF).min(8);
-        let base = (3 * self.get_median() + TIMEOUT_MARGIN).max(MIN_TIMEOUT);
+        let base = (3 * self.get_estimate() + TIMEOUT_MARGIN).max(MIN_TIMEOUT);
         (base * 2u32.pow(exponent)).min(MAX_TIMEOUT)
     }
 }

@@ -8,7 +8,7 @@ use pawl_signer::{Evidence, Quorum, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoterMessage {
-    /// To a proposer of `height`: the sender's newest eligible pivot block.
+    /// To a proposer of `height`: the sender's newest pivot block that is eligible, or soon will be.
     Report {
         height: u64,
         eligible: BlockId,
@@ -39,14 +39,22 @@ pub enum VoterMessage {
         nonce: u64,
     },
     Answer(Box<Answer>),
+    /// Asks for a `Pong` with the same reading of the sender's monotonic clock.
+    Ping {
+        sent_at_ns: u64,
+    },
+    Pong {
+        sent_at_ns: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub round: u32,
     pub checkpoint: Checkpoint,
-    /// The proposer's Prepare vote for `checkpoint` in `round`.
-    pub signature: Signature,
+    /// The proposer's Prepare vote for `checkpoint` in `round`. Absent until the pivot block is
+    /// eligible for the proposer.
+    pub signature: Option<Signature>,
     /// The timeout quorum of `round - 1`, unless `round` is 0.
     pub timeout_quorum: Option<Quorum>,
     /// Present if `checkpoint` was created in an earlier round.
@@ -87,7 +95,7 @@ impl VoterMessage {
             Self::TimeoutQuorum(quorum) => Some(quorum.statement.height),
             Self::Sign { vote, .. } => Some(vote.checkpoint.height),
             Self::Participation { height, .. } => Some(height.saturating_add(1)),
-            Self::Query { .. } | Self::Answer(_) => None,
+            Self::Query { .. } | Self::Answer(_) | Self::Ping { .. } | Self::Pong { .. } => None,
         }
     }
 }

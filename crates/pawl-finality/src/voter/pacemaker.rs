@@ -21,13 +21,9 @@ const MAX_EXPIRATIONS: usize = 8;
 /// Time without progress after which votes go to all members.
 const FIRST_RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
 const RETRANSMIT_INTERVAL: Duration = Duration::from_secs(2);
-/// Replaces both on a slow network, where the first copy of a vote has gone to all members.
-const SLOW_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(4);
-/// Above this median latency, the saved network delay outweighs the cost of sending votes to all.
-const SLOW_NETWORK_LATENCY: Duration = Duration::from_secs(1);
-/// Every this many heights votes go to the collector regardless, in case sending them to all is
-/// itself what keeps overloaded machines slow.
-const COLLECTOR_PROBE_PERIOD: u64 = 64;
+/// How long an expired round timer waits for the answer to a ping.
+const MAX_PING_WAIT: Duration = Duration::from_secs(6);
+const MAX_LEAD_TIME: Duration = Duration::from_secs(8);
 
 /// What the proposers of one height have been sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -47,8 +43,10 @@ pub(super) struct Pacemaker {
     pub expired_rounds: Vec<u32>,
     /// Whether the timeout of the current round goes to all members. The round timer is then off.
     pub is_stalled: bool,
-    pub round_deadline: Option<Duration>,
-    pub retransmit_deadline: Option<Duration>,
+    pub round_timer_started_at: Option<Duration>,
+    pub retransmit_timer_started_at: Option<Duration>,
+    /// Whether the retransmit timer has expired since the last progress.
+    pub has_retransmitted: bool,
 }
 
 impl Pacemaker {
@@ -67,8 +65,13 @@ impl Pacemaker {
 
     /// Both timers start again at the end of this step.
     pub fn restart_timers(&mut self) {
-        self.round_deadline = None;
-        self.retransmit_deadline = None;
+        self.round_timer_started_at = None;
+        self.restart_retransmit_timer();
+    }
+
+    pub fn restart_retransmit_timer(&mut self) {
+        self.retransmit_timer_started_at = None;
+        self.has_retransmitted = false;
     }
 }
 
@@ -96,17 +99,23 @@ impl Step<'_> {
         self.latency.compute_timeout(self.instance.pacemaker.round_change_count)
     }
 
-    pub fn is_network_slow(&self) -> bool {
-        self.latency.get_median() > SLOW_NETWORK_LATENCY
-            && !self.instance.height.is_multiple_of(COLLECTOR_PROBE_PERIOD)
+    /// Returns how long before it is eligible a block is reported: the time that the report and the
+    /// proposal take. On a slow network a vote takes one network delay, and otherwise two. Rule A4.
+    fn get_lead_time(&self) -> Duration {
+        if !self.is_optimistic() {
+            return Duration::ZERO;
+        }
+        let factor = if self.latency.is_slow() { super::flag("LEAD", 2) as u32 } else { super::flag("LEAD", 2).min(1) as u32 };
+        (if super::flag("EST", 1) == 1 { self.latency.get_estimate() } else { self.latency.get_median() } * factor).min(MAX_LEAD_TIME)
     }
 
     /// Sends what is due and starts the timers. Returns whether it changed what is due.
     pub fn run_pacemaker(&mut self) -> StoreResult<bool> {
         let mut eligible = None;
         if self.is_active() {
-            eligible = self.chain.get_newest_eligible()?;
-            if let Some(delay) = self.chain.get_time_to_next_eligible()? {
+            let forecast_delay;
+            (eligible, forecast_delay) = self.chain.forecast_eligible(self.get_lead_time())?;
+            for delay in forecast_delay.into_iter().chain(self.chain.get_time_to_next_eligible()?) {
                 self.schedule_wakeup(self.now + delay);
             }
             self.join_timeouts();
@@ -127,6 +136,7 @@ impl Step<'_> {
                 return Ok(true);
             }
         }
+        self.run_ping_timer();
         self.run_retransmit_timer();
         Ok(false)
     }
@@ -164,17 +174,22 @@ impl Step<'_> {
             return false;
         }
         let (height, round) = (self.instance.height, self.instance.round);
-        let deadline = self.now.max(self.instance.earliest_proposal_time) + self.get_timeout();
-        let pacemaker = &mut self.instance.pacemaker;
-        let deadline = *pacemaker.round_deadline.get_or_insert(deadline);
-        let awaited_round = pacemaker.outreach.awaited_round;
-        if self.now < deadline && !(awaited_round == round && self.has_round_failed()) {
-            self.schedule_wakeup(deadline);
-            return false;
+        let start = self.now.max(self.instance.earliest_proposal_time);
+        let start = *self.instance.pacemaker.round_timer_started_at.get_or_insert(start);
+        let deadline = start + self.get_timeout();
+        let awaited_round = self.instance.pacemaker.outreach.awaited_round;
+        let mut is_disconnected = false;
+        if !(awaited_round == round && self.has_round_failed()) {
+            is_disconnected = self.now >= deadline && !self.is_network_responsive(start) && super::flag("PING", 1) == 1;
+            let deadline = deadline + MAX_PING_WAIT * u32::from(is_disconnected);
+            if self.now < deadline {
+                self.schedule_wakeup(deadline);
+                return false;
+            }
         }
         let pacemaker = &mut self.instance.pacemaker;
-        pacemaker.round_deadline = None;
-        if pacemaker.expired_rounds.len() == MAX_EXPIRATIONS
+        pacemaker.round_timer_started_at = None;
+        if is_disconnected || pacemaker.expired_rounds.len() == MAX_EXPIRATIONS
             || awaited_round - round >= MAX_ROUNDS_AHEAD
         {
             self.stall_round();
@@ -292,13 +307,9 @@ impl Step<'_> {
     }
 
     fn run_retransmit_timer(&mut self) {
-        let (first_delay, interval) = if self.is_network_slow() {
-            (SLOW_RETRANSMIT_INTERVAL, SLOW_RETRANSMIT_INTERVAL)
-        } else {
-            (FIRST_RETRANSMIT_DELAY, RETRANSMIT_INTERVAL)
-        };
-        let deadline = self.now.max(self.instance.earliest_proposal_time) + first_delay;
-        let mut deadline = *self.instance.pacemaker.retransmit_deadline.get_or_insert(deadline);
+        let start = self.now.max(self.instance.earliest_proposal_time);
+        let start = *self.instance.pacemaker.retransmit_timer_started_at.get_or_insert(start);
+        let mut deadline = start + self.get_retransmit_delay();
         if self.now >= deadline {
             // Without links to a quorum, only a better connected proposer can make progress.
             let recipients = if self.can_reach_quorum() {
@@ -311,10 +322,21 @@ impl Step<'_> {
                 )
             };
             self.retransmit_state(&recipients);
-            deadline = self.now + interval;
-            self.instance.pacemaker.retransmit_deadline = Some(deadline);
+            self.instance.pacemaker.retransmit_timer_started_at = Some(self.now);
+            self.instance.pacemaker.has_retransmitted = true;
+            deadline = self.now + self.get_retransmit_delay();
         }
         self.schedule_wakeup(deadline);
+    }
+
+    /// The delay grows with the latency, so that retransmissions cannot outpace a congested network.
+    fn get_retransmit_delay(&self) -> Duration {
+        let pacemaker = &self.instance.pacemaker;
+        if pacemaker.has_retransmitted {
+            RETRANSMIT_INTERVAL.max(2 * self.latency.get_estimate())
+        } else {
+            FIRST_RETRANSMIT_DELAY.max(2 * self.latency.get_estimate())
+        }
     }
 
     pub fn resend_to_new_links(&mut self, keys: &BTreeSet<PublicKey>) {

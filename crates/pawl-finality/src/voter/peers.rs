@@ -8,7 +8,7 @@ use std::{
 use pawl_certificate::{Committee, PublicKey, Seats};
 use pawl_signer::Vote;
 
-use super::SignVote;
+use super::{SignVote, ping::Pings};
 
 /// A member gets at most one catch-up hint in this time, and none for being less far behind.
 pub(super) const HINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +29,7 @@ pub(super) struct Peers {
     pub newest_votes: BTreeMap<PublicKey, Vote>,
     /// Each member's first Sign vote at the greatest height, not verified.
     pub newest_signs: BTreeMap<PublicKey, SignVote>,
+    pub pings: Pings,
     hinted: BTreeSet<PublicKey>,
     hints_expire_at: Duration,
 }

@@ -44,14 +44,31 @@ impl Step<'_> {
         } else {
             return Ok(false);
         };
-        self.make_blocks_durable()?;
-        self.adopt_candidate(Candidate::new(checkpoint, prepare_quorum, Verdict::Accepted));
+        if prepare_quorum.is_some() || !self.is_awaiting_delay(&checkpoint.pivot_hash)? {
+            self.make_blocks_durable()?;
+            self.adopt_candidate(Candidate::new(checkpoint, prepare_quorum, Verdict::Accepted));
+            return Ok(true);
+        }
+        // The proposal travels while the delay ends. This voter's Prepare waits like any other.
+        let candidate = Candidate::new(checkpoint, None, Verdict::Pending);
+        self.adopt_candidate(Candidate { is_announced: true, ..candidate });
+        if let Some(proposal) = self.create_proposal_message() {
+            self.broadcast_message(proposal);
+        }
         Ok(true)
     }
 
+    /// Returns whether `hash` is a live block that is not yet eligible for this voter.
+    fn is_awaiting_delay(&self, hash: &Hash) -> StoreResult<bool> {
+        let state = self.chain.get_block_state(hash)?;
+        Ok(matches!(state, BlockState::Live { remaining_delay, .. } if !remaining_delay.is_zero()))
+    }
+
     fn select_pivot(&mut self) -> StoreResult<Option<BlockId>> {
-        let block = match self.find_covered_block()? {
-            Some(block) => Some(self.extrapolate_reports(block)?),
+        let covered = self.find_covered_block()?;
+        let block = match self.limit_forecast(covered)? {
+            Some(block) if super::flag("LEAD", 2) == 0 => Some(self.extrapolate_reports(block)?),
+            Some(block) => Some(block),
             None => self.select_own_block()?,
         };
         let Some(block) = block else {
@@ -70,10 +87,26 @@ impl Step<'_> {
         Ok(Some(pivot))
     }
 
+    /// A block can leave the pivot chain after it was reported. After several round changes, returns
+    /// only a part of `covered` that is eligible for this voter.
+    fn limit_forecast(&self, covered: Option<BlockId>) -> StoreResult<Option<BlockId>> {
+        let Some(block) = covered else { return Ok(None) };
+        if self.is_optimistic() || !self.is_awaiting_delay(&block.hash)? {
+            return Ok(covered);
+        }
+        let Some(eligible) = self.chain.get_newest_eligible()? else { return Ok(None) };
+        let ancestor = self.chain.get_ancestor(&block.hash, eligible.height)?;
+        Ok((ancestor == Some(eligible.hash)).then_some(eligible))
+    }
+
+    pub fn is_optimistic(&self) -> bool {
+        self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES
+    }
+
     /// On a slow network the reports are seconds old, and the proposal takes as long again. Returns
     /// this voter's newest eligible descendant of `covered`, which the members will have by then.
     fn extrapolate_reports(&self, covered: BlockId) -> StoreResult<BlockId> {
-        if self.is_network_slow()
+        if self.latency.is_slow()
             && self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES
             && let Some(eligible) = self.chain.get_newest_eligible()?
             && eligible.height > covered.height
@@ -169,8 +202,7 @@ impl Step<'_> {
         let Ok(vrf_proof) = self.signer.prove_vrf(height) else { return Ok(None) };
         let execution = self.chain.execute(&pivot.hash)?;
         let may_open_requirement = parent.required_block.is_none()
-            && (self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES
-                || pivot == parent.get_pivot());
+            && (self.is_optimistic() || pivot == parent.get_pivot());
         let required_block = if may_open_requirement {
             self.chain.select_required_block(&pivot.hash)?
         } else {

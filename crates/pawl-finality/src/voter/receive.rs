@@ -23,6 +23,11 @@ impl Step<'_> {
                 self.receive_answer(sender, *answer);
                 return Ok(());
             }
+            VoterMessage::Ping { sent_at_ns } => {
+                let message = VoterMessage::Pong { sent_at_ns };
+                self.outputs.push_back(VoterOutput::Send { recipients: vec![sender], message });
+                return Ok(());
+            }
             _ => message.get_height().unwrap_or(0),
         };
         let member = self.committee.find_member(&sender);
@@ -34,6 +39,10 @@ impl Step<'_> {
         match &message {
             VoterMessage::Participation { height, signature } => {
                 self.receive_participation(member, *height, *signature);
+                return Ok(());
+            }
+            VoterMessage::Pong { sent_at_ns } => {
+                self.receive_pong(*sent_at_ns);
                 return Ok(());
             }
             VoterMessage::Sign { vote, .. } => self.remember_sign(member, vote),
@@ -81,7 +90,9 @@ impl Step<'_> {
             }
             VoterMessage::Participation { .. }
             | VoterMessage::Query { .. }
-            | VoterMessage::Answer(_) => {}
+            | VoterMessage::Answer(_)
+            | VoterMessage::Ping { .. }
+            | VoterMessage::Pong { .. } => {}
         }
         Ok(())
     }
@@ -275,7 +286,9 @@ impl Step<'_> {
         if let Some(quorum) = timeout_quorum {
             self.receive_timeout_quorum(member, quorum);
         }
-        self.count_proposal_vote(member, round, &checkpoint, signature);
+        if let Some(signature) = signature {
+            self.count_proposal_vote(member, round, &checkpoint, signature);
+        }
         if round != self.instance.round || self.instance.candidate.is_some() {
             return Ok(());
         }

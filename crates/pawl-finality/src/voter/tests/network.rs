@@ -55,6 +55,9 @@ pub struct Network {
     /// A further delay to each node. If set, each link also delivers in order.
     receive_delays: Option<Vec<Duration>>,
     last_arrivals: HashMap<(usize, usize), Duration>,
+    /// The time that one processor, shared by all nodes, takes to deliver a message.
+    pub message_cost: Duration,
+    processor_free_at: Duration,
     pub loss_rate: f64,
     pub duplication_rate: f64,
     pub rewrite: Option<Rewrite>,
@@ -99,6 +102,8 @@ impl Network {
             node_delays: vec![Duration::ZERO; node_count],
             receive_delays: None,
             last_arrivals: HashMap::new(),
+            message_cost: Duration::ZERO,
+            processor_free_at: Duration::ZERO,
             loss_rate: 0.0,
             duplication_rate: 0.0,
             rewrite: None,
@@ -246,7 +251,8 @@ impl Network {
         if !is_cut && !self.random.random_bool(self.loss_rate) {
             let node_delay = self.node_delays[sender] + self.node_delays[recipient];
             let delay = self.delay + node_delay + self.jitter.mul_f64(self.random.random());
-            let mut arrival = self.now + delay;
+            self.processor_free_at = self.processor_free_at.max(self.now) + self.message_cost;
+            let mut arrival = self.processor_free_at + delay;
             if let Some(delays) = &self.receive_delays {
                 let last_arrival = self.last_arrivals.entry((sender, recipient)).or_default();
                 arrival = (arrival + delays[recipient]).max(*last_arrival);

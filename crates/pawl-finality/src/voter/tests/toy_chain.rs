@@ -80,6 +80,17 @@ impl WorkChain for ToyChain {
         Ok(self.eligible_times.get(self.count_eligible()).map(|time| *time - self.now))
     }
 
+    fn forecast_eligible(
+        &self,
+        lead_time: Duration,
+    ) -> StoreResult<(Option<BlockId>, Option<Duration>)> {
+        let count = self.eligible_times.partition_point(|time| *time <= self.now + lead_time);
+        Ok((
+            (count as u64 > self.final_height).then(|| self.get_block(self.branch, count as u64)),
+            self.eligible_times.get(count).map(|time| *time - self.now - lead_time),
+        ))
+    }
+
     fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>> {
         let (branch, own_height) = self.parse_pivot(hash);
         Ok((height <= own_height).then(|| self.get_block(branch, height).hash))
