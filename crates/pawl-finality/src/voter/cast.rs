@@ -155,20 +155,20 @@ impl Step<'_> {
     /// Returns the recipients of a new vote. A voter counts its own, in case others send to all.
     fn list_collectors(&self) -> Vec<MemberIndex> {
         let is_slow = self.latency.is_slow();
-        if is_slow && !self.is_drain_height() || super::flag("ALL", 0) == 1 {
+        if is_slow && !self.is_drain_height() {
             return self.list_members();
         }
         let collectors = self.list_round_collectors(self.instance.round, is_slow);
         self.term.own_index.into_iter().chain(collectors).collect()
     }
 
-    fn is_drain_height(&self) -> bool {
-        self.instance.height.is_multiple_of(super::flag("DRAIN", DRAIN_PERIOD))
+    pub fn is_drain_height(&self) -> bool {
+        self.instance.height.is_multiple_of(DRAIN_PERIOD)
     }
 
     /// Returns the members that send the quorums of `round` to all. Rule A13.
     pub fn list_round_collectors(&self, round: u32, is_slow: bool) -> Vec<MemberIndex> {
-        let count = if is_slow && self.is_drain_height() { super::flag("K", DRAIN_COLLECTOR_COUNT as u64) as u32 } else { 1 };
+        let count = if is_slow && self.is_drain_height() { DRAIN_COLLECTOR_COUNT } else { 1 };
         (0..count).map(|offset| self.get_proposer(round.wrapping_add(offset))).collect()
     }
 

@@ -126,7 +126,11 @@ impl Step<'_> {
         if self.instance.own_vote.is_some_and(|vote| vote.statement == statement)
             && let Some(sent_at) = self.instance.vote_sent_at.take()
         {
-            self.latency.add_sample(self.now.saturating_sub(sent_at));
+            // At a drain height, Commit and Sign outweigh Prepare, which queues behind older votes.
+            for _ in 0..1 + usize::from(self.is_drain_height() && statement.phase == Phase::Commit)
+            {
+                self.latency.add_sample(self.now.saturating_sub(sent_at));
+            }
         }
         self.instance.pacemaker.restart_timers();
     }

@@ -40,11 +40,6 @@ pub use schedule::ProposerSchedule;
 use startup::Startup;
 use step::Step;
 
-pub(crate) fn flag(name: &str, default: u64) -> u64 {
-    static F: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_string(), v.parse().ok()?))).collect());
-    F.iter().find(|f| f.0 == name).map_or(default, |f| f.1)
-}
-
 /// All that a voter loses in a crash.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {

@@ -105,8 +105,8 @@ impl Step<'_> {
         if !self.is_optimistic() {
             return Duration::ZERO;
         }
-        let factor = if self.latency.is_slow() { super::flag("LEAD", 2) as u32 } else { super::flag("LEAD", 2).min(1) as u32 };
-        (if super::flag("EST", 1) == 1 { self.latency.get_estimate() } else { self.latency.get_median() } * factor).min(MAX_LEAD_TIME)
+        let factor = if self.latency.is_slow() { 2 } else { 1 };
+        (self.latency.get_estimate() * factor).min(MAX_LEAD_TIME)
     }
 
     /// Sends what is due and starts the timers. Returns whether it changed what is due.
@@ -180,7 +180,7 @@ impl Step<'_> {
         let awaited_round = self.instance.pacemaker.outreach.awaited_round;
         let mut is_disconnected = false;
         if !(awaited_round == round && self.has_round_failed()) {
-            is_disconnected = self.now >= deadline && !self.is_network_responsive(start) && super::flag("PING", 1) == 1;
+            is_disconnected = self.now >= deadline && !self.is_network_responsive(start);
             let deadline = deadline + MAX_PING_WAIT * u32::from(is_disconnected);
             if self.now < deadline {
                 self.schedule_wakeup(deadline);
@@ -189,7 +189,8 @@ impl Step<'_> {
         }
         let pacemaker = &mut self.instance.pacemaker;
         pacemaker.round_timer_started_at = None;
-        if is_disconnected || pacemaker.expired_rounds.len() == MAX_EXPIRATIONS
+        if is_disconnected
+            || pacemaker.expired_rounds.len() == MAX_EXPIRATIONS
             || awaited_round - round >= MAX_ROUNDS_AHEAD
         {
             self.stall_round();

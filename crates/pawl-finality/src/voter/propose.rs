@@ -12,7 +12,7 @@ use super::{
 use crate::BlockState;
 
 /// After more round changes at one height, a proposer risks no disagreement: it opens no requirement
-/// unless it has nothing else to propose (rule A12), and does not go beyond the reports.
+/// unless it has nothing else to propose (rule A12), and no block is reported before it is eligible.
 const MAX_OPTIMISTIC_ROUND_CHANGES: u32 = 2;
 
 impl Step<'_> {
@@ -67,7 +67,6 @@ impl Step<'_> {
     fn select_pivot(&mut self) -> StoreResult<Option<BlockId>> {
         let covered = self.find_covered_block()?;
         let block = match self.limit_forecast(covered)? {
-            Some(block) if super::flag("LEAD", 2) == 0 => Some(self.extrapolate_reports(block)?),
             Some(block) => Some(block),
             None => self.select_own_block()?,
         };
@@ -101,20 +100,6 @@ impl Step<'_> {
 
     pub fn is_optimistic(&self) -> bool {
         self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES
-    }
-
-    /// On a slow network the reports are seconds old, and the proposal takes as long again. Returns
-    /// this voter's newest eligible descendant of `covered`, which the members will have by then.
-    fn extrapolate_reports(&self, covered: BlockId) -> StoreResult<BlockId> {
-        if self.latency.is_slow()
-            && self.instance.pacemaker.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES
-            && let Some(eligible) = self.chain.get_newest_eligible()?
-            && eligible.height > covered.height
-            && self.chain.get_ancestor(&eligible.hash, covered.height)? == Some(covered.hash)
-        {
-            return Ok(eligible);
-        }
-        Ok(covered)
     }
 
     /// After a round change that brought no common block, returns this voter's oldest eligible one,

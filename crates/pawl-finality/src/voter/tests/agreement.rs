@@ -220,31 +220,12 @@ fn reports_on_different_forks_certify_the_common_ancestor() {
 
 #[test]
 fn lagging_gossip_and_votes_cause_no_stall() {
-    for (jitter, max_wait) in [(0, 8), (5, 40)] {
+    for (jitter, max_wait) in [(0, 8), (5, 30)] {
         let mut network = Network::with_equal_seats(30, 1);
         network.add_gossip_lag(to_seconds(5));
         network.jitter = to_seconds(jitter);
         network.run_for(to_seconds(600));
         assert!(network.get_wait(95) < to_seconds(max_wait), "{:?}", network.get_wait(95));
-    }
-}
-
-/// Votes to all members take 2 s, 5 s and 20 s per phase here, so they keep the network slow.
-#[test]
-fn overloaded_network_returns_to_one_collector() {
-    for cost_us in [flag("COST", 0)] {
-        let mut network = Network::with_equal_seats(flag("N", 100) as usize, 1);
-        network.message_cost = Duration::from_micros(cost_us);
-        network.jitter = to_seconds(5);
-        network.run_for(to_seconds(60));
-        network.jitter = Duration::ZERO;
-        let mut counts = vec![];
-        for _ in 0..20 {
-            network.statistics.message_count = 0;
-            network.expect_checkpoints(1, to_seconds(3000));
-            counts.push((network.now.as_secs(), network.statistics.message_count / network.nodes.len()));
-        }
-        println!("{cost_us} {counts:?}");
     }
 }
 

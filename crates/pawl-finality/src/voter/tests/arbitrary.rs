@@ -140,7 +140,9 @@ impl Generator<'_> {
                 VoterMessage::Proposal(Box::new(Proposal {
                     round: checkpoint.round,
                     checkpoint,
-                    signature: Some(self.draw_signature(&statement.compute_signing_hash(&CHAIN_ID))),
+                    signature: Some(
+                        self.draw_signature(&statement.compute_signing_hash(&CHAIN_ID)),
+                    ),
                     timeout_quorum: self.draw_option(0.1, |_| quorum.clone()),
                     prepare_quorum: self.draw_option(0.1, |_| quorum),
                 }))

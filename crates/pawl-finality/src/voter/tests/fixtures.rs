@@ -153,7 +153,9 @@ impl Signers {
         VoterMessage::Proposal(Box::new(Proposal {
             round,
             checkpoint: checkpoint.clone(),
-            signature: Some(self.create_vote(self.get_proposer(1, round), create_prepare(round)).signature),
+            signature: Some(
+                self.create_vote(self.get_proposer(1, round), create_prepare(round)).signature,
+            ),
             timeout_quorum: timeout.map(|statement| self.create_quorum(indexes, statement)),
             prepare_quorum: prepared_round
                 .map(|round| self.create_quorum(indexes, create_prepare(round))),
@@ -293,7 +295,7 @@ impl Node {
 fn create_voter(signers: &Signers, index: usize, guard: &SharedGuard, now: Duration) -> Voter {
     let signer =
         Signer::open(signers.keys[index].clone(), Box::new(guard.clone()), CHAIN_ID).unwrap();
-    Voter::new(VoterConfig { checkpoint_interval: to_millis(flag("INTERVAL", 500)) }, signer, signers.scheme.clone(), now)
+    Voter::new(VoterConfig::default(), signer, signers.scheme.clone(), now)
 }
 
 fn open_empty_data(signers: &Signers) -> (CertificateChain, Election) {

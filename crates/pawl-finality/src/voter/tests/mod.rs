@@ -3,6 +3,7 @@
 mod agreement;
 mod arbitrary;
 mod fixtures;
+mod latency;
 mod model;
 mod network;
 mod performance;

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::{agreement::corrupt_third, fixtures::*, network::Network};
+use crate::voter::shares::{Shares, Verifier};
 
 /// Returns this thread's CPU time, on Linux. It includes the simulated network and certificate checks.
 fn read_cpu_time() -> Duration {
@@ -109,5 +110,36 @@ fn measure_lag_onset() {
             network.statistics.message_count / member_count / checkpoints.len(),
             checkpoints.iter().map(|value| value.checkpoint.round).collect::<Vec<_>>(),
         );
+    }
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_overload_recovery() {
+    for phase_time in [to_seconds(2), to_seconds(5)] {
+        let (height, time) = super::latency::measure_overload(300, phase_time);
+        println!(
+            "{phase_time:?} per phase: one collector again at height {height}, after {time:.0?}"
+        );
+    }
+}
+
+/// Times the search for invalid shares that are spread evenly, the worst case for bisection.
+#[test]
+#[ignore = "benchmark"]
+fn measure_invalid_share_isolation() {
+    let signers = Signers::with_bls(&[1; 300], 3600);
+    let (committee, message) = (&*signers.committee, CHAIN_ID);
+    let verifier = Verifier { scheme: &*signers.scheme, committee, message };
+    for (invalid_count, stride) in [(1, 300), (10, 30), (99, 3)] {
+        let mut shares = Shares::default();
+        for (index, key) in signers.keys.iter().enumerate() {
+            let is_invalid = index % stride == 0 && index / stride < invalid_count;
+            let signature = key.sign_message(&if is_invalid { [1; 32] } else { message.0 });
+            shares.add_share(committee, index as u16, signature);
+        }
+        let start = read_cpu_time();
+        assert_eq!(shares.remove_invalid(&verifier, true).len(), invalid_count);
+        println!("{invalid_count} invalid of 300 shares: {:.0?}", read_cpu_time() - start);
     }
 }

@@ -155,7 +155,15 @@ fn reports() {
             height: 1,
             eligible: checkpoint.get_pivot(),
         });
-        list_signed(&outputs) == [VoteKind::Propose, VoteKind::Prepare]
+        // Reports are forecasts, so the proposer's own vote waits for its own timer.
+        assert_eq!(list_signed(&outputs), []);
+        assert_eq!(list_signed(&node.advance_to(to_millis(99_999))), []);
+        let is_proposal = |output: &_| {
+            matches!(output, VoterOutput::Send { message: VoterMessage::Proposal(_), .. })
+        };
+        outputs.iter().any(is_proposal)
+            && list_signed(&node.advance_to(to_seconds(100)))
+                == [VoteKind::Propose, VoteKind::Prepare]
     });
 }
 
