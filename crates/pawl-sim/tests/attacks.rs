@@ -128,7 +128,8 @@ fn restored_node_that_meets_only_the_attacker_follows_the_fork_and_then_drops_it
         hides_certificates: true,
         ..PrivateForkConfig::default()
     });
-    config.nodes.push(NodeConfig::create_observer());
+    // The victim dials every node that it hears of, so the attacker learns its address.
+    config.nodes.push(NodeConfig { outbound_peer_count: 32, ..NodeConfig::create_observer() });
     let (attacker, victim) = (SIGNER_COUNT, SIGNER_COUNT + 1);
     let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(35));
