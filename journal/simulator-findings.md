@@ -35,4 +35,4 @@ Each was first reported as a violation. In each the run was outside the assumpti
 | 2379 | 43 s for one seed. | An attacker that repeated a fork with premined blocks had an unbounded hash rate: 21,000 blocks in 3 minutes. Removing that took the mean cost of a seed from 0.64 to 0.29 CPU-seconds. |
 | 11366 | P3, by the whole delay. | Two corruptions of a header cancelled out, and the simulator took the original block, long public, for a new withheld one. |
 | 15907 | P3, finality without a quorum. | A key with a quorum of its own signed three heights within 11 ms and then stopped, with two certificates still in flight. A Sign signature made before the loss now shows that its parent was certified by then. |
-| 10, with `--large` | 315 s for one seed; the campaign had 120,000 blocks where it should have had 3,000. | Corrupted headers are new blocks, which are relayed and corrupted again. They are now limited to two a second. |
+| 10, with `--large` | 315 s for one seed, in a campaign of 28 with 120,000 blocks where miners account for a few thousand. | Probably corrupted headers: at difficulty 1 each is a new block, which is relayed and corrupted again. They are now limited to two a second. Not confirmed: this seed of 377 nodes still exceeded 150 s on a loaded machine. It is not in `REGRESSION_SEEDS`. |
