@@ -48,6 +48,8 @@ pub struct Engine {
     now: Duration,
     tick_at: Duration,
     rebroadcast_at: Duration,
+    /// From this time on, a client's transaction is sent at once (rule S3).
+    first_hop_at: Duration,
 }
 
 impl Engine {
@@ -80,6 +82,7 @@ impl Engine {
             now,
             tick_at: now,
             rebroadcast_at: now,
+            first_hop_at: now,
         };
         // Signs the address record, which the first `Hello` needs.
         engine.handle_tick()?;
@@ -182,8 +185,10 @@ impl Engine {
             .filter(|(_, result)| **result == Ok(Admission::Added));
         let added = Vec::from_iter(added.map(|(transaction, _)| transaction.clone()));
         self.peers.relay_transactions(&added, source, self.now + self.transaction_batch_delay);
-        if source.is_none() {
-            // The first hop does not wait: until then only this node has the transaction.
+        if source.is_none() && !added.is_empty() && self.now >= self.first_hop_at {
+            // The first hop does not wait: until then only this node has the transaction. Under load
+            // it does, because a frame for each transaction would rule out batch verification.
+            self.first_hop_at = self.now + self.transaction_batch_delay;
             self.peers.push_transactions(usize::MAX);
         }
         Ok(results.into_iter().map(|result| result.map(drop)).collect())
