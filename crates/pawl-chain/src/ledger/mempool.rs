@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
 
 use pawl_certificate::{Address, Hash, PublicKey};
 
-use super::transaction_queue::WaitingTransaction;
+use super::{transaction_queue::WaitingTransaction, transaction_set::TransactionSet};
 use crate::{Action, Transaction, TransactionBody};
 
 /// Memory of a pending transaction beyond its encoded size: its decoded form and the indexes.
@@ -73,12 +73,12 @@ pub(super) struct Mempool {
     byte_count: usize,
     pairing_count: usize,
     next_sequence: u64,
-    by_hash: BTreeMap<Hash, Transaction>,
-    by_sender: BTreeMap<Address, SenderQueue>,
+    by_hash: TransactionSet,
+    by_sender: HashMap<Address, SenderQueue>,
     by_effect: BTreeMap<Effect, Entry>,
     /// The number and the total amount of the pending transfers to each address.
     credits: HashMap<Address, (usize, u128)>,
-    recent_by_hash: BTreeMap<Hash, Transaction>,
+    recent_by_hash: TransactionSet,
     /// The pivot height at which each recent transaction left the mempool, oldest first.
     recent_order: VecDeque<(u64, Hash)>,
     recent_byte_count: usize,
@@ -90,7 +90,7 @@ impl Mempool {
     }
 
     pub fn count_transactions(&self) -> usize {
-        self.by_hash.len()
+        self.by_hash.count_transactions()
     }
 
     pub fn get_next_sequence(&self) -> u64 {
@@ -106,19 +106,17 @@ impl Mempool {
         self.by_hash.get(hash).or_else(|| self.recent_by_hash.get(hash))
     }
 
-    pub fn find_by_prefix(&self, prefix: &[u8; 8]) -> Option<&Transaction> {
-        let mut start = Hash::ZERO;
-        start.0[..8].copy_from_slice(prefix);
-        [&self.by_hash, &self.recent_by_hash].into_iter().find_map(|transactions| {
-            let (hash, transaction) = transactions.range(start..).next()?;
-            hash.0.starts_with(prefix).then_some(transaction)
-        })
+    pub fn find_by_short_id(&self, short_id: u64) -> Option<&Transaction> {
+        [&self.by_hash, &self.recent_by_hash]
+            .into_iter()
+            .find_map(|transactions| transactions.find_by_short_id(short_id))
     }
 
     pub fn get_queue(&self, sender: &Address) -> Option<&SenderQueue> {
         self.by_sender.get(sender)
     }
 
+    /// Yields the queues in an order that differs between processes.
     pub fn iter_queues(&self) -> impl Iterator<Item = (&Address, &SenderQueue)> {
         self.by_sender.iter()
     }
@@ -128,8 +126,11 @@ impl Mempool {
         self.by_effect.values()
     }
 
-    pub fn iter_pending(&self) -> impl Iterator<Item = &Transaction> {
-        self.by_hash.values()
+    /// Yields the transactions that use a nonce, by sender and then by nonce.
+    pub fn iter_sorted_entries(&self) -> impl Iterator<Item = &Entry> {
+        let mut queues = Vec::from_iter(&self.by_sender);
+        queues.sort_unstable_by_key(|(sender, _)| *sender);
+        queues.into_iter().flat_map(|(_, queue)| queue.entries.values())
     }
 
     /// Returns the total amount of the pending transfers to `address`, if there are any.
@@ -206,7 +207,7 @@ impl Mempool {
         }
         self.byte_count += compute_cost(&transaction);
         self.pairing_count += usize::from(body.action.needs_pairing());
-        self.by_hash.insert(transaction.get_hash(), transaction);
+        self.by_hash.insert(transaction);
     }
 
     pub fn remove(&mut self, hash: &Hash) {
@@ -257,7 +258,7 @@ impl Mempool {
     /// Keeps a transaction that left the mempool at pivot height `height` available for a while.
     pub fn insert_recent(&mut self, transaction: Transaction, height: u64) {
         let (hash, cost) = (transaction.get_hash(), compute_cost(&transaction));
-        if self.recent_by_hash.insert(hash, transaction).is_none() {
+        if self.recent_by_hash.insert(transaction) {
             self.recent_order.push_back((height, hash));
             self.recent_byte_count += cost;
         }

@@ -11,6 +11,7 @@ mod query;
 mod recovery;
 mod selection;
 mod transaction_queue;
+mod transaction_set;
 mod update;
 mod verification;
 

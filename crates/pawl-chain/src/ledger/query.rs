@@ -60,7 +60,7 @@ impl Ledger {
 
     /// Returns a pending or recently mined transaction whose hash starts with `short_id`, big-endian.
     pub fn find_by_short_id(&self, short_id: u64) -> Option<Transaction> {
-        self.mempool.find_by_prefix(&short_id.to_be_bytes()).cloned()
+        self.mempool.find_by_short_id(short_id).cloned()
     }
 
     /// Returns the transaction's state, with the transaction if it is pending or recently mined.
@@ -102,7 +102,9 @@ impl Ledger {
         };
         let mut transfers = Vec::new();
         if self.mempool.get_total_credit(recipient).is_some() {
-            let pending = self.mempool.iter_pending().filter(is_match).take(limit);
+            let entries = self.mempool.iter_sorted_entries();
+            let pending =
+                entries.map(|entry| &entry.waiting.transaction).filter(is_match).take(limit);
             transfers.extend(pending.map(|pending| (TransactionState::Pending, pending.clone())));
         }
         let (mut searched_count, mut listed_hashes) = (0, HashSet::new());

@@ -104,7 +104,7 @@ impl Ledger {
         let view = self.get_latest_view();
         let mut executor = Executor::new(&view);
         let mut evicted = Vec::new();
-        for entry in self.mempool.iter_queues().flat_map(|(_, queue)| queue.entries.values()) {
+        for entry in self.mempool.iter_sorted_entries() {
             let is_blocked = !executor.apply(entry.waiting.transaction.get_body())?;
             let is_expired = self.is_expired(&entry.waiting);
             if is_blocked && (is_full || is_expired) {
