@@ -16,7 +16,10 @@ mod schema;
 mod signer_set;
 mod stake;
 
-pub use bls::{Bls, POSSESSION_CIPHERSUITE, SIGNATURE_CIPHERSUITE, SignatureScheme, SignedMessage};
+pub use bls::{
+    Bls, POSSESSION_CIPHERSUITE, SIGNATURE_CIPHERSUITE, SignatureScheme, SignedMessage,
+    Verification,
+};
 pub use bytes::{Address, Amount, Hash, PublicKey, Signature, encode, hash_value};
 pub use certificate::{Certificate, VerifiedCertificate};
 pub use checkpoint::{Checkpoint, Participation};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
     Certificate, Checkpoint, Committee, CommitteeRecord, Member, Seats, SignatureScheme,
-    VerifiedCertificate, VerifyError,
+    Verification, VerifiedCertificate, VerifyError,
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 
@@ -70,6 +70,23 @@ pub enum Outcome {
     Invalid(VerifyError),
     /// Valid and contradicts this chain, which keeps its own and appends nothing more.
     Conflict,
+}
+
+/// Consecutive certificates of one term, and their unfinished verification.
+pub struct CertificateBatch {
+    certificates: Arc<[Certificate]>,
+    verification: Verification,
+}
+
+impl CertificateBatch {
+    pub fn get_certificates(&self) -> &[Certificate] {
+        &self.certificates
+    }
+
+    /// Lets `scheme` verify the batch while the caller does other work.
+    pub fn start_verification(self, scheme: &dyn SignatureScheme) -> Self {
+        Self { verification: scheme.start_verification(self.verification), ..self }
+    }
 }
 
 /// An append-only chain of certificates, with the committee record of each term.
@@ -139,27 +156,40 @@ impl CertificateChain {
         self.insert_certificate(certificate, &committee)
     }
 
-    /// Verifies in one batch, and stores without a sync, the leading `certificates` that extend the
-    /// chain within the newest committee's term. Returns their number, or stores none if one is invalid.
-    pub fn append_certificates(
-        &mut self,
-        certificates: &[Certificate],
-    ) -> StoreResult<Result<usize, VerifyError>> {
-        let committee = &self.newest_committee;
+    /// Returns the leading `certificates` that extend the chain within the newest committee's term.
+    pub fn create_batch(&self, certificates: &[Certificate]) -> CertificateBatch {
+        let (scheme, committee) = (self.scheme.clone(), self.newest_committee.clone());
         let checkpoints = certificates.iter().map(|certificate| &certificate.checkpoint);
         let parents = std::iter::once(self.get_newest()).chain(checkpoints.clone());
         let is_next = |(checkpoint, parent): &(&Checkpoint, &Checkpoint)| {
-            self.conflict.is_none()
-                && committee.covers_height(checkpoint.height)
-                && checkpoint.verify_parent(parent).is_ok()
+            committee.covers_height(checkpoint.height) && checkpoint.verify_parent(parent).is_ok()
         };
         let certificate_count = checkpoints.zip(parents).take_while(is_next).count();
-        let certificates = &certificates[..certificate_count];
-        if let Err(error) = Certificate::verify_batch(certificates, &*self.scheme, committee) {
+        let certificates = Arc::<[_]>::from(&certificates[..certificate_count]);
+        CertificateBatch {
+            certificates: certificates.clone(),
+            verification: Box::new(move || {
+                Certificate::verify_batch(&certificates, &*scheme, &committee)
+            }),
+        }
+    }
+
+    /// Stores all of `batch` without a sync, and returns its last certificate. Stores none of it if
+    /// one is invalid, or if the chain has changed since [`Self::create_batch`].
+    pub fn append_batch(
+        &mut self,
+        CertificateBatch { certificates, verification }: CertificateBatch,
+    ) -> StoreResult<Result<Option<Certificate>, VerifyError>> {
+        if let Err(error) = verification() {
             return Ok(Err(error));
         }
-        self.store_certificates(certificates)?;
-        Ok(Ok(certificate_count))
+        let is_next =
+            |first: &Certificate| first.checkpoint.verify_parent(self.get_newest()).is_ok();
+        if self.conflict.is_some() || !certificates.first().is_some_and(is_next) {
+            return Ok(Ok(None));
+        }
+        self.store_certificates(&certificates)?;
+        Ok(Ok(certificates.last().cloned()))
     }
 
     /// Appends `certificates`, which are verified and extend the chain.

@@ -241,7 +241,7 @@ impl Synchronizer {
         committees: Vec<CommitteeRecord>,
     ) -> StoreResult<Progress> {
         let mut committees = committees.into_iter().peekable();
-        let (mut progress, mut newest) = (Progress::Failed, None);
+        let (mut progress, mut has_appended) = (Progress::Failed, false);
         let mut remaining = certificates.as_slice();
         while let Some(certificate) = remaining.split_off_first() {
             let height = certificate.checkpoint.height;
@@ -256,15 +256,14 @@ impl Synchronizer {
             match self.import_certificate(context, Some(connection), certificate.clone())? {
                 // Only a peer that has delivered a new certificate can cause the work of a batch.
                 Outcome::Appended => {
-                    match context.state.certificates.append_certificates(remaining)? {
-                        Ok(appended_count) => {
-                            let appended;
-                            (appended, remaining) = remaining.split_at(appended_count);
-                            newest = appended.last().or(Some(certificate));
-                        }
-                        Err(error) => {
-                            return Ok(Progress::Invalid(format!("invalid certificate: {error}")));
-                        }
+                    let batch = context.state.certificates.create_batch(remaining);
+                    remaining = &remaining[batch.get_certificates().len()..];
+                    has_appended = true;
+                    if remaining.is_empty() && self.can_defer_batch(context.state) {
+                        self.deferred_batch =
+                            Some((connection, batch.start_verification(&*context.state.scheme)));
+                    } else if !self.import_batch(context, connection, batch)? {
+                        break;
                     }
                 }
                 Outcome::Known => {}
@@ -272,10 +271,12 @@ impl Synchronizer {
             }
             progress = Progress::Complete;
         }
-        if let Some(certificate) = newest {
+        let certificates = &context.state.certificates;
+        if has_appended
+            && let Some(newest) = certificates.get_certificate(certificates.get_newest().height)?
+        {
             self.sources.entry(connection).or_default().has_overclaimed = false;
-            self.note_certified_height(context, connection, certificate.checkpoint.height);
-            relay_certificate(context.peers, Arc::new(certificate.clone()));
+            relay_certificate(context.peers, Arc::new(newest));
         }
         Ok(progress)
     }

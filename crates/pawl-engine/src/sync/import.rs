@@ -7,7 +7,7 @@ use pawl_chain::{
     Block,
     dag::{BlockError, BlockStatus},
 };
-use pawl_finality::certificate_chain::Outcome;
+use pawl_finality::certificate_chain::{CertificateBatch, Outcome};
 use pawl_store::StoreResult;
 
 use super::{Context, Synchronizer};
@@ -103,6 +103,29 @@ impl Synchronizer {
             relay_certificate(context.peers, certificate);
         }
         Ok(())
+    }
+
+    /// Stores certificates from `connection`. Returns false, and closes the link, if one is invalid.
+    pub(super) fn import_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        batch: CertificateBatch,
+    ) -> StoreResult<bool> {
+        match context.state.certificates.append_batch(batch)? {
+            Ok(Some(newest)) => {
+                self.note_certified_height(context, connection, newest.checkpoint.height);
+                self.note_new_data();
+            }
+            Ok(None) => {}
+            Err(error) => {
+                if context.peers.get(connection).is_some() {
+                    context.peers.disconnect(connection, format!("invalid certificate: {error}"));
+                }
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub(super) fn import_certificate(

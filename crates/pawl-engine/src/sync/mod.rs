@@ -21,6 +21,7 @@ pub(crate) use import::{Provenance, relay_certificate};
 use offer::Offer;
 use pawl_api::RefusedFork;
 use pawl_certificate::Hash;
+use pawl_finality::certificate_chain::CertificateBatch;
 
 use crate::{ConnectionId, RequestId, peers::Peers, state::ChainState};
 
@@ -68,6 +69,8 @@ pub(crate) struct Synchronizer {
     needs: VecDeque<Need>,
     /// An upper bound on the certified heights that peers claim.
     claimed_height: u64,
+    /// The next certificates and their sender. They are verified while earlier ones execute.
+    deferred_batch: Option<(ConnectionId, CertificateBatch)>,
     next_request_id: RequestId,
     /// When [`Self::advance`] has something to do.
     deadline: Option<Duration>,

@@ -10,7 +10,7 @@ use super::{
     fetch::{Fetch, Goal, Step, request_epochs},
     offer::{Offer, OfferState},
 };
-use crate::{ConnectionId, MAX_RESPONSE_CERTIFICATES, Request, peers::Peer};
+use crate::{ConnectionId, MAX_RESPONSE_CERTIFICATES, Request, peers::Peer, state::ChainState};
 
 /// A second peer is asked for the same kind of data once the first has been silent this long.
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
@@ -20,8 +20,18 @@ const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
 const MAX_OFFER_FETCHES: usize = 8;
 /// Certificates are fetched at most this far ahead of execution.
 const MAX_CERTIFICATE_LEAD: u64 = 8 * MAX_RESPONSE_CERTIFICATES as u64;
+/// While this many certificates await execution, nothing waits for the verification of more.
+const MIN_DEFERRING_LEAD: u64 = MAX_CERTIFICATE_LEAD / 2;
+
+fn has_deferring_lead(state: &ChainState) -> bool {
+    state.get_certified_height() - state.get_checkpoint().height >= MIN_DEFERRING_LEAD
+}
 
 impl Synchronizer {
+    pub(super) fn can_defer_batch(&self, state: &ChainState) -> bool {
+        self.deferred_batch.is_none() && has_deferring_lead(state)
+    }
+
     /// Starts the fetches that are possible now, and repeats or abandons late requests.
     pub fn advance(&mut self, context: &mut Context<'_>) -> StoreResult<()> {
         while self.deadline.take_if(|deadline| *deadline <= context.now).is_some() {
@@ -34,6 +44,10 @@ impl Synchronizer {
             }
             self.schedule_disputes(context);
             if !context.state.is_halted() {
+                let is_due = !has_deferring_lead(context.state);
+                if let Some((connection, batch)) = self.deferred_batch.take_if(|_| is_due) {
+                    self.import_batch(context, connection, batch)?;
+                }
                 self.schedule_certificates(context);
                 if context.state.is_behind() {
                     // Rule S6: until the certified blocks are stored, no other block is fetched.
@@ -99,6 +113,7 @@ impl Synchronizer {
     fn schedule_certificates(&mut self, context: &mut Context<'_>) {
         let certified_height = context.state.get_certified_height();
         if self.claimed_height <= certified_height
+            || self.deferred_batch.is_some()
             || certified_height - context.state.get_checkpoint().height >= MAX_CERTIFICATE_LEAD
             || self.is_held_back(context.now, |fetch| fetch.goal == Goal::Certificates)
         {

@@ -220,14 +220,33 @@ fn certify_chain(harness: &Harness, count: usize) -> Vec<Certificate> {
     checkpoints.take(count).map(|it| certify_checkpoint(&it, &harness.committee, 0..1)).collect()
 }
 
+/// Returns the height of the last appended certificate.
+fn append_certificates(
+    harness: &mut Harness,
+    certificates: &[Certificate],
+) -> Result<Option<u64>, VerifyError> {
+    let batch = harness.chain.create_batch(certificates).start_verification(&Bls::default());
+    Ok(harness.chain.append_batch(batch).unwrap()?.map(|newest| newest.checkpoint.height))
+}
+
+#[test]
+fn batch_is_dropped_if_the_chain_has_grown_since_its_creation() {
+    let mut harness = Harness::new(&[299, 1]);
+    let batch = harness.chain.create_batch(&certify_chain(&harness, 3));
+    let rival = create_child(harness.chain.get_newest(), 1);
+    assert_eq!(harness.add_checkpoint(&rival), Outcome::Appended);
+    assert_eq!(harness.chain.append_batch(batch), Ok(Ok(None)));
+    assert_eq!(harness.chain.get_newest(), &rival);
+}
+
 #[test]
 fn batch_ends_at_a_gap_and_at_the_end_of_the_term() {
     let mut harness = Harness::new(&[299, 1]);
     let certificates = certify_chain(&harness, 6);
     let with_gap = [certificates[0].clone(), certificates[2].clone()];
-    assert_eq!(harness.chain.append_certificates(&with_gap), Ok(Ok(1)));
-    assert_eq!(harness.chain.append_certificates(&certificates), Ok(Ok(0)));
-    assert_eq!(harness.chain.append_certificates(&certificates[1..]), Ok(Ok(3)));
+    assert_eq!(append_certificates(&mut harness, &with_gap), Ok(Some(1)));
+    assert_eq!(append_certificates(&mut harness, &certificates), Ok(None));
+    assert_eq!(append_certificates(&mut harness, &certificates[1..]), Ok(Some(4)));
     harness.reopen_chain(harness.store.clone());
     assert_eq!(harness.chain.get_newest().height, 4);
     assert_eq!(harness.chain.scan_certificates(1, 10).unwrap(), certificates[..4]);
@@ -244,7 +263,7 @@ fn batch_with_one_invalid_certificate_stores_none() {
     ];
     for invalid in invalid_certificates {
         let batch = [valid[0].clone(), invalid, valid[2].clone()];
-        assert!(harness.chain.append_certificates(&batch).unwrap().is_err());
+        assert!(append_certificates(&mut harness, &batch).is_err());
         assert_eq!(harness.chain.get_newest().height, 0);
     }
 }

@@ -224,7 +224,9 @@ impl Generator {
             Certificate { checkpoint, checkpoint_hash, signers, signature }
         };
         let certificates: Vec<_> = self.unsigned.par_drain(..).map(sign_checkpoint).collect();
-        assert_eq!(self.certificates.append_certificates(&certificates)??, certificates.len());
+        let newest =
+            self.certificates.append_batch(self.certificates.create_batch(&certificates))??;
+        assert_eq!(newest.as_ref(), certificates.last());
         self.certificates.add_committee(self.election.get_context().committee.clone())?;
         Ok(self.store.commit_writes()?)
     }
