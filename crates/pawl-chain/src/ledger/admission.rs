@@ -1,6 +1,8 @@
 //! Which transactions from clients and peers enter the mempool. Rule L14.
 
-use pawl_certificate::{Amount, Hash};
+use std::collections::HashMap;
+
+use pawl_certificate::{Address, Amount, Hash};
 use pawl_store::{Batch, StoreResult};
 
 use super::{
@@ -30,7 +32,7 @@ impl Ledger {
     ) -> StoreResult<Vec<AdmissionResult>> {
         let mut results = Vec::with_capacity(transactions.len());
         let (mut indexes, mut unknown) = (Vec::new(), Vec::new());
-        let mut pairing_count = 0;
+        let (mut pairing_count, mut sender_counts) = (0, HashMap::new());
         for (index, transaction) in transactions.iter().enumerate() {
             let mut result = self.check_novelty(transaction)?;
             if result == Ok(Admission::Added) && transaction.get_body().action.needs_pairing() {
@@ -38,6 +40,11 @@ impl Ledger {
                 if pairing_count > MAX_SUBMITTED_PAIRING_TRANSACTIONS {
                     result = Err(TransactionError::MempoolFull);
                 }
+            }
+            if result == Ok(Admission::Added)
+                && self.is_too_distant(transaction, &mut sender_counts)?
+            {
+                result = Err(TransactionError::MempoolFull);
             }
             if result == Ok(Admission::Added) {
                 indexes.push(index);
@@ -92,6 +99,27 @@ impl Ledger {
         }
     }
 
+    /// Returns whether `transaction` lacks capacity even after its sender's earlier transactions in
+    /// the submission, which `sender_counts` counts. Such a retry then costs no signature check.
+    fn is_too_distant(
+        &self,
+        transaction: &Transaction,
+        sender_counts: &mut HashMap<Address, u64>,
+    ) -> StoreResult<bool> {
+        if !self.mempool.has_reached_limit(2) {
+            return Ok(false);
+        }
+        let body = transaction.get_body();
+        let account_nonce = self.get_latest_view().get_account(&body.sender)?.nonce;
+        let earlier_count = sender_counts.entry(body.sender).or_default();
+        let distance =
+            self.mempool.compute_nonce_distance(body, account_nonce).saturating_sub(*earlier_count);
+        let is_too_distant =
+            distance > 0 && !self.mempool.has_capacity(&body.action, false, distance);
+        *earlier_count += u64::from(!is_too_distant);
+        Ok(is_too_distant)
+    }
+
     fn admit_transaction(
         &mut self,
         transaction: &Transaction,
@@ -131,7 +159,11 @@ impl Ledger {
             }
             self.mempool.remove(&rival.get_hash());
             self.record_displacement(&rival, batch);
-        } else if !self.mempool.has_capacity(&body.action, self.is_ready(body, account)) {
+        } else if !self.mempool.has_capacity(
+            &body.action,
+            self.is_ready(body, account),
+            self.mempool.compute_nonce_distance(body, account.nonce),
+        ) {
             return Ok(Err(TransactionError::MempoolFull));
         }
         self.mempool.insert(self.start_waiting(transaction), account.nonce, false);

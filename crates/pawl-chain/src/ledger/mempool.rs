@@ -1,7 +1,7 @@
 //! Verified transactions that have not taken effect in the latest state.
 //!
 //! A transaction is *ready* if it is certain to take effect after its sender's earlier pending ones,
-//! and *blocked* otherwise. Blocked transactions may fill only half of the mempool, so that the
+//! and *blocked* otherwise. Blocked transactions may fill only a part of the mempool, so that the
 //! transaction which closes a gap always finds capacity. Rule L14.
 
 use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
@@ -172,10 +172,29 @@ impl Mempool {
             || divisor * self.pairing_count >= MAX_PAIRING_TRANSACTIONS
     }
 
-    pub fn has_capacity(&self, action: &Action, is_ready: bool) -> bool {
-        let factor = if is_ready { 1 } else { 2 };
-        factor * self.byte_count < self.byte_limit
-            && (!action.needs_pairing() || factor * self.pairing_count < MAX_PAIRING_TRANSACTIONS)
+    /// Returns how far the nonce of `body` is beyond its sender's first missing one, or 0 if it
+    /// has no nonce or a stake transaction of its sender is pending.
+    pub fn compute_nonce_distance(&self, body: &TransactionBody, account_nonce: u64) -> u64 {
+        let queue = self.by_sender.get(&body.sender);
+        let distance =
+            body.nonce.saturating_sub(queue.map_or(account_nonce, |queue| queue.next_nonce));
+        let has_stake = queue.is_some_and(|queue| queue.stake_count > 0);
+        if body.action.uses_nonce() && !has_stake { distance } else { 0 }
+    }
+
+    /// A blocked transfer gets half of the limit, and up to a quarter more the nearer it is to its
+    /// sender's gap. Otherwise distant nonces would keep out the near ones that they wait for.
+    pub fn has_capacity(&self, action: &Action, is_ready: bool, nonce_distance: u64) -> bool {
+        let sixty_fourths = match nonce_distance.checked_ilog2() {
+            _ if is_ready => 64,
+            Some(exponent) if action.is_transfer() => {
+                32 + 16_usize.saturating_sub(exponent as usize)
+            }
+            _ => 32,
+        };
+        64 * self.byte_count < sixty_fourths * self.byte_limit
+            && (!action.needs_pairing()
+                || 64 * self.pairing_count < sixty_fourths * MAX_PAIRING_TRANSACTIONS)
     }
 
     /// Adds a transaction that has no rival and whose nonce, if used, is at least `account_nonce`.

@@ -52,7 +52,8 @@ impl Ledger {
             return Ok(());
         }
         let is_ready = self.is_ready(body, account);
-        if self.mempool.has_capacity(&body.action, is_ready) {
+        let nonce_distance = self.mempool.compute_nonce_distance(body, account.nonce);
+        if self.mempool.has_capacity(&body.action, is_ready, nonce_distance) {
             self.mempool.insert(waiting, account.nonce, true);
         } else if is_ready || !self.is_expired(&waiting) {
             self.push_overflow(&waiting, batch);

@@ -141,10 +141,26 @@ fn blocked_transactions_leave_capacity_for_the_one_that_closes_the_gap() {
             (first_nonce..100).map(|nonce| node.submit(&node.sign_transfer(sender, nonce, 2, 1)));
         results.position(|result| result == Err(TransactionError::MempoolFull)).unwrap()
     };
-    assert_eq!(fill(1, 1), 4);
+    assert_eq!(fill(1, 1), 6);
     assert_eq!(fill(1, 0), 8);
     assert_eq!(fill(3, 0), 0);
     assert_eq!(node.mine().len(), 8);
+}
+
+#[test]
+fn distant_nonces_leave_capacity_for_those_near_the_gap() {
+    let mut node = Node::new(LedgerLimits { mempool_bytes: 64_000, ..SMALL_LIMITS });
+    let mut count_admitted = |nonces: Vec<u64>| {
+        let transfers =
+            Vec::from_iter(nonces.iter().map(|&nonce| node.sign_transfer(1, nonce, 2, 1)));
+        let results = node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
+        results.iter().filter(|result| result.is_ok()).count()
+    };
+    assert_eq!(count_admitted((100_000..100_200).collect()), 64);
+    assert_eq!(count_admitted((0..20).rev().collect()), 20);
+    // A submission in nonce order is ready as a whole, whatever the distance of its last nonce.
+    assert_eq!(count_admitted((20..60).collect()), 40);
+    assert_eq!(node.mine().len(), 60);
 }
 
 #[test]

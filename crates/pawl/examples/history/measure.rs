@@ -117,7 +117,10 @@ async fn measure_queries(client: &Client, status: &Status) -> Result<()> {
     for transaction_hash in hashes {
         let proof =
             time_call(client, &mut proof_times, GetDepositProof { transaction_hash }).await?;
-        proof.verify(&scheme, &Committee::new(client.get_committee(proof.certificate.checkpoint.height).await?)?)?;
+        proof.verify(
+            &scheme,
+            &Committee::new(client.get_committee(proof.certificate.checkpoint.height).await?)?,
+        )?;
         time_call(client, &mut transaction_times, GetTransaction { transaction_hash }).await?;
     }
     for (name, mut times) in [
