@@ -125,7 +125,6 @@ pub(super) struct Instance {
     /// Whether `parent_certificate` is durable.
     pub is_parent_durable: bool,
     pub has_sent_participation: bool,
-    pub has_sent_intent: bool,
     /// The block that was requested last, and when.
     pub last_fetch: Option<(Hash, Duration)>,
 }
@@ -156,7 +155,6 @@ impl Instance {
             pacemaker: Pacemaker::new(now),
             is_parent_durable: false,
             has_sent_participation: false,
-            has_sent_intent: false,
             last_fetch: None,
         }
     }

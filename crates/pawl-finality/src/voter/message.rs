@@ -46,12 +46,6 @@ pub enum VoterMessage {
     Pong {
         sent_at_ns: u64,
     },
-    /// The choice for round 0 of `height`, sent before the certificate of the height before.
-    Intent {
-        height: u64,
-        pivot: BlockId,
-        vrf_proof: Signature,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -94,7 +88,7 @@ impl VoterMessage {
     /// Returns the height that the recipient must have reached to use this message, if any.
     pub fn get_height(&self) -> Option<u64> {
         match self {
-            Self::Report { height, .. } | Self::Intent { height, .. } => Some(*height),
+            Self::Report { height, .. } => Some(*height),
             Self::Proposal(proposal) => Some(proposal.checkpoint.height),
             Self::Vote { vote, .. } => Some(vote.statement.height),
             Self::Quorum(evidence) => Some(evidence.checkpoint.height),

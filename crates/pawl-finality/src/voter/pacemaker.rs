@@ -101,7 +101,7 @@ impl Step<'_> {
 
     /// Returns how long before it is eligible a block is reported: the time that the report and the
     /// proposal take. On a slow network a vote takes one network delay, and otherwise two. Rule A4.
-    pub fn get_lead_time(&self) -> Duration {
+    fn get_lead_time(&self) -> Duration {
         if !self.is_optimistic() {
             return Duration::ZERO;
         }

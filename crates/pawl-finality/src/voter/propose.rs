@@ -181,60 +181,6 @@ impl Step<'_> {
         Ok(live_blocks)
     }
 
-    /// As the next height's first proposer, names its pivot as soon as this height is decided.
-    pub fn send_intent(&mut self) -> StoreResult<()> {
-        let height = self.instance.height + 1;
-        let Some(decided) = &self.instance.decided else { return Ok(()) };
-        let decided_height = decided.checkpoint.pivot_height;
-        if !self.instance.has_sent_intent
-            && self.is_deciding()
-            && self.is_active()
-            && self.committee.covers_height(height)
-            && self.is_own(self.term.schedule.get_proposer(height, 0))
-            && let (Some(pivot), _) = self.chain.forecast_eligible(self.get_lead_time())?
-            && pivot.height > decided_height
-            && let Ok(vrf_proof) = self.signer.prove_vrf(height)
-        {
-            self.instance.has_sent_intent = true;
-            self.send_message(
-                &self.list_members(),
-                VoterMessage::Intent { height, pivot, vrf_proof },
-            );
-        }
-        Ok(())
-    }
-
-    /// Returns the checkpoint that an intent stands for. It opens no requirement and credits nobody.
-    pub fn expand_intent(
-        &mut self,
-        pivot: BlockId,
-        vrf_proof: pawl_certificate::Signature,
-    ) -> StoreResult<Option<Checkpoint>> {
-        if !matches!(self.chain.get_block_state(&pivot.hash)?, BlockState::Live { .. })
-            || self.chain.limit_checkpoint(&pivot.hash)? != Some(pivot)
-        {
-            return Ok(None);
-        }
-        let execution = self.chain.execute(&pivot.hash)?;
-        Ok(Some(Checkpoint {
-            height: self.instance.height,
-            parent_hash: self.context.parent_hash,
-            pivot_hash: pivot.hash,
-            pivot_height: pivot.height,
-            block_count: execution.block_count,
-            receipt_count: execution.receipt_count,
-            receipts_root: execution.receipts_root,
-            committee_hash: self.committee.get_hash(),
-            next_committee_hash: self.context.next_committee_hash,
-            round: 0,
-            vrf_proof,
-            seed: self.context.parent.compute_child_seed(&vrf_proof),
-            participation: None,
-            required_block: self.get_open_requirement(&pivot.hash)?,
-            ..self.context.parent
-        }))
-    }
-
     /// Returns `None` if the guard gives no VRF proof.
     fn create_checkpoint(&mut self, pivot: BlockId) -> StoreResult<Option<Checkpoint>> {
         let (parent, height) = (&self.context.parent, self.instance.height);

@@ -66,18 +66,6 @@ impl Step<'_> {
             VoterMessage::Report { eligible, .. } => {
                 self.instance.reports.insert(member, eligible);
             }
-            VoterMessage::Intent { pivot, vrf_proof, .. } => {
-                if let Some(checkpoint) = self.expand_intent(pivot, vrf_proof)? {
-                    let proposal = Proposal {
-                        round: 0,
-                        checkpoint,
-                        signature: None,
-                        timeout_quorum: None,
-                        prepare_quorum: None,
-                    };
-                    self.receive_proposal(member, proposal)?;
-                }
-            }
             VoterMessage::Proposal(proposal) => self.receive_proposal(member, *proposal)?,
             VoterMessage::Vote { vote, prepared } => {
                 if let Some(evidence) = prepared {
@@ -118,7 +106,7 @@ impl Step<'_> {
     ) {
         // Reports and timeouts are sent one height in advance.
         let lead = match &message {
-            VoterMessage::Report { .. } | VoterMessage::Intent { .. } => 2,
+            VoterMessage::Report { .. } => 2,
             VoterMessage::Vote { vote, .. } if vote.statement.phase == Phase::Timeout => 2,
             _ => 1,
         };

@@ -48,7 +48,6 @@ impl Step<'_> {
             }
             self.run_startup()?;
             self.send_participation()?;
-            self.send_intent()?;
             let has_progressed = self.is_deciding()
                 && (self.collect_quorums()
                     || self.cast_votes()?
