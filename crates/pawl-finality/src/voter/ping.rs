@@ -67,7 +67,7 @@ impl Step<'_> {
             return recipients;
         }
         let first_round = self.instance.round.wrapping_add(own_index.into());
-        for offset in 0..self.committee.get_total_seats() as u32 {
+        for offset in 0..self.committee.get_total_seats() {
             let member = self.get_proposer(first_round.wrapping_add(offset));
             if member != own_index && self.is_reachable(member) && !recipients.contains(&member) {
                 recipients.push(member);
