@@ -88,6 +88,8 @@ pub struct PrivateForkConfig {
     pub copies_transactions: bool,
     /// Validly signed transfers without effect that each block carries.
     pub filler_transaction_count: u32,
+    /// Whether all blocks carry the same filler, which is then signed and held only once.
+    pub reuses_filler: bool,
     /// Test accounts whose public transfers the fork replaces by transfers to the sender itself.
     pub double_spend_accounts: Vec<u64>,
     /// Subtracted from each block's timestamp.

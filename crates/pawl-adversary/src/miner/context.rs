@@ -23,6 +23,8 @@ const MIN_RELEASE_MARGIN: Duration = Duration::from_millis(600);
 
 pub(super) struct OwnBlock {
     pub block: Block,
+    /// The nearest ancestor that is not an own block.
+    pub base: BlockId,
     pub is_released: bool,
 }
 
@@ -256,7 +258,8 @@ impl Context {
         let hash = solve_work(&mut header, self.parameters.difficulty);
         let id = BlockId { height: header.height, hash };
         let block = Block { header, transactions };
-        self.own_blocks.insert(hash, OwnBlock { block, is_released: false });
+        let base = self.own_blocks.get(&parent.hash).map_or(parent, |own| own.base);
+        self.own_blocks.insert(hash, OwnBlock { block, base, is_released: false });
         self.mining_order.push_back(hash);
         if self.mining_order.len() > MAX_OWN_BLOCKS {
             self.mining_order.pop_front().map(|oldest| self.own_blocks.remove(&oldest));

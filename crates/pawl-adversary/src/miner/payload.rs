@@ -20,6 +20,8 @@ pub(super) struct Payload {
     /// Transactions for the next blocks, each with the hash of the public one that it replaces.
     queue: VecDeque<(Transaction, Option<Hash>)>,
     filler_nonce: u64,
+    reuses_filler: bool,
+    filler: Vec<Transaction>,
 }
 
 impl Payload {
@@ -32,6 +34,8 @@ impl Payload {
             scanned_hashes: HashSet::new(),
             queue: VecDeque::new(),
             filler_nonce: 0,
+            reuses_filler: config.reuses_filler,
+            filler: Vec::new(),
         }
     }
 
@@ -62,11 +66,14 @@ impl Payload {
             body.push(transaction);
         }
         let filler_key = AccountKey::derive_test_key(FILLER_ACCOUNT_INDEX);
-        let filler = (0..self.filler_transaction_count).map(|_| {
+        if !self.reuses_filler {
+            self.filler.clear();
+        }
+        self.filler.resize_with(self.filler_transaction_count as usize, || {
             self.filler_nonce += 1;
             sign_self_transfer(&filler_key, &context.chain_id, self.filler_nonce, Amount(1))
         });
-        body.extend(filler.take_while(has_capacity));
+        body.extend(self.filler.iter().cloned().take_while(has_capacity));
         Ok(body)
     }
 

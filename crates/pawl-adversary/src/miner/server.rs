@@ -42,12 +42,11 @@ impl Context {
 
     /// Lets the engine serve the public chain to a peer that lacks the fork point of `target`.
     fn redirect_to_fork_point(&self, target: &mut Hash, locator: &[BlockId]) {
-        let (headers, base_hash) = self.list_ancestors(*target, locator);
-        if let Some(first) = headers.last()
-            && locator.iter().all(|known| known.height.saturating_add(1) < first.height)
-            && self.eclipse.fork_tip.is_some()
+        if self.eclipse.fork_tip.is_some()
+            && let Some(own) = self.own_blocks.get(target).filter(|own| own.is_released)
+            && locator.iter().all(|known| known.height < own.base.height)
         {
-            *target = base_hash;
+            *target = own.base.hash;
         }
     }
 
@@ -96,7 +95,19 @@ impl Context {
         (headers, hash)
     }
 
+    /// Returns, without a walk of the fork, whether it starts below the checkpoint of `locator` and
+    /// has no block of `locator`.
+    fn is_dead_for_peer(&self, target: &Hash, locator: &[BlockId]) -> bool {
+        let own = &self.own_blocks[target];
+        own.block.header.references.is_empty()
+            && locator.last().is_some_and(|checkpoint| own.base.height < checkpoint.height)
+            && locator.iter().all(|known| !self.own_blocks.contains_key(&known.hash))
+    }
+
     fn answer_epochs(&self, target: Hash, locator: &[BlockId]) -> Response {
+        if !self.sends_dead_headers && self.is_dead_for_peer(&target, locator) {
+            return Response::NoCommonAncestor;
+        }
         let (headers, base_hash) = self.list_ancestors(target, locator);
         let is_base_known = locator.iter().any(|known| known.hash == base_hash);
         // A flood's carrier references a dead fork of the miner's own, and peers hold its parent.

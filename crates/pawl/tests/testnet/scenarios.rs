@@ -143,7 +143,8 @@ fn full_scenarios_resolve_at_full_size() {
             (0..plan.nodes.len()).filter(|&index| plan.get_group(index).role == Role::Signer);
         let (node_count, signer_count) = match path.file_stem().unwrap().to_str().unwrap() {
             "baseline" => (400, 300),
-            "standard" => (2000, 300),
+            "standard" | "hour" | "machines" => (2000, 300),
+            "ten-thousand" => (10_000, 300),
             "throughput" => (50, 30),
             _ => (1000, 300),
         };
