@@ -24,6 +24,8 @@ pub const MEASUREMENTS_FILE: &str = "measurements.jsonl";
 struct AppendFile {
     file: File,
     buffer: Vec<u8>,
+    /// Whether `buffer` has a record that must survive a power loss.
+    needs_sync: bool,
 }
 
 /// Buffers records until [`Recorder::flush`].
@@ -79,7 +81,7 @@ impl AppendFile {
         let file = File::options().create(true).append(true).open(path);
         let file = file.and_then(|file| file.set_len(length).map(|()| file));
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { file, buffer: Vec::new() })
+        Ok(Self { file, buffer: Vec::new(), needs_sync: false })
     }
 
     fn append_record(&mut self, record: &impl Serialize) {
@@ -91,7 +93,8 @@ impl AppendFile {
             return Ok(());
         }
         self.file.write_all(&std::mem::take(&mut self.buffer))?;
-        if is_durable { self.file.sync_data() } else { Ok(()) }
+        let needs_sync = std::mem::take(&mut self.needs_sync);
+        if is_durable && needs_sync { self.file.sync_data() } else { Ok(()) }
     }
 }
 
@@ -107,11 +110,17 @@ impl Recorder {
     }
 
     pub fn record_event(&mut self, unix_time: Duration, event: Event) {
+        self.history.needs_sync = true;
         self.history.append_record(&Record { time_us: unix_time.as_micros() as u64, event });
     }
 
     pub fn record_measurement(&mut self, unix_time: Duration, measurement: Measurement) {
         let time_us = unix_time.as_micros() as u64;
+        // A sync of these would delay the node that they measure.
+        self.measurements.needs_sync |= !matches!(
+            measurement,
+            Measurement::Sample(_) | Measurement::View(_) | Measurement::TipChanged { .. }
+        );
         self.measurements.append_record(&MeasurementRecord { time_us, measurement });
     }
 
