@@ -16,6 +16,8 @@ use crate::{ConnectionId, MAX_RESPONSE_CERTIFICATES, Request, peers::Peer, state
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A fetch that keeps making progress holds back others of its kind for at most this long.
 const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
+/// A download holds back only the offers within this many heights of its own target.
+const RIVAL_HEIGHT_RANGE: u64 = 32;
 /// Each holds at most `max_epoch_blocks` headers: 2.4 MiB at the default, and 0.4 MiB typically.
 const MAX_OFFER_FETCHES: usize = 8;
 /// Certificates are fetched at most this far ahead of execution.
@@ -249,9 +251,13 @@ impl Synchronizer {
                     .is_some_and(|header| header.iter_dependencies().any(|other| *other == hash))
         };
         let is_missing_past = matches!(state, OfferState::MissingPast);
+        let tip_height = context.state.dag.get_tip().height;
         let is_rival = |fetch: &Fetch| {
             let is_download = !matches!(fetch.step, Step::Transactions { .. } | Step::Certificates);
-            (is_missing_past && is_download) || fetch.goal.get_target().is_some_and(is_related)
+            let height = if let Goal::Offered(it) = fetch.goal { it.height } else { tip_height };
+            let is_near = height.abs_diff(block.height) <= RIVAL_HEIGHT_RANGE;
+            (is_missing_past && is_download && is_near)
+                || fetch.goal.get_target().is_some_and(is_related)
         };
         if self.is_held_back(now, is_rival) {
             return Ok(());
