@@ -98,7 +98,11 @@ impl Step<'_> {
         self.report_invalid_shares(culprits);
         let height = certificate.checkpoint.height;
         let sum = shares.compute_sum(self.scheme);
-        Ok(sum.map(|(signers, signature)| Participation { height, signers, signature }))
+        let Some((signers, signature)) = sum else { return Ok(None) };
+        // Valid shares have an invalid sum if their keys add up to the identity. No honest key is
+        // among such keys, and proposing the sum would make this voter a culprit (rule A9).
+        let participation = Participation { height, signers, signature };
+        Ok(self.verify_participation(&participation)?.then_some(participation))
     }
 
     pub fn verify_participation(&self, participation: &Participation) -> StoreResult<bool> {

@@ -54,7 +54,7 @@ impl Signers {
         Self::with_keys(seats, term_length, Arc::new(Bls::default()), create_key)
     }
 
-    fn with_keys(
+    pub fn with_keys(
         seats: &[Seats],
         term_length: u64,
         scheme: Arc<dyn SignatureScheme>,
