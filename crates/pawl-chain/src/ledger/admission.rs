@@ -53,13 +53,19 @@ impl Ledger {
             results.push(result);
         }
 
-        let verdicts: Vec<_> = self.verify_transactions(&unknown).collect();
-        let mut batch = Batch::default();
+        let verdicts: Vec<_> = self.verify_signatures(&unknown).collect();
+        let (mut batch, mut is_peer_at_fault) = (Batch::default(), false);
         for (index, verdict) in indexes.into_iter().zip(verdicts) {
+            let transaction = &transactions[index];
             results[index] = match verdict {
-                Ok(()) => self.admit_transaction(&transactions[index], &mut batch)?,
+                Ok(()) if is_peer_at_fault && transaction.get_body().action.needs_pairing() => {
+                    refuse("it follows an invalid transaction from the same peer")?
+                }
+                Ok(()) => self.admit_transaction(transaction, &mut batch)?,
                 Err(error) => Err(error),
             };
+            is_peer_at_fault |= origin == Origin::Peer
+                && matches!(results[index], Err(TransactionError::Invalid(_)));
         }
         if origin == Origin::Client {
             for transaction in transactions {
@@ -153,18 +159,24 @@ impl Ledger {
         if funds == 0 && body.action.is_transfer() {
             return refuse("the sender's balance is 0");
         }
-        if let Some(rival) = rival {
+        if let Some(rival) = &rival {
             if !self.can_take_effect(transaction)? {
                 return refuse(format!("transaction {} has the same nonce", rival.get_hash()));
             }
-            self.mempool.remove(&rival.get_hash());
-            self.record_displacement(&rival, batch);
         } else if !self.mempool.has_capacity(
             &body.action,
             self.is_ready(body, account),
             self.mempool.compute_nonce_distance(body, account.nonce),
         ) {
             return Ok(Err(TransactionError::MempoolFull));
+        }
+        // Pairings come last, because a peer can repeat a refused transaction without limit.
+        if let Err(error) = self.verify_proofs(transaction) {
+            return Ok(Err(error));
+        }
+        if let Some(rival) = rival {
+            self.mempool.remove(&rival.get_hash());
+            self.record_displacement(&rival, batch);
         }
         self.mempool.insert(self.start_waiting(transaction), account.nonce, false);
         Ok(Ok(Admission::Added))

@@ -33,12 +33,13 @@ impl Ledger {
                 && !matches!(self.latest_state.get_mining_block(&hash), Ok(Some(_)))
         };
         let unverified: Vec<_> = transactions.iter().filter(is_unverified).collect();
-        self.verify_transactions(&unverified).try_for_each(|result| result)
+        self.verify_signatures(&unverified).try_for_each(|result| result)?;
+        unverified.into_iter().try_for_each(|transaction| self.verify_proofs(transaction))
     }
 
-    /// Yields one result per transaction, and does no work for results that are not consumed.
-    /// Rule L4.
-    pub(super) fn verify_transactions(
+    /// Checks the form and the sender's signature of each transaction, and does no work for results
+    /// that are not consumed. With [`Self::verify_proofs`], rule L4.
+    pub(super) fn verify_signatures(
         &self,
         transactions: &[&Transaction],
     ) -> impl Iterator<Item = Result<(), TransactionError>> {
@@ -52,10 +53,15 @@ impl Ledger {
                     let reason = "signature does not match the sender and the chain id";
                     return Err(TransactionError::Invalid(reason.into()));
                 }
-                verify_proofs(transaction, &*self.scheme, &self.chain_id)
-                    .map_err(|error| TransactionError::Invalid(error.to_string()))
+                Ok(())
             })
         })
+    }
+
+    /// Checks the BLS signatures in the action of `transaction`, if it has any.
+    pub(super) fn verify_proofs(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        verify_action(transaction, &*self.scheme, &self.chain_id)
+            .map_err(|error| TransactionError::Invalid(error.to_string()))
     }
 }
 
@@ -99,7 +105,7 @@ fn verify_batch(transactions: &[&Transaction], chain_id: &Hash) -> bool {
     verifier.verify(ChaCha20Rng::from_seed(seed.0)).is_ok()
 }
 
-fn verify_proofs(
+fn verify_action(
     transaction: &Transaction,
     scheme: &dyn SignatureScheme,
     chain_id: &Hash,

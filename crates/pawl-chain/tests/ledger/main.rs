@@ -5,4 +5,5 @@ mod formats;
 mod mempool;
 mod model;
 mod node;
+mod pairing_cost;
 mod stake;
