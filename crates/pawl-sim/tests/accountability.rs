@@ -12,16 +12,34 @@ const DELAY: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(600);
 const TERM_LENGTH: u64 = 12;
 
-/// Nodes 0 and 1 are honest, 2 and 3 are malicious, and 4 and 5 are their twins. Each honest node
-/// is cut off with one copy of the malicious keys until both sides have had time to certify.
-fn run_split_network(seats: [u64; 4]) -> Simulation {
+/// Nodes 0 and 1 are honest, 2 and 3 are malicious, and 4 and 5 are their twins.
+fn create_split_config(seats: [u64; 4]) -> Config {
     let mut config = Config::with_equal_signers(4, DELAY);
     config.nodes.iter_mut().zip(seats).for_each(|(node, stake)| node.stake = stake);
     config.nodes.extend([2, 3].map(NodeConfig::create_twin));
-    let mut simulation = Simulation::new(config);
+    config
+}
+
+/// Cuts off each honest node with one copy of the malicious keys.
+fn split_network(simulation: &mut Simulation) {
     simulation.apply_action(Action::SetPartition(Some(Partition::isolate_group(6, &[0, 2, 3]))));
+}
+
+/// Splits the network until both sides have had time to certify.
+fn run_split_network(seats: [u64; 4]) -> Simulation {
+    let mut simulation = Simulation::new(create_split_config(seats));
+    split_network(&mut simulation);
     simulation.run_for(Duration::from_secs(30));
     simulation
+}
+
+#[track_caller]
+fn heal_until_conflict(simulation: &mut Simulation) {
+    simulation.apply_action(Action::Heal);
+    assert!(simulation.wait_until(TIMEOUT, |simulation| {
+        (0..2)
+            .all(|node| simulation.query_status(node).unwrap().finality == FinalityState::Conflict)
+    }));
 }
 
 fn get_final_heights(simulation: &mut Simulation) -> [u64; 2] {
@@ -32,11 +50,7 @@ fn get_final_heights(simulation: &mut Simulation) -> [u64; 2] {
 fn with_102_malicious_seats_two_certificates_name_them_and_nodes_stop_in_conflict() {
     let mut simulation = run_split_network([99, 99, 51, 51]);
     assert!(get_final_heights(&mut simulation).iter().all(|&height| height > 0));
-    simulation.apply_action(Action::Heal);
-    assert!(simulation.wait_until(TIMEOUT, |simulation| {
-        (0..2)
-            .all(|node| simulation.query_status(node).unwrap().finality == FinalityState::Conflict)
-    }));
+    heal_until_conflict(&mut simulation);
     let heights = get_final_heights(&mut simulation);
     simulation.run_for(Duration::from_secs(30));
     assert_eq!(get_final_heights(&mut simulation), heights);
@@ -132,4 +146,28 @@ fn a_member_too_slow_for_any_certificate_is_never_suspended() {
         assert!(!certificate.signers.contains(committee.find_member(&key).unwrap()));
     }
     assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
+}
+
+#[test]
+fn chains_that_diverged_many_terms_ago_still_end_in_conflict() {
+    let mut config = create_split_config([10, 10, 140, 140]);
+    config.nodes[1].block_rate = 1.0;
+    config.parameters.term_length = TERM_LENGTH;
+    let mut simulation = Simulation::new(config);
+    split_network(&mut simulation);
+    simulation.run_for(Duration::from_secs(10));
+    assert!(simulation.wait_until(TIMEOUT, |simulation| {
+        get_final_heights(simulation).iter().all(|&height| height > 12 * TERM_LENGTH)
+    }));
+    let [left_hash, right_hash] = [0, 1].map(|node| {
+        let certificates = simulation.get_engine(node).unwrap().get_certificates();
+        certificates.get_committee(10 * TERM_LENGTH).unwrap().unwrap().get_hash()
+    });
+    assert_ne!(left_hash, right_hash);
+
+    heal_until_conflict(&mut simulation);
+    for node in 0..2 {
+        let certificates = simulation.get_engine(node).unwrap().get_certificates();
+        assert!(certificates.get_conflict().unwrap().find_double_signers().seats >= 102);
+    }
 }

@@ -12,6 +12,7 @@ use pawl_store::StoreResult;
 
 use super::{
     Context, Synchronizer,
+    dispute::receive_probe,
     headers::{CheckedHeaders, HeadersError, check_headers, create_locator},
     import::Provenance,
     relay_certificate,
@@ -30,6 +31,8 @@ const DEAD_BLOCK_QUOTA: Duration = Duration::from_millis(5);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Goal {
     Certificates,
+    /// A certificate that conflicts with this node's. Holds back no other fetch.
+    Dispute,
     /// The past of a certified pivot block.
     Certified(Hash),
     /// A live block that a proposal or requirement names.
@@ -41,6 +44,11 @@ pub(super) enum Goal {
 /// What the outstanding request is for.
 pub(super) enum Step {
     Certificates,
+    /// One certificate above `agreed_height`, up to `differing_height`.
+    Probe {
+        agreed_height: u64,
+        differing_height: u64,
+    },
     /// Headers that end above this height.
     Headers {
         above_height: u64,
@@ -63,7 +71,7 @@ pub(super) struct Fetch {
 }
 
 /// What a response leads to.
-enum Progress {
+pub(super) enum Progress {
     Continue(Step, Request),
     Complete,
     /// The peer could not deliver, which can happen to an honest one.
@@ -75,7 +83,7 @@ enum Progress {
 impl Goal {
     pub fn get_target(&self) -> Option<Hash> {
         match self {
-            Self::Certificates => None,
+            Self::Certificates | Self::Dispute => None,
             Self::Certified(hash) | Self::Needed(hash) => Some(*hash),
             Self::Offered(block) => Some(block.hash),
         }
@@ -87,7 +95,7 @@ impl Fetch {
         match &self.step {
             Step::Bodies(headers) => &headers.dependencies,
             Step::Transactions { announcement, .. } => &announcement.header.references,
-            Step::Certificates | Step::Headers { .. } => &[],
+            Step::Certificates | Step::Probe { .. } | Step::Headers { .. } => &[],
         }
     }
 }
@@ -167,7 +175,7 @@ impl Synchronizer {
                     peer.certified_height = 0;
                 }
             }
-            Goal::Certified(_) | Goal::Needed(_) => {}
+            Goal::Dispute | Goal::Certified(_) | Goal::Needed(_) => {}
         }
     }
 
@@ -184,13 +192,22 @@ impl Synchronizer {
         else {
             return Ok(());
         };
+        let starts_as_requested = |certificates: &[Certificate]| {
+            let height = certificates.first().map(|first| first.checkpoint.height);
+            height.is_some_and(|height| request == Request::Certificates { height })
+        };
         let progress = match (step, response) {
             (Step::Certificates, Response::Certificates { certificates, committees })
-                if certificates.first().is_some_and(|first| {
-                    request == Request::Certificates { height: first.checkpoint.height }
-                }) =>
+                if starts_as_requested(&certificates) =>
             {
                 self.receive_certificates(context, connection, certificates, committees)?
+            }
+            (
+                Step::Probe { agreed_height, differing_height },
+                Response::Certificates { mut certificates, .. },
+            ) if starts_as_requested(&certificates) => {
+                let certificate = certificates.swap_remove(0);
+                receive_probe(context, (agreed_height, differing_height), certificate)?
             }
             (Step::Headers { above_height }, Response::Headers(headers)) => {
                 self.receive_headers(context, connection, goal, above_height, headers)?

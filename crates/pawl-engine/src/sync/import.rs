@@ -10,7 +10,7 @@ use pawl_chain::{
 use pawl_finality::certificate_chain::{CertificateBatch, Outcome};
 use pawl_store::StoreResult;
 
-use super::{Context, Synchronizer};
+use super::{Context, Synchronizer, dispute::is_foreign_committee};
 use crate::{Announcement, ConnectionId, Event, Message, peers::Peers};
 
 /// How much of a body is already known to be valid.
@@ -138,6 +138,10 @@ impl Synchronizer {
         let outcome = context.state.certificates.add_certificate(certificate)?;
         if let Some(connection) = connection {
             match &outcome {
+                Outcome::Invalid(error) if height > 1 && is_foreign_committee(error) => {
+                    self.sources.entry(connection).or_default().disputed_height = Some(height - 1);
+                    self.wake();
+                }
                 Outcome::Invalid(error) => {
                     context.peers.disconnect(connection, format!("invalid certificate: {error}"));
                 }

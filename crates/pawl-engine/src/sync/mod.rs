@@ -3,6 +3,7 @@
 //! Each peer has its own short queue of offers and at most one fetch in progress, so a slow or
 //! malicious peer delays only what nobody else offers.
 
+mod dispute;
 mod fetch;
 mod headers;
 mod import;

@@ -62,7 +62,7 @@ impl Synchronizer {
             true => Some(state.election.get_context().parent_hash),
             false => state.certificates.get_certificate(height)?.map(|own| own.checkpoint_hash),
         };
-        let is_disputed = own_hash.is_some_and(|hash| hash != status.checkpoint_hash);
+        let is_disputed = height > 0 && own_hash.is_some_and(|hash| hash != status.checkpoint_hash);
         let disputed_height = match state.certificates.get_conflict() {
             None => is_disputed.then_some(height),
             // Only the rival of the own certificate's height names the double signers (rule C12).

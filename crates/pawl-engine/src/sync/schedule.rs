@@ -75,7 +75,7 @@ impl Synchronizer {
     }
 
     /// Returns whether `connection` can be asked now.
-    fn is_available(&mut self, now: Duration, connection: ConnectionId) -> bool {
+    pub(super) fn is_available(&mut self, now: Duration, connection: ConnectionId) -> bool {
         let Some(source) = self.sources.get(&connection) else { return true };
         let (is_idle, retry_at) = (source.fetch.is_none(), source.retry_at);
         if is_idle && now < retry_at {
@@ -96,20 +96,6 @@ impl Synchronizer {
         connections.into_iter().min_by_key(|connection| {
             self.sources.get(connection).map(|source| source.last_fetch_at)
         })
-    }
-
-    /// Fetches the certificates that peers hold in place of this node's, also after a halt.
-    fn schedule_disputes(&mut self, context: &mut Context<'_>) {
-        let disputing = self.sources.iter().filter(|(_, source)| source.disputed_height.is_some());
-        for connection in Vec::from_iter(disputing.map(|(connection, _)| *connection)) {
-            if self.is_available(context.now, connection)
-                && let Some(height) =
-                    self.sources.entry(connection).or_default().disputed_height.take()
-            {
-                let request = (Step::Certificates, Request::Certificates { height });
-                self.start_fetch(context, connection, Goal::Certificates, request);
-            }
-        }
     }
 
     fn schedule_certificates(&mut self, context: &mut Context<'_>) {
@@ -253,7 +239,7 @@ impl Synchronizer {
         let is_missing_past = matches!(state, OfferState::MissingPast);
         let tip_height = context.state.dag.get_tip().height;
         let is_rival = |fetch: &Fetch| {
-            let is_download = !matches!(fetch.step, Step::Transactions { .. } | Step::Certificates);
+            let is_download = matches!(fetch.step, Step::Headers { .. } | Step::Bodies(_));
             let height = if let Goal::Offered(it) = fetch.goal { it.height } else { tip_height };
             let is_near = height.abs_diff(block.height) <= RIVAL_HEIGHT_RANGE;
             (is_missing_past && is_download && is_near)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pawl_api::FinalityState;
+use pawl_certificate::{Checkpoint, Hash};
 use pawl_chain::ledger::TransactionState;
 use pawl_engine::*;
 
@@ -70,4 +71,75 @@ fn inbound_peer_that_claims_a_great_height_does_not_make_the_node_report_syncing
     let status = network.get_status(1);
     assert_eq!(status.finality, FinalityState::Advancing);
     assert!(status.checkpoint_height > height);
+}
+
+/// Returns a network whose node 1 is cut off several terms in, with a scripted peer.
+fn create_lagging_node() -> Network {
+    let mut network = Network::new(2);
+    network.run_for(20.0);
+    network.partition_index = 1;
+    network.run_for(8.0);
+    network.attach_peer(1, network.create_hello());
+    network
+}
+
+/// Makes the scripted peer claim another checkpoint at node 1's height, and returns that height.
+fn dispute_checkpoint(network: &mut Network) -> u64 {
+    let checkpoint_height = network.get_status(1).checkpoint_height;
+    let status = PeerStatus { checkpoint_height, ..network.create_hello().status };
+    network.send_message(1, Message::Status(status));
+    checkpoint_height
+}
+
+/// Answers node 1's request with its own certificate, after `edit` has seen its checkpoint.
+fn answer_probe(network: &mut Network, edit: impl Fn(&mut Checkpoint)) {
+    for (id, request) in network.take_requests() {
+        let Request::Certificates { height } = request else { panic!("{request:?}") };
+        let certificates = network.engines[1].get_certificates();
+        let mut certificate = certificates.get_certificate(height).unwrap().unwrap();
+        edit(&mut certificate.checkpoint);
+        certificate.checkpoint_hash = certificate.checkpoint.compute_hash();
+        let response =
+            Response::Certificates { certificates: vec![certificate], committees: vec![] };
+        network.send_message(1, Message::Response { id, response });
+    }
+}
+
+#[test]
+fn disputing_peer_does_not_hold_back_the_request_to_an_honest_one() {
+    let mut network = create_lagging_node();
+    let expected_height = network.get_status(0).certified_height;
+    network.partition_index = 0;
+    let height = dispute_checkpoint(&mut network);
+    assert!(height < expected_height);
+    for _ in 0..15 {
+        network.run_for(0.3);
+        let status = PeerStatus { checkpoint_height: height, ..network.create_hello().status };
+        network.send_message(1, Message::Status(status));
+        answer_probe(&mut network, |_| {});
+        if network.disconnect_reason.is_some() {
+            network.attach_peer(1, network.create_hello());
+            network.send_message(1, Message::Status(status));
+        }
+    }
+    assert!(network.get_status(1).certified_height >= expected_height);
+}
+
+#[test]
+fn false_dispute_costs_its_sender_the_link_after_a_binary_search() {
+    for agreed_height in [0, 1, 5, u64::MAX] {
+        let mut network = create_lagging_node();
+        let height = dispute_checkpoint(&mut network);
+        assert!(height > 8);
+        for _ in 0..height.ilog2() + 2 {
+            answer_probe(&mut network, |checkpoint| {
+                if checkpoint.height > agreed_height {
+                    checkpoint.committee_hash = Hash::ZERO;
+                }
+            });
+        }
+        let expected = format!("breaks after height {}", agreed_height.min(height));
+        assert!(network.disconnect_reason.clone().unwrap().ends_with(&expected));
+        assert_ne!(network.get_status(1).finality, FinalityState::Conflict);
+    }
 }
