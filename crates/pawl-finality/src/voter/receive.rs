@@ -14,6 +14,8 @@ use super::{
 
 /// Members that are named as ahead within `HINT_INTERVAL`. One honest source is enough.
 const MAX_AHEAD_HINTS: usize = 4;
+/// Decades of failed rounds. Keeps every round far below `u32::MAX`, which has no successor.
+const MAX_QUORUM_ROUND: u32 = 1 << 31;
 
 impl Step<'_> {
     pub fn receive_message(&mut self, sender: PublicKey, message: VoterMessage) -> StoreResult<()> {
@@ -214,6 +216,11 @@ impl Step<'_> {
 
     /// Verifies a quorum from `member`, and checks it for a vote that the guard lacks.
     fn verify_quorum(&mut self, member: MemberIndex, quorum: Quorum) -> Option<VerifiedQuorum> {
+        if quorum.statement.round > MAX_QUORUM_ROUND {
+            let reason = format!("sent a quorum for round {}", quorum.statement.round);
+            self.report_misbehavior(member, reason);
+            return None;
+        }
         match quorum.verify(self.scheme, self.committee) {
             Ok(quorum) => {
                 if self.term.own_index.is_some_and(|index| quorum.signers.contains(index))
