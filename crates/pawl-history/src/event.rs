@@ -189,8 +189,7 @@ pub struct CertificateFacts {
     pub pivot: Id,
     pub committee: Id,
     pub next_committee: Id,
-    /// Whether the checkpoint names a required block.
-    pub has_requirement: bool,
+    pub required_block: Option<Id>,
     /// Indexes into the committee's `members`.
     pub signers: Vec<u16>,
     /// Whether the observer, holding only the committee record, verified the aggregate signature.

@@ -28,7 +28,7 @@ fn create_certificate(height: u64) -> CertificateFacts {
         checkpoint: get_checkpoint(height),
         parent: get_checkpoint(height - 1),
         pivot: get_block(height),
-        has_requirement: false,
+        required_block: None,
         committee: COMMITTEES[(height as usize - 1) / 2],
         next_committee: COMMITTEES[height as usize / 2],
         signers: vec![0, 1],
@@ -222,15 +222,48 @@ fn p2_rejects_doctored_certificates() {
 }
 
 #[test]
-fn p2_accepts_a_repeated_pivot_only_if_it_opens_a_requirement() {
-    for (had_requirement, expected) in [(false, &[][..]), (true, &[P2])] {
+fn p2_accepts_a_repeated_pivot_only_if_it_opens_a_requirement_and_has_no_deposit() {
+    let repeat_pivot = |history: &mut History, height, required_block| {
+        history.edit_certificate(height, |facts| {
+            (facts.pivot, facts.required_block) = (get_block(height - 1), required_block);
+        });
+    };
+    let required = Some(get_block(4));
+    // Checkpoint 1 repeats the genesis block.
+    for height in [1, 3] {
+        assert_violations(&[], |history| repeat_pivot(history, height, required));
+        assert_violations(&[P2], |history| repeat_pivot(history, height, None));
+    }
+    assert_violations(&[P2], |history| repeat_pivot(history, 2, required));
+    assert_violations(&[P2], |history| {
+        history.edit_certificate(2, |facts| facts.required_block = required);
+        repeat_pivot(history, 3, required);
+    });
+}
+
+#[test]
+fn p2_rejects_a_required_block_that_is_final_unmined_off_the_pivot_or_replaced() {
+    for required in [get_block(3), get_block(2), Id(998), Id(999)] {
+        assert_violations(&[P2], |history| {
+            history.add_fork(9, 2);
+            history.edit_certificate(3, |facts| facts.required_block = Some(required));
+        });
+    }
+    for (required_height, expected) in [(4, &[][..]), (5, &[P2])] {
         assert_violations(expected, |history| {
-            history.edit_certificate(2, |facts| facts.has_requirement = had_requirement);
+            history.edit_certificate(2, |facts| facts.required_block = Some(get_block(4)));
             history.edit_certificate(3, |facts| {
-                (facts.pivot, facts.has_requirement) = (get_block(2), true);
+                facts.required_block = Some(get_block(required_height))
             });
         });
     }
+}
+
+#[test]
+fn p5_rejects_genesis_as_the_pivot_above_height_1() {
+    assert_violations(&[P1, P5], |history| {
+        history.edit_certificate(3, |facts| facts.pivot = GENESIS)
+    });
 }
 
 #[test]

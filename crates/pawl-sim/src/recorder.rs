@@ -133,7 +133,7 @@ impl Recorder {
             pivot: to_id(&checkpoint.pivot_hash),
             committee: to_id(&checkpoint.committee_hash),
             next_committee: to_id(&checkpoint.next_committee_hash),
-            has_requirement: checkpoint.required_block.is_some(),
+            required_block: checkpoint.required_block.as_ref().map(to_id),
             signers: signers.iter().collect(),
             is_signature_valid: self.scheme.verify_aggregate(
                 &keys,

@@ -24,13 +24,19 @@ fn iter_activities(outcome: &Outcome) -> impl Iterator<Item = &Activity> {
 #[test]
 fn every_deposit_becomes_final_under_each_censoring_miner() {
     let strategies = Strategy::list_censoring();
-    let cases = Vec::from_iter(strategies.iter().flat_map(|each| [(each, false), (each, true)]));
-    cases.into_par_iter().for_each(|((name, strategy), has_malicious_seats)| {
-        // The censor's bound holds for the default delay, of which a lucky honest lead is a small part.
-        let (delay_seconds, delay_count, max_wait) =
-            if *strategy == Strategy::Censor { (180, 3, 2.5) } else { (40, 6, 3.5) };
+    let mut limits = Vec::new();
+    for each in &strategies {
+        match each.1 {
+            // A lucky honest lead adds seconds, which at the short delay are a larger part of it.
+            Strategy::Censor => limits.extend([(each, 180, 2.5), (each, 40, 3.0)]),
+            _ => limits.push((each, 40, 3.5)),
+        }
+    }
+    let cases = Vec::from_iter(limits.into_iter().flat_map(|each| [(each, false), (each, true)]));
+    cases.into_par_iter().for_each(|(limit, has_malicious_seats)| {
+        let ((name, strategy), delay_seconds, max_wait) = limit;
         let delay = Duration::from_secs(delay_seconds);
-        let (strategy, duration) = (strategy.clone(), delay_count * delay);
+        let (strategy, duration) = (strategy.clone(), 6 * delay);
         let attack =
             Attack { strategy, hash_share: 0.7, has_malicious_seats, delay, duration, seed: 0 };
         let outcome = attack.run_simulation();

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::{Facts, PromiseChecker};
-use crate::{CertificateFacts, Promise::P2, Report};
+use crate::{CertificateFacts, Id, Promise::P2, Report};
 
 pub(super) struct CertificateChecker;
 
@@ -54,19 +54,48 @@ fn check_signers(facts: &Facts, certificate: &CertificateFacts, name: &str, repo
 
 fn check_parent(facts: &Facts, certificate: &CertificateFacts, name: &str, report: &mut Report) {
     if certificate.height <= 1 {
+        return check_pivot(facts, certificate, (facts.header.genesis_block, None), name, report);
+    }
+    let candidates = facts.iter_at_height(certificate.height - 1).flat_map(|it| &it.variants);
+    let mut candidates = candidates.peekable();
+    if candidates.peek().is_none() {
+        return facts.report_gap(report, P2, format!("{name} follows no certificate"));
+    }
+    let is_parent = |parent: &&CertificateFacts| {
+        parent.checkpoint == certificate.parent && parent.next_committee == certificate.committee
+    };
+    match candidates.find(is_parent) {
+        Some(parent) => {
+            check_pivot(facts, certificate, (parent.pivot, parent.required_block), name, report)
+        }
+        None => {
+            report.add_violation(P2, format!("{name} does not extend the previous certificate"))
+        }
+    }
+}
+
+/// Rules I5 and I6. The checker of P1 covers the ancestry of the two pivots.
+fn check_pivot(
+    facts: &Facts,
+    &CertificateFacts { height, pivot, required_block, .. }: &CertificateFacts,
+    (parent_pivot, parent_required_block): (Id, Option<Id>),
+    name: &str,
+    report: &mut Report,
+) {
+    if let Some(required) = required_block {
+        if required == pivot || parent_required_block.is_some_and(|open| open != required) {
+            report.add_violation(P2, format!("{name} may not require block {required}"));
+        }
+        let describe = || format!("in {name}, required block");
+        facts.require_descendant(report, P2, (required, pivot), describe);
+    }
+    if pivot != parent_pivot {
         return;
     }
-    let mut candidates = facts.iter_at_height(certificate.height - 1).flat_map(|it| &it.variants);
-    let Some(first) = candidates.next() else {
-        return facts.report_gap(report, P2, format!("{name} follows no certificate"));
-    };
-    let is_parent = |parent: &CertificateFacts| {
-        parent.checkpoint == certificate.parent
-            && parent.next_committee == certificate.committee
-            // Only a checkpoint that opens a requirement may repeat its parent's pivot.
-            && (parent.pivot != certificate.pivot || certificate.has_requirement && !parent.has_requirement)
-    };
-    if !is_parent(first) && !candidates.any(is_parent) {
-        report.add_violation(P2, format!("{name} does not extend the previous certificate"));
+    if required_block.is_none() || parent_required_block.is_some() {
+        report.add_violation(P2, format!("{name} repeats pivot {pivot} and opens no requirement"));
+    }
+    if facts.credits.values().flatten().any(|credit| credit.checkpoint_height == height) {
+        report.add_violation(P2, format!("{name} repeats pivot {pivot} and has a deposit"));
     }
 }

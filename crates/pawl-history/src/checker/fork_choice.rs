@@ -25,7 +25,8 @@ impl PromiseChecker for ForkChoiceChecker {
     fn check_history(&self, facts: &Facts, report: &mut Report) {
         for (&(height, _), certified) in &facts.checkpoints {
             if let Some(pivot) = certified.variants.first().map(|it| it.pivot)
-                && pivot != facts.header.genesis_block
+                // Checkpoint 1 may repeat the genesis block, on the terms that P2 checks.
+                && (height, pivot) != (1, facts.header.genesis_block)
                 && !facts.parents.contains_key(&pivot)
             {
                 let message = format!("no miner produced pivot {pivot} of height {height}");

@@ -40,7 +40,7 @@ fn describe_certificate(verified: &VerifiedCheckpoint) -> Event {
         pivot: to_id(&checkpoint.pivot_hash),
         committee: to_id(&checkpoint.committee_hash),
         next_committee: to_id(&checkpoint.next_committee_hash),
-        has_requirement: checkpoint.required_block.is_some(),
+        required_block: checkpoint.required_block.as_ref().map(to_id),
         signers: certificate.signers.iter().collect(),
         // The stream delivers no other.
         is_signature_valid: true,
