@@ -139,6 +139,8 @@ pub struct Ledger {
     /// Entries of `client_queue` below this sequence number have not been reloaded since the start.
     reload_end: u64,
     overflow_queue: TransactionQueue,
+    /// No entry of `overflow_queue` from this sequence number on was ready when it was added.
+    overflow_ready_end: u64,
     /// Checkpoints finalized since the last `update_latest`.
     new_checkpoint_count: u64,
     /// The pivot tip at the last `update_latest`.
@@ -171,13 +173,15 @@ impl Ledger {
         limits: LedgerLimits,
     ) -> StoreResult<Self> {
         let client_queue = TransactionQueue::open(store.clone(), Table::ClientTransactions)?;
+        let overflow_queue = TransactionQueue::open(store.clone(), Table::OverflowTransactions)?;
         Ok(Self {
             final_state: FinalState::open(store.clone(), genesis, seated_keys)?,
             latest_state: LatestState::open(store.clone(), limits.latest_buffer_rows)?,
             mempool: Mempool::new(limits.mempool_bytes),
             reload_end: client_queue.get_range().end,
             client_queue,
-            overflow_queue: TransactionQueue::open(store.clone(), Table::OverflowTransactions)?,
+            overflow_ready_end: overflow_queue.get_range().end,
+            overflow_queue,
             new_checkpoint_count: 0,
             tip: None,
             stale_sequence: 0,

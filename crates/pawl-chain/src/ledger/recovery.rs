@@ -14,6 +14,8 @@ use crate::Transaction;
 const EXPIRY_BLOCKS: u64 = 7200;
 /// Entries that one call reads from a queue. More than a full block, so mining sets the pace.
 const QUEUE_STEP: u64 = 16_384;
+/// Blocked entries that one call returns to the overflow queue, unless a ready one follows them.
+const MAX_REQUEUED_ENTRIES: u64 = 1024;
 /// Entries that one call moves from the front of the client queue to its back.
 const MAX_ROTATED_ENTRIES: usize = 16;
 
@@ -57,6 +59,10 @@ impl Ledger {
             self.mempool.insert(waiting, account.nonce, true);
         } else if is_ready || !self.is_expired(&waiting) {
             self.push_overflow(&waiting, batch);
+            // The limit on pairings can requeue a ready transaction at every call.
+            if is_ready && !body.action.needs_pairing() {
+                self.overflow_ready_end = self.overflow_queue.get_range().end;
+            }
         }
         Ok(())
     }
@@ -82,14 +88,23 @@ impl Ledger {
 
     pub(super) fn drain_overflow_queue(&mut self) -> StoreResult<()> {
         let mut batch = Batch::default();
-        for sequence in self.overflow_queue.get_range().take(QUEUE_STEP as usize) {
+        let range = self.overflow_queue.get_range();
+        for sequence in range.clone().take(QUEUE_STEP as usize) {
             if self.mempool.is_full() {
                 break;
             }
             let waiting = self.overflow_queue.get(sequence)?;
             self.overflow_queue.delete_front(&mut batch);
             batch.delete(Table::DisplacedTransactions, &waiting.transaction.get_hash().0);
+            let previous_end = self.overflow_queue.get_range().end;
             self.recover_transaction(waiting, &mut batch)?;
+            let end = self.overflow_queue.get_range().end;
+            if end > previous_end
+                && end - range.end >= MAX_REQUEUED_ENTRIES
+                && sequence >= self.overflow_ready_end
+            {
+                break;
+            }
         }
         self.write_batch(batch)
     }

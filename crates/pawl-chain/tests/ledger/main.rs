@@ -5,5 +5,6 @@ mod formats;
 mod mempool;
 mod model;
 mod node;
+mod overflow_cost;
 mod pairing_cost;
 mod stake;
