@@ -1,0 +1,59 @@
+# Audit of the protocol code
+
+The code was read against `docs/protocol.md` by someone who wrote none of it, assuming at most 99 malicious seats and any hash power.
+No way to break P1 to P5 was found. Findings 1, 2 and 5 break P6.
+
+Read in full: `pawl-signer`; the verification in `pawl-certificate`; the voter, election and certificate chain; the DAG's rules; the ledger's execution, admission
+and recovery; the engine's dispatch, finalizer, signing, handshake and fetches. Not read: `sortition.rs`, the DAG's caches and storage, the ledger's queries, the
+engine's offers, discovery and address directory, and most of its fetch schedule.
+
+## Fixed
+
+Each has a test that failed before the fix.
+
+| | Severity | Finding | Fix | Test |
+|---|---|---|---|---|
+| 1 | Critical | Three seats could stop finality for good. The keys `k` and `-k` both have a valid proof of possession. An invalid share of a third key made the bisection (A9) accept their participation shares one at a time. The sum is the identity, which F4 refuses, so every member excluded the honest proposer for the rest of the term. This worked on each proposer in turn, and a term does not end without a quorum. | A proposer verifies its aggregate and omits an invalid one (A16). | `shares_whose_keys_cancel_do_not_invalidate_an_honest_proposal` |
+| 2 | High | Any peer could occupy a node's only engine thread. A valid `lock_stake` of an unfunded account cost two pairings before it was refused, and the peer kept its link. One frame holds 4,096 of them, and can be sent again. | BLS proofs are verified last (L14), and none after a peer's first invalid transaction in a message. | `tests/ledger/pairing_cost.rs` |
+| 3 | Medium | Four blocks of 13,000 transfers after a nonce gap, from an unfunded key, made each later empty block cost every node 65,541 written rows and 120 ms (test profile, in memory), until they expired after 7,200 blocks. | A tip requeues at most 1,024 blocked entries, unless a ready one follows (L15). The cost: an entry whose gap has closed can wait one block per 1,024 blocked entries before it. | `tests/ledger/overflow_cost.rs` |
+
+The simulator and the model checker could not find 1: it needs keys that are algebraically related.
+
+## Open
+
+| | Severity | Finding |
+|---|---|---|
+| 4 | Medium | The exclusion of A9 ends only with the term or a restart. Any other way to make an honest member look faulty is therefore a permanent stall, as 1 was. Every other accusation was traced, and none can name an honest member. An expiry would remove the class. |
+| 5 | High | A balancing miner pauses finality; see below. The specification now states it. |
+| 6 | Medium | A conflicting certificate of any age halts a node durably (C11). A quorum of a retired committee's keys, whose stake may be released, can halt every node. This is outside the 99-seat assumption and reverts nothing. A node could ignore conflicts older than `evidence_terms`. C11 now states it. |
+| 7 | Medium | There are no fees, and the difficulty is constant. An account with one unit can keep the mempool full of transfers of 0, so that deposits are refused. A miner can add receipts and accounts with transfers of 0 from unfunded keys, up to L18 per epoch. Blocks are limited only by the difficulty. From reading. |
+| 8 | Low | `pawl node` does not verify the proofs of possession in its genesis; `pawl genesis check` does. A rogue key in an edited, unchecked file could forge certificates. L1 now states it. |
+| 9 | Low | Unfunded transfers cost their Ed25519 check before they are refused, and a batch with one invalid signature is checked singly to its end. The cost is linear in the bytes received. From reading. |
+| 10 | Low | A member whose first Sign vote at a height has an invalid signature is excluded at its second, but leaves no evidence for A15. Two conflicting certificates still name it. From reading. |
+| 11 | Low | Hints that a member is ahead share a quota of 4 per second with other hints (A14), which malicious senders can use up. `Status` messages repair the lag. From reading. |
+| 12 | Low | An import (G9) over a recovered guard accepts an export at its last Sign-only height, which may lack later votes of that height. This is the undetected rollback of G8. From reading. |
+
+### The balancing miner
+
+The miner extends forks A and B by one block each per network delay, and sends A's block to one group of signers and B's to the other. Each group always sees
+its own fork one block ahead. Both have eligible blocks, so I6 does not apply, and honest miners merge the other fork, so nothing is overdue. If the 99 malicious seats
+abstain, one honest seat is enough as the second group.
+
+Two DAGs with a delay of 1 s and 2 blocks/s showed it: after 3,600 s each had 0 s of pivot time on the other's fork, and the first neither selected nor accepted a requirement.
+The experiment had exact timing and no voters. With a delay of 100 ms the miner needs 20 blocks/s. Every lapse counts toward the delay for good (T1).
+
+| Option | Why it was not built |
+|---|---|
+| Prepare a block that has been stored for `D` and has Prepare votes of 100 seats | P3 would rest on one honest signer's pivot time instead of 102 seats', and three groups still stall. |
+| After many failed rounds, accept a requirement for any child of the checkpoint that is older than `D` | It ends the stall, but a malicious proposer could then displace the whole unfinalized chain, which I4 forbids. It needs an adversary in the simulator first. |
+
+## What blst leaves to its caller
+
+| Duty | Where |
+|---|---|
+| Keys in the subgroup, not the identity | `parse_key`, before the cache |
+| Signatures in the subgroup, not the identity | `parse_signature`. Shares are only decompressed, and their sum is checked. |
+| A proof of possession before aggregation | L2 and L4; but see 8 |
+| No empty list of keys or signatures | `sum_keys`, `aggregate_signatures`, `verify_batch` |
+| Batch weights that a forger cannot choose | 128 bits, derived from all inputs |
+| A sum of keys that is the identity | blst refuses it, so valid shares can have an invalid sum: finding 1 |
