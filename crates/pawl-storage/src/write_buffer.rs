@@ -32,6 +32,21 @@ const MAX_GENERATION_BYTES: usize = 64 << 20;
 /// A batch moves as much as it adds, and at least this much.
 const MIN_MOVED_BYTES: usize = 4096;
 
+/// Returns how much of one generation a table may take; further writes go straight to it. A peer
+/// decides how many blocks arrive at once, and most of their rows are adjacent and share pages.
+fn get_table_limit(table: Table) -> usize {
+    match table {
+        Table::Blocks
+        | Table::Bodies
+        | Table::Pivot
+        | Table::UnmergedBlocks
+        | Table::LatestRecords
+        | Table::LatestBlocks => 256 << 10,
+        Table::BlockIndex => 2 << 20,
+        _ => usize::MAX,
+    }
+}
+
 /// What the log holds for a write, after the table's name and the key.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum LoggedWrite {
@@ -93,6 +108,8 @@ pub(crate) struct WriteBuffer {
     active_since: Instant,
     /// Counts overwritten entries too, because the log keeps them.
     active_bytes: usize,
+    /// The buffered part of `active_bytes`, by table.
+    table_bytes: [usize; Table::ALL.len()],
     frozen: Vec<Map>,
     /// The last log row of `frozen`, until that part of the log is deleted.
     frozen_sequence: Option<i64>,
@@ -106,6 +123,7 @@ impl WriteBuffer {
             active: create_maps(),
             active_since: Instant::now(),
             active_bytes: 0,
+            table_bytes: [0; _],
             frozen: create_maps(),
             frozen_sequence: None,
             last_sequence: 0,
@@ -140,12 +158,15 @@ impl WriteBuffer {
                 tables.write_value(table, &key, value)?;
                 continue;
             };
-            let write = if value.is_some_and(|value| value.len() > MAX_BUFFERED_VALUE_BYTES) {
+            let table_bytes = &mut self.table_bytes[table as usize];
+            let is_large = value.is_some_and(|value| value.len() > MAX_BUFFERED_VALUE_BYTES);
+            let write = if is_large || *table_bytes >= get_table_limit(table) {
                 tables.write_value(table, &key, value)?;
                 added_bytes += measure_entry(None);
                 LoggedWrite::Direct
             } else {
                 added_bytes += measure_entry(value);
+                *table_bytes += measure_entry(value);
                 LoggedWrite::Buffered(value.map(Box::from))
             };
             (tables.get_name(table), &key, &write).serialize(&mut log_row)?;
@@ -194,6 +215,7 @@ impl WriteBuffer {
         mem::swap(&mut self.active, &mut self.frozen);
         self.frozen_sequence = Some(self.last_sequence);
         (self.active_since, self.active_bytes) = (Instant::now(), 0);
+        self.table_bytes.fill(0);
     }
 
     fn move_frozen_entries(&mut self, tables: &Tables, target_bytes: usize) -> Result<()> {
