@@ -73,13 +73,18 @@ impl Finalizer {
                 self.is_due = false;
                 break;
             };
-            if finalization.reorg_depth > 0 {
-                peers.emit(Event::Reorg { depth: finalization.reorg_depth });
+            let depth = finalization.reorg_depth;
+            if depth > 0 {
+                peers.emit(Event::Reorg { depth });
             }
             checkpoint_count += 1;
             block_count += finalization.certificate.checkpoint.block_count;
             self.finalized_at = Some(now);
             self.unreported.push(finalization);
+            if depth > u64::from(MAX_BLOCKS_PER_STEP) {
+                // The host serves its links before the next step syncs what the reorg wrote.
+                return Ok(true);
+            }
         }
         if now >= self.report_at || self.unreported.len() >= MAX_UNREPORTED_CHECKPOINTS {
             self.report_checkpoints(now, state, peers)?;
