@@ -110,7 +110,7 @@ impl Recorder {
     }
 
     pub fn record_event(&mut self, unix_time: Duration, event: Event) {
-        self.history.needs_sync = true;
+        self.history.needs_sync |= !matches!(event, Event::Status { .. });
         self.history.append_record(&Record { time_us: unix_time.as_micros() as u64, event });
     }
 

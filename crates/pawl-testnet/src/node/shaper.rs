@@ -92,7 +92,7 @@ fn classify_message(message: &Message) -> MessageClass {
 }
 
 /// Maps two values to a uniform number in [0, 1), with the SplitMix64 finalizer.
-fn hash_to_fraction(seed: u64, key: u64) -> f64 {
+pub fn hash_to_fraction(seed: u64, key: u64) -> f64 {
     let mut value = seed.wrapping_add(key.wrapping_mul(0x9e37_79b9_7f4a_7c15));
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

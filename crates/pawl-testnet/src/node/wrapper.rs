@@ -14,7 +14,7 @@ use pawl_store::StoreError;
 use super::{
     observer::Observer,
     participant::{Builder, Change, Participant, TimedChange},
-    shaper::{Delivery, Shaper},
+    shaper::{Delivery, Shaper, hash_to_fraction},
 };
 use crate::{
     clock::get_unix_time,
@@ -37,6 +37,8 @@ pub struct ScenarioNode {
     run_start: Duration,
     changes: VecDeque<TimedChange>,
     sample_interval: Duration,
+    /// Differs between nodes, so that a host's nodes do not all query and sync at one instant.
+    sample_offset: Duration,
     next_sample_time: Duration,
     /// When a signer records its views: during each lag, and until its blocks are eligible.
     view_intervals: Vec<Range<Duration>>,
@@ -87,6 +89,7 @@ impl ScenarioNode {
             run_start: plan.to_unix_time(Duration::ZERO),
             changes: changes.into(),
             sample_interval: scenario.sample_interval,
+            sample_offset: scenario.sample_interval.mul_f64(hash_to_fraction(0, node_index as u64)),
             next_sample_time: Duration::ZERO,
             view_intervals: view_intervals.collect(),
             next_view_time: Duration::MAX,
@@ -210,7 +213,8 @@ impl ScenarioNode {
             for ((fault_index, counter), count) in self.shaper.take_counts() {
                 self.observer.recorder.record_effect(time, fault_index, counter, count);
             }
-            self.next_sample_time = self.find_next_tick(time, self.sample_interval);
+            let tick = self.find_next_tick(time - self.sample_offset, self.sample_interval);
+            self.next_sample_time = tick + self.sample_offset;
         }
         Ok(())
     }

@@ -60,22 +60,25 @@ struct Usage {
 }
 
 /// Sums the differences between consecutive samples of one process whose midpoint is in `range`.
+/// Memory is taken from every pair that overlaps it.
 fn sum_usage(samples: &[(u64, Sample)], range: &Range<u64>) -> Usage {
     let mut usage = Usage::default();
     for &[(start_us, before), (end_us, after)] in samples.array_windows() {
-        if after.is_first || !range.contains(&start_us.midpoint(end_us)) {
+        if after.is_first || end_us <= range.start || start_us >= range.end {
             continue;
         }
-        usage.duration_s += to_seconds(end_us.saturating_sub(start_us));
-        usage.cpu_us += after.cpu_us.saturating_sub(before.cpu_us);
-        usage.sent_bytes += after.sent_bytes.saturating_sub(before.sent_bytes);
-        usage.received_bytes += after.received_bytes.saturating_sub(before.received_bytes);
         usage.first_rss_kib.get_or_insert(before.rss_kib);
         // A new high-water mark was reached between the two samples.
         let has_new_peak = after.peak_rss_kib > before.peak_rss_kib;
         let peak_rss_kib = if has_new_peak { after.peak_rss_kib } else { after.rss_kib };
         usage.peak_rss_kib = usage.peak_rss_kib.max(peak_rss_kib).max(before.rss_kib);
-        usage.reorg_depth = usage.reorg_depth.max(after.reorg_depth);
+        if range.contains(&start_us.midpoint(end_us)) {
+            usage.duration_s += to_seconds(end_us.saturating_sub(start_us));
+            usage.cpu_us += after.cpu_us.saturating_sub(before.cpu_us);
+            usage.sent_bytes += after.sent_bytes.saturating_sub(before.sent_bytes);
+            usage.received_bytes += after.received_bytes.saturating_sub(before.received_bytes);
+            usage.reorg_depth = usage.reorg_depth.max(after.reorg_depth);
+        }
     }
     usage
 }
