@@ -143,3 +143,39 @@ fn false_dispute_costs_its_sender_the_link_after_a_binary_search() {
         assert_ne!(network.get_status(1).finality, FinalityState::Conflict);
     }
 }
+
+/// The first page is verified at once, and the fifth while earlier certificates execute.
+#[test]
+fn forged_certificate_in_a_batch_is_never_stored_and_costs_the_link() {
+    let mut network = Network::new(0);
+    network.genesis.parameters.term_length = 3600;
+    network.add_node(|_| {});
+    while network.get_status(0).checkpoint_height < 6 * MAX_RESPONSE_CERTIFICATES as u64 {
+        network.run_for(50.0);
+    }
+    let valid = network.engines[0].get_certificates().scan_certificates(1, usize::MAX).unwrap();
+    for page_count in [1, 5] {
+        let index = network.engines.len();
+        network.partition_index = index;
+        network.add_node(|_| {});
+        let mut served = valid[..page_count * MAX_RESPONSE_CERTIFICATES].to_vec();
+        served.last_mut().unwrap().signature = valid[0].signature;
+        let mut hello = network.create_hello();
+        hello.status.checkpoint_hash = network.get_status(index).checkpoint_hash;
+        network.attach_peer(index, hello.clone());
+        hello.status.checkpoint_height = valid.len() as u64;
+        network.send_message(index, Message::Status(hello.status));
+        for page in served.chunks(MAX_RESPONSE_CERTIFICATES) {
+            let (certificates, committees) = (page.to_vec(), Vec::new());
+            network.answer_request(index, Response::Certificates { certificates, committees });
+        }
+        assert_eq!(network.disconnect_reason.is_some(), page_count == 1);
+
+        network.partition_index = 0;
+        network.run_for(5.0);
+        assert!(network.disconnect_reason.as_ref().unwrap().contains("invalid certificate"));
+        assert!(network.get_status(index).checkpoint_height >= valid.len() as u64);
+        let stored = network.engines[index].get_certificates().scan_certificates(1, valid.len());
+        assert_eq!(stored.unwrap(), valid);
+    }
+}
