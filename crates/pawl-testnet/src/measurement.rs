@@ -54,6 +54,10 @@ pub enum Measurement {
         node: NodeIndex,
         status: TransactionStatus,
     },
+    /// A node of the exchange has served a valid deposit proof.
+    ProofVerified {
+        latency_us: u64,
+    },
     /// The size of a node's data directory at the end.
     DiskUsage {
         node: NodeIndex,

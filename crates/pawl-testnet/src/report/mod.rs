@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_history::{Id, RunHeader};
+use pawl_history::{Id, Percentiles, RunHeader};
 use serde::Serialize;
 
 use self::{
@@ -60,6 +60,9 @@ pub struct Report {
     pub double_spent_count: u64,
     /// Checks that lack an event, which a kill or power loss kept from being recorded.
     pub unverified_count: u64,
+    /// The sampled proofs that verified, and the latency of the calls that returned them.
+    pub proof_count: usize,
+    pub proof_latency_ms: Percentiles,
     #[serde(flatten)]
     pub run: IntervalReport,
     pub windows: BTreeMap<String, IntervalReport>,
@@ -204,6 +207,10 @@ impl Analysis<'_> {
             credited_count: observations.promises.credited_count,
             double_spent_count: observations.promises.double_spent_count,
             unverified_count: observations.promises.unverified_count,
+            proof_count: observations.proof_latencies_ms.len(),
+            proof_latency_ms: Percentiles::from_samples(
+                observations.proof_latencies_ms.iter().copied(),
+            ),
             run: self.measure_interval(self.start_us..u64::MAX),
             windows: windows.collect(),
             faults: faults.collect(),

@@ -54,6 +54,7 @@ pub struct Observations {
     pub committees: BTreeMap<u64, CommitteeFacts>,
     pub credited_transactions: HashSet<Id>,
     pub samples: BTreeMap<NodeIndex, Vec<(u64, Sample)>>,
+    pub proof_latencies_ms: Vec<f64>,
     pub disk_bytes: BTreeMap<NodeIndex, u64>,
     /// By tick.
     pub views: BTreeMap<u64, Vec<View>>,
@@ -187,6 +188,9 @@ impl Reader {
             }
             Measurement::StakeStatus { fault, node, status } => {
                 observations.stake_statuses.push((fault, node, status));
+            }
+            Measurement::ProofVerified { latency_us } => {
+                observations.proof_latencies_ms.push(latency_us as f64 / 1e3)
             }
             Measurement::DiskUsage { node, byte_count } => {
                 observations.disk_bytes.insert(node, byte_count);

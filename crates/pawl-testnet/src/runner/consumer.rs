@@ -3,11 +3,12 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use pawl_certificate::Hash;
+use pawl_certificate::{Committee, Hash, Receipt};
 use pawl_client::{DepositStream, StreamCursor, VerifiedCheckpoint};
 use pawl_history::{CertificateFacts, CommitteeFacts, Event, Id};
+use tokio::sync::mpsc;
 
-use super::{PROOF_COMMITTEE_FILE, PROOF_FILE, Shared};
+use super::{PROOF_COMMITTEE_FILE, PROOF_FILE, Shared, proof_sampler::sample_proofs};
 use crate::{
     clock::{get_unix_time, sleep_until},
     files::write_json,
@@ -27,6 +28,7 @@ struct Consumer<'a> {
     cursors: Vec<(Duration, StreamCursor)>,
     committee_hash: Option<Hash>,
     has_written_proof: bool,
+    proof_samples: mpsc::Sender<(Receipt, Arc<Committee>)>,
     /// The restart that causes the current replay.
     restart_index: Option<usize>,
 }
@@ -91,6 +93,12 @@ impl Consumer<'_> {
         // Last, because it tells a resumed run that the checkpoint's credits are complete.
         events.push(describe_certificate(verified));
         journal.record_events(events.into_iter().map(|event| (time, event)))?;
+        if self.shared.plan.get_scenario().consumer.samples_proofs
+            && let Some(receipt) = verified.receipts.iter().min_by_key(|it| it.transaction_hash)
+        {
+            // A checkpoint is not sampled while the previous sample is still queued.
+            let _ = self.proof_samples.try_send((receipt.clone(), verified.committee.clone()));
+        }
         if !self.has_written_proof
             && let Some(proof) = verified.create_proof(0)
         {
@@ -123,20 +131,31 @@ impl Consumer<'_> {
 
 /// Credits deposits, and carries out the faults on the consumer, until it is cancelled.
 pub(super) async fn consume_deposits(shared: Arc<Shared>) -> Result<()> {
-    let Shared { plan, network, journal, .. } = &*shared;
-    let scenario = plan.get_scenario();
+    let scenario = shared.plan.get_scenario();
     let nodes = scenario.get_group_range(&scenario.consumer.group).take(MAX_NODE_COUNT);
     let urls: Vec<_> = nodes.map(|node_index| shared.get_url(node_index)).collect();
+    let (sender, receiver) = mpsc::channel(1);
+    let sampler = sample_proofs(&shared, &urls, receiver);
+    tokio::try_join!(credit_deposits(&shared, &urls, sender), sampler).map(drop)
+}
+
+async fn credit_deposits(
+    shared: &Shared,
+    urls: &[&str],
+    proof_samples: mpsc::Sender<(Receipt, Arc<Committee>)>,
+) -> Result<()> {
+    let Shared { plan, network, journal, .. } = shared;
     let genesis_cursor = StreamCursor::from_committee(&network.committee);
     let mut consumer = Consumer {
-        shared: &shared,
+        shared,
+        proof_samples,
         checkpoints: journal.get_past().checkpoints.clone(),
         cursors: Vec::new(),
         committee_hash: None,
         has_written_proof: false,
         restart_index: None,
     };
-    let mut stream = DepositStream::new(&urls, genesis_cursor)?;
+    let mut stream = DepositStream::new(urls, genesis_cursor)?;
     for (fault_index, fault) in plan.faults.iter().enumerate() {
         let (action, interval) = (plan.get_action(fault), plan.get_interval(fault));
         if !action.is_on_consumer() {
@@ -152,7 +171,7 @@ pub(super) async fn consume_deposits(shared: Arc<Shared>) -> Result<()> {
             consumer.restart_index = Some(fault_index);
         }
         sleep_until(interval.end).await;
-        stream = DepositStream::new(&urls, cursor)?;
+        stream = DepositStream::new(urls, cursor)?;
     }
     consumer.read_until(&mut stream, Duration::MAX).await
 }

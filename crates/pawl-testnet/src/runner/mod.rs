@@ -5,6 +5,7 @@ mod consumer;
 mod injector;
 mod journal;
 mod output;
+mod proof_sampler;
 mod workspace;
 
 use std::{

@@ -169,6 +169,9 @@ pub struct Peak {
 pub struct Consumer {
     /// The exchange reads from the first node of this group, and fails over to the next ones.
     pub group: String,
+    /// Whether it also requests and verifies the proof of one deposit of each checkpoint.
+    #[serde(default)]
+    pub samples_proofs: bool,
 }
 
 /// An interval for which the report repeats its measurements.
