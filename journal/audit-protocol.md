@@ -3,8 +3,8 @@
 The code was read against `docs/protocol.md` by someone who wrote none of it, assuming at most 99 malicious seats and any hash power.
 No way to break P1 to P5 was found. Findings 1, 2 and 5 break P6.
 
-Read in full: `pawl-signer`; the verification in `pawl-certificate`; the voter, election and certificate chain; the DAG's rules; the ledger's execution, admission
-and recovery; the engine's dispatch, finalizer, signing, handshake and fetches. Not read: `sortition.rs`, the DAG's caches and storage, the ledger's queries, the
+Read: `pawl-signer`; the verification in `pawl-certificate`; the voter, election, sortition and certificate chain; the DAG's rules; the ledger's execution, admission
+and recovery; the engine's dispatch, finalizer, signing, handshake and fetches. Not read: the DAG's caches and storage, the ledger's queries, the
 engine's offers, discovery and address directory, and most of its fetch schedule.
 
 ## Fixed
