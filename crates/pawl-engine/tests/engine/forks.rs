@@ -111,3 +111,29 @@ fn false_claim_of_a_deep_fork_does_not_hide_the_block_from_other_peers() {
     network.run_for(3.0);
     assert!(network.engines[1].get_dag().get_status(&tip.hash).unwrap().is_some());
 }
+
+#[test]
+fn download_holds_back_only_the_offers_near_its_target() {
+    for (length, is_requested) in [(20, false), (200, true)] {
+        let mut network = create_network();
+        let live_fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 2);
+        network.send_message(1, create_announcement(&live_fork[1]));
+        assert_eq!(network.take_requests().len(), 1);
+
+        let dead_fork = create_fork(&network, get_genesis_id(&network), length);
+        let (connection, node_id, address) = (ConnectionId(999), get_node_id(9), get_address(9));
+        let hello = Hello { advertised_address: address, instance_id: 2, ..network.create_hello() };
+        let messages =
+            vec![Message::Hello(Box::new(hello)), create_announcement(dead_fork.last().unwrap())];
+        let engine = &mut network.engines[1];
+        let connected = Input::Connected { connection, node_id, address, is_outbound: false };
+        for input in [connected, Input::Received { connection, messages }] {
+            engine.handle_input(network.now, input).unwrap();
+        }
+        let is_request = |message: &Message| matches!(message, Message::Request { .. });
+        let has_request = std::iter::from_fn(|| engine.poll_output()).any(
+            |output| matches!(output, Output::Send { messages, .. } if messages.iter().any(is_request)),
+        );
+        assert_eq!(has_request, is_requested, "length {length}");
+    }
+}

@@ -49,11 +49,11 @@ pub struct Network {
     queue: VecDeque<(usize, Input)>,
 }
 
-fn get_address(index: usize) -> SocketAddr {
+pub fn get_address(index: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 1 + index as u16))
 }
 
-fn get_node_id(index: usize) -> NodeId {
+pub fn get_node_id(index: usize) -> NodeId {
     NodeId([index as u8; 32])
 }
 

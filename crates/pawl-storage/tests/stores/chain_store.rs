@@ -142,3 +142,26 @@ fn failed_batch_is_never_committed_in_part() {
     drop(store);
     assert!(list_keys(directory.path()).is_empty());
 }
+
+#[test]
+fn writes_past_the_buffer_limit_of_a_table_replace_buffered_ones() {
+    let directory = tempdir().unwrap();
+    let store = SqliteStore::open(directory.path()).unwrap();
+    // The first rows are buffered, and 1 MiB exceeds the limit.
+    for index in 0..1024_u16 {
+        put_value(&store, &index.to_be_bytes(), &[1; 1024]);
+    }
+    put_value(&store, &[0, 0], b"new");
+    let mut batch = Batch::default();
+    batch.delete(Table::Bodies, &[0, 1]);
+    store.write(batch).unwrap();
+    let check_rows = |store: &SqliteStore| {
+        let values = [0, 1, 2].map(|index| store.get(Table::Bodies, &[0, index]).unwrap());
+        assert_eq!(values, [Some(b"new".to_vec()), None, Some(vec![1; 1024])]);
+    };
+    check_rows(&store);
+    store.sync().unwrap();
+    drop(store);
+    check_rows(&SqliteStore::open(directory.path()).unwrap());
+    assert_eq!(list_keys(directory.path()).len(), 1023);
+}
