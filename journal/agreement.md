@@ -17,7 +17,7 @@ eligible blocks a second (Poisson), no disk or CPU delay. "Wait" is from eligibl
 | Gossip lags 0 to 5 s | 3.4 s | 4.0 s | 8.5 |
 | Each message lags 0 to 5 s as well (22 checkpoints) | 21.4 s | 30.3 s | 1,257 |
 
-The last two rows predate the correction of the interval below.
+The last two rows predate the correction of the interval below. `agreement-speed.md` has the later changes and figures.
 
 ## Calm latency
 

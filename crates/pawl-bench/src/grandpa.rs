@@ -4,7 +4,7 @@
 //! are not sent; public keys are parsed once; a voter is polled once for all votes that arrive
 //! together; and the CPU time excludes this harness. Every vote is signed. Only the first
 //! `SAMPLE_COUNT` voters verify signatures, and the CPU time is theirs: all voters do the same work,
-//! and 300 of them would need 45 s for each virtual second.
+//! and without timers 300 of them would need a minute of CPU for each virtual second.
 
 use std::{
     cell::{Cell, RefCell},

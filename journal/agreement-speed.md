@@ -1,0 +1,104 @@
+# Agreement: the peer, the roofline and slow networks
+
+This continues `agreement.md`. Figures are simulated unless marked. CPU is thread CPU time on a machine with a load average of 40 to 100.
+Commit 0a405cf has the variants behind `X_*` environment variables; the table names them.
+
+## The peer
+
+`cargo run --release -p pawl-bench`, 300 voters:
+
+| System | Mean wait | CPU per round | CPU per second |
+|---|---|---|---|
+| Pawl | 0.67 s | 7.6 ms | 10 ms |
+| GRANDPA, timers of 1 s and 2 s | 2.08 s | 29.2 ms | 14 ms |
+| GRANDPA, 500 ms and 500 ms | 0.51 s | 27.6 ms | 42 ms |
+| GRANDPA, no timers | 0.25 s | 30.3 ms | 189 ms |
+
+Both targets hold against the reference timers. Half the latency of a tuned GRANDPA is out of reach: it needs two network delays, and
+Prepare, Commit and Sign are three even with votes to all. The earlier 1.83 s for GRANDPA came from three rounds; a round lasts 2.08 s, so the
+mean is half of that plus the 1.08 s from prevote to final.
+
+## Propose before the block is eligible
+
+A block is known a whole confirmation delay before it is eligible, yet the report and the proposal, two of eight network delays, started
+only then. Signers now report one round trip early. The calm mean fell from 0.82 s to 0.66 s, and the p99 from 1.13 s to 0.97 s.
+
+The price: a quorum of reports no longer stands in for the proposer's timer. A heavy honest proposer and a malicious third would otherwise
+certify early. So an early proposal carries no signature, and the proposer's Prepare waits like any other. A proposer that crashes can
+then send two proposals in one round, which costs that round and nothing else. This replaced the proposer's extrapolation on slow networks.
+
+## The miss under lag was worse than known
+
+The test network drew each message's lag independently and started slow. The shaper gives each recipient a constant lag, keeps links in
+order, and starts in mid-run. Modeled that way (commit 7f43941), the p99 was up to 46 s and not 30 s. The cause was the onset: with a 680 ms
+timer, signers time out eight rounds before the first answer can arrive, and round 8 then finishes the old checkpoint. The collector
+at every 64th height also made that height take eight lags.
+
+A timer cannot tell a silent proposer from a slow network, but a ping to other members can. It is sent at half the timeout, so it delays
+no round change on a fast network.
+
+100 members, 12 seeds, 160 s from the onset. Each cell is the mean over seeds, and the worst seed.
+
+| Variant | Mean wait | p99 wait | Messages per signer and checkpoint |
+|---|---|---|---|
+| Before | 22.5 s, 25.1 s | 36.2 s, 45.9 s | 420 |
+| Before, with early reports | 20.4 s, 21.9 s | 33.0 s, 39.7 s | 412 |
+| And votes to all after one retransmission (dropped for pings) | 20.5 s, 22.5 s | 31.5 s, 38.4 s | 467 |
+| **Kept** | 19.4 s, 20.9 s | 27.2 s, 30.5 s | 312 |
+| Kept, but no early reports (`X_LEAD=0`) | 20.9 s, 22.0 s | 28.6 s, 30.6 s | 311 |
+| Kept, but the timer does not wait for a ping (`X_PING=0`) | 20.0 s, 23.1 s | 30.7 s, 46.8 s | 352 |
+| Kept, but no drain height (`X_DRAIN=9999`) | 19.0 s, 20.7 s | 26.8 s, 30.5 s | 331 |
+| 16 collectors at every height (`X_DRAIN=1`) | 22.2 s, 23.5 s | 30.7 s, 34.8 s | 126 |
+| One collector (`X_DRAIN=1 X_K=1`) | 28.8 s, 31.4 s | 40.2 s, 43.6 s | 74 |
+| Kept, with overlapping heights (commit 4d05570) | 18.0 s, 19.6 s | 25.9 s, 27.8 s | 322 |
+
+A lead time of one or three latencies was worse than two. These waits end at a lagging signer; the exchange's node does not lag. On
+processes (40 signers, 60 s delay, one run) a deposit's p99 was 25.4 s. That is under 30 s, but not far: a height still takes about 12 s.
+
+## A collector against votes to all
+
+Wrong guess: 16 collectors should cost little under lag, since one of them is fast. They cost 3.5 s at p99.
+
+| Case | Collector | Votes to all |
+|---|---|---|
+| Calm, 30 members, BLS | 0.66 s, 7.8 ms, 10 messages | 0.51 s, 8.9 ms, 122 messages |
+| Calm, 300 members, BLS (8 blocks for votes to all) | 0.67 s, 7.6 ms, 11 messages | 0.58 s, 30.3 ms, 1,203 messages |
+| 9 of 30 dead: mean, p99 | 0.66 s, 0.97 s | 0.53 s, 0.85 s |
+| 9 of 30 silent: mean, p99 | 0.70 s, 1.59 s | 0.57 s, 1.53 s |
+| Lag: p99 | 40.2 s | 26.8 s |
+
+Votes to all do not help with a dead collector, which is also the proposer. They stay for slow networks only.
+
+## Overlapping heights: rejected
+
+The next proposer cannot execute on top of an uncertified parent. In commit 4d05570 it names only the pivot and its VRF proof, as soon as
+this height is decided, and each signer builds the checkpoint when the certificate arrives. The guard is unchanged. That gained 1.3 s of
+27 s under lag, and 0.01 s in calm. But such a proposal cannot open a requirement or credit participation, and a proposer that has sent it
+cannot change its mind without losing the round. Reports for the next height already overlap this one.
+
+## The interval
+
+| Interval | Mean, p99 | Certificates/s |
+|---|---|---|
+| 0 | 0.65 s, 0.95 s | 1.45 |
+| 500 ms | 0.66 s, 0.97 s | 1.42 |
+| 750 ms | 0.79 s, 1.21 s | 1.13 |
+| 1 s | 0.94 s, 1.47 s | 0.91 |
+| 2 s | 1.49 s, 2.46 s | 0.50 |
+
+750 ms would save each node 0.4 ms/s of its 6, and use a quarter of the second that the 2 s target leaves for gossip, longer links and
+crediting. The default stays 500 ms. Where CPU binds, 850 ms is the longest tried that meets the mean of 0.9 s (0.85 s, p99 1.31 s).
+
+## Overload
+
+The test network now has one processor that all messages share. The first version of pings collapsed on it: at 5 s per phase, pings every second
+took 80% of the processor, and no second checkpoint appeared in 3,000 s. Pings and retransmissions now repeat no faster than the latency.
+
+Every 16th height uses 16 collectors, a ninth of the traffic, so that a network which is slow only from its own votes notices. At 5 s per phase that first
+failed, probably because Prepare queued behind the previous height's votes and one slow sample of three kept the median up. With Commit counted twice, 300
+members return to one collector at the first such height. Machines too slow even for 16 collectors stay in the slow mode.
+
+## Invalid shares
+
+Bisection takes 60, 200 and 584 ms for 1, 10 and 99 invalid shares of 300, with real BLS. The last is about what is left of the round timer, so
+each honest collector may lose one round per term to that attack. The simulated figures for malicious seats do not include this time.
