@@ -28,7 +28,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { record_cache_bytes: 2 << 20, dirty_record_count: 1024, immediate_reorg_blocks: 4096 }
+        Self { record_cache_bytes: 3 << 19, dirty_record_count: 1024, immediate_reorg_blocks: 4096 }
     }
 }
 

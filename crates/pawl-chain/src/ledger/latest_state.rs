@@ -21,7 +21,7 @@ use crate::{Parameters, Transaction, dag::Dag};
 
 const METADATA_KEY: &[u8] = b"ledger/latest";
 /// Rows that a block counts as. A restart reads every block after the snapshot, even an empty one.
-const ROWS_PER_RECORD: usize = 8;
+const ROWS_PER_RECORD: usize = 16;
 
 /// A value with the position of the block that wrote it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
