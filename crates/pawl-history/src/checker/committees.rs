@@ -45,7 +45,7 @@ impl PromiseChecker for CommitteeChecker {
             if seats != u64::from(header.seat_count) {
                 reject(format!("term {term} has {seats} seats, not {}", header.seat_count));
             }
-            let snapshot_height = term.saturating_sub(1) * header.term_length;
+            let snapshot_height = term.saturating_sub(1).saturating_mul(header.term_length);
             for (key, _) in committee.members.iter().filter(|it| !genesis_keys.contains(&it.0)) {
                 if self.lock_heights.get(key).is_none_or(|&height| height > snapshot_height) {
                     reject(format!(

@@ -32,8 +32,12 @@ impl PromiseChecker for CreditChecker {
                 if credits.iter().any(|credit| (credit.recipient, credit.amount) != sent) {
                     reject("was credited with another recipient or amount than it has".into());
                 }
-                let due_us = submitted_us + facts.header.confirmation_delay_ms * 1000;
-                if credits.iter().any(|it| it.time_us + facts.get_clock_error_us() < due_us) {
+                let due_us = submitted_us
+                    .saturating_add(facts.header.confirmation_delay_ms.saturating_mul(1000));
+                if credits
+                    .iter()
+                    .any(|it| it.time_us.saturating_add(facts.get_clock_error_us()) < due_us)
+                {
                     reject(
                         "was credited less than the confirmation delay after it was sent".into(),
                     );

@@ -46,7 +46,7 @@ impl PromiseChecker for DelayChecker {
     }
 
     fn check_history(&self, facts: &Facts, report: &mut Report) {
-        let delay_us = facts.header.confirmation_delay_ms * 1000;
+        let delay_us = facts.header.confirmation_delay_ms.saturating_mul(1000);
         for (&(height, _), certified) in &facts.checkpoints {
             let Some(pivot) = certified.variants.first().map(|it| it.pivot) else { continue };
             // The checker of P5 reports a pivot that was never mined.
@@ -54,7 +54,9 @@ impl PromiseChecker for DelayChecker {
             let Some(&public_us) = times.iter().filter_map(|it| it.get(&pivot)).max() else {
                 continue;
             };
-            if certified.time_us + facts.get_clock_error_us() < public_us + delay_us {
+            if certified.time_us.saturating_add(facts.get_clock_error_us())
+                < public_us.saturating_add(delay_us)
+            {
                 let age_ms = certified.time_us.saturating_sub(public_us) / 1000;
                 let message = format!(
                     "pivot {pivot} at height {height} was certified {age_ms} ms after it became \
@@ -67,7 +69,7 @@ impl PromiseChecker for DelayChecker {
         for &(start_us, max_block_gap_ms) in &self.losses {
             let later = self.restoration_times_us.iter().filter(|&&time_us| time_us >= start_us);
             let end_us = later.min().copied().unwrap_or(self.end_time_us);
-            let latest_start_us = start_us + facts.get_clock_error_us();
+            let latest_start_us = start_us.saturating_add(facts.get_clock_error_us());
             let signed =
                 self.sign_times_us.iter().filter(|&(_, &time_us)| time_us <= latest_start_us);
             let signed_height = signed.map(|(&height, _)| height).max().unwrap_or(0);
@@ -84,7 +86,9 @@ impl DelayChecker {
             mining_times.filter(|it| (start_us..end_us).contains(it)).collect();
         times.extend([start_us, end_us]);
         times.sort_unstable();
-        if let Some(pair) = times.windows(2).find(|pair| pair[1] - pair[0] > max_gap_ms * 1000) {
+        if let Some(pair) =
+            times.windows(2).find(|pair| pair[1] - pair[0] > max_gap_ms.saturating_mul(1000))
+        {
             let message = format!("no block was mined from {} us to {} us", pair[0], pair[1]);
             report.add_violation(P3, message);
         }
@@ -98,11 +102,11 @@ fn check_pause(facts: &Facts, signed_height: u64, start_us: u64, end_us: u64, re
         let mut checkpoints = facts.checkpoints.iter().rev();
         checkpoints.find(|(_, it)| it.time_us <= time_us).map_or(0, |(&(height, _), _)| height)
     };
-    let before =
-        find_height_at(start_us + facts.get_clock_error_us()).max(signed_height.saturating_sub(1));
-    let after = find_height_at(end_us.saturating_sub(facts.get_clock_error_us() + 1));
+    let before = find_height_at(start_us.saturating_add(facts.get_clock_error_us()))
+        .max(signed_height.saturating_sub(1));
+    let after = find_height_at(end_us.saturating_sub(facts.get_clock_error_us().saturating_add(1)));
     // A crash may have omitted the reports of one more height.
-    if after > before + 1 + u64::from(facts.header.may_omit_events) {
+    if after.saturating_sub(before) > 1 + u64::from(facts.header.may_omit_events) {
         let message = format!("finality advanced from height {before} to {after} without a quorum");
         report.add_violation(P3, message);
     }

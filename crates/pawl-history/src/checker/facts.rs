@@ -149,7 +149,7 @@ impl Facts {
     }
 
     pub fn get_clock_error_us(&self) -> u64 {
-        self.header.clock_error_ms * 1000
+        self.header.clock_error_ms.saturating_mul(1000)
     }
 
     /// `None` for a key that has released no signature.

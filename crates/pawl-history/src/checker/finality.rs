@@ -41,7 +41,7 @@ impl PromiseChecker for FinalityChecker {
             if let Some((_, rival, rival_certificate)) = previous.filter(|it| it.0 == height) {
                 let guilty = certificate.zip(rival_certificate);
                 let guilty = guilty.map(|pair| find_guilty(facts, pair)).unwrap_or_default();
-                let seats: u32 = guilty.iter().map(|&(_, seats)| seats).sum();
+                let seats: u64 = guilty.iter().map(|&(_, seats)| u64::from(seats)).sum();
                 let message = format!(
                     "checkpoints {rival} and {checkpoint} are both final at height {height}; \
                      {seats} seats signed both"

@@ -66,7 +66,7 @@ impl PromiseChecker for SignatureChecker {
             );
         }
         for (time_us, key, message) in &self.conflicts {
-            let latest_us = time_us + facts.get_clock_error_us();
+            let latest_us = time_us.saturating_add(facts.get_clock_error_us());
             if self.rollback_times_us.get(key).is_none_or(|&rollback_us| latest_us < rollback_us) {
                 report.add_violation(P4, message.clone());
             }
