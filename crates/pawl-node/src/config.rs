@@ -187,7 +187,8 @@ impl NodeConfig {
         }
     }
 
-    fn parse_toml(text: &str) -> Result<Self> {
+    /// Parses and validates `text`, and leaves its paths unresolved.
+    pub fn parse_toml(text: &str) -> Result<Self> {
         let table: toml::Table = text.parse()?;
         // Checked first, because another version may have other fields.
         let version = table.get("version").and_then(toml::Value::as_integer);

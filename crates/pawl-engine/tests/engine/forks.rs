@@ -137,3 +137,42 @@ fn download_holds_back_only_the_offers_near_its_target() {
         assert_eq!(has_request, is_requested, "length {length}");
     }
 }
+
+#[test]
+fn certificate_that_arrives_during_the_import_of_a_heavier_fork_wins() {
+    let mut network = Network::new(2);
+    network.run_for(6.0);
+    network.partition_index = 1;
+    network.run_for(1.0);
+    network.attach_peer(1, network.create_hello());
+    let fork_point = network.engines[1].get_dag().get_checkpoint();
+    let mut fork = vec![create_block(fork_point, &[], vec![network.create_transfer(0, 5)])];
+    for nonce in 1..60 {
+        let parent = get_block_id(fork.last().unwrap());
+        fork.push(create_block(parent, &[], vec![network.create_transfer(nonce, 5)]));
+    }
+    let list_bodies = |blocks: &[pawl_chain::Block]| {
+        Response::Bodies(blocks.iter().map(|block| block.transactions.clone()).collect())
+    };
+    network.send_message(1, create_announcement(&fork[59]));
+    network.answer_request(
+        1,
+        Response::Headers(fork.iter().map(|block| block.header.clone()).collect()),
+    );
+    network.answer_request(1, list_bodies(&fork[..30]));
+    assert_eq!(network.engines[1].get_dag().get_tip(), get_block_id(&fork[29]));
+    let [(id, _)] = network.take_requests().try_into().unwrap();
+
+    network.partition_index = 0;
+    network.run_for(4.0);
+    network.send_message(1, Message::Response { id, response: list_bodies(&fork[30..]) });
+    network.run_for(4.0);
+    let (expected, actual) = (network.get_status(0), network.get_status(1));
+    assert_eq!(
+        (actual.checkpoint_hash, actual.tip_hash),
+        (expected.checkpoint_hash, expected.tip_hash)
+    );
+    let dag = network.engines[1].get_dag();
+    assert!(dag.get_checkpoint().height > fork_point.height);
+    assert_ne!(dag.get_pivot_hash(fork_point.height + 1), Ok(Some(get_block_id(&fork[0]).hash)));
+}

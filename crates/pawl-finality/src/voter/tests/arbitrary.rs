@@ -182,3 +182,32 @@ proptest! {
         }
     }
 }
+
+/// Round `u32::MAX` has no successor, so its proposer sent its timeout to itself forever.
+#[test]
+fn quorum_of_timeouts_cannot_start_the_last_round() {
+    let signers = Signers::new(&[1; 4], 100);
+    let index = signers.get_proposer(1, u32::MAX);
+    let others = Vec::from_iter((0..4).filter(|&other| other != index));
+    let mut node = Node::new_active(&signers, index, 0);
+    let quorum = signers.create_quorum(&others, Statement::for_timeout(1, u32::MAX - 1));
+    let message = VoterMessage::TimeoutQuorum(Box::new(quorum));
+    let outputs = node.deliver_message(signers.get_key(others[0]), message);
+    assert!(outputs.iter().any(|output| matches!(output, VoterOutput::Misbehavior { .. })));
+    assert_eq!(node.voter.get_status().round, 0);
+}
+
+#[test]
+fn proposal_that_finalizes_nothing_and_opens_no_requirement_is_never_prepared() {
+    let signers = Signers::new(&[1; 4], 100);
+    let proposer = signers.get_proposer(1, 0);
+    for (pivot_height, expected) in [(0, &[][..]), (1, &[VoteKind::Prepare])] {
+        let mut node = Node::new_active(&signers, (proposer + 1) % 4, 2);
+        let proposal =
+            signers.create_proposal(&[], 0, &signers.create_checkpoint(0, pivot_height), None);
+        assert_eq!(
+            list_signed(&node.deliver_message(signers.get_key(proposer), proposal)),
+            expected
+        );
+    }
+}

@@ -1,0 +1,164 @@
+//! The peers' messages for links, relay and sync.
+
+use pawl_certificate::{Hash, encode, hash_value};
+use pawl_chain::Transaction;
+use pawl_engine::*;
+use pawl_signer::SecretKey;
+
+use super::{Choices, KEY_COUNT, Session, get_address, get_key};
+
+impl Session {
+    pub(super) fn create_hello(&self, peer: usize, choices: &mut Choices<'_>) -> Message {
+        Message::Hello(Box::new(Hello {
+            wire_version: WIRE_VERSION,
+            chain_id: self.chain_id,
+            advertised_address: get_address(peer),
+            is_relay: choices.is_likely(),
+            address_record: (peer > 0).then(|| self.create_address_record(peer, choices)),
+            instance_id: choices.vary_u64(0),
+            status: self.create_status(choices),
+        }))
+    }
+
+    fn create_address_record(
+        &self,
+        index: usize,
+        choices: &mut Choices<'_>,
+    ) -> SignedAddressRecord {
+        let record = AddressRecord {
+            public_key: get_key(index).get_public_key(),
+            node_id: NodeId([choices.vary_u64(index as u64) as u8; 32]),
+            address: get_address(usize::from(choices.vary_u64(index as u64) as u8)),
+            sequence: choices.vary_u64(0),
+        };
+        let message = hash_value("pawl/address-record", &(self.chain_id, encode(&record)));
+        SignedAddressRecord { signature: self.sign_hash(index, &message, choices), record }
+    }
+
+    fn create_status(&self, choices: &mut Choices<'_>) -> PeerStatus {
+        let context = self.engine.get_election().get_context();
+        PeerStatus {
+            checkpoint_height: choices.vary_u64(context.parent.height),
+            checkpoint_hash: if choices.is_rare() { Hash::ZERO } else { context.parent_hash },
+            tip: self.vary_block(choices),
+            address_digest: choices.vary_u64(0),
+        }
+    }
+
+    pub(super) fn create_relay_message(
+        &mut self,
+        peer: usize,
+        choices: &mut Choices<'_>,
+    ) -> Message {
+        let create_addresses = |choices: &mut Choices<'_>| {
+            choices.choose_list(3, |choices| get_address(choices.choose_index(256)))
+        };
+        match choices.choose_index(16) {
+            0..4 => Message::Status(self.create_status(choices)),
+            4 => self.create_hello(peer, choices),
+            5 => Message::Addresses(create_addresses(choices)),
+            6 => Message::Full(create_addresses(choices)),
+            7 => Message::AddressRecords(choices.choose_list(3, |choices| {
+                self.create_address_record(choices.choose_index(KEY_COUNT + 1), choices)
+            })),
+            8 => Message::GetAddressRecords(choices.choose_list(3, |choices| {
+                (get_key(choices.choose_index(KEY_COUNT)).get_public_key(), choices.vary_u64(0))
+            })),
+            9..14 => Message::Request { id: 0, request: self.create_request(choices) },
+            _ => choices.choose_recent(&self.recent_messages).unwrap_or(Message::Full(Vec::new())),
+        }
+    }
+
+    fn create_request(&self, choices: &mut Choices<'_>) -> Request {
+        let target = self.choose_block(choices).hash;
+        match choices.choose_index(4) {
+            0 => Request::Certificates { height: choices.vary_u64(1) },
+            1 => {
+                let locator = choices.choose_list(3, |choices| self.vary_block(choices));
+                Request::Epochs { target, locator }
+            }
+            2 => {
+                let hashes = choices.choose_list(3, |choices| self.choose_block(choices).hash);
+                Request::Bodies { hashes }
+            }
+            _ => {
+                let indexes = choices.choose_list(3, |choices| choices.vary_u32(0));
+                Request::BlockTransactions { hash: target, indexes }
+            }
+        }
+    }
+
+    /// Answers the engine's newest request to `peer`, or pretends that it asked for something else.
+    pub(super) fn answer_request(&mut self, peer: usize, choices: &mut Choices<'_>) {
+        let Some((id, request)) = self.requests[peer].take() else { return };
+        let request = if choices.is_rare() { self.create_request(choices) } else { request };
+        let mut response = match request {
+            _ if choices.is_rare() => Response::Unavailable,
+            _ if choices.is_rare() => Response::NoCommonAncestor,
+            Request::Certificates { .. } if self.is_chain_frozen => Response::Unavailable,
+            Request::Certificates { height } => self.create_certificates_response(height, choices),
+            Request::Epochs { target, .. } => Response::Headers(self.list_missing_headers(target)),
+            Request::Bodies { hashes } => {
+                Response::Bodies(hashes.iter().map(|hash| self.get_body(hash)).collect())
+            }
+            Request::BlockTransactions { hash, indexes } => {
+                let body = self.get_body(&hash);
+                let selected = indexes.iter().filter_map(|index| body.get(*index as usize));
+                Response::BlockTransactions(selected.cloned().collect())
+            }
+        };
+        match &mut response {
+            Response::Headers(headers) => damage_list(headers, choices),
+            Response::Bodies(bodies) => damage_list(bodies, choices),
+            Response::BlockTransactions(transactions) => damage_list(transactions, choices),
+            Response::Certificates { certificates, .. } => damage_list(certificates, choices),
+            Response::NoCommonAncestor | Response::Unavailable => {}
+        }
+        self.send_message(peer, Message::Response { id, response });
+    }
+
+    fn get_body(&self, hash: &Hash) -> Vec<Transaction> {
+        self.blocks.get(hash).map(|block| block.transactions.clone()).unwrap_or_default()
+    }
+
+    fn create_certificates_response(&mut self, height: u64, choices: &mut Choices<'_>) -> Response {
+        let own = self.engine.get_certificates().get_certificate(height).unwrap();
+        let mut certificates = Vec::from_iter(own.filter(|_| choices.is_likely()));
+        if certificates.is_empty() {
+            let mut checkpoint = self.choose_certifiable_checkpoint(choices);
+            if self.may_forge {
+                checkpoint.height = height;
+            }
+            certificates.push(self.certify_checkpoint(checkpoint, choices));
+        }
+        for _ in 0..choices.choose_index(if self.may_forge { 3 } else { 1 }) {
+            let parent = certificates.last().expect("the list is not empty");
+            let mut checkpoint = parent.checkpoint.clone();
+            checkpoint.height = checkpoint.height.wrapping_add(1);
+            checkpoint.parent_hash = parent.checkpoint_hash;
+            checkpoint.committee_hash = checkpoint.next_committee_hash;
+            checkpoint.pivot_hash = self.choose_block(choices).hash;
+            certificates.push(self.certify_checkpoint(checkpoint, choices));
+        }
+        let election = self.engine.get_election();
+        let committee =
+            election.get_upcoming_committee().unwrap_or(&election.get_context().committee);
+        let mut record = committee.get_record().clone();
+        record.first_height = choices.vary_u64(record.first_height);
+        record.term = choices.vary_u64(record.term);
+        Response::Certificates { certificates, committees: vec![record] }
+    }
+}
+
+/// Usually leaves `items` alone; otherwise drops, repeats or reorders some.
+fn damage_list<T: Clone>(items: &mut Vec<T>, choices: &mut Choices<'_>) {
+    let index = choices.choose_index(items.len().clamp(1, 256));
+    match choices.choose_index(16) {
+        _ if items.is_empty() => {}
+        12 => items.truncate(index),
+        13 => drop(items.remove(index)),
+        14 => items.push(items[index].clone()),
+        15 => items.swap(0, index),
+        _ => {}
+    }
+}

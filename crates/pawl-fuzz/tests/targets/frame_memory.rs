@@ -1,0 +1,113 @@
+//! Decoding a frame takes memory close to its wire size.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pawl_certificate::{Amount, CommitteeRecord, Header, PublicKey, encode};
+use pawl_chain::{AccountKey, Action};
+use pawl_engine::*;
+use pawl_fuzz::Decoder;
+
+/// A list that grows by doubling holds up to twice its items, and three times while it moves.
+const MAX_RATIO: u64 = 4;
+/// The fixed part of a decoded message is largest for an `Answer`, at 1.7 KiB.
+const SLACK_BYTES: u64 = 2048 * MAX_FRAME_MESSAGES as u64;
+
+/// Returns the peak heap use of decoding `frame`, and whether it was accepted.
+#[track_caller]
+fn check_frame(frame: &[u8]) -> (u64, bool) {
+    let mut is_accepted = false;
+    let peak = allocation_counter::measure(|| is_accepted = decode_frame(frame).is_ok()).bytes_max;
+    let limit = MAX_RATIO * frame.len() as u64 + SLACK_BYTES;
+    assert!(peak <= limit, "{peak} bytes for {} bytes: {:?}", frame.len(), &frame[..16]);
+    (peak, is_accepted)
+}
+
+/// One item more than a power of two leaves a list the most unused capacity.
+fn create_long_list<T: Clone + borsh::BorshSerialize>(item: T) -> Vec<T> {
+    let max_count = (MAX_FRAME_BYTES - 1024) / encode(&item).len();
+    vec![item; (1 << (max_count - 1).ilog2()) + 1]
+}
+
+#[test]
+fn longest_lists_of_the_smallest_items() {
+    let sender = AccountKey::derive_test_key(0);
+    let record: CommitteeRecord =
+        borsh::from_slice(&Decoder::CommitteeRecord.create_samples()[0]).unwrap();
+    let hash = record.chain_id;
+    let header = Header {
+        version: 1,
+        parent_hash: hash,
+        height: 1,
+        references: Vec::new(),
+        transactions_root: hash,
+        miner_tag: 0,
+        timestamp_ms: 0,
+        nonce: 0,
+    };
+    let transfer = Action::Transfer {
+        recipient: sender.get_address(),
+        amount: Amount(1),
+        memo: String::new(),
+    };
+    let transaction = sender.sign_transaction(&hash, 0, transfer);
+    let announce = |header, short_ids| Message::Announce(Announcement { header, short_ids }.into());
+    let request = |request| Message::Request { id: 0, request };
+    let respond = |response| Message::Response { id: 0, response };
+    let respond_with_record = |record| {
+        respond(Response::Certificates { certificates: Vec::new(), committees: vec![record] })
+    };
+    let members = create_long_list(record.members[0].clone());
+    let messages = BTreeMap::from([
+        ("short ids", announce(header.clone(), create_long_list(0))),
+        (
+            "references",
+            announce(Header { references: create_long_list(hash), ..header.clone() }, vec![]),
+        ),
+        ("transactions", Message::Transactions(create_long_list(transaction.clone()))),
+        ("sequences", Message::GetAddressRecords(create_long_list((PublicKey::ZERO, 0)))),
+        ("indexes", request(Request::BlockTransactions { hash, indexes: create_long_list(0) })),
+        ("hashes", request(Request::Bodies { hashes: vec![hash; MAX_BODIES] })),
+        ("headers", respond(Response::Headers(create_long_list(header)))),
+        ("members", respond_with_record(CommitteeRecord { members, ..record.clone() })),
+        (
+            "seats",
+            respond_with_record(CommitteeRecord { seat_holders: create_long_list(0), ..record }),
+        ),
+        ("bodies", respond(Response::Bodies(vec![vec![transaction.clone()]; MAX_BODIES]))),
+        ("block transactions", respond(Response::BlockTransactions(create_long_list(transaction)))),
+    ]);
+    for (name, message) in messages {
+        let frame = encode_frame(&[message]);
+        let (peak, is_accepted) = check_frame(&frame);
+        assert!(is_accepted, "{name}");
+        println!("{name}: {:.2} times {} bytes", peak as f64 / frame.len() as f64, frame.len());
+    }
+}
+
+/// An empty body is 4 bytes on the wire and 24 in memory, so only the limits on counts bound it.
+#[test]
+fn frame_of_empty_bodies_takes_less_than_a_full_frame() {
+    let response = Response::Bodies(vec![Vec::new(); MAX_BODIES]);
+    let frame = encode_frame(&vec![Message::Response { id: 0, response }; MAX_FRAME_MESSAGES]);
+    let peak = allocation_counter::measure(|| assert!(decode_frame(&frame).is_ok())).bytes_max;
+    println!("empty bodies: {peak} bytes for {}", frame.len());
+    assert!(peak < MAX_FRAME_BYTES as u64, "{peak} bytes");
+}
+
+#[test]
+fn full_frames_and_false_lengths_of_every_message_type() {
+    let mut types = BTreeSet::new();
+    for frame in Decoder::Frame.create_samples() {
+        for message in decode_frame(&frame).unwrap() {
+            let frame = encode_frame(std::slice::from_ref(&message));
+            types.insert(frame[4]);
+            assert!(check_frame(&encode_frame(&vec![message; MAX_FRAME_MESSAGES])).1);
+            for index in 0..frame.len() - 3 {
+                let mut frame = frame.clone();
+                frame[index..index + 4].fill(0xff);
+                check_frame(&frame);
+            }
+        }
+    }
+    assert_eq!(types.len(), 12, "{types:?}");
+}

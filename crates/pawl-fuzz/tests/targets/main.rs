@@ -1,0 +1,5 @@
+//! Runs the fuzz targets on seeded inputs.
+
+mod decoders;
+mod frame_memory;
+mod sessions;
