@@ -30,6 +30,8 @@ const CONNECTING_TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Transactions that stay pending are sent to one peer this often, this many at a time (rule S3).
 const REBROADCAST_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_REBROADCAST_TRANSACTIONS: usize = 512;
+/// Upper bound on the pending transactions that are sent on a newly dialed relay link.
+const MAX_GREETING_TRANSACTIONS: usize = 8192;
 
 /// One node.
 pub struct Engine {
@@ -333,6 +335,16 @@ impl Engine {
         sync.advance(context)?;
         while let Some(change) = context.peers.poll_change() {
             match (change, &mut *signing) {
+                (LinkChange::Dialed(connection), _) => {
+                    // Clients may have sent these while the node had no link.
+                    let pending = context
+                        .state
+                        .ledger
+                        .collect_pending_transactions(MAX_GREETING_TRANSACTIONS);
+                    for batch in pending.chunks(MAX_REBROADCAST_TRANSACTIONS) {
+                        context.peers.send(connection, Message::Transactions(batch.to_vec()));
+                    }
+                }
                 (LinkChange::Closed(connection), _) => sync.remove_source(connection),
                 (LinkChange::Reachability { signer, is_reachable }, Some(signing)) => {
                     signing.voter.set_reachable(signer, is_reachable);

@@ -147,6 +147,8 @@ pub struct Ledger {
     tip: Option<BlockId>,
     /// The mempool's next sequence number at the last `collect_stale_transactions`.
     stale_sequence: u64,
+    /// The sequence number at which the rotation over blocked transactions continues.
+    relay_sequence: u64,
 }
 
 impl Ledger {
@@ -185,6 +187,7 @@ impl Ledger {
             new_checkpoint_count: 0,
             tip: None,
             stale_sequence: 0,
+            relay_sequence: 0,
             store,
             scheme,
             chain_id,

@@ -56,20 +56,43 @@ impl Ledger {
         })
     }
 
-    /// Returns up to `limit` pending transactions that were also pending at the previous call and can
-    /// take effect, oldest first and in nonce order per sender. The caller relays them again every
-    /// few seconds.
+    /// Returns up to `limit` transactions that were also pending at the previous call: those that can
+    /// take effect, oldest first and in nonce order per sender, then the others in rotation. The
+    /// caller relays them again every few seconds.
     pub fn collect_stale_transactions(&mut self, limit: usize) -> Vec<Transaction> {
         let next_sequence = self.mempool.get_next_sequence();
         let stale_sequence = std::mem::replace(&mut self.stale_sequence, next_sequence);
+        self.collect_for_relay(stale_sequence, limit)
+    }
+
+    /// As [`Self::collect_stale_transactions`], of any age. The caller sends them on a new link.
+    pub fn collect_pending_transactions(&mut self, limit: usize) -> Vec<Transaction> {
+        self.collect_for_relay(u64::MAX, limit)
+    }
+
+    fn collect_for_relay(&mut self, end_sequence: u64, limit: usize) -> Vec<Transaction> {
         let mut count = 0;
         let is_accepted = |entry: &Entry| {
-            count += usize::from(entry.sequence < stale_sequence);
-            entry.sequence < stale_sequence && count <= limit
+            count += usize::from(entry.sequence < end_sequence);
+            entry.sequence < end_sequence && count <= limit
         };
         // A failed read only postpones the relay; the next update reports the failure.
-        self.collect_applicable(Executor::new(&self.get_latest_view()), is_accepted)
-            .unwrap_or_default()
+        let mut selected = self
+            .collect_applicable(Executor::new(&self.get_latest_view()), is_accepted)
+            .unwrap_or_default();
+        // A transaction after a nonce gap is relayed too. If one sender's nonces are spread over
+        // several nodes, each would otherwise move only after its predecessor has been mined.
+        let hashes = HashSet::<Hash>::from_iter(selected.iter().map(Transaction::get_hash));
+        let entries = self.mempool.iter_queues().flat_map(|(_, queue)| queue.entries.values());
+        let mut others = Vec::from_iter(entries.filter(|entry| {
+            entry.sequence < end_sequence && !hashes.contains(&entry.waiting.transaction.get_hash())
+        }));
+        others.sort_unstable_by_key(|entry| entry.sequence.wrapping_sub(self.relay_sequence));
+        for entry in others.into_iter().take(limit - selected.len()) {
+            self.relay_sequence = entry.sequence + 1;
+            selected.push(entry.waiting.transaction.clone());
+        }
+        selected
     }
 
     /// Returns pending transactions that take effect one after the other and that `is_accepted`

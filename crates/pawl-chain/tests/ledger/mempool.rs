@@ -252,7 +252,7 @@ fn miner_does_not_repeat_what_its_references_contain() {
 }
 
 #[test]
-fn stale_transactions_are_those_that_could_have_been_mined() {
+fn stale_transactions_are_the_applicable_ones_and_then_the_blocked_ones() {
     let mut node = create_node();
     let transfers = [1, 0, 3, 2].map(|nonce| node.sign_transfer(1, nonce, 2, 1));
     node.ledger.submit_transactions(&transfers[..3], Origin::Peer).unwrap();
@@ -260,7 +260,7 @@ fn stale_transactions_are_those_that_could_have_been_mined() {
     node.submit(&transfers[3]).unwrap();
     assert_eq!(
         node.ledger.collect_stale_transactions(10),
-        [1, 0].map(|index| transfers[index].clone())
+        [1, 0, 2].map(|index| transfers[index].clone())
     );
     assert_eq!(node.ledger.collect_stale_transactions(1), [transfers[1].clone()]);
 }

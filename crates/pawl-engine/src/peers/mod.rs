@@ -48,8 +48,13 @@ pub(crate) struct Peer {
 
 /// A change that other parts of the engine must hear of.
 pub(crate) enum LinkChange {
+    /// A relay link that this node dialed is ready.
+    Dialed(ConnectionId),
     Closed(ConnectionId),
-    Reachability { signer: PublicKey, is_reachable: bool },
+    Reachability {
+        signer: PublicKey,
+        is_reachable: bool,
+    },
 }
 
 #[derive(Default)]
@@ -94,6 +99,7 @@ impl Peers {
     fn insert(&mut self, connection: ConnectionId, peer: Peer) {
         if peer.is_relay {
             self.relay_links.insert(connection);
+            self.changes.extend(peer.is_outbound.then_some(LinkChange::Dialed(connection)));
         }
         if let Some(signer) = peer.signer {
             self.signer_links.entry(signer).or_default().push(connection);

@@ -1,6 +1,7 @@
 //! Discovery and repair of the overlay.
 
 use pawl_api::FinalityState;
+use pawl_chain::AccountKey;
 
 use crate::network::*;
 
@@ -33,5 +34,26 @@ fn overlay_joins_again_after_a_partition_that_outlasts_the_link_timeout() {
     let expected = network.get_status(0).checkpoint_hash;
     for index in 0..16 {
         assert_eq!(network.get_status(index).checkpoint_hash, expected);
+    }
+}
+
+#[test]
+fn nonces_that_two_nodes_accepted_while_cut_off_are_mined_together() {
+    // Before the links exist, and after they are up but drop every frame.
+    for start_s in [0.0, 3.0] {
+        let mut network = Network::new(3);
+        network.drops_frames = start_s == 0.0;
+        network.run_for(start_s);
+        for nonce in 0..200 {
+            let (now, transfer) = (network.now, network.create_transfer(nonce, 1));
+            let engine = &mut network.engines[1 + nonce as usize % 2];
+            assert_eq!(engine.submit_transactions(now, &[transfer]), Ok(vec![Ok(())]));
+        }
+        network.drops_frames = true;
+        network.run_for(2.5);
+        network.drops_frames = false;
+        network.run_for(10.0);
+        let sender = AccountKey::derive_test_key(0).get_address();
+        assert_eq!(network.engines[0].get_ledger().get_next_nonce(&sender), Ok(200));
     }
 }

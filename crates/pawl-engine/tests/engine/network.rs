@@ -40,6 +40,7 @@ pub struct Network {
     pub engines: Vec<Engine>,
     /// Nodes below this index cannot exchange frames with the others.
     pub partition_index: usize,
+    pub drops_frames: bool,
     /// What nodes sent to the scripted peer, and why they last disconnected it.
     pub scripted_inbox: Vec<Message>,
     pub disconnect_reason: Option<String>,
@@ -105,6 +106,7 @@ impl Network {
             genesis,
             engines: Vec::new(),
             partition_index: 0,
+            drops_frames: false,
             scripted_inbox: Vec::new(),
             disconnect_reason: None,
             events: Vec::new(),
@@ -232,7 +234,9 @@ impl Network {
                 }
                 Output::Send { connection, messages } => {
                     let Some([dialer, acceptor]) = self.links.get(&connection) else { continue };
-                    if (*dialer < self.partition_index) == (*acceptor < self.partition_index) {
+                    if !self.drops_frames
+                        && (*dialer < self.partition_index) == (*acceptor < self.partition_index)
+                    {
                         let messages = decode_frame(&encode_frame(&messages)).unwrap();
                         let input = Input::Received { connection, messages };
                         self.queue.push_back((dialer + acceptor - index, input));
