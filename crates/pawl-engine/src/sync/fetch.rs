@@ -16,11 +16,18 @@ use super::{
     headers::{CheckedHeaders, HeadersError, check_headers, create_locator},
     import::Provenance,
     relay_certificate,
+    schedule::HEDGE_DELAY,
 };
 use crate::{Announcement, ConnectionId, Event, MAX_BODIES, Message, Request, RequestId, Response};
 
 /// A request is sent again, with the same id, after this long, and then at doubling intervals.
 const RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
+/// The same for bodies. Their response is large, and is far more often late than lost.
+const BODIES_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
+/// A body is requested from one more peer after this long per peer that already owes it, so that
+/// duplicates cannot outpace a congested network (rule S7).
+const BODIES_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+const MAX_BODIES_HEDGE_DELAY: Duration = Duration::from_secs(6);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a peer is not asked after a fetch from it failed.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
@@ -74,6 +81,8 @@ pub(super) struct Fetch {
 pub(super) enum Progress {
     Continue(Step, Request),
     Complete,
+    /// Another peer has recently been asked for the same bodies.
+    Deferred,
     /// The peer could not deliver, which can happen to an honest one.
     Failed,
     /// The peer is at fault.
@@ -132,12 +141,14 @@ impl Synchronizer {
     ) {
         let (now, id) = (context.now, self.next_request_id);
         self.next_request_id = id.wrapping_add(1);
+        let mut retransmit_delay = RETRANSMIT_DELAY;
         if let Request::Bodies { hashes } = &request {
+            retransmit_delay = BODIES_RETRANSMIT_DELAY;
             context.peers.emit(Event::BodiesRequested { hashes: hashes.clone() });
         }
         context.peers.send(connection, Message::Request { id, request: request.clone() });
         let source = self.sources.entry(connection).or_default();
-        let (started_at, retransmit_at) = (source.last_fetch_at, now + RETRANSMIT_DELAY);
+        let (started_at, retransmit_at) = (source.last_fetch_at, now + retransmit_delay);
         source.fetch =
             Some(Fetch { goal, step, started_at, requested_at: now, id, request, retransmit_at });
         self.wake_at(retransmit_at);
@@ -220,6 +231,7 @@ impl Synchronizer {
                 _ => Progress::Failed,
             },
             (Step::Bodies(headers), Response::Bodies(bodies)) if !bodies.is_empty() => {
+                self.download_at = Duration::ZERO;
                 self.receive_bodies(context, connection, goal, headers, bodies.into())?
             }
             (Step::Transactions { announcement, slots }, Response::BlockTransactions(received)) => {
@@ -243,6 +255,7 @@ impl Synchronizer {
                 self.send_request(context, connection, goal, step, request)
             }
             Progress::Complete => {}
+            Progress::Deferred => self.download_at = context.now + HEDGE_DELAY,
             Progress::Failed => self.fail_fetch(context, connection, goal),
             Progress::Invalid(reason) => context.peers.disconnect(connection, reason),
         }
@@ -328,6 +341,18 @@ impl Synchronizer {
         self.receive_bodies(context, connection, goal, headers, VecDeque::new())
     }
 
+    /// Returns whether the outstanding requests for the body of `hash` are recent enough to wait for.
+    fn is_body_awaited(&self, now: Duration, hash: &Hash) -> bool {
+        let fetches = self.sources.values().filter_map(|source| source.fetch.as_ref());
+        let rivals = fetches.filter(
+            |fetch| matches!(&fetch.request, Request::Bodies { hashes } if hashes.contains(hash)),
+        );
+        let delay =
+            (BODIES_HEDGE_DELAY * rivals.clone().count() as u32).min(MAX_BODIES_HEDGE_DELAY);
+        // The second bound ends the wait for a peer that sends one body at a time.
+        rivals.into_iter().any(|it| now < (it.requested_at + delay).min(it.started_at + 2 * delay))
+    }
+
     /// Stores the missing blocks in order, for as long as their bodies are empty or in `bodies`.
     fn receive_bodies(
         &mut self,
@@ -350,6 +375,9 @@ impl Synchronizer {
                 continue;
             }
             let Some(transactions) = body else {
+                if self.is_body_awaited(context.now, &hash) {
+                    return Ok(Progress::Deferred);
+                }
                 headers.missing.push_front((hash, header));
                 let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
                 let hashes = with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash).collect();

@@ -73,6 +73,8 @@ pub(crate) struct Synchronizer {
     /// The next certificates and their sender. They are verified while earlier ones execute.
     deferred_batch: Option<(ConnectionId, CertificateBatch)>,
     next_request_id: RequestId,
+    /// No fetch of headers starts before this time, unless bodies arrive first.
+    download_at: Duration,
     /// When [`Self::advance`] has something to do.
     deadline: Option<Duration>,
     has_new_data: bool,

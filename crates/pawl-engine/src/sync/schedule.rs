@@ -13,7 +13,7 @@ use super::{
 use crate::{ConnectionId, MAX_RESPONSE_CERTIFICATES, Request, peers::Peer, state::ChainState};
 
 /// A second peer is asked for the same kind of data once the first has been silent this long.
-const HEDGE_DELAY: Duration = Duration::from_millis(400);
+pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A fetch that keeps making progress holds back others of its kind for at most this long.
 const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
 /// A download holds back only the offers within this many heights of its own target.
@@ -74,6 +74,15 @@ impl Synchronizer {
         end.inspect(|end| self.wake_at(*end)).is_some()
     }
 
+    /// Returns whether the last headers led only to bodies that another peer still owes.
+    fn is_download_deferred(&mut self, now: Duration) -> bool {
+        let is_deferred = now < self.download_at;
+        if is_deferred {
+            self.wake_at(self.download_at);
+        }
+        is_deferred
+    }
+
     /// Returns whether `connection` can be asked now.
     pub(super) fn is_available(&mut self, now: Duration, connection: ConnectionId) -> bool {
         let Some(source) = self.sources.get(&connection) else { return true };
@@ -132,6 +141,9 @@ impl Synchronizer {
         for source in self.sources.values_mut() {
             source.fetch.take_if(|fetch| matches!(fetch.goal, Goal::Offered(_) | Goal::Needed(_)));
         }
+        if self.is_download_deferred(context.now) {
+            return Ok(());
+        }
         let connection = self.select_peer(context, |peer| peer.certified_height >= height);
         let Some(connection) = connection.or_else(|| self.select_peer(context, |_| true)) else {
             return Ok(());
@@ -159,6 +171,7 @@ impl Synchronizer {
         for index in 0..self.needs.len() {
             let hash = self.needs[index].hash;
             if context.state.has_block(&hash)?
+                || self.is_download_deferred(context.now)
                 || self.is_held_back(context.now, |fetch| fetch.goal.get_target() == Some(hash))
             {
                 continue;
@@ -245,7 +258,7 @@ impl Synchronizer {
             (is_missing_past && is_download && is_near)
                 || fetch.goal.get_target().is_some_and(is_related)
         };
-        if self.is_held_back(now, is_rival) {
+        if self.is_held_back(now, is_rival) || (is_missing_past && self.is_download_deferred(now)) {
             return Ok(());
         }
         let request = match (state, announcement.clone()) {
