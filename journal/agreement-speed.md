@@ -86,8 +86,10 @@ cannot change its mind without losing the round. Reports for the next height alr
 | 1 s | 0.94 s, 1.47 s | 0.91 |
 | 2 s | 1.49 s, 2.46 s | 0.50 |
 
-750 ms would save each node 0.4 ms/s of its 6, and use a quarter of the second that the 2 s target leaves for gossip, longer links and
-crediting. The default stays 500 ms. Where CPU binds, 850 ms is the longest tried that meets the mean of 0.9 s (0.85 s, p99 1.31 s).
+At 1.5 ms per certificate, 750 ms saves each node 0.4 ms/s of its 6, and uses a quarter of the second that the 2 s target leaves for
+gossip, longer links and crediting; on that estimate 500 ms was kept. On processes a certificate costs about 3 ms on a relay and 11 ms on a
+signer, so 750 ms saves about 0.9 and 3.2 ms/s, or 2.4 cores of 2,000 nodes (extrapolated), and is the better choice where they share one
+machine. 850 ms is the longest tried that meets the mean of 0.9 s (0.85 s, p99 1.31 s).
 
 ## Overload
 
