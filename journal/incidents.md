@@ -34,3 +34,18 @@ Limits:
 - Row 5: a copy of the key with its own guard on another machine cannot be prevented, only detected and punished.
 - Row 15: the alerts read the age of the newest checkpoint, not rounds. `promtool` checks their syntax; no test makes them fire.
 - Row 18: a quorum that certifies a block which nobody holds would stop the nodes for good. That takes more than a third of the seats.
+
+## What fuzzing and reading found
+
+| Defect | Found by | Who could cause it | Fix |
+|---|---|---|---|
+| The voter looped forever in round `u32::MAX`, sending its timeout to itself. | A seeded engine session | A malicious quorum | Quorums above round `2^31` are refused. |
+| The history checkers overflowed on huge times and durations. | Mutated histories | An edited file | Saturating arithmetic |
+| A peer that kept disputing the checkpoint held back all certificate fetches, so a lagging node did not catch up. | Reading the sync code | Any one peer | Disputes have a goal of their own. |
+| Chains with different committees never reached `conflict`. | Known | 102 malicious seats | A binary search for a height with a common committee (R3) |
+
+The first engine target found nothing in 8,751 runs under libFuzzer. Its peers certified invalid checkpoints and forged the engine's own signature so often that 100 random sessions drew only 110
+signatures from the voter. With both confined to a quarter of the inputs, a session draws about 19, and the 73rd random one hung. The seeded test therefore asserts its coverage.
+
+Not fixed: an announcement whose short ids match the wrong transactions is rebuilt and hashed again at each scheduling pass, until its fetch ends. A peer can hold 8 such offers of up to
+20,971 ids each. The cost is bounded, and it has not been measured.

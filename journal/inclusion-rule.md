@@ -83,6 +83,18 @@ Two mistakes in the tests: `bush` at first delayed nothing, because a node keeps
 requires each miner to delay a deposit. And the censor's bound of 2.5 delays failed with a 40 s delay (2.77), where a lucky honest lead of about 20 s is half a delay;
 that case now runs with the real 180 s.
 
+## Review of the changed checks
+
+The rule changed two checkers and one test. Someone who wrote neither reviewed them.
+
+- **P2, a repeated pivot: needed, but too loose.** It skipped height 1, and it knew only *whether* a block was required. The history now records the block. From height 1, P2 checks that a repeated pivot
+  opens a requirement and credits no deposit, that a required block was mined and strictly descends from the pivot, and that an open requirement is never replaced.
+  It cannot check that a requirement was due or was closed correctly, because the history has no references between blocks.
+- **P5, genesis as a pivot: too loose.** With P2's gap, a checkpoint 1 that named genesis and opened nothing passed every checker, where the old P5 had refused it. The exemption now holds at height 1 only, on P2's terms.
+- **The censor at 180 s: right, but it lost coverage.** The bound of 2.5 delays is stated for the default delay. If luck explains the 2.77, the excess over `2D + G` should not scale with `D`, and it does not:
+  the longest wait of each of five seeds exceeded it by 0.7 to 12.1 s at 40 s, and by 0.3 to 12.7 s at 180 s. But the move dropped the short case and halved the run to three delays.
+  The test now runs six delays at 180 s with the bound of 2.5, and also at 40 s with a bound of 3.0, below the 3.5 of the other miners.
+
 ## Limits
 
 - While a requirement is open, the committee and not the heaviest fork decides the pivot chain up to the required block. A malicious proposer can open one after any reorg deeper than 15 s,
