@@ -1,7 +1,6 @@
 //! The chain store: batches accumulate in one open transaction, which commits about once a second.
 
 use std::{
-    fs::File,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard},
     time::{Duration, Instant},
@@ -11,7 +10,7 @@ use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table};
 
 use crate::{
     database::{Result, Wal, check_format_version, open_database, read_format_version},
-    directory::lock_directory,
+    directory::{DirectoryLock, lock_directory},
     tables::Tables,
     write_buffer::WriteBuffer,
 };
@@ -32,7 +31,7 @@ struct Database {
     has_unsynced_writes: bool,
     /// The first error. It may have interrupted a batch, so nothing is read or committed after it.
     failure: Option<StoreError>,
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 impl Database {

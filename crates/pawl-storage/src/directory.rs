@@ -20,14 +20,25 @@ pub fn create_private_directory(directory: &Path) -> io::Result<()> {
     directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
 }
 
-/// Creates `directory` if it is missing, and locks the file `lock_name` in it until that is closed.
-pub(crate) fn lock_directory(directory: &Path, lock_name: &str) -> io::Result<File> {
+/// An exclusively locked file.
+pub(crate) struct DirectoryLock(pub File);
+
+impl Drop for DirectoryLock {
+    /// Closing alone keeps the lock for as long as a child that is being spawned shares the descriptor.
+    fn drop(&mut self) {
+        // If this fails, closing the file releases the lock.
+        let _ = self.0.unlock();
+    }
+}
+
+/// Creates `directory` if it is missing, and locks the file `lock_name` in it.
+pub(crate) fn lock_directory(directory: &Path, lock_name: &str) -> io::Result<DirectoryLock> {
     create_private_directory(directory)?;
     let mut options = File::options();
     options.read(true).write(true).create(true).truncate(false).mode(0o600);
     let file = options.open(directory.join(lock_name))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => Err(io::Error::other("locked by another process")),
         Err(TryLockError::Error(error)) => Err(error),
     }

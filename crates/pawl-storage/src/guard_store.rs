@@ -14,7 +14,7 @@ use rusqlite::Connection;
 
 use crate::{
     database::{Result, Wal, check_format_version, get_wal_path, open_database},
-    directory::lock_directory,
+    directory::{DirectoryLock, lock_directory},
     sync_directory,
 };
 
@@ -30,7 +30,7 @@ pub struct SqliteGuardStore {
     sequence: i64,
     /// Also holds a lower bound on the durable `sequence`. SQLite ignores a damaged or deleted
     /// write-ahead log, which would otherwise roll the guard back without an error.
-    lock: File,
+    lock: DirectoryLock,
 }
 
 fn describe_error(directory: &Path, error: &dyn std::error::Error) -> StoreError {
@@ -84,7 +84,7 @@ impl SqliteGuardStore {
         connection.execute_batch("PRAGMA wal_autocheckpoint = 256")?;
         (self.sequence, _) = read_row(&connection)?;
         let mut bound_bytes = [0; 8];
-        self.lock.read_at(&mut bound_bytes, 0)?;
+        self.lock.0.read_at(&mut bound_bytes, 0)?;
         let (sequence, bound) = (self.sequence, i64::from_le_bytes(bound_bytes));
         if sequence < bound {
             return Err(format!("it holds save {sequence}, expected at least {bound}").into());
@@ -99,8 +99,8 @@ impl SqliteGuardStore {
         let temporary_path = path.with_extension("new");
         remove_file_if_present(&temporary_path)?;
         remove_file_if_present(&get_wal_path(&path))?;
-        self.lock.set_len(0)?;
-        self.lock.sync_all()?;
+        self.lock.0.set_len(0)?;
+        self.lock.0.sync_all()?;
         let connection = Connection::open(&temporary_path)?;
         fs::set_permissions(&temporary_path, fs::Permissions::from_mode(0o600))?;
         connection.execute_batch(&format!(
@@ -123,7 +123,7 @@ impl SqliteGuardStore {
         self.sequence += 1;
         write_row(connection, self.sequence, record)?;
         wal.sync_commits()?;
-        Ok(self.lock.write_all_at(&self.sequence.to_le_bytes(), 0)?)
+        Ok(self.lock.0.write_all_at(&self.sequence.to_le_bytes(), 0)?)
     }
 }
 
