@@ -16,7 +16,7 @@ pub struct VoterConfig {
 
 impl Default for VoterConfig {
     fn default() -> Self {
-        Self { checkpoint_interval: Duration::from_millis(500) }
+        Self { checkpoint_interval: Duration::from_millis(750) }
     }
 }
 
