@@ -49,7 +49,7 @@ at the limit was the first version; idle connections could then lock out `/healt
 ## Known cost
 
 A checkpoint's receipts are one stored value. A page, and a proof, cost time in proportion to their whole checkpoint: a proof takes 0.1 ms among 11 receipts and
-4 ms among 6,000. After a long pause at thousands of transfers a second, one checkpoint can hold millions, and each such call blocks the loop for a second or more (extrapolated).
+4 ms among 6,000. A checkpoint holds at most 131,072 (`journal/epoch-limit.md`), where each such call blocks the loop for about 0.1 s (extrapolated).
 Storing receipts in chunks with their subtree roots would remove that.
 
 ## Store size

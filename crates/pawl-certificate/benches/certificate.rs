@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use pawl_certificate::{Bls, encode};
+use pawl_certificate::{Bls, Certificate, encode};
 use pawl_fixtures::{TestChain, create_receipts, select_signers};
 
 fn report_time(name: &str, mut run: impl FnMut()) {
@@ -29,6 +29,11 @@ fn main() {
         let verify = |scheme: &Bls| drop(certificate.clone().verify(scheme, committee).unwrap());
         report_time("  keys cached", || verify(&scheme));
         report_time("  keys parsed", || verify(&Bls::default()));
+        let batch = vec![certificate.clone(); 32];
+        report_time("  32 singly", || (0..32).for_each(|_| verify(&scheme)));
+        report_time("  32 in a batch", || {
+            Certificate::verify_batch(&batch, &scheme, committee).unwrap()
+        });
     }
     report_time("proof among 6,000 receipts, created", || drop(chain.create_proof(3, 17)));
 }
