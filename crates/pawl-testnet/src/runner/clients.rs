@@ -36,7 +36,11 @@ fn list_entry_nodes(shared: &Shared) -> Vec<usize> {
 pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
     let Shared { plan, network, trace, journal, .. } = &*shared;
     let chain_id = network.manifest.chain_id;
-    let fault_transactions = plan.create_fault_transactions(&chain_id);
+    let mut fault_transactions = plan.create_fault_transactions(&chain_id);
+    let stake_changes = &journal.get_past().stake_changes;
+    fault_transactions.retain(|item| {
+        item.node_index.is_none_or(|node| !stake_changes.contains(&(item.fault_index, node)))
+    });
     let fault_submissions = (trace.len()..).zip(&fault_transactions).filter_map(|(index, item)| {
         let (unix_time, transaction) = (plan.to_unix_time(item.public_time), item.public.clone()?);
         Some(Submission { index, unix_time, transaction, entry_node_index: index })

@@ -36,6 +36,8 @@ pub struct Past {
     pub has_ended: bool,
     pub step_indexes: HashSet<usize>,
     pub submissions: HashSet<Id>,
+    /// The fault and the node of each stake transaction that the exchange's node has seen.
+    pub stake_changes: HashSet<(usize, usize)>,
     /// The checkpoints whose deposits are all credited, by height.
     pub checkpoints: HashMap<u64, Id>,
     /// The credits of a checkpoint whose records a power loss tore.
@@ -135,6 +137,9 @@ impl Journal {
                 Measurement::HostStarted { .. } => past.is_resumed = true,
                 Measurement::HostEnded { .. } => past.has_ended = true,
                 Measurement::Failure { message } => state.failures.push(message),
+                Measurement::StakeStatus { fault, node, .. } => {
+                    past.stake_changes.insert((fault, node as usize));
+                }
                 Measurement::StepDone { step_index } => _ = past.step_indexes.insert(step_index),
                 _ => {}
             }
