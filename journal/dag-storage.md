@@ -9,7 +9,7 @@ times are lower bounds.
 ## Design
 
 - Records are keyed by arrival index, so all writes except the hash index are near the end of a table. Three write-back
-  caches (3.75 MiB in total) sit in front of the store. There is no separate code path for old blocks, so a test with a
+  caches (1.9 MiB in total; 3.75 MiB for the figures below) sit in front of the store. There is no separate code path for old blocks, so a test with a
   cache of zero bytes exercises the same code as a pause does.
 - A new block can change only the GHOST decision at which its branch leaves the pivot chain. Weights are kept only there;
   the weight of a pivot block is a suffix sum over pages of 64 heights.
