@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pawl_api::RefusedFork;
-use pawl_certificate::{Certificate, Committee, Hash, Header};
+use pawl_certificate::{Certificate, Committee, Hash, Header, PublicKey};
 use pawl_finality::voter::VoteKind;
 
 #[derive(Clone, Debug)]
@@ -40,6 +40,11 @@ pub enum Event {
         height: u64,
         round: Option<u32>,
         checkpoint_hash: Hash,
+    },
+    /// The voter ignores `member` (rule A9).
+    MemberIgnored {
+        member: PublicKey,
+        reason: String,
     },
     /// The node has stopped reporting new finality.
     Conflict {

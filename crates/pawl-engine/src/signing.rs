@@ -149,9 +149,8 @@ impl Signing {
                 sync.need_block(context.now, hash, find_link(context, source));
             }
             VoterOutput::Misbehavior { member, reason } => {
-                for connection in context.peers.get_signer_links(&member).to_vec() {
-                    context.peers.disconnect(connection, format!("member {member}: {reason}"));
-                }
+                // The link stays open: both ends would redial it, at the cost of a handshake.
+                context.peers.emit(Event::MemberIgnored { member, reason });
             }
             VoterOutput::DoubleSigned(evidence) => {
                 self.queue_transaction(context.state, Action::SubmitEvidence(evidence));

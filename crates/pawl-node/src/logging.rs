@@ -89,6 +89,9 @@ impl Logger {
             Event::Signed { kind, height, round, checkpoint_hash } => {
                 debug!(?kind, height, round, %checkpoint_hash, "signature released");
             }
+            Event::MemberIgnored { member, reason } => {
+                info!(%member, reason, "member ignored");
+            }
             Event::Conflict { reason } => error!(reason, "finality stopped by a conflict"),
         }
     }

@@ -115,7 +115,9 @@ impl Metrics {
                 self.round_change_count += u64::from(certificate.checkpoint.round);
             }
             Event::Signed { .. } => self.signature_count += 1,
-            Event::BodiesRequested { .. } | Event::Conflict { .. } => {}
+            Event::BodiesRequested { .. }
+            | Event::MemberIgnored { .. }
+            | Event::Conflict { .. } => {}
         }
     }
 

@@ -41,7 +41,10 @@ impl Step<'_> {
         let Some((statement, checkpoint)) = self.find_complete_votes() else { return false };
         let Some(quorum) = self.aggregate_votes(statement) else { return false };
         let evidence = VerifiedEvidence { checkpoint, quorum };
-        let collectors = self.list_round_collectors(statement.round, true);
+        let mut collectors = self.list_round_collectors(statement.round, true);
+        if !self.latency.is_slow() {
+            collectors.extend(self.list_backup_collectors(statement.round));
+        }
         if collectors.into_iter().any(|member| self.is_own(member)) {
             self.broadcast_message(VoterMessage::Quorum(evidence.to_evidence()));
         }
@@ -73,7 +76,13 @@ impl Step<'_> {
         let mut statements = self.instance.votes.range(current..).rev().map(|(key, _)| *key);
         let statement = statements.find(|statement| self.has_quorum(statement));
         let quorum = statement.and_then(|statement| self.aggregate_votes(statement));
-        quorum.is_some_and(|quorum| self.adopt_timeout_quorum(quorum))
+        let Some(quorum) = quorum else { return false };
+        if self.instance.pacemaker.is_stalled
+            && self.list_backup_collectors(current.round).iter().any(|&member| self.is_own(member))
+        {
+            self.broadcast_message(VoterMessage::TimeoutQuorum(Box::new(quorum.to_quorum())));
+        }
+        self.adopt_timeout_quorum(quorum)
     }
 
     fn has_quorum(&self, statement: &Statement) -> bool {

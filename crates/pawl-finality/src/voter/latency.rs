@@ -19,11 +19,17 @@ pub(super) struct LatencyEstimate {
     samples: [Duration; 5],
     /// The round trip of the newest answered ping, or a shorter sample since.
     ping_time: Duration,
+    /// The round trip of the newest answered ping.
+    round_trip: Duration,
 }
 
 impl Default for LatencyEstimate {
     fn default() -> Self {
-        Self { samples: [INITIAL_LATENCY; 5], ping_time: Duration::ZERO }
+        Self {
+            samples: [INITIAL_LATENCY; 5],
+            ping_time: Duration::ZERO,
+            round_trip: Duration::ZERO,
+        }
     }
 }
 
@@ -35,7 +41,8 @@ impl LatencyEstimate {
     }
 
     pub fn set_ping_time(&mut self, round_trip: Duration) {
-        self.ping_time = round_trip.min(MAX_TIMEOUT);
+        self.round_trip = round_trip.min(MAX_TIMEOUT);
+        self.ping_time = self.round_trip;
     }
 
     pub fn is_ping_time_suspect(&self) -> bool {
@@ -47,8 +54,14 @@ impl LatencyEstimate {
         self.get_median().max(self.ping_time)
     }
 
-    pub fn is_slow(&self) -> bool {
+    pub fn has_slow_quorums(&self) -> bool {
         self.get_estimate() > SLOW_NETWORK_LATENCY
+    }
+
+    /// Returns whether the links are slow. Slow quorums alone may be due to a busy collector or a few
+    /// busy members, and votes to all members would add to their load.
+    pub fn is_slow(&self) -> bool {
+        self.has_slow_quorums() && self.round_trip > SLOW_NETWORK_LATENCY
     }
 
     pub fn get_median(&self) -> Duration {

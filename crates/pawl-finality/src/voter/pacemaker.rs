@@ -16,11 +16,15 @@ use super::{
 
 /// Consecutive proposers that are skipped without waiting.
 const MAX_SKIPPED_ROUNDS: u32 = 8;
-/// Expirations without a round change after which the timeout goes to all members.
+/// Expirations without a round change after which the timeout goes to the backup collectors.
 const MAX_EXPIRATIONS: usize = 8;
-/// Time without progress after which votes go to all members.
+/// Time without progress after which votes are retransmitted.
 const FIRST_RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
 const RETRANSMIT_INTERVAL: Duration = Duration::from_secs(2);
+/// A retransmission goes to this many collectors and this many other members. Sent to all members,
+/// its quadratic cost would prolong any overload that causes it.
+const BACKUP_COLLECTOR_COUNT: usize = 6;
+const ROTATING_RECIPIENT_COUNT: usize = 6;
 /// How long an expired round timer waits for the answer to a ping.
 const MAX_PING_WAIT: Duration = Duration::from_secs(6);
 const MAX_LEAD_TIME: Duration = Duration::from_secs(8);
@@ -41,7 +45,7 @@ pub(super) struct Pacemaker {
     pub round_change_count: u32,
     /// The rounds, from the current one on, for which the timer has expired.
     pub expired_rounds: Vec<u32>,
-    /// Whether the timeout of the current round goes to all members. The round timer is then off.
+    /// Whether the timeout of the current round is retransmitted. The round timer is then off.
     pub is_stalled: bool,
     pub round_timer_started_at: Option<Duration>,
     pub retransmit_timer_started_at: Option<Duration>,
@@ -164,7 +168,9 @@ impl Step<'_> {
                 self.create_timeout_message(self.instance.height, self.instance.round)
         {
             self.instance.pacemaker.is_stalled = true;
-            self.send_message(&self.list_members(), message);
+            let mut recipients = self.select_retransmit_recipients();
+            recipients.extend(self.term.own_index);
+            self.send_message(&recipients, message);
         }
     }
 
@@ -314,7 +320,7 @@ impl Step<'_> {
         if self.now >= deadline {
             // Without links to a quorum, only a better connected proposer can make progress.
             let recipients = if self.can_reach_quorum() {
-                self.list_members()
+                self.select_retransmit_recipients()
             } else {
                 self.list_proposers(
                     self.instance.height,
@@ -328,6 +334,42 @@ impl Step<'_> {
             deadline = self.now + self.get_retransmit_delay();
         }
         self.schedule_wakeup(deadline);
+    }
+
+    /// Returns the first proposers from `round` on that are expected to work. Rule A13.
+    pub fn list_backup_collectors(&self, round: u32) -> Vec<MemberIndex> {
+        let mut collectors = Vec::new();
+        for offset in 0..self.committee.get_total_seats() {
+            let member = self.get_proposer(round.wrapping_add(offset));
+            if !collectors.contains(&member)
+                && self.is_reachable(member)
+                && !self.peers.is_suspect(&self.get_key(member), self.instance.height)
+            {
+                collectors.push(member);
+            }
+            if collectors.len() == BACKUP_COLLECTOR_COUNT {
+                break;
+            }
+        }
+        collectors
+    }
+
+    /// Returns all members to the round's proposer. Any other voter gets the proposer, the backup
+    /// collectors and the next few of the other members, which in time covers them all.
+    fn select_retransmit_recipients(&mut self) -> Vec<MemberIndex> {
+        let (mut members, proposer) = (self.list_members(), self.get_proposer(self.instance.round));
+        if self.is_own(proposer) {
+            return members;
+        }
+        let mut recipients = self.list_backup_collectors(self.instance.round);
+        recipients.push(proposer);
+        members.retain(|member| !recipients.contains(member));
+        let start_index =
+            usize::from(self.term.own_index.unwrap_or(0)) + self.peers.rotation_offset;
+        let count = ROTATING_RECIPIENT_COUNT.min(members.len());
+        recipients.extend((0..count).map(|index| members[(start_index + index) % members.len()]));
+        self.peers.rotation_offset = (self.peers.rotation_offset + count) % members.len().max(1);
+        recipients
     }
 
     /// The delay grows with the latency, so that retransmissions cannot outpace a congested network.

@@ -30,6 +30,8 @@ pub(super) struct Peers {
     /// Each member's first Sign vote at the greatest height, not verified.
     pub newest_signs: BTreeMap<PublicKey, SignVote>,
     pub pings: Pings,
+    /// How far the recipients of retransmissions have rotated through the members.
+    pub rotation_offset: usize,
     hinted: BTreeSet<PublicKey>,
     hints_expire_at: Duration,
 }

@@ -36,6 +36,7 @@ impl Step<'_> {
 
     /// Pings once half of the round timeout has passed, and for as long as the answers are missing
     /// or much slower than votes. The latter corrects a round trip that includes a pause.
+    /// While quorums are slow, pings once per latency to measure whether the links are.
     pub fn run_ping_timer(&mut self) {
         let Pings { sent_at, answered_sent_at } = self.peers.pings;
         let timer_start = self.instance.pacemaker.round_timer_started_at;
@@ -44,9 +45,14 @@ impl Step<'_> {
         } else if let Some(start) = timer_start.filter(|start| answered_sent_at <= *start) {
             start + self.get_timeout() / 2
         } else {
-            return;
+            Duration::MAX
         };
         let interval = PING_INTERVAL.max(self.latency.get_estimate());
+        if self.latency.has_slow_quorums() {
+            due_time = due_time.min(sent_at + interval);
+        } else if due_time == Duration::MAX {
+            return;
+        }
         if answered_sent_at < sent_at {
             due_time = due_time.max(sent_at + interval);
         }

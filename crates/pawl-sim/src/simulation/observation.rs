@@ -62,6 +62,17 @@ impl Simulation {
                     checkpoint_hash,
                 );
             }
+            Event::MemberIgnored { member, reason } => {
+                let is_malicious = (0..self.nodes.len()).any(|other| {
+                    !self.nodes[other].is_honest && self.get_public_key(other) == Some(member)
+                });
+                if is_malicious {
+                    self.outcome.coverage.increment("malicious_members_ignored");
+                } else if is_honest && self.config.max_faulty_seats.is_some() {
+                    let description = format!("ignored honest member {member}: {reason}");
+                    self.report_error("FalseBlame", node, description);
+                }
+            }
             Event::Conflict { reason } if is_honest => {
                 self.outcome.coverage.increment("conflicts");
                 self.record_conflict(node, reason);

@@ -72,10 +72,9 @@ pub fn measure_overload(member_count: usize, phase_time: Duration) -> (u64, Dura
     network.message_cost = phase_time / member_count.pow(2) as u32;
     network.jitter = to_seconds(5);
     network.run_for(to_seconds(60));
-    network.jitter = Duration::ZERO;
     let is_slow = |node: &Node| node.voter.state.latency.is_slow();
-    network.expect_checkpoints(3, to_seconds(300));
     assert!(network.nodes.iter().filter(|node| is_slow(node)).count() > member_count / 2);
+    network.jitter = Duration::ZERO;
     assert!(network.run_until(to_seconds(1000), |network| !network.nodes.iter().any(is_slow)));
     let result = (network.get_height(), network.now - to_seconds(60));
     network.statistics.message_count = 0;

@@ -6,6 +6,7 @@ mod fixtures;
 mod latency;
 mod model;
 mod network;
+mod overload;
 mod participation;
 mod performance;
 mod restart;

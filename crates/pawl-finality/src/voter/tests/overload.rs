@@ -1,0 +1,57 @@
+//! The work that 300 members do while rounds stall, counted in messages and pairings.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use pawl_adversary::{FakeScheme, FakeSecretKey};
+use pawl_certificate::{PublicKey, Signature, SignatureScheme};
+
+use super::{agreement::corrupt_third, fixtures::*, network::Network};
+
+const MEMBER_COUNT: usize = 300;
+
+#[derive(Default)]
+struct CountingScheme {
+    pairing_count: AtomicUsize,
+}
+
+impl SignatureScheme for CountingScheme {
+    fn verify_aggregate(&self, keys: &[&PublicKey], message: &[u8], signature: &Signature) -> bool {
+        self.pairing_count.fetch_add(1, Ordering::Relaxed);
+        FakeScheme.verify_aggregate(keys, message, signature)
+    }
+
+    fn aggregate_signatures(&self, signatures: &[Signature]) -> Option<Signature> {
+        FakeScheme.aggregate_signatures(signatures)
+    }
+
+    fn verify_possession(&self, key: &PublicKey, proof: &Signature) -> bool {
+        FakeScheme.verify_possession(key, proof)
+    }
+}
+
+#[test]
+fn stall_with_a_malicious_third_costs_linear_messages_and_pairings() {
+    let scheme = Arc::new(CountingScheme::default());
+    let create_key = |index| Arc::new(FakeSecretKey::from_index(index as u64)) as _;
+    let signers = Signers::with_keys(&[1; MEMBER_COUNT], 100_000, scheme.clone(), create_key);
+    let mut network = Network::new(signers, 1);
+    network.expect_checkpoints(2, to_seconds(10));
+    // One message from each member to all others takes 3 s, longer than the retransmit interval.
+    network.message_cost = to_seconds(3) / MEMBER_COUNT.pow(2) as u32;
+    corrupt_third(&mut network);
+    network.statistics.message_count = 0;
+    scheme.pairing_count.store(0, Ordering::Relaxed);
+
+    let stall_seconds = 10;
+    network.partitioned = (200..MEMBER_COUNT).collect();
+    network.run_for(to_seconds(stall_seconds as u64));
+    let message_rate = network.statistics.message_count / MEMBER_COUNT / stall_seconds;
+    network.partitioned.clear();
+    network.expect_checkpoints(5, to_seconds(15));
+    let pairing_count = scheme.pairing_count.load(Ordering::Relaxed) / MEMBER_COUNT;
+    assert!(message_rate <= 50, "{message_rate} messages per member and second");
+    assert!(pairing_count <= 60, "{pairing_count} pairings per member");
+}
