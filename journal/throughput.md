@@ -11,7 +11,7 @@ figure is one run, and the evidence for a change is its share of a profile, not 
 | An offer remembers how many short ids are resolved | Each pass of the scheduler searched the mempool for every transaction of every open offer: 64% of CPU time. No checkpoint in 69 s. | These searches and all other B-tree searches of the mempool: about 25%. |
 | A client's transaction is sent at once at most once per batch delay | By reading: each submission flushed every link's queue, so peers verified signatures in batches of a few. | Not isolated: that run was starved of CPU. |
 | Hash tables in the mempool | B-tree searches and `memcmp`: about 25%. | About 8%. |
-| Nonces near a gap get more capacity than distant ones | 10 nodes followed the rate for 95 s, then fell to under 2,000 a second and stayed there. | 10 nodes accepted 1,500,000 transfers in 250 s. |
+| Nonces near a gap get more capacity than distant ones | 10 nodes followed the rate for 95 s, then fell to under 2,000 a second and stayed there. | 10 nodes accepted 1,500,000 transfers in 250 s, but see below. |
 
 ## The collapse
 
@@ -19,9 +19,13 @@ It looked like a slow disk or a shortage of CPU. But all mempools held 33,500 tr
 nodes, so most arrive behind a gap. After one stall, distant nonces had filled the half that blocked transactions may use. Only the very next nonce was then
 admitted, one per relay hop, and each retry of the others cost a signature check before it was refused.
 
-The limit now rises from half to three quarters as a nonce nears the gap, so the nearest are always admitted first and the mempool drains. A nonce that is too distant is refused
+The limit now rises from half to three quarters as a nonce nears the gap, so the nearest are always admitted first. A nonce that is too distant is refused
 before its signature is checked. Evicting the most distant nonce was the alternative; it would drop transactions that a node has acknowledged. A larger mempool only postpones the collapse.
-The second run may not have met a stall as long as the first, so the unit test is the firmer evidence.
+
+**That only postpones it too.** In a later run of 10 nodes the load average rose above 300 at second 130, and each node got 0.2 cores. The mempools settled at 72% of their limit, where
+only the next few nonces fit, and about 500 transfers a second were accepted from a backlog of 700,000. Mined transfers still became final. The run was stopped before the load fell, so
+recovery was not observed. The submitter retries in no nonce order and at changing nodes; a sender that resubmits to one node in nonce order is ready as a whole and is not affected.
+The next thing to try is to move distant nonces to the overflow queue on disk, ordered by sender and nonce.
 
 ## The longest run
 
