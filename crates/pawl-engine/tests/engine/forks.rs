@@ -6,6 +6,8 @@ use pawl_engine::*;
 
 use crate::network::*;
 
+const SECOND_LINK: ConnectionId = ConnectionId(999);
+
 fn create_network() -> Network {
     let mut network = Network::new(2);
     network.run_for(8.0);
@@ -112,29 +114,59 @@ fn false_claim_of_a_deep_fork_does_not_hide_the_block_from_other_peers() {
     assert!(network.engines[1].get_dag().get_status(&tip.hash).unwrap().is_some());
 }
 
+/// Announces `block` to node 1 on a second scripted link, and returns the requests that follow.
+fn announce_on_second_link(network: &mut Network, block: &Block) -> Vec<(RequestId, Request)> {
+    let (connection, node_id, address) = (SECOND_LINK, get_node_id(9), get_address(9));
+    let hello = Hello { advertised_address: address, instance_id: 2, ..network.create_hello() };
+    let connected = Input::Connected { connection, node_id, address, is_outbound: false };
+    network.engines[1].handle_input(network.now, connected).unwrap();
+    send_on_second_link(network, vec![Message::Hello(Box::new(hello)), create_announcement(block)])
+}
+
+fn send_on_second_link(network: &mut Network, messages: Vec<Message>) -> Vec<(RequestId, Request)> {
+    let engine = &mut network.engines[1];
+    engine
+        .handle_input(network.now, Input::Received { connection: SECOND_LINK, messages })
+        .unwrap();
+    let mut requests = Vec::new();
+    while let Some(output) = engine.poll_output() {
+        let Output::Send { connection: SECOND_LINK, messages } = output else { continue };
+        for message in messages {
+            if let Message::Request { id, request } = message {
+                requests.push((id, request));
+            }
+        }
+    }
+    requests
+}
+
 #[test]
 fn download_holds_back_only_the_offers_near_its_target() {
-    for (length, is_requested) in [(20, false), (200, true)] {
+    for (length, request_count) in [(20, 0), (200, 1)] {
         let mut network = create_network();
         let live_fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 2);
         network.send_message(1, create_announcement(&live_fork[1]));
         assert_eq!(network.take_requests().len(), 1);
-
         let dead_fork = create_fork(&network, get_genesis_id(&network), length);
-        let (connection, node_id, address) = (ConnectionId(999), get_node_id(9), get_address(9));
-        let hello = Hello { advertised_address: address, instance_id: 2, ..network.create_hello() };
-        let messages =
-            vec![Message::Hello(Box::new(hello)), create_announcement(dead_fork.last().unwrap())];
-        let engine = &mut network.engines[1];
-        let connected = Input::Connected { connection, node_id, address, is_outbound: false };
-        for input in [connected, Input::Received { connection, messages }] {
-            engine.handle_input(network.now, input).unwrap();
-        }
-        let is_request = |message: &Message| matches!(message, Message::Request { .. });
-        let has_request = std::iter::from_fn(|| engine.poll_output()).any(
-            |output| matches!(output, Output::Send { messages, .. } if messages.iter().any(is_request)),
-        );
-        assert_eq!(has_request, is_requested, "length {length}");
+        let requests = announce_on_second_link(&mut network, dead_fork.last().unwrap());
+        assert_eq!(requests.len(), request_count, "length {length}");
+    }
+}
+
+#[test]
+fn bodies_are_requested_from_a_second_peer_only_once_the_first_is_late() {
+    for (seconds, request_count) in [(0.5, 0), (2.0, 1)] {
+        let mut network = create_network();
+        network.partition_index = 1;
+        let fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 5);
+        network.send_message(1, create_announcement(&fork[4]));
+        network.answer_request(1, create_headers(&fork));
+        network.run_for(seconds);
+        assert!(matches!(network.take_requests()[..], [(_, Request::Bodies { .. })]));
+        let [(id, _)] = announce_on_second_link(&mut network, &fork[4]).try_into().unwrap();
+        let response = Message::Response { id, response: create_headers(&fork) };
+        let requests = send_on_second_link(&mut network, vec![response]);
+        assert_eq!(requests.len(), request_count, "after {seconds} s: {requests:?}");
     }
 }
 
