@@ -1,7 +1,8 @@
 # 6,000 transfers a second
 
 Figures are from `pawl testnet run scenarios/throughput.toml` with overrides, on a shared 32-vCPU machine at a load average of 30 to 290. A node needs about 0.4
-cores at this rate, so 50 nodes need 20, and they got 5 to 15. The kernel shared the CPU between sessions, so `nice` did not help. **No run on 50 nodes passed.** Each
+cores at this rate, so 50 nodes need 20, and they got 5 to 15. The kernel shared the CPU between sessions, so `nice` did not help. **No run on 50 nodes passed.** The one that had enough cores
+accepted the full rate for 59 s, and was stopped because it would have filled the disk. Each
 figure is one run, and the evidence for a change is its share of a profile, not a wait.
 
 ## Changes, in order
@@ -23,8 +24,8 @@ The limit now rises from half to three quarters as a nonce nears the gap, so the
 before its signature is checked. Evicting the most distant nonce was the alternative; it would drop transactions that a node has acknowledged. A larger mempool only postpones the collapse.
 
 **That only postpones it too.** In a later run of 10 nodes the load average rose above 300 at second 130, and each node got 0.2 cores. The mempools settled at 72% of their limit, where
-only the next few nonces fit, and about 500 transfers a second were accepted from a backlog of 700,000. Mined transfers still became final. The run was stopped before the load fell, so
-recovery was not observed. The submitter retries in no nonce order and at changing nodes; a sender that resubmits to one node in nonce order is ready as a whole and is not affected.
+only the next few nonces fit, and about 500 transfers a second were accepted from a backlog of 700,000. Mined transfers still became final. The rate had risen to 2,200 when the run was stopped,
+so a full recovery was not observed. The submitter retries in no nonce order and at changing nodes; a sender that resubmits to one node in nonce order is ready as a whole and is not affected.
 The next thing to try is to move distant nonces to the overflow queue on disk, ordered by sender and nonce.
 
 ## The longest run
