@@ -11,6 +11,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use pawl_engine::{EngineConfig, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::{BootstrapAddress, bootstrap::is_dialable};
+
 pub const CONFIG_VERSION: u32 = 1;
 pub const DEFAULT_RPC_ADDRESS: SocketAddr = get_loopback_address(7401);
 const DEFAULT_PEER_ADDRESS: SocketAddr = get_loopback_address(7400);
@@ -48,7 +50,7 @@ pub struct NetworkConfig {
     pub listen_address: SocketAddr,
     /// Where other nodes dial this one. Defaults to the bound `listen_address`.
     pub advertised_address: Option<SocketAddr>,
-    pub bootstrap_addresses: Vec<SocketAddr>,
+    pub bootstrap_addresses: Vec<BootstrapAddress>,
     pub outbound_peer_count: usize,
     pub max_inbound_peer_count: usize,
     #[serde(with = "humantime_serde")]
@@ -175,9 +177,8 @@ impl NodeConfig {
         self.miner.as_ref().map_or(0.0, |miner| miner.hash_rate)
     }
 
-    /// Overwrites the settings of `engine` that this file holds.
+    /// Overwrites the settings of `engine` that this file holds, except the bootstrap addresses.
     pub(crate) fn apply_settings(&self, engine: &mut EngineConfig) {
-        engine.bootstrap_addresses = self.network.bootstrap_addresses.clone();
         engine.outbound_peer_count = self.network.outbound_peer_count;
         engine.max_inbound_peer_count = self.network.max_inbound_peer_count;
         engine.transaction_batch_delay = self.network.transaction_batch_delay;
@@ -211,14 +212,11 @@ impl NodeConfig {
             "network.advertised_address is required when network.listen_address is {}",
             network.listen_address
         );
-        for (field, addresses) in [
-            ("network.advertised_address", network.advertised_address.as_slice()),
-            ("network.bootstrap_addresses", &network.bootstrap_addresses),
-        ] {
-            for address in addresses {
-                let is_dialable = address.port() != 0 && !address.ip().is_unspecified();
-                ensure!(is_dialable, "{field}: {address} needs a specific IP address and port");
-            }
+        if let Some(address) = network.advertised_address {
+            ensure!(
+                is_dialable(&address),
+                "network.advertised_address: {address} needs a specific IP address and port"
+            );
         }
         for (field, count) in [
             ("network.outbound_peer_count", network.outbound_peer_count),

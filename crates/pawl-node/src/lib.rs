@@ -1,5 +1,6 @@
 //! Runs the engine on sockets, disk and timers.
 
+mod bootstrap;
 pub mod config;
 mod event_loop;
 mod hooks;
@@ -10,6 +11,7 @@ mod metrics;
 pub mod signer_files;
 mod startup;
 
+pub use bootstrap::BootstrapAddress;
 pub use config::NodeConfig;
 pub use hooks::{NoHooks, NodeHooks, StartContext};
 pub use json_file::read_json_file;

@@ -18,6 +18,7 @@ use tracing::{error, info, warn};
 
 use crate::{
     NodeConfig, NodeHooks, StartContext,
+    bootstrap::resolve_addresses,
     config::{RpcConfig, SignerConfig},
     event_loop::{EventLoop, Signals},
     logging::{Logger, initialize_logging},
@@ -57,6 +58,7 @@ async fn start_node<H: NodeHooks>(
     let genesis: Genesis = read_json_file(&config.genesis_file).context("genesis_file")?;
     genesis.validate().context("genesis_file")?;
     let chain_id = genesis.compute_chain_id();
+    let bootstrap_addresses = resolve_addresses(&config.network.bootstrap_addresses).await?;
     let (key, signer) =
         config.signer.as_ref().map(|signer| open_signer(signer, chain_id)).transpose()?.unzip();
     let store = Arc::new(SqliteStore::open(&config.data_directory)?);
@@ -76,6 +78,7 @@ async fn start_node<H: NodeHooks>(
     let mut engine_config =
         EngineConfig::new(NodeId(network.get_key()), advertised_address, rand::random());
     config.apply_settings(&mut engine_config);
+    engine_config.bootstrap_addresses = bootstrap_addresses;
     let clock_origin = Instant::now();
     engine_config.unix_time_origin = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     hooks.adjust_config(&mut engine_config);

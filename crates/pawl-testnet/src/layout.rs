@@ -178,7 +178,7 @@ impl Layout {
         config.network.advertised_address = Some(peer_address);
         let bootstrap_indexes = self.select_bootstrap_indexes(node_index).into_iter();
         config.network.bootstrap_addresses =
-            bootstrap_indexes.map(|index| get_addresses(index)[0]).collect();
+            bootstrap_indexes.map(|index| get_addresses(index)[0].into()).collect();
         if let Some(count) = node.outbound_peer_count {
             config.network.outbound_peer_count = count;
         }

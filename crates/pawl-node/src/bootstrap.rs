@@ -1,0 +1,95 @@
+//! The addresses that a node dials first.
+
+use std::{net::SocketAddr, time::Duration};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::{net::lookup_host, task::JoinSet, time::timeout};
+use tracing::warn;
+
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An IP address or host name, and a port.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct BootstrapAddress(String);
+
+pub(crate) fn is_dialable(address: &SocketAddr) -> bool {
+    address.port() != 0 && !address.ip().is_unspecified()
+}
+
+/// Refuses a name without a letter, such as `10.0.1`, which the resolver would read as `10.0.0.1`.
+fn is_host_name(host: &str) -> bool {
+    host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+        && host.bytes().any(|byte| byte.is_ascii_alphabetic())
+}
+
+impl TryFrom<String> for BootstrapAddress {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let is_valid = match text.parse() {
+            Ok(address) => is_dialable(&address),
+            Err(_) => text.split_once(':').is_some_and(|(host, port)| {
+                is_host_name(host) && port.parse::<u16>().is_ok_and(|port| port != 0)
+            }),
+        };
+        if !is_valid {
+            return Err(format!("{text:?} is not HOST:PORT with a specific host and port"));
+        }
+        Ok(Self(text))
+    }
+}
+
+impl From<SocketAddr> for BootstrapAddress {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string())
+    }
+}
+
+/// Resolves `addresses` concurrently. Logs each failure, and fails only if all of them do.
+pub(crate) async fn resolve_addresses(addresses: &[BootstrapAddress]) -> Result<Vec<SocketAddr>> {
+    let lookups = JoinSet::from_iter(addresses.iter().cloned().map(|address| async move {
+        let lookup =
+            async { anyhow::Ok(timeout(RESOLUTION_TIMEOUT, lookup_host(&address.0)).await??) };
+        lookup.await.map(Vec::from_iter).unwrap_or_else(|error| {
+            warn!(address = address.0, %error, "cannot resolve a bootstrap address");
+            Vec::new()
+        })
+    }));
+    let resolved =
+        Vec::from_iter(lookups.join_all().await.into_iter().flatten().filter(is_dialable));
+    ensure!(
+        addresses.is_empty() || !resolved.is_empty(),
+        "network.bootstrap_addresses: no host name resolves to an IP address"
+    );
+    Ok(resolved)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn resolve_texts(texts: &[&str]) -> Result<Vec<SocketAddr>> {
+        let addresses = texts.iter().map(|text| text.to_string().try_into().unwrap());
+        resolve_addresses(&Vec::from_iter(addresses)).await
+    }
+
+    #[tokio::test]
+    async fn host_name_resolves() {
+        let resolved = resolve_texts(&["localhost:7400", "[::1]:7402"]).await.unwrap();
+        for expected in ["127.0.0.1:7400", "[::1]:7402"] {
+            assert!(resolved.contains(&expected.parse().unwrap()), "{resolved:?}");
+        }
+    }
+
+    /// The resolver refuses an empty label without sending a query.
+    #[tokio::test]
+    async fn failure_is_fatal_only_if_no_address_remains() {
+        let resolved = resolve_texts(&["a..invalid:7400", "127.0.0.1:7402"]).await.unwrap();
+        assert_eq!(resolved, ["127.0.0.1:7402".parse().unwrap()]);
+        let error = resolve_texts(&["a..invalid:7400"]).await.unwrap_err();
+        assert!(error.to_string().contains("network.bootstrap_addresses"));
+        assert_eq!(resolve_texts(&[]).await.unwrap(), []);
+    }
+}
