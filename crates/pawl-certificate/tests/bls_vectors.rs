@@ -1,9 +1,12 @@
 //! The ciphersuite's public test vectors, through [`Bls`]. `PAWL_VECTORS` names the directory that
 //! holds `bls/`, the cases of ethereum/bls12-381-tests.
+//!
+//! `pawl-signer` runs `sign`. No wrapper can express the other two suites: `aggregate_verify` sums
+//! signatures on distinct messages, which the protocol never does, and `hash_to_G2` has another tag.
 
 use std::{fs, path::Path};
 
-use pawl_certificate::{Bls, PublicKey, Signature, SignatureScheme};
+use pawl_certificate::{Bls, PublicKey, Signature, SignatureScheme, SignedMessage};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -61,20 +64,18 @@ fn aggregation_matches() {
     });
 }
 
-/// Verifying a batch one by one is the definition of its result.
 #[test]
 #[ignore = "needs PAWL_VECTORS"]
 fn batches_match() {
     check_suite("batch_verify", |input| {
         let keys: Vec<PublicKey> = parse_field(&input["pubkeys"]).unwrap();
-        let verify_entry = |index: usize| {
-            verify_case(
-                &keys[index..=index],
-                &input["messages"][index],
-                &input["signatures"][index],
-            )
-        };
-        (0..keys.len()).all(verify_entry).into()
+        let signatures: Vec<Signature> = parse_field(&input["signatures"]).unwrap();
+        let batch = Vec::from_iter((0..keys.len()).map(|index| SignedMessage {
+            keys: vec![&keys[index]],
+            message: parse_field(&input["messages"][index]).unwrap(),
+            signature: &signatures[index],
+        }));
+        Bls::default().verify_batch(&batch).into()
     });
 }
 

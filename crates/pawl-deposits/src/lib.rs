@@ -2,6 +2,7 @@
 
 mod database;
 mod postgres;
+mod postgres_connection;
 mod service;
 mod sqlite;
 mod watch_list;

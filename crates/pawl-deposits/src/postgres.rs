@@ -1,15 +1,16 @@
 //! Credits in a PostgreSQL database.
 
-use std::{collections::HashSet, time::Duration};
+use std::collections::HashSet;
 
 use anyhow::Result;
 use pawl_api::Deposit;
 use pawl_client::StreamCursor;
-use postgres::{Client, Config, NoTls};
+use postgres::Client;
 
-use crate::database::{Database, SCHEMA_VERSION, SELECT_CURSOR, decode_cursor};
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::{
+    database::{Database, SCHEMA_VERSION, SELECT_CURSOR, decode_cursor},
+    postgres_connection::connect_client,
+};
 
 /// The timeout releases the lock of an instance that is suspended or cut off within a transaction.
 const SESSION_SETTINGS: &str = "
@@ -61,11 +62,7 @@ pub(crate) struct PostgresDatabase(Client);
 
 impl PostgresDatabase {
     pub fn connect(url: &str) -> Result<Self> {
-        let mut config: Config = url.parse()?;
-        if config.get_connect_timeout().is_none() {
-            config.connect_timeout(CONNECT_TIMEOUT);
-        }
-        let mut client = config.connect(NoTls)?;
+        let mut client = connect_client(url)?;
         client.batch_execute(SESSION_SETTINGS)?;
         Ok(Self(client))
     }

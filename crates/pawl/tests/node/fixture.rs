@@ -64,7 +64,11 @@ impl Fixture {
                 address: AccountKey::derive_test_key(0).get_address(),
                 balance: Amount(1 << 40),
             }],
-            stakes: vec![GenesisStake { owner, amount: Amount(1_000_000), registration }],
+            stakes: vec![GenesisStake {
+                owner,
+                amount: Amount(pawl_testnet::layout::DEFAULT_STAKE),
+                registration,
+            }],
         };
         fixture.write_file("genesis.json", &serde_json::to_string(&genesis).unwrap());
         fixture.write_file("password.txt", "password\n");
