@@ -158,6 +158,9 @@ impl Genesis {
             let reason = format!("expected 1 to {MAX_NAME_BYTES} bytes without control characters");
             return Err(GenesisError::new("name", reason));
         }
+        if self.name.trim() != self.name {
+            return Err(GenesisError::new("name", "expected no leading or trailing whitespace"));
+        }
         self.parameters.validate()?;
         if self.stakes.is_empty() {
             return Err(GenesisError::new(

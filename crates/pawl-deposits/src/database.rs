@@ -35,6 +35,15 @@ pub fn open_database(location: &str) -> Result<Box<dyn Database>> {
             Box::new(PostgresDatabase::connect(location).context("cannot connect to PostgreSQL")?)
         }
         Some((scheme, _)) => anyhow::bail!("database URL scheme is {scheme:?}, expected postgres"),
+        // A SQLite file of that name would collect credits that the exchange never reads.
+        None if location.contains('=')
+            || location.starts_with("postgres:")
+            || location.starts_with("postgresql:") =>
+        {
+            anyhow::bail!(
+                "database resembles PostgreSQL settings, expected postgres://USER@HOST/DATABASE or a file path without \"=\""
+            )
+        }
         None => Box::new(
             SqliteDatabase::open(location).with_context(|| format!("cannot open {location}"))?,
         ),

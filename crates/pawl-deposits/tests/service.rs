@@ -172,6 +172,14 @@ fn another_chain_or_fork_is_refused(database: TestDatabase) {
 }
 
 #[test]
+fn postgres_settings_do_not_name_a_sqlite_file() {
+    for location in ["host=/absent dbname=exchange", "postgres:/absent/exchange"] {
+        let error = open_database(location).err().unwrap();
+        assert!(error.to_string().contains("postgres://"), "{error}");
+    }
+}
+
+#[test]
 fn an_address_list_is_read_as_editors_save_it() {
     let (file, [first, second]) =
         (NamedTempFile::new().unwrap(), [0xab, 2].map(|byte| Address([byte; 32])));

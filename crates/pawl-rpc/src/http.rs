@@ -24,6 +24,7 @@ use tower::Service;
 
 use crate::{
     engine_handle::EngineHandle, methods::create_methods, page, send_batch::SendBatchService,
+    unsubscribe::UnsubscribeService,
 };
 
 /// Unsent messages, and running calls, per WebSocket connection.
@@ -49,7 +50,8 @@ pub(crate) async fn accept_connections(
         .set_message_buffer_capacity(MAX_BUFFERED_MESSAGES)
         .enable_ws_ping(ping)
         .build();
-    let middleware = RpcServiceBuilder::new().layer_fn(SendBatchService);
+    let middleware =
+        RpcServiceBuilder::new().layer_fn(UnsubscribeService).layer_fn(SendBatchService);
     let builder =
         Server::builder().set_config(config).set_rpc_middleware(middleware).to_service_builder();
     let methods = create_methods(handle.clone());

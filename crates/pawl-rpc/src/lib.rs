@@ -24,5 +24,6 @@ mod openrpc;
 mod page;
 mod send_batch;
 mod server;
+mod unsubscribe;
 
 pub use server::{RpcConfig, RpcServer};

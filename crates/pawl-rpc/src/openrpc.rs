@@ -39,7 +39,7 @@ pub(crate) fn describe_subscription<M: Subscription>(
     methods.push(json!({
         "name": M::UNSUBSCRIBE_NAME,
         "description": "Ends a subscription of this connection, and returns whether it existed.",
-        "paramStructure": "by-position",
+        "paramStructure": "either",
         "params": [identifier],
         "result": { "name": "result", "schema": { "type": "boolean" } },
     }));

@@ -1,7 +1,8 @@
 //! Runs the nodes of a test network, each as a `pawl node` process.
 
 use std::{
-    net::UdpSocket,
+    io::ErrorKind,
+    net::{TcpListener, UdpSocket},
     path::Path,
     process::Command,
     time::{Duration, Instant},
@@ -21,6 +22,18 @@ fn is_on_this_machine(node: &ManifestNode) -> bool {
     UdpSocket::bind((node.peer_address.ip(), 0)).is_ok()
 }
 
+/// Otherwise another network's node would answer the readiness check in place of `node`.
+fn check_rpc_address(node: &ManifestNode) -> Result<()> {
+    let address = node.rpc_url.trim_start_matches("http://");
+    ensure!(
+        !TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse),
+        "{} failed to start: {address} is in use; stop the network that runs there, or choose \
+         another --base-port",
+        node.name
+    );
+    Ok(())
+}
+
 /// Runs the nodes of host `host_index`, or else those whose address belongs to this machine, until
 /// SIGINT or SIGTERM. Fails if a node fails while it starts; one that ends later is only reported.
 pub async fn run_network(directory: &Path, host_index: Option<usize>) -> Result<()> {
@@ -31,6 +44,7 @@ pub async fn run_network(directory: &Path, host_index: Option<usize>) -> Result<
     };
     let nodes: Vec<_> = manifest.nodes.iter().filter(is_local).collect();
     ensure!(!nodes.is_empty(), "the manifest has no node for this host; check --host-index");
+    nodes.iter().try_for_each(|node| check_rpc_address(node))?;
     let mut running = Vec::new();
     let result = tokio::select! {
         biased;

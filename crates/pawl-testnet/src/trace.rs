@@ -74,6 +74,7 @@ fn parse_trace(text: &str, account_count: u64) -> Result<Vec<Transfer>> {
         );
         trace.push(transfer);
     }
+    ensure!(!trace.is_empty(), "it holds no transfer");
     Ok(trace)
 }
 
@@ -148,6 +149,7 @@ mod tests {
         let get_error = |text: String| format!("{:#}", parse_trace(&text, 10).unwrap_err());
         let unsorted = get_error(format!("{}\r\n\r\n{}", format_line(9, 0), format_line(8, 0)));
         assert_eq!(unsorted, "line 3: at_ms 8 is before 9");
+        assert_eq!(get_error("\n".into()), "it holds no transfer");
         assert!(get_error(format_line(0, 10)).contains("sender_index 10"));
         assert!(get_error(format_line(0, 0).replace('5', "-5")).contains("line 1: amount"));
     }

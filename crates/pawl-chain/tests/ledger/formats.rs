@@ -117,9 +117,10 @@ fn corrupted_transactions_are_refused_or_decode_canonically() {
 #[test]
 fn genesis_errors_name_the_field() {
     type Corruption = fn(&mut Genesis);
-    let cases: [(&str, Corruption); 12] = [
+    let cases: [(&str, Corruption); 13] = [
         ("version", |genesis| genesis.version = 2),
         ("name", |genesis| genesis.name = "a\nb".into()),
+        ("name", |genesis| genesis.name = "a ".into()),
         ("parameters.difficulty", |genesis| genesis.parameters.difficulty = 0),
         ("parameters.cohort_count", |genesis| genesis.parameters.cohort_count = 7),
         ("parameters.term_length", |genesis| genesis.parameters.term_length = 1),

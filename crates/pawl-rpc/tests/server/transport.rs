@@ -152,6 +152,21 @@ async fn requests_batches_and_subscriptions_beyond_their_limits_are_refused() {
 }
 
 #[tokio::test]
+async fn unsubscribe_takes_its_parameter_by_name() {
+    let node = TestNode::start().await;
+    let client = WsClientBuilder::new().build(format!("ws://{}", node.address)).await.unwrap();
+    for name in ["pawl_subscribeDeposits", "pawl_subscribeCertificates"] {
+        let id: u64 = client.request(name, rpc_params![]).await.unwrap();
+        for expected in [true, false] {
+            let mut parameters = ObjectParams::new();
+            parameters.insert("subscription", id).unwrap();
+            let result = client.request(&name.replace("_sub", "_unsub"), parameters).await;
+            assert_eq!(result.ok(), Some(expected));
+        }
+    }
+}
+
+#[tokio::test]
 async fn idle_connections_at_the_limit_lock_nobody_out() {
     let node = TestNode::start_without_peer("test", Box::new(MemoryStore::default()), 2).await;
     let mut oldest = TcpStream::connect(node.address).await.unwrap();

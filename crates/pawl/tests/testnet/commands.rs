@@ -47,6 +47,17 @@ fn up_leaves_no_process_when_it_is_interrupted_or_killed() {
 }
 
 #[test]
+fn up_refuses_a_network_that_already_runs() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let _network = start_network(directory.path());
+    let log_path = directory.path().join("second.log");
+    let command = create_command(directory.path(), "testnet up network");
+    let mut second = Process::spawn(command, &log_path).unwrap();
+    wait_until("the second launcher has ended", || second.get_exit_status().unwrap().is_some());
+    assert!(fs::read_to_string(&log_path).unwrap().contains("is in use"));
+}
+
+#[test]
 fn load_fails_over_and_continues_from_current_nonces() {
     let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
     let directory = directory.path();
