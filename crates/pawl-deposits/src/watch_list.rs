@@ -2,8 +2,8 @@
 
 use std::{
     collections::HashSet,
-    fs::{self, File},
-    io::{BufRead, BufReader},
+    fs,
+    io::BufRead,
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -17,13 +17,22 @@ pub struct WatchList {
     path: PathBuf,
     /// The modification time and length of the file when it was last read.
     file_version: Option<(SystemTime, u64)>,
+    /// The complete lines of that version, so that an append costs a comparison and not a parse.
+    parsed_bytes: Vec<u8>,
+    parsed_line_count: usize,
     addresses: HashSet<Address>,
 }
 
 impl WatchList {
     /// Reads one address per line. Empty lines, `#` comments and a header `address` are skipped.
     pub fn open(path: &Path) -> Result<Self> {
-        let mut list = Self { path: path.into(), file_version: None, addresses: HashSet::new() };
+        let mut list = Self {
+            path: path.into(),
+            file_version: None,
+            parsed_bytes: Vec::new(),
+            parsed_line_count: 0,
+            addresses: HashSet::new(),
+        };
         list.reload_addresses()?;
         ensure!(!list.addresses.is_empty(), "{} holds no address", path.display());
         Ok(list)
@@ -41,7 +50,13 @@ impl WatchList {
         if file_version == self.file_version {
             return Ok(());
         }
-        for (line_number, line) in (1..).zip(BufReader::new(File::open(&self.path)?).lines()) {
+        let mut bytes = fs::read(&self.path)?;
+        let (new_bytes, mut line_number) = match bytes.strip_prefix(self.parsed_bytes.as_slice()) {
+            Some(appended_bytes) => (appended_bytes, self.parsed_line_count),
+            None => (bytes.as_slice(), 0),
+        };
+        for line in new_bytes.lines() {
+            line_number += 1;
             let line = line.with_context(|| format!("line {line_number}"))?;
             // Otherwise a comment could hide the addresses after it.
             ensure!(
@@ -60,6 +75,12 @@ impl WatchList {
                 self.addresses.insert(address);
             }
         }
+        // An unterminated line may still grow.
+        let complete_length =
+            bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
+        self.parsed_line_count = line_number - usize::from(complete_length < bytes.len());
+        bytes.truncate(complete_length);
+        self.parsed_bytes = bytes;
         self.file_version = file_version;
         Ok(())
     }

@@ -180,6 +180,24 @@ fn postgres_settings_do_not_name_a_sqlite_file() {
 }
 
 #[test]
+fn a_reload_reads_appended_extended_and_rewritten_lines() {
+    let (file, [a, b, c, d]) =
+        (NamedTempFile::new().unwrap(), [1, 2, 3, 4].map(|byte| Address([byte; 32])));
+    fs::write(&file, format!("{a}\n{b}")).unwrap();
+    let mut list = WatchList::open(file.path()).unwrap();
+    let mut reload_list = |text: String| {
+        fs::write(&file, text).unwrap();
+        list.reload_addresses()
+            .map(|()| list.count_addresses())
+            .map_err(|error| format!("{error:#}"))
+    };
+    assert!(reload_list(format!("{a}\n{b}{c}\n")).unwrap_err().contains("line 2"));
+    assert_eq!(reload_list(format!("{a}\n{b}\n{c}\n")), Ok(3));
+    assert!(reload_list(format!("{a}\n{b}\n{c}\nx\n")).unwrap_err().contains("line 4"));
+    assert_eq!(reload_list(format!("{d}\n{b}\n{c}\n\n")), Ok(4));
+}
+
+#[test]
 fn an_address_list_is_read_as_editors_save_it() {
     let (file, [first, second]) =
         (NamedTempFile::new().unwrap(), [0xab, 2].map(|byte| Address([byte; 32])));

@@ -1,0 +1,49 @@
+# Audit: a new user's day, the interfaces and the packages
+
+The auditor wrote none of the product. The guides were followed as written, on a 32-core machine with a load average of 50 to 250.
+Source was read only for the three known gaps (findings 7 to 9) before the guides were run.
+
+## What worked as documented
+
+| Check | Result |
+|---|---|
+| `pawl demo` pinned to 2 cores | 41 s, exit 0. After Ctrl-C: exit 1, no node left. |
+| Prompts in tmux | No echo; differing, empty and wrong passwords are named; Ctrl-C restores the terminal. |
+| Moving a signer | `active` again with its seats, 2 to 3 s after the restart. |
+| `systemd-analyze verify` | Clean once `ExecStart` exists. Exposure 3.8. The unit was not started. |
+| Every method of the interface, with Python's `jsonrpcclient` over HTTP and `websockets` | Names and types match. `params` may be absent, null, `{}` or `[]`; optional ones absent or null. Errors name the parameter. |
+| `pawl verify` on a live proof | 0; 1 for each of 8 changes to the amount, path, signers, signature, hash and height; 2 for a missing or malformed file. |
+| Nodes started singly, killed, `data_directory` deleted (a relay, a signer, all five with one deleted) | The same 100 deposits; new checkpoints after 1.5, 4.2 and 1.3 s. |
+| Half of the seats killed | `paused` with a reason; `/ready` and `/healthy` stay 200; finality 1.4 s after the restart. `promtool check metrics` passes. |
+| 267 variants of config, genesis, scenario, proof, committee, trace, address and balance files | No crash. Silent differences: findings 5, 6 and 14. |
+
+## Fixed
+
+| | Finding | Fix and test |
+|---|---|---|
+| 1 | The signer guide locked 10^6 units, against 4 × 10^9 on a test network: a seat once in 80 terms, so its loop seemed to hang. Its test used a genesis stake of 10^6. | 10^9. The test's genesis now has the test network's stake. |
+| 2 | `testnet up` on occupied ports printed "ready", because the other network answered, and then ran with no node. | It checks the RPC ports first. `up_refuses_a_network_that_already_runs` |
+| 3 | `--database "host=... dbname=..."` created a SQLite file of that name and credited into it. | Refused. `postgres_settings_do_not_name_a_sqlite_file` |
+| 4 | Unsubscribing by name, as every other method is called, answered `false` and left the subscription running. | Both forms work. `unsubscribe_takes_its_parameter_by_name` |
+| 5 | An empty trace succeeded with no transfer. | Refused. `invalid_line_is_named` |
+| 6 | A space around the genesis `name` gave another chain id. | Refused, in the ledger's format tests. |
+| 7 | No host names as bootstrap addresses. | Resolved at start-up, so the engine stays free of IO. Unit tests in `bootstrap.rs`. |
+| 8 | No TLS to PostgreSQL. | Verified TLS, by default for any remote host. libpq's `prefer` and unverified `require` were rejected: whoever can intercept the connection can write credits. Tested against a server, with an unknown authority and a wrong name. |
+| 9 | The `sign` vectors were not run, and `batch_verify` bypassed `verify_batch`. | Both run through the wrappers. |
+| 10 | Packages had no README or license, and nothing checked them. | `.ci/package` |
+| 11 | The slowest repeated operation: each change to a list of a million addresses stopped crediting for a whole parse. | Only appended lines are parsed, at the cost of keeping the file's 67 MB in memory. `a_reload_reads_appended_extended_and_rewritten_lines` |
+| 12 | The guides lacked a PostgreSQL URL, a `genesis new` example, `genesis check`, where to find a bootstrap address, and what an empty page proves. | Added. |
+
+## Open
+
+| | Finding |
+|---|---|
+| 13 | `aggregate_verify` and `hash_to_G2` are not run: no wrapper sums signatures on distinct messages or hashes with the suite's tag. |
+| 14 | A genesis `name` in another Unicode normalization has another chain id. Operators compare the id. |
+| 15 | A package does not carry the workspace's `overflow-checks`; `CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true` restores them. |
+| 16 | `cargo install --git URL` needs the package name `pawl`, because the benchmark and the fuzz targets are binaries too. |
+| 17 | Host names are not resolved again while a node runs. PostgreSQL client certificates are not supported. |
+| 18 | Balance files with semicolons or tabs, and address lists with a second column, are refused with the cause. Guessing could misread money. |
+| 19 | `testnet load` on a stopped network is silent until its 20 s timeout. |
+| 20 | A signer index of 1,024 or more is reported as "outside the 1024 members", whatever the committee's size. |
+| 21 | Not checked here: the web page, `report.html`, the TypeScript verifier, slow subscribers and the per-peer limits, which have their own tests; `testnet run` beyond the demo; `simulate`; `--hosts`. |
