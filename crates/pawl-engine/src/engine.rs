@@ -317,6 +317,7 @@ impl Engine {
         if let Some(signing) = &mut self.signing {
             self.state.dag.save_clock()?;
             signing.resume_stake(now, &self.state)?;
+            signing.submit_evidence(now, &self.state);
         }
         let signing = self.signing.as_ref();
         let wanted =

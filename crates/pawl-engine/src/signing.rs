@@ -1,8 +1,12 @@
 //! Connects the voter to the chain and the links.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use pawl_certificate::{Certificate, PublicKey, hash_value};
+use pawl_certificate::{Certificate, DoubleSignEvidence, PublicKey, hash_value};
 use pawl_chain::{AccountKey, Action, Transaction, ledger::StateView};
 use pawl_finality::{
     certificate_chain::Outcome,
@@ -18,6 +22,9 @@ use crate::{
 
 /// Time between attempts to end a suspension.
 const RESUME_INTERVAL: Duration = Duration::from_secs(5);
+/// Evidence is submitted after this long times the index of the member that it names. It costs every
+/// node two pairings, which would otherwise come in one burst during the attack. Rule A15.
+const EVIDENCE_DELAY_PER_INDEX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Signing {
     pub voter: Voter,
@@ -26,11 +33,19 @@ pub(crate) struct Signing {
     /// Transactions that this signer has created, for the node to submit.
     pub transactions: Vec<Transaction>,
     resume_at: Duration,
+    /// At most one entry per member, with the time at which it is submitted.
+    pending_evidence: BTreeMap<PublicKey, (Duration, Box<DoubleSignEvidence>)>,
 }
 
 impl Signing {
     pub fn new(voter: Voter) -> Self {
-        Self { voter, is_stale: true, transactions: Vec::new(), resume_at: Duration::ZERO }
+        Self {
+            voter,
+            is_stale: true,
+            transactions: Vec::new(),
+            resume_at: Duration::ZERO,
+            pending_evidence: BTreeMap::new(),
+        }
     }
 
     /// Returns the keys that the voter needs links to: the members, while it is one or is starting.
@@ -153,13 +168,24 @@ impl Signing {
                 context.peers.emit(Event::MemberIgnored { member, reason });
             }
             VoterOutput::DoubleSigned(evidence) => {
-                self.queue_transaction(context.state, Action::SubmitEvidence(evidence));
+                let (key, mut committees) = (evidence.public_key, context.state.iter_committees());
+                let index = committees.find_map(|committee| committee.find_member(&key));
+                let due_at = context.now + EVIDENCE_DELAY_PER_INDEX * index.map_or(0, u32::from);
+                self.pending_evidence.entry(key).or_insert((due_at, evidence));
             }
             VoterOutput::Signed { kind, height, round, checkpoint_hash } => {
                 context.peers.emit(Event::Signed { kind, height, round, checkpoint_hash });
             }
         }
         Ok(())
+    }
+
+    /// Queues the evidence that is due.
+    pub fn submit_evidence(&mut self, now: Duration, state: &ChainState) {
+        let due = self.pending_evidence.extract_if(.., |_, (due_at, _)| *due_at <= now);
+        for (_, (_, evidence)) in Vec::from_iter(due) {
+            self.queue_transaction(state, Action::SubmitEvidence(evidence));
+        }
     }
 
     /// Queues `resume_stake` if this signer is suspended and able to sign again.

@@ -6,6 +6,9 @@ use std::time::Duration;
 const INITIAL_LATENCY: Duration = Duration::from_millis(150);
 /// Above this latency, the saved network delay outweighs the cost of sending votes to all.
 const SLOW_NETWORK_LATENCY: Duration = Duration::from_secs(1);
+/// The estimate is at most this many round trips of a ping, or `MIN_LATENCY_LIMIT` if that is longer.
+const MAX_ROUND_TRIPS_PER_QUORUM: u32 = 4;
+const MIN_LATENCY_LIMIT: Duration = Duration::from_millis(600);
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers a guard sync, execution and the isolation of invalid shares.
@@ -50,12 +53,15 @@ impl LatencyEstimate {
     }
 
     /// Returns the median, or the ping time if that is longer: it shows a new delay before votes do.
+    /// The median counts only as far as the links explain it. The rest is due to faulty collectors or
+    /// a past overload, and would lengthen the timeout of every faulty proposer.
     pub fn get_estimate(&self) -> Duration {
-        self.get_median().max(self.ping_time)
+        let limit = MIN_LATENCY_LIMIT.max(MAX_ROUND_TRIPS_PER_QUORUM * self.round_trip);
+        self.get_median().min(limit).max(self.ping_time)
     }
 
     pub fn has_slow_quorums(&self) -> bool {
-        self.get_estimate() > SLOW_NETWORK_LATENCY
+        self.get_median().max(self.ping_time) > SLOW_NETWORK_LATENCY
     }
 
     /// Returns whether the links are slow. Slow quorums alone may be due to a busy collector or a few
