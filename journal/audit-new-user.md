@@ -10,6 +10,7 @@ Source was read only for the three known gaps (findings 7 to 9) before the guide
 | `pawl demo` pinned to 2 cores | 41 s, exit 0. After Ctrl-C: exit 1, no node left. |
 | Prompts in tmux | No echo; differing, empty and wrong passwords are named; Ctrl-C restores the terminal. |
 | Moving a signer | `active` again with its seats, 2 to 3 s after the restart. |
+| Crediting into PostgreSQL over TLS, with the first node killed and then the database session terminated | Exit 1 and a restart, as documented. 2,400 of 2,400 transfers, none twice. A promotion of a standby was not tried. |
 | `systemd-analyze verify` | Clean once `ExecStart` exists. Exposure 3.8. The unit was not started. |
 | Every method of the interface, with Python's `jsonrpcclient` over HTTP and `websockets` | Names and types match. `params` may be absent, null, `{}` or `[]`; optional ones absent or null. Errors name the parameter. |
 | `pawl verify` on a live proof | 0; 1 for each of 8 changes to the amount, path, signers, signature, hash and height; 2 for a missing or malformed file. |
@@ -30,8 +31,8 @@ Source was read only for the three known gaps (findings 7 to 9) before the guide
 | 7 | No host names as bootstrap addresses. | Resolved at start-up, so the engine stays free of IO. Unit tests in `bootstrap.rs`. |
 | 8 | No TLS to PostgreSQL. | Verified TLS, by default for any remote host. libpq's `prefer` and unverified `require` were rejected: whoever can intercept the connection can write credits. Tested against a server, with an unknown authority and a wrong name. |
 | 9 | The `sign` vectors were not run, and `batch_verify` bypassed `verify_batch`. | Both run through the wrappers. |
-| 10 | Packages had no README or license, and nothing checked them. | `.ci/package` |
-| 11 | The slowest repeated operation: each change to a list of a million addresses stopped crediting for a whole parse. | Only appended lines are parsed, at the cost of keeping the file's 67 MB in memory. `a_reload_reads_appended_extended_and_rewritten_lines` |
+| 10 | Packages had no README or license, and nothing checked them. | `.ci/package`. Both installations run the demo. It took 25 CPU-minutes, and 7 minutes at a load average of 100 to 450; it was not timed on an idle machine. |
+| 11 | The slowest repeated operation: each change to a list of a million addresses stopped crediting for a whole parse. | Only appended lines are parsed: 100 to 120 ms of CPU instead of 820 to 880 ms (5 s windows with one append each), and 146 MiB instead of 82. `a_reload_reads_appended_extended_and_rewritten_lines` |
 | 12 | The guides lacked a PostgreSQL URL, a `genesis new` example, `genesis check`, where to find a bootstrap address, and what an empty page proves. | Added. |
 
 ## Open
