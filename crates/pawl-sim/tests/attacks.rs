@@ -215,3 +215,18 @@ fn finality_continues_under_each_behavior_of_99_seats_within_its_interval() {
         assert!(wait < 15.0, "{name} delayed a deposit by {wait} s");
     });
 }
+
+#[test]
+fn member_that_sends_bad_shares_is_ignored_and_causes_no_redial() {
+    let behaviors = vec![Behavior::BadShares];
+    let role = Role::MaliciousSigner(SignerConfig { start: Duration::ZERO, end: None, behaviors });
+    let mut config = Config::with_equal_signers(1, Duration::from_secs(3));
+    config.nodes = vec![NodeConfig::create_signer(67, 0.6); 3];
+    config.nodes.extend(vec![NodeConfig { role, ..NodeConfig::create_signer(33, 0.0) }; 3]);
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(30));
+    let outcome = simulation.finish();
+    assert_no_failure(&outcome, "bad shares");
+    assert!(outcome.coverage.get_count("malicious_members_ignored") >= 3);
+    assert_eq!(outcome.coverage.get_count("malicious_peers_disconnected"), 0);
+}

@@ -9,6 +9,7 @@ use pawl_adversary::{FakeScheme, FakeSecretKey};
 use pawl_certificate::{PublicKey, Signature, SignatureScheme};
 
 use super::{agreement::corrupt_third, fixtures::*, network::Network};
+use crate::voter::latency::LatencyEstimate;
 
 const MEMBER_COUNT: usize = 300;
 
@@ -54,4 +55,14 @@ fn stall_with_a_malicious_third_costs_linear_messages_and_pairings() {
     let pairing_count = scheme.pairing_count.load(Ordering::Relaxed) / MEMBER_COUNT;
     assert!(message_rate <= 50, "{message_rate} messages per member and second");
     assert!(pairing_count <= 60, "{pairing_count} pairings per member");
+}
+
+#[test]
+fn slow_quorums_count_only_as_far_as_the_links_are_slow() {
+    let mut latency = LatencyEstimate::default();
+    (0..5).for_each(|_| latency.add_sample(to_seconds(5)));
+    latency.set_ping_time(to_millis(20));
+    assert_eq!((latency.is_slow(), latency.compute_timeout(0)), (false, to_seconds(2)));
+    latency.set_ping_time(to_seconds(2));
+    assert_eq!((latency.is_slow(), latency.compute_timeout(0)), (true, to_millis(15_200)));
 }
