@@ -120,7 +120,7 @@ pub struct LedgerLimits {
 
 impl Default for LedgerLimits {
     fn default() -> Self {
-        Self { mempool_bytes: 32 << 20, latest_buffer_rows: 40_000, final_buffer_rows: 1024 }
+        Self { mempool_bytes: 256 << 20, latest_buffer_rows: 40_000, final_buffer_rows: 1024 }
     }
 }
 
