@@ -6,6 +6,7 @@ use pawl_adversary::{
     Activity, Behavior, ForkPoint, MinerConfig, PrivateForkConfig, Release, ReleaseTrigger,
     SignerConfig, Strategy,
 };
+use pawl_chain::ledger::StateView;
 use pawl_history::Percentiles;
 use pawl_sim::{Action, Attack, Config, NodeConfig, Outcome, Partition, Role, Simulation};
 use rayon::prelude::*;
@@ -229,4 +230,23 @@ fn member_that_sends_bad_shares_is_ignored_and_causes_no_redial() {
     assert_no_failure(&outcome, "bad shares");
     assert!(outcome.coverage.get_count("malicious_members_ignored") >= 3);
     assert_eq!(outcome.coverage.get_count("malicious_peers_disconnected"), 0);
+}
+
+#[test]
+fn member_that_signs_two_checkpoints_forfeits_its_stake() {
+    let behaviors = vec![Behavior::EquivocatingVoter];
+    let role = Role::MaliciousSigner(SignerConfig { start: Duration::ZERO, end: None, behaviors });
+    let mut config = Config::with_equal_signers(1, Duration::from_secs(3));
+    config.nodes = vec![NodeConfig::create_signer(90, 0.6); 3];
+    config.nodes.push(NodeConfig { role, ..NodeConfig::create_signer(30, 0.0) });
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(1));
+    let key = simulation.get_public_key(3).unwrap();
+    let get_stake = |simulation: &mut Simulation| {
+        simulation.get_engine(0).unwrap().get_ledger().get_stake(&key, StateView::Final).unwrap()
+    };
+    assert!(!get_stake(&mut simulation).unwrap().is_forfeited);
+    simulation.run_for(Duration::from_secs(30));
+    assert!(get_stake(&mut simulation).unwrap().is_forfeited);
+    assert_no_failure(&simulation.finish(), "double sign");
 }

@@ -51,9 +51,10 @@ pub enum VoterOutput {
     MemberAhead { member: PublicKey, height: u64 },
     /// The node fetches this block and its past, from `source` first. Repeated while it is needed.
     FetchBlock { hash: Hash, source: Option<PublicKey> },
-    /// `member` sent something that no honest signer sends. The node disconnects it.
+    /// `member` sent something that no honest signer sends. The voter ignores it.
     Misbehavior { member: PublicKey, reason: String },
-    /// The node submits the evidence as a transaction.
+    /// Evidence to submit as a transaction. It is not verified, so that a collector spends no
+    /// pairings on it during a round: admission to the mempool verifies it.
     DoubleSigned(Box<DoubleSignEvidence>),
     /// A signature left the guard. `round` is `None` for Sign.
     Signed { kind: VoteKind, height: u64, round: Option<u32>, checkpoint_hash: Hash },

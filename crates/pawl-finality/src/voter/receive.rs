@@ -185,9 +185,7 @@ impl Step<'_> {
             second: vote.checkpoint.clone(),
             second_signature: vote.signature,
         });
-        if evidence.verify(self.scheme, &self.context.parent.chain_id).is_ok() {
-            self.outputs.push_back(VoterOutput::DoubleSigned(evidence));
-        }
+        self.outputs.push_back(VoterOutput::DoubleSigned(evidence));
         let height = vote.checkpoint.height;
         self.report_misbehavior(
             member,
