@@ -49,8 +49,8 @@ impl Database {
         tables.connection.execute_batch("COMMIT")?;
         Ok(Self {
             buffer: WriteBuffer::open(&tables)?,
+            wal: Wal::open(&tables.connection, directory, &path)?,
             tables,
-            wal: Wal::open(directory, &path)?,
             commit_deadline: None,
             has_unsynced_writes: false,
             failure: None,

@@ -43,11 +43,14 @@ pub(crate) fn check_format_version(connection: &Connection, expected: u32) -> Re
 pub(crate) struct Wal(File);
 
 impl Wal {
-    /// Syncs the log. A killed process can leave commits that are readable but not durable, and
-    /// nothing may be derived from those.
-    pub fn open(directory: &Path, database_path: &Path) -> Result<Self> {
+    /// Makes the commits of an earlier process durable, since it can leave some that are only
+    /// readable. They are copied to the database file: after a failed sync, Linux keeps the log's
+    /// pages in its cache, and a second sync succeeds without writing them.
+    pub fn open(connection: &Connection, directory: &Path, database_path: &Path) -> Result<Self> {
+        if connection.query_row("PRAGMA wal_checkpoint(FULL)", [], |row| row.get(0))? {
+            return Err("the write-ahead log is in use".into());
+        }
         let wal = Self(File::open(get_wal_path(database_path))?);
-        wal.sync_commits()?;
         sync_directory(directory)?;
         Ok(wal)
     }

@@ -89,7 +89,8 @@ impl SqliteGuardStore {
         if sequence < bound {
             return Err(format!("it holds save {sequence}, expected at least {bound}").into());
         }
-        self.database = Some((connection, Wal::open(&self.directory, &path)?));
+        let wal = Wal::open(&connection, &self.directory, &path)?;
+        self.database = Some((connection, wal));
         Ok(())
     }
 

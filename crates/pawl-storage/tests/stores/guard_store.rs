@@ -91,3 +91,12 @@ fn guard_recreated_after_deletion_ignores_the_old_log() {
     SqliteGuardStore::open(killed.path()).unwrap().save_record(b"recovered").unwrap();
     assert_eq!(load_record(killed.path()).unwrap().unwrap(), b"recovered");
 }
+
+#[test]
+fn reopened_guard_does_not_depend_on_the_log_of_the_killed_process() {
+    let (_, killed) = create_guards();
+    let _reopened = SqliteGuardStore::open(killed.path()).unwrap();
+    let without_log = copy_directory(killed.path());
+    fs::remove_file(without_log.path().join("guard.sqlite-wal")).unwrap();
+    assert_eq!(load_record(without_log.path()).unwrap().unwrap(), NEWEST_RECORD);
+}
