@@ -69,6 +69,14 @@ fn poll_chunk<'a>(stream: &'a mut Stream, context: &mut Context<'_>) -> Poll<io:
     })
 }
 
+/// Also frees memory, since the limits count lengths and a slow peer may never empty its queue.
+fn remove_sent_bytes(send_queue: &mut VecDeque<u8>, count: usize) {
+    send_queue.drain(..count);
+    if send_queue.len() < send_queue.capacity().div_ceil(4) {
+        send_queue.shrink_to_fit();
+    }
+}
+
 pub(crate) struct Link {
     stream: Stream,
     waker: Waker,
@@ -156,10 +164,9 @@ impl Link {
             let slices = [IoSlice::new(front), IoSlice::new(back)];
             match ready!(Pin::new(&mut self.stream).poll_write_vectored(context, &slices))? {
                 0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                count => self.send_queue.drain(..count),
-            };
+                count => remove_sent_bytes(&mut self.send_queue, count),
+            }
         }
-        self.send_queue = VecDeque::new();
         ready!(Pin::new(&mut self.stream).poll_flush(context))?;
         self.has_unsent_bytes = false;
         Poll::Ready(Ok(()))
@@ -200,5 +207,19 @@ impl Link {
         Pin::new(&mut self.stream).consume(count);
         self.waker.wake_by_ref();
         Poll::Pending
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_of_a_send_queue_follows_its_length() {
+        let mut send_queue = VecDeque::from(vec![0; 1 << 20]);
+        while !send_queue.is_empty() {
+            remove_sent_bytes(&mut send_queue, 4096);
+            assert!(send_queue.capacity() <= 4 * send_queue.len());
+        }
     }
 }

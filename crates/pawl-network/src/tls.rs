@@ -44,6 +44,10 @@ fn parse_public_key(der: &[u8]) -> Result<TransportKey, Error> {
 
 /// Returns the key of the peer of a completed handshake.
 pub(crate) fn get_peer_key(state: &CommonState) -> Result<TransportKey, Error> {
+    // rustls refuses a peer that names other protocols, but not one that names none.
+    if state.alpn_protocol() != Some(PROTOCOL_NAME) {
+        return Err(Error::NoApplicationProtocol);
+    }
     let der = state.peer_certificates().and_then(<[_]>::first);
     parse_public_key(der.ok_or(Error::NoCertificatesPresented)?)
 }
@@ -173,7 +177,19 @@ mod tests {
             client.connector.connect("peer".try_into().unwrap(), client_stream),
             server.acceptor.accept(server_stream),
         );
-        (client.is_ok(), server.is_ok())
+        (
+            client.is_ok_and(|stream| get_peer_key(stream.get_ref().1).is_ok()),
+            server.is_ok_and(|stream| get_peer_key(stream.get_ref().1).is_ok()),
+        )
+    }
+
+    #[tokio::test]
+    async fn peer_without_a_protocol_name_is_refused() {
+        let [mut client, server] = [1, 2].map(|seed| Identity::from_seed(&[seed; 32]).unwrap());
+        let mut config = ClientConfig::clone(client.connector.config());
+        config.alpn_protocols.clear();
+        client.connector = Arc::new(config).into();
+        assert_eq!(run_handshake(&client, &server).await, (false, false));
     }
 
     #[tokio::test]
