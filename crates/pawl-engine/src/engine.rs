@@ -223,8 +223,8 @@ impl Engine {
             }
             Message::Request { id, request } => {
                 if peers.charge_peer(now, connection, Duration::ZERO) {
-                    let response = serve::answer_request(request, state)?;
-                    peers.charge_peer(now, connection, serve::estimate_cost(&response));
+                    let (response, cost) = serve::answer_request(request, state)?;
+                    peers.charge_peer(now, connection, cost);
                     peers.send(connection, Message::Response { id, response });
                 }
             }

@@ -34,6 +34,11 @@ pub(super) enum AddressState {
     Untried,
 }
 
+/// Also true for an IPv4 loopback address in its IPv6 form.
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
 impl Discovery {
     pub fn new(
         own_address: SocketAddr,
@@ -56,12 +61,17 @@ impl Discovery {
         }
     }
 
+    /// Returns false for an address by which a remote peer would direct a dial to this node's host.
+    pub fn is_dialable(&self, address: SocketAddr) -> bool {
+        !address.ip().to_canonical().is_unspecified()
+            && (!is_loopback(address) || is_loopback(self.own_addresses[0]))
+    }
+
     pub fn add_address(&mut self, address: SocketAddr, rng: &mut ChaCha8Rng) {
         if self.known_addresses.contains(&address)
             || self.own_addresses.contains(&address)
-            || address.ip().is_unspecified()
-            // Loopback and other networks do not mix: a peer cannot direct dials from one to the other.
-            || address.ip().is_loopback() != self.own_addresses[0].ip().is_loopback()
+            || !self.is_dialable(address)
+            || is_loopback(address) != is_loopback(self.own_addresses[0])
         {
             return;
         }

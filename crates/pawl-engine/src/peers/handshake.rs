@@ -41,6 +41,9 @@ impl LinkManager {
                 connection,
                 messages: vec![self.create_hello(is_relay, state)],
             });
+            for peer in peers.links.values_mut() {
+                peer.is_address_confirmed |= (peer.node_id, peer.address) == (node_id, address);
+            }
         } else if self.handshakes.len() >= MAX_PENDING_HANDSHAKES {
             let oldest = self.handshakes.iter().find(|(_, other)| other.dialed_for_relay.is_none());
             if let Some((&oldest, _)) = oldest {
@@ -143,6 +146,8 @@ impl LinkManager {
         let (node_id, is_outbound) = (handshake.node_id, handshake.dialed_for_relay.is_some());
         let is_relay = handshake.dialed_for_relay.unwrap_or(hello.is_relay);
         let address = if is_outbound { handshake.address } else { hello.advertised_address };
+        let is_address_confirmed =
+            address.ip().to_canonical() == handshake.address.ip().to_canonical();
         let signer = match self.authenticate_hello(now, node_id, hello, state)? {
             Ok(signer) => signer,
             Err(reason) => {
@@ -154,6 +159,7 @@ impl LinkManager {
             node_id,
             instance_id: hello.instance_id,
             address,
+            is_address_confirmed,
             is_outbound,
             is_relay,
             signer,

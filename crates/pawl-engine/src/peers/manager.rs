@@ -170,7 +170,9 @@ impl LinkManager {
         peers: &mut Peers,
         wanted_signers: &BTreeSet<PublicKey>,
     ) {
-        let relay_addresses = BTreeSet::from_iter(peers.iter_relay().map(|(_, peer)| peer.address));
+        // Rule S2. An inbound peer must not keep this node from dialing an address by advertising it.
+        let confirmed = peers.iter_relay().filter(|(_, peer)| peer.is_address_confirmed);
+        let relay_addresses = BTreeSet::from_iter(confirmed.map(|(_, peer)| peer.address));
         let dials = &self.dials;
         let targets = self.discovery.select_targets(now, &mut self.rng, |address| {
             let is_slow =
@@ -194,7 +196,11 @@ impl LinkManager {
         let mut wanted = BTreeMap::new();
         let own_key = self.directory.get_own_record().map(|own| own.record.public_key);
         for key in wanted_signers.iter().filter(|key| peers.get_signer_links(key).is_empty()) {
-            if let Some(record) = self.directory.get_record(key).filter(|_| Some(*key) != own_key) {
+            // Rule S8. A record can name another node's address, whose link each dial would replace.
+            if let Some(record) = self.directory.get_record(key).filter(|_| Some(*key) != own_key)
+                && self.discovery.is_dialable(record.address)
+                && !peers.iter().any(|(_, peer)| peer.is_outbound && peer.address == record.address)
+            {
                 let delay = if own_key > Some(*key) { SIGNER_DIAL_GRACE } else { Duration::ZERO };
                 wanted.insert(record.address, (false, delay));
             }

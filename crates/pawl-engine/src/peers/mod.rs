@@ -28,6 +28,8 @@ pub(crate) struct Peer {
     pub instance_id: u64,
     /// The address that was dialed, or else the one that the peer advertises.
     pub address: SocketAddr,
+    /// Whether `address` was dialed, or has the IP address that the connection came from.
+    is_address_confirmed: bool,
     pub is_outbound: bool,
     pub is_relay: bool,
     /// The signing key whose address record names this peer.

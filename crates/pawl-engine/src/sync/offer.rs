@@ -30,6 +30,18 @@ pub(super) struct Offer {
     pub fetchable_at: Duration,
     /// How many leading short ids the mempool has resolved, so that no pass repeats that search.
     pub resolved_count: usize,
+    /// Whether the short ids resolved to another body than the header's. No pass hashes it again.
+    pub has_wrong_body: bool,
+}
+
+impl Offer {
+    fn new(
+        block: BlockId,
+        announcement: Option<Arc<Announcement>>,
+        fetchable_at: Duration,
+    ) -> Self {
+        Self { block, announcement, fetchable_at, resolved_count: 0, has_wrong_body: false }
+    }
 }
 
 /// What an offer needs next.
@@ -74,11 +86,7 @@ impl Synchronizer {
             self.wake();
         }
         let fetchable_at = context.now + STATUS_OFFER_DELAY;
-        self.add_offer(
-            context,
-            connection,
-            Offer { block: status.tip, announcement: None, fetchable_at, resolved_count: 0 },
-        )
+        self.add_offer(context, connection, Offer::new(status.tip, None, fetchable_at))
     }
 
     pub fn handle_announcement(
@@ -97,12 +105,7 @@ impl Synchronizer {
             context.peers.disconnect(connection, "an announcement lists too many transactions");
             return Ok(());
         }
-        let offer = Offer {
-            block,
-            announcement: Some(announcement),
-            fetchable_at: context.now,
-            resolved_count: 0,
-        };
+        let offer = Offer::new(block, Some(announcement), context.now);
         self.add_offer(context, connection, offer)
     }
 
@@ -154,7 +157,10 @@ impl Synchronizer {
             self.refuse_fork(context, connection, offer.block);
             return Ok(OfferState::Settled);
         }
-        let Some(announcement) = &offer.announcement else { return Ok(OfferState::MissingPast) };
+        let Some(announcement) = offer.announcement.as_ref().filter(|_| !offer.has_wrong_body)
+        else {
+            return Ok(OfferState::MissingPast);
+        };
         for dependency in announcement.header.iter_dependencies() {
             if !state.has_block(dependency)? {
                 return Ok(OfferState::MissingPast);
@@ -174,19 +180,15 @@ impl Synchronizer {
             return Ok(OfferState::MissingTransactions);
         }
         transactions.extend(last_transactions);
-        Ok(
-            match self.complete_offer(
-                context,
-                connection,
-                offer.block.hash,
-                announcement,
-                transactions,
-            )? {
-                true => OfferState::Settled,
-                // A short id matched another transaction; the body is fetched whole.
-                false => OfferState::MissingPast,
-            },
-        )
+        // If a short id matched another transaction, the body is fetched whole.
+        offer.has_wrong_body = !self.complete_offer(
+            context,
+            connection,
+            offer.block.hash,
+            announcement,
+            transactions,
+        )?;
+        Ok(if offer.has_wrong_body { OfferState::MissingPast } else { OfferState::Settled })
     }
 
     /// Stores and relays an announced block. Returns false if `transactions` is not its body.

@@ -206,7 +206,7 @@ impl Synchronizer {
                     continue;
                 }
                 if let Some(queued) = offers.iter_mut().find(|other| other.block == offer.block) {
-                    queued.resolved_count = offer.resolved_count;
+                    *queued = offer.clone();
                 }
                 open_offers.push((connection, offer, state));
             }

@@ -12,27 +12,39 @@ use crate::{MAX_RESPONSE_CERTIFICATES, Request, Response, state::ChainState};
 /// the maximum size it still fits a frame.
 const RESPONSE_TARGET_BYTES: usize = 1 << 20;
 
-pub(crate) fn answer_request(request: Request, state: &ChainState) -> StoreResult<Response> {
+/// The estimated time per request, per byte read or sent, and per empty body (rule S9).
+const REQUEST_COST: Duration = Duration::from_micros(200);
+const BYTE_COST: Duration = Duration::from_nanos(10);
+const EMPTY_BODY_COST: Duration = Duration::from_micros(10);
+
+/// Returns the response, and roughly the time that it takes to read and send it.
+pub(crate) fn answer_request(
+    request: Request,
+    state: &ChainState,
+) -> StoreResult<(Response, Duration)> {
+    let mut read_bytes = 0;
     let (dag, max_blocks) = (&state.dag, state.parameters.max_epoch_blocks as usize);
     let response = match request {
         Request::Certificates { height } => serve_certificates(height, state)?,
         Request::Epochs { target, locator } => serve_epochs(&target, &locator, dag, max_blocks)?,
         Request::Bodies { hashes } => serve_bodies(&hashes, dag)?,
         Request::BlockTransactions { hash, indexes } => {
-            let body = dag.get_transactions(&hash)?.filter(|_| indexes.is_sorted_by(|a, b| a < b));
+            let body = dag.get_transactions(&hash)?;
+            read_bytes = body.iter().flatten().map(Transaction::get_byte_count).sum();
+            let body = body.filter(|_| indexes.is_sorted_by(|a, b| a < b));
             let select = |body: Vec<Transaction>| {
                 indexes.iter().map(|index| body.get(*index as usize).cloned()).collect()
             };
             body.and_then(select).map(Response::BlockTransactions)
         }
     };
-    Ok(response.unwrap_or(Response::Unavailable))
-}
-
-/// Returns roughly the time that it took to read and send `response`.
-pub(crate) fn estimate_cost(response: &Response) -> Duration {
-    let byte_count = borsh::object_length(response).expect("counting bytes cannot fail");
-    Duration::from_nanos(200_000 + 10 * byte_count as u64)
+    let response = response.unwrap_or(Response::Unavailable);
+    let sent_bytes = borsh::object_length(&response).expect("counting bytes cannot fail");
+    let mut cost = REQUEST_COST + BYTE_COST * sent_bytes.max(read_bytes) as u32;
+    if let Response::Bodies(bodies) = &response {
+        cost += EMPTY_BODY_COST * bodies.iter().filter(|body| body.is_empty()).count() as u32;
+    }
+    Ok((response, cost))
 }
 
 fn serve_certificates(height: u64, state: &ChainState) -> StoreResult<Option<Response>> {

@@ -1,8 +1,10 @@
 //! Engines on an in-memory network without faults, and a scripted peer that sends them bad input.
 
+mod addresses;
 mod bad_input;
 mod catch_up;
 mod forks;
 mod links;
 mod network;
+mod request_cost;
 mod wire_format;

@@ -45,6 +45,11 @@ pub struct Network {
     pub scripted_inbox: Vec<Message>,
     pub disconnect_reason: Option<String>,
     pub events: Vec<(usize, Event)>,
+    /// Where the scripted peer's connection comes from.
+    pub scripted_address: SocketAddr,
+    /// Nodes that are added below this index have a signing key.
+    pub signer_count: usize,
+    pub dialed_addresses: Vec<SocketAddr>,
     links: BTreeMap<ConnectionId, [usize; 2]>,
     next_connection: u64,
     queue: VecDeque<(usize, Input)>,
@@ -59,7 +64,11 @@ pub fn get_node_id(index: usize) -> NodeId {
 }
 
 pub fn get_signing_key() -> BlsSecretKey {
-    BlsSecretKey::from_seed(&[7; 32])
+    derive_signing_key(0)
+}
+
+pub fn derive_signing_key(index: usize) -> BlsSecretKey {
+    BlsSecretKey::from_seed(&[7 + index as u8; 32])
 }
 
 pub fn create_block(parent: BlockId, references: &[Hash], transactions: Vec<Transaction>) -> Block {
@@ -110,6 +119,9 @@ impl Network {
             scripted_inbox: Vec::new(),
             disconnect_reason: None,
             events: Vec::new(),
+            scripted_address: get_address(200),
+            signer_count: 1,
+            dialed_addresses: Vec::new(),
             links: BTreeMap::new(),
             next_connection: 0,
             queue: VecDeque::new(),
@@ -125,8 +137,8 @@ impl Network {
         config.bootstrap_addresses = vec![get_address(0)];
         config.hash_rate = if index == 0 { 2.0 * DIFFICULTY as f64 } else { 0.0 };
         configure(&mut config);
-        let signer = (index == 0).then(|| {
-            let key = Arc::new(get_signing_key());
+        let signer = (index < self.signer_count).then(|| {
+            let key = Arc::new(derive_signing_key(index));
             let guard = MemoryGuard(Signer::create_guard_record(&key.get_public_key()));
             Signer::open(key, Box::new(guard), self.genesis.compute_chain_id()).unwrap()
         });
@@ -184,7 +196,7 @@ impl Network {
 
     /// Opens an inbound connection from the scripted peer to node `index`, and sends `hello`.
     pub fn attach_peer(&mut self, index: usize, hello: Hello) {
-        let (node_id, address) = (get_node_id(200), get_address(200));
+        let (node_id, address) = (get_node_id(200), self.scripted_address);
         let input = Input::Connected { connection: SCRIPTED, node_id, address, is_outbound: false };
         self.queue.push_back((index, input));
         self.disconnect_reason = None;
@@ -256,6 +268,7 @@ impl Network {
     }
 
     fn dial_address(&mut self, dialer: usize, address: SocketAddr) {
+        self.dialed_addresses.push(address);
         let acceptor = usize::from(address.port() - 1);
         if acceptor >= self.engines.len() {
             return self.queue.push_back((dialer, Input::DialFailed { address }));

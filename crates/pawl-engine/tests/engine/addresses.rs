@@ -1,0 +1,72 @@
+//! What a peer can achieve by naming an address that is not its own (rules S2 and S8).
+
+use std::net::SocketAddr;
+
+use pawl_certificate::{encode, hash_value};
+use pawl_chain::GenesisStake;
+use pawl_engine::*;
+use pawl_signer::{SecretKey, create_registration};
+
+use crate::network::*;
+
+/// Returns a network without nodes, whose committee has the keys 0 to 2.
+fn create_committee() -> Network {
+    let mut network = Network::new(0);
+    let GenesisStake { owner, amount, .. } = network.genesis.stakes[0];
+    for index in 1..3 {
+        let registration = create_registration(&derive_signing_key(index), &owner);
+        network.genesis.stakes.push(GenesisStake { owner, amount, registration });
+    }
+    network
+}
+
+/// Tells node 0 that key 2 listens on `address`.
+fn send_address_record(network: &mut Network, address: SocketAddr) {
+    let (key, chain_id) = (derive_signing_key(2), network.genesis.compute_chain_id());
+    let public_key = key.get_public_key();
+    let record = AddressRecord { public_key, node_id: get_node_id(2), address, sequence: 0 };
+    let message = hash_value("pawl/address-record", &(chain_id, encode(&record)));
+    let signed = SignedAddressRecord { record, signature: key.sign_message(&message.0) };
+    network.attach_peer(0, network.create_hello());
+    network.send_message(0, Message::AddressRecords(vec![signed]));
+    assert_eq!(network.disconnect_reason, None);
+}
+
+#[test]
+fn inbound_peer_that_advertises_an_anchor_does_not_replace_it() {
+    let mut network = Network::new(1);
+    network.add_node(|config| config.bootstrap_addresses = vec![get_address(2)]);
+    network.scripted_address = SocketAddr::from(([127, 0, 0, 2], 1));
+    network.attach_peer(1, Hello { advertised_address: get_address(2), ..network.create_hello() });
+    network.run_for(1.0);
+    network.add_node(|config| config.bootstrap_addresses.clear());
+    network.run_for(5.0);
+    assert_eq!(network.get_status(2).peer_count, 1);
+}
+
+#[test]
+fn record_with_the_address_of_another_member_causes_one_dial() {
+    let mut network = create_committee();
+    network.signer_count = 2;
+    (0..2).for_each(|_| network.add_node(|config| config.outbound_peer_count = 0));
+    send_address_record(&mut network, get_address(1));
+    network.run_for(10.0);
+    assert_eq!(network.dialed_addresses, [get_address(1)]);
+}
+
+#[test]
+fn node_with_a_public_address_dials_no_loopback_address_from_a_peer() {
+    for (address, is_dialed) in [
+        ("192.0.2.2:99", true),
+        ("127.0.0.1:99", false),
+        ("0.0.0.0:99", false),
+        ("[::ffff:127.0.0.1]:99", false),
+    ] {
+        let (mut network, address) = (create_committee(), address.parse().unwrap());
+        network.add_node(|config| config.advertised_address = "192.0.2.1:1".parse().unwrap());
+        send_address_record(&mut network, address);
+        network.send_message(0, Message::Addresses(vec![address]));
+        network.run_for(5.0);
+        assert_eq!(network.dialed_addresses.contains(&address), is_dialed, "{address}");
+    }
+}
