@@ -303,6 +303,18 @@ fn p3_rejects_finality_or_a_mining_stop_without_a_quorum() {
 }
 
 #[test]
+fn p3_takes_only_an_honest_signature_as_evidence_of_certificates_in_flight() {
+    for (key, expected) in [(Id(0), &[][..]), (Id(2), &[P3])] {
+        assert_violations(expected, |history| {
+            history.header.malicious_keys = vec![Id(2)];
+            history.add_sign(12, key, 4, get_checkpoint(4));
+            history.add_event(12, Event::QuorumLost { max_block_gap_ms: 9000 });
+            history.add_event(15, Event::QuorumRestored);
+        });
+    }
+}
+
+#[test]
 fn p4_rejects_a_second_signature_unless_the_guard_was_rolled_back_before_it() {
     for (rollback_second, expected) in [(19, &[P1, P4][..]), (17, &[P1])] {
         assert_violations(expected, |history| {

@@ -13,7 +13,7 @@ pub(super) struct DelayChecker {
     /// The start of each loss of quorum, with its `max_block_gap_ms`.
     losses: Vec<(u64, u64)>,
     restoration_times_us: Vec<u64>,
-    /// The time of the first Sign signature at each height.
+    /// The time of the first Sign signature of an honest key at each height.
     sign_times_us: HashMap<u64, u64>,
     end_time_us: u64,
 }
@@ -21,7 +21,7 @@ pub(super) struct DelayChecker {
 impl PromiseChecker for DelayChecker {
     fn observe_record(
         &mut self,
-        _: &Facts,
+        facts: &Facts,
         &Record { time_us, ref event }: &Record,
         _: &mut Report,
     ) {
@@ -36,7 +36,9 @@ impl PromiseChecker for DelayChecker {
                 *earliest = time_us.min(*earliest);
             }
             Event::QuorumLost { max_block_gap_ms } => self.losses.push((time_us, max_block_gap_ms)),
-            Event::Signed { kind: VoteKind::Sign, height, .. } => {
+            Event::Signed { key, kind: VoteKind::Sign, height, .. }
+                if !facts.malicious_keys.contains(&key) =>
+            {
                 let earliest = self.sign_times_us.entry(height).or_insert(time_us);
                 *earliest = time_us.min(*earliest);
             }
