@@ -137,14 +137,20 @@ def check_committees(record: Record) -> Iterator[str]:
 def check_signing_history(record: Record) -> Iterator[str]:
     """A signer that keeps its guard never forgets a height that it has signed."""
     signed_heights: dict[tuple[int, int], int] = {}
+    recovering_guards: set[tuple[int, int]] = set()
+    recovered_guards: set[tuple[int, int]] = set()
     for call, status in record.iter_results("getStatus"):
         if signer := status["signer"]:
             key = call["node"], record.get_disk_generation(call, "guard")
             if signer["state"] == "recovering":
                 # Rules G7 and G8: the signer has no usable guard, so it has no signed height.
-                if not key[1]:
+                if not key[1] or key in recovered_guards:
                     yield f"the signer recovers although its guard was kept: {describe_call(call)}"
+                recovering_guards.add(key)
                 continue
+            # One replacement of the guard explains one recovery.
+            if key in recovering_guards and signer["state"] != "starting":
+                recovered_guards.add(key)
             height, previous = signer["last_signed_height"] or 0, signed_heights.get(key, 0)
             if height < previous:
                 yield f"last_signed_height fell from {previous} to {height}: {describe_call(call)}"

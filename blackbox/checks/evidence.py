@@ -85,6 +85,7 @@ def check_processes(record: Record) -> Iterator[str]:
         # An external kill can reach a node before it reaches the supervisor.
         if event["exit_code"] != -signal.SIGKILL or not any(
             outage.kind in ("kill", "power_loss")
+            and outage.plan in record.external_faults
             and event["node"] in outage.nodes
             and outage.start - outage.margin_s < event["time"] < outage.start + outage.margin_s
             for outage in record.outages

@@ -127,6 +127,16 @@ def lose_guard_without_fault(record):
     status["signer"]["state"] = "recovering"
 
 
+@rejected_by("signing_history", "its guard was kept")
+def lose_guard_again_after_recovery(record):
+    statuses = [
+        status
+        for call, status in record.iter_results("getStatus")
+        if record.get_disk_generation(call, "guard")
+    ]
+    statuses[0]["signer"]["state"] = statuses[-1]["signer"]["state"] = "recovering"
+
+
 @rejected_by("monotonic_finality", "checkpoint_height fell")
 def lower_checkpoint_height(record):
     find_last(record, "getStatus")["result"]["checkpoint_height"] = 1
