@@ -6,6 +6,7 @@
 
 mod fake_signature;
 mod miner;
+mod participant;
 mod report;
 mod signer;
 
@@ -15,6 +16,7 @@ pub use fake_signature::{FakeScheme, FakeSecretKey};
 pub use miner::{
     ForkPoint, MaliciousMiner, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy,
 };
+pub use participant::Participant;
 use pawl_engine::Protocol;
 pub use report::{Activity, DoubleSpend, Release, Report};
 pub use signer::{Behavior, MaliciousSigner, SignerConfig};

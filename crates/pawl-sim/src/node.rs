@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use pawl_adversary::{Adversary, MaliciousMiner, MaliciousSigner, Report};
-use pawl_engine::{Engine, Input, NodeId, Protocol};
+use pawl_adversary::Participant;
+use pawl_engine::{Engine, Input, NodeId};
 use pawl_signer::{GuardRecord, SecretKey};
 
 use crate::disk::Disk;
@@ -23,30 +23,6 @@ pub(crate) fn compute_address(node: usize) -> SocketAddr {
 pub(crate) fn resolve_address(address: SocketAddr) -> Option<usize> {
     let IpAddr::V4(host) = address.ip() else { return None };
     u32::from(host).checked_sub(FIRST_ADDRESS).map(|index| index as usize)
-}
-
-pub(crate) enum Process {
-    Honest(Box<Engine>),
-    Miner(Box<MaliciousMiner>),
-    Signer(Box<MaliciousSigner>),
-}
-
-impl Process {
-    pub fn get_protocol(&mut self) -> &mut dyn Protocol {
-        match self {
-            Self::Honest(engine) => &mut **engine,
-            Self::Miner(miner) => &mut **miner,
-            Self::Signer(signer) => &mut **signer,
-        }
-    }
-
-    pub fn poll_report(&mut self) -> Option<Report> {
-        match self {
-            Self::Honest(_) => None,
-            Self::Miner(miner) => miner.poll_report(),
-            Self::Signer(signer) => signer.poll_report(),
-        }
-    }
 }
 
 /// A monotonic clock, whose origin changes with each process.
@@ -86,7 +62,7 @@ pub(crate) struct Node {
     pub key: Option<Arc<dyn SecretKey>>,
     pub disk: Disk,
     pub clock: Clock,
-    pub process: Option<Process>,
+    pub process: Option<Participant>,
     /// Counts starts, so that a process gets no event that was meant for an earlier one.
     pub incarnation: u32,
     /// Whether the machine answers a connection to a stopped process with a reset.
@@ -105,7 +81,7 @@ pub(crate) struct Node {
 
 impl Node {
     pub fn get_engine(&mut self) -> Option<&mut Engine> {
-        self.process.as_mut().map(|process| process.get_protocol().get_engine())
+        self.process.as_mut().map(|process| process.get_protocol_mut().get_engine())
     }
 
     /// Returns the durable guard record.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use pawl_adversary::Participant;
 use pawl_history::Event;
 
 use super::{Simulation, Task};
-use crate::{Action, Conditions, Medium, Role, node::Process};
+use crate::{Action, Conditions, Medium, Role};
 
 impl Simulation {
     pub fn apply_action(&mut self, action: Action) {
@@ -75,7 +76,7 @@ impl Simulation {
                     self.submit_request(request);
                     return Some("stake_lock");
                 };
-                if let Process::Miner(miner) = self.nodes[miner].process.as_mut()? {
+                if let Participant::Miner(miner) = self.nodes[miner].process.as_mut()? {
                     miner.add_private_transactions(vec![self.clients.get_transaction(request)]);
                     return Some("stake_lock_on_fork");
                 }

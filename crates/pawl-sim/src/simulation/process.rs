@@ -2,16 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pawl_adversary::{MaliciousMiner, MaliciousSigner, Setup};
+use pawl_adversary::{MaliciousMiner, MaliciousSigner, Participant, Setup};
 use pawl_engine::{Engine, EngineConfig, EngineError, Event, Input, Output, Protocol, Resources};
 use pawl_signer::Signer;
 use rand::RngExt;
 
 use super::{Simulation, Task};
 use crate::{
-    Action, DiskFault, DiskFaultKind, Medium, Role, Trigger,
-    disk::is_injected,
-    node::{Process, compute_address},
+    Action, DiskFault, DiskFaultKind, Medium, Role, Trigger, disk::is_injected,
+    node::compute_address,
 };
 
 /// More timer inputs than this at one instant are a busy loop.
@@ -32,7 +31,7 @@ impl Simulation {
         self.record_quorum_change();
     }
 
-    fn create_process(&mut self, node: usize) -> Result<Process, EngineError> {
+    fn create_process(&mut self, node: usize) -> Result<Participant, EngineError> {
         let (machine, settings) = (&self.nodes[node], &self.config.nodes[node]);
         let hash_rate = settings.block_rate * self.config.parameters.difficulty as f64;
         let mut config =
@@ -59,14 +58,14 @@ impl Simulation {
             Role::MaliciousMiner(mut attack) => {
                 attack.start = attack.start.max(self.now);
                 let miner = MaliciousMiner::new(engine, &self.genesis, attack, hash_rate, setup);
-                Process::Miner(Box::new(miner))
+                Participant::Miner(Box::new(miner))
             }
             Role::MaliciousSigner(attack) if self.budget.may_misbehave(node) => {
                 let key = machine.key.clone().expect("a malicious signer needs has_key");
                 let signer = MaliciousSigner::new(engine, &self.genesis, attack, key, setup);
-                Process::Signer(Box::new(signer))
+                Participant::Signer(Box::new(signer))
             }
-            _ => Process::Honest(Box::new(engine)),
+            _ => Participant::Honest(Box::new(engine)),
         })
     }
 
@@ -74,7 +73,7 @@ impl Simulation {
     pub(super) fn stop_process(&mut self, node: usize, is_power_loss: bool) {
         self.collect_adversary_reports(node);
         if let Some(mut process) = self.nodes[node].process.take() {
-            while let Some(output) = process.get_protocol().poll_output() {
+            while let Some(output) = process.get_protocol_mut().poll_output() {
                 if let Output::Event(event) = output
                     && self.may_be_durable(node, &event)
                 {
@@ -161,7 +160,7 @@ impl Simulation {
     ) -> Option<T> {
         let machine = &mut self.nodes[node];
         let reading = machine.clock.read_time(self.now);
-        match call(machine.process.as_mut()?.get_protocol(), reading) {
+        match call(machine.process.as_mut()?.get_protocol_mut(), reading) {
             Ok(value) => self.settle_node(node).then_some(value),
             Err(error) => {
                 self.handle_fatal_error(node, &error);
@@ -205,7 +204,7 @@ impl Simulation {
         while let Some(output) = self.nodes[node]
             .process
             .as_mut()
-            .and_then(|process| process.get_protocol().poll_output())
+            .and_then(|process| process.get_protocol_mut().poll_output())
         {
             self.print_trace(node, &output);
             match output {
@@ -239,7 +238,7 @@ impl Simulation {
 
     fn compute_deadline(&mut self, node: usize) -> Option<Duration> {
         let machine = &mut self.nodes[node];
-        let reading = machine.process.as_mut()?.get_protocol().get_deadline();
+        let reading = machine.process.as_mut()?.get_protocol_mut().get_deadline();
         Some(machine.clock.find_time(reading).max(self.now))
     }
 

@@ -4,8 +4,8 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
 use pawl_adversary::{
-    Adversary, ForkPoint, MaliciousMiner, MaliciousSigner, MinerConfig, Report, Setup,
-    SignerConfig, Strategy,
+    ForkPoint, MaliciousMiner, MaliciousSigner, MinerConfig, Participant, Setup, SignerConfig,
+    Strategy,
 };
 use pawl_certificate::hash_value;
 use pawl_chain::Transaction;
@@ -16,12 +16,6 @@ use crate::scenario::{Action, Plan, PlannedFault};
 
 /// The start of an attack that never starts.
 const NEVER: Duration = Duration::from_secs(1 << 32);
-
-pub enum Participant {
-    Honest(Box<Engine>),
-    Miner(Box<MaliciousMiner>),
-    Signer(Box<MaliciousSigner>),
-}
 
 pub enum Change {
     SetHashRate(f64),
@@ -48,36 +42,12 @@ pub struct Builder<'a> {
     pub node_index: usize,
 }
 
-impl Participant {
-    pub fn get_protocol(&self) -> &dyn Protocol {
-        match self {
-            Self::Honest(engine) => &**engine,
-            Self::Miner(miner) => &**miner,
-            Self::Signer(signer) => &**signer,
-        }
-    }
-
-    pub fn get_protocol_mut(&mut self) -> &mut dyn Protocol {
-        match self {
-            Self::Honest(engine) => &mut **engine,
-            Self::Miner(miner) => &mut **miner,
-            Self::Signer(signer) => &mut **signer,
-        }
-    }
-
-    pub fn poll_report(&mut self) -> Option<Report> {
-        match self {
-            Self::Honest(_) => None,
-            Self::Miner(miner) => miner.poll_report(),
-            Self::Signer(signer) => signer.poll_report(),
-        }
-    }
-
+impl Change {
     /// `unix_origin` is the true Unix time at monotonic time zero.
-    pub fn apply_change(&mut self, now: Duration, unix_origin: Duration, change: Change) {
-        match (change, self) {
-            (Change::SetAttack(config), Self::Miner(miner)) => miner.set_attack(config),
-            (Change::AddPrivateTransaction(transaction), Self::Miner(miner)) => {
+    pub fn apply_to(self, participant: &mut Participant, now: Duration, unix_origin: Duration) {
+        match (self, participant) {
+            (Change::SetAttack(config), Participant::Miner(miner)) => miner.set_attack(config),
+            (Change::AddPrivateTransaction(transaction), Participant::Miner(miner)) => {
                 miner.add_private_transactions(vec![transaction]);
             }
             (Change::SetHashRate(hash_rate), participant) => {

@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use pawl_adversary::Participant;
 use pawl_engine::{Engine, EngineError, Input, Message, Output, Protocol};
 use pawl_history::{Event, Id};
 use pawl_node::StartContext;
@@ -13,7 +14,7 @@ use pawl_store::StoreError;
 
 use super::{
     observer::Observer,
-    participant::{Builder, Change, Participant, TimedChange},
+    participant::{Builder, Change, TimedChange},
     shaper::{Delivery, Shaper, hash_to_fraction},
 };
 use crate::{
@@ -191,7 +192,7 @@ impl ScenarioNode {
         if let Some(fault_index) = fault_index {
             recorder.record_effect(time, fault_index, counter::ADJUSTED_NODES, 1);
         }
-        self.participant.apply_change(time.saturating_sub(self.origin), self.origin, change);
+        change.apply_to(&mut self.participant, time.saturating_sub(self.origin), self.origin);
     }
 
     fn run_due_tasks(&mut self, time: Duration) -> Result<(), EngineError> {
