@@ -6,10 +6,6 @@ pub fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-pub fn get_unix_time_ms() -> u64 {
-    get_unix_time().as_millis() as u64
-}
-
 /// Returns at once if `unix_time` has passed.
 pub async fn sleep_until(unix_time: Duration) {
     let remaining = unix_time.saturating_sub(get_unix_time());

@@ -19,8 +19,7 @@ use pawl_engine::{Engine, Input};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Action, Config, FrameFilter, Outcome, network::Network, node::Node, queue::Queue,
-    recorder::Recorder,
+    Action, Config, Outcome, network::Network, node::Node, queue::Queue, recorder::Recorder,
 };
 
 /// Time between the observer's status queries, and the consumers' checks of their nodes.
@@ -97,11 +96,6 @@ impl Simulation {
         self.trace = trace;
     }
 
-    /// Replaces the filter. `Action::Heal` removes it.
-    pub fn set_frame_filter(&mut self, filter: Option<FrameFilter>) {
-        self.network.filter = filter;
-    }
-
     pub fn set_heal_timeout(&mut self, heal_timeout: Duration) {
         self.config.heal_timeout = heal_timeout;
     }
@@ -166,10 +160,6 @@ impl Simulation {
 
     pub fn get_time(&self) -> Duration {
         self.now
-    }
-
-    pub fn get_config(&self) -> &Config {
-        &self.config
     }
 
     /// Returns the greatest height that any node has finalized.
