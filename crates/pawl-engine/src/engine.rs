@@ -320,10 +320,10 @@ impl Engine {
             signing.submit_evidence(now, &self.state);
         }
         let signing = self.signing.as_ref();
-        let wanted =
-            signing.map(|signing| signing.list_wanted_signers(&self.state)).unwrap_or_default();
+        let required_signers =
+            signing.map(|signing| signing.list_required_signers(&self.state)).unwrap_or_default();
         let signer = signing.map(|signing| signing.voter.get_signer());
-        self.links.handle_tick(now, &mut self.peers, &self.state, signer, &wanted)?;
+        self.links.handle_tick(now, &mut self.peers, &self.state, signer, &required_signers)?;
         self.tick_at =
             now + if self.links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };
         Ok(())

@@ -49,7 +49,7 @@ impl Signing {
     }
 
     /// Returns the keys that the voter needs links to: the members, while it is one or is starting.
-    pub fn list_wanted_signers(&self, state: &ChainState) -> BTreeSet<PublicKey> {
+    pub fn list_required_signers(&self, state: &ChainState) -> BTreeSet<PublicKey> {
         let is_starting =
             matches!(self.voter.get_status().state, VoterState::Starting | VoterState::Recovering);
         if !is_starting && !state.is_member(&self.voter.get_signer().get_public_key()) {

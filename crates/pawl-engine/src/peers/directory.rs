@@ -18,7 +18,7 @@ struct Entry {
     updatable_at: Duration,
 }
 
-/// What became of an offered record.
+/// The result of offering a record.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RecordOutcome {
     Stored,

@@ -39,7 +39,7 @@ const ADDRESS_GOSSIP_INTERVAL: Duration = Duration::from_secs(30);
 const RECORD_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const PAIRING_COST: Duration = Duration::from_micros(1200);
 
-/// An address that the node wants a link to.
+/// An address that the node needs a link to.
 pub(super) struct Dial {
     pub is_relay: bool,
     /// When the attempt in progress, including its handshake, started.
@@ -112,14 +112,14 @@ impl LinkManager {
         })
     }
 
-    /// Does the periodic work. `wanted_signers` are the keys that the voter needs links to.
+    /// Does the periodic work. `required_signers` are the keys that the voter needs links to.
     pub fn handle_tick(
         &mut self,
         now: Duration,
         peers: &mut Peers,
         state: &ChainState,
         signer: Option<&Signer>,
-        wanted_signers: &BTreeSet<PublicKey>,
+        required_signers: &BTreeSet<PublicKey>,
     ) -> StoreResult<()> {
         if let Some(signer) = signer {
             let is_staked = state.is_staked(&signer.get_public_key())?;
@@ -133,7 +133,7 @@ impl LinkManager {
         }
         self.check_liveness(now, peers, state);
         self.retry_handshakes(now, peers, state);
-        self.update_dials(now, peers, wanted_signers);
+        self.update_dials(now, peers, required_signers);
         self.exchange_addresses(now, peers);
         Ok(())
     }
@@ -163,12 +163,12 @@ impl LinkManager {
         }
     }
 
-    /// Dials the relay targets and wanted signers that have no link, and closes surplus own links.
+    /// Dials the relay targets and required signers that have no link, and closes surplus own links.
     fn update_dials(
         &mut self,
         now: Duration,
         peers: &mut Peers,
-        wanted_signers: &BTreeSet<PublicKey>,
+        required_signers: &BTreeSet<PublicKey>,
     ) {
         // Rule S2. An inbound peer must not keep this node from dialing an address by advertising it.
         let confirmed = peers.iter_relay().filter(|(_, peer)| peer.is_address_confirmed);
@@ -185,7 +185,7 @@ impl LinkManager {
         });
         let is_surplus = |peer: &Peer| match peer.is_relay {
             true => !targets.contains(&peer.address),
-            false => !peer.signer.is_some_and(|signer| wanted_signers.contains(&signer)),
+            false => !peer.signer.is_some_and(|signer| required_signers.contains(&signer)),
         };
         let surplus = peers.iter().filter(|(_, peer)| peer.is_outbound && is_surplus(peer));
         for connection in Vec::from_iter(surplus.map(|(connection, _)| connection)) {
@@ -193,24 +193,25 @@ impl LinkManager {
         }
 
         // Address to whether the link is for relay, and the delay of its first dial.
-        let mut wanted = BTreeMap::new();
+        let mut required_links = BTreeMap::new();
         let own_key = self.directory.get_own_record().map(|own| own.record.public_key);
-        for key in wanted_signers.iter().filter(|key| peers.get_signer_links(key).is_empty()) {
+        for key in required_signers.iter().filter(|key| peers.get_signer_links(key).is_empty()) {
             // Rule S8. A record can name another node's address, whose link each dial would replace.
             if let Some(record) = self.directory.get_record(key).filter(|_| Some(*key) != own_key)
                 && self.discovery.is_dialable(record.address)
                 && !peers.iter().any(|(_, peer)| peer.is_outbound && peer.address == record.address)
             {
                 let delay = if own_key > Some(*key) { SIGNER_DIAL_GRACE } else { Duration::ZERO };
-                wanted.insert(record.address, (false, delay));
+                required_links.insert(record.address, (false, delay));
             }
         }
         let missing_targets = targets.iter().filter(|target| !relay_addresses.contains(target));
-        wanted.extend(missing_targets.map(|target| (*target, (true, Duration::ZERO))));
+        required_links.extend(missing_targets.map(|target| (*target, (true, Duration::ZERO))));
 
-        self.dials
-            .retain(|address, dial| dial.started_at.is_some() || wanted.contains_key(address));
-        for (address, (is_relay, delay)) in wanted {
+        self.dials.retain(|address, dial| {
+            dial.started_at.is_some() || required_links.contains_key(address)
+        });
+        for (address, (is_relay, delay)) in required_links {
             let first =
                 Dial { is_relay, started_at: None, retry_at: now + delay, failure_count: 0 };
             let dial = self.dials.entry(address).or_insert(first);

@@ -20,6 +20,8 @@ const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
 const RIVAL_HEIGHT_RANGE: u64 = 32;
 /// Each holds at most `max_epoch_blocks` headers: 2.4 MiB at the default, and 0.4 MiB typically.
 const MAX_OFFER_FETCHES: usize = 8;
+/// A fetch that holds at most this many headers does not count toward `MAX_OFFER_FETCHES`.
+const MAX_UNCOUNTED_HEADERS: usize = 64;
 /// Certificates are fetched at most this far ahead of execution.
 const MAX_CERTIFICATE_LEAD: u64 = 8 * MAX_RESPONSE_CERTIFICATES as u64;
 /// While this many certificates await execution, nothing waits for the verification of more.
@@ -288,7 +290,12 @@ impl Synchronizer {
 
     /// Makes room for one more fetch of headers by dropping the one that has waited longest.
     fn limit_offer_fetches(&mut self) {
-        let holds_headers = |fetch: &Fetch| matches!((fetch.goal, &fetch.step), (Goal::Offered(_), Step::Bodies(headers)) if headers.missing.len() > 64);
+        let holds_headers = |fetch: &Fetch| match (fetch.goal, &fetch.step) {
+            (Goal::Offered(_), Step::Bodies(headers)) => {
+                headers.missing.len() > MAX_UNCOUNTED_HEADERS
+            }
+            _ => false,
+        };
         let fetches = self.sources.values_mut().map(|source| &mut source.fetch);
         let mut fetches =
             Vec::from_iter(fetches.filter(|fetch| fetch.as_ref().is_some_and(holds_headers)));
