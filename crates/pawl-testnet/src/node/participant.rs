@@ -9,7 +9,7 @@ use pawl_adversary::{
 };
 use pawl_certificate::hash_value;
 use pawl_chain::Transaction;
-use pawl_engine::{Engine, Protocol};
+use pawl_engine::Engine;
 use pawl_node::StartContext;
 
 use crate::scenario::{Action, Plan, PlannedFault};
