@@ -66,3 +66,22 @@ fn slow_quorums_count_only_as_far_as_the_links_are_slow() {
     latency.set_ping_time(to_seconds(2));
     assert_eq!((latency.is_slow(), latency.compute_timeout(0)), (true, to_millis(15_200)));
 }
+
+/// The committee is too large for a retransmission to reach all members.
+#[test]
+fn large_committee_resumes_within_five_seconds_of_any_pause() {
+    for seed in 0..12 {
+        let mut network = Network::with_equal_seats(60, seed);
+        network.jitter = to_millis(30);
+        network.run_for(to_millis(3000 + 137 * seed));
+        match seed % 3 {
+            0 => network.stop_nodes(36..60),
+            1 => network.partitioned = (0..30).collect(),
+            _ => network.loss_rate = 1.0,
+        }
+        network.run_for(to_seconds([3, 8, 20, 60][seed as usize % 4]));
+        (network.partitioned, network.loss_rate) = (Default::default(), 0.0);
+        network.start_nodes(network.stopped.clone());
+        network.expect_checkpoints(2, to_seconds(5));
+    }
+}
