@@ -1,7 +1,7 @@
 # 6,000 transfers a second
 
 Figures are from `pawl testnet run scenarios/throughput.toml` with overrides, on a shared 32-vCPU machine at a load average of 30 to 290. A node needs about 0.4
-cores at this rate, so 50 nodes need 20, and they got 5 to 15. The kernel shared the CPU between sessions, so `nice` did not help. **No run on 50 nodes passed.** The one that had enough cores
+cores at this rate, so 50 nodes need 20, and they got 5 to 15. The kernel shared the CPU between groups of processes, so `nice` did not help. **No run on 50 nodes passed.** The one that had enough cores
 accepted the full rate for 59 s, and was stopped because it would have filled the disk. Each
 figure is one run, and the evidence for a change is its share of a profile, not a wait.
 
