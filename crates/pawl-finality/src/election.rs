@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Checkpoint, Committee, CommitteeRecord, FORMAT_VERSION, Hash, Member, MemberIndex, PublicKey,
-    Seats, SignerSet, StakeTable,
+    BlockId, Checkpoint, Committee, CommitteeRecord, FORMAT_VERSION, Hash, Member, MemberIndex,
+    PublicKey, Seats, Signature, SignerSet, StakeTable,
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
-use crate::sortition::{apportion_seats, draw_cohort, list_seat_keys};
+use crate::{
+    Execution,
+    sortition::{apportion_seats, draw_cohort, list_seat_keys},
+};
 
 /// Key of [`Progress`], which every checkpoint rewrites.
 const PROGRESS_KEY: &[u8] = b"election/v1/progress";
@@ -114,6 +117,36 @@ pub struct HeightContext {
     pub next_committee_hash: Hash,
     /// The members of `committee` whose participation this term's checkpoints have shown.
     pub credited_members: SignerSet,
+}
+
+impl HeightContext {
+    /// Returns the child of `parent` at `pivot`, without participation or a required block.
+    pub fn create_checkpoint(
+        &self,
+        pivot: BlockId,
+        execution: Execution,
+        round: u32,
+        vrf_proof: Signature,
+    ) -> Checkpoint {
+        Checkpoint {
+            version: FORMAT_VERSION,
+            chain_id: self.parent.chain_id,
+            height: self.parent.height + 1,
+            parent_hash: self.parent_hash,
+            pivot_hash: pivot.hash,
+            pivot_height: pivot.height,
+            block_count: execution.block_count,
+            receipt_count: execution.receipt_count,
+            receipts_root: execution.receipts_root,
+            committee_hash: self.committee.get_hash(),
+            next_committee_hash: self.next_committee_hash,
+            round,
+            vrf_proof,
+            seed: self.parent.compute_child_seed(&vrf_proof),
+            participation: None,
+            required_block: None,
+        }
+    }
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]

@@ -149,20 +149,8 @@ impl MaliciousSigner {
         let vrf_proof = self.key.sign_message(&vrf_input.0);
         Ok(Some(Checkpoint {
             height: self.height,
-            parent_hash: context.parent_hash,
-            pivot_hash: pivot.hash,
-            pivot_height: pivot.height,
-            block_count: execution.block_count,
-            receipt_count: execution.receipt_count,
-            receipts_root: execution.receipts_root,
-            committee_hash: context.committee.get_hash(),
-            next_committee_hash: context.next_committee_hash,
-            round,
-            vrf_proof,
-            seed: context.parent.compute_child_seed(&vrf_proof),
-            participation: None,
             required_block,
-            ..context.parent
+            ..context.create_checkpoint(pivot, execution, round, vrf_proof)
         }))
     }
 

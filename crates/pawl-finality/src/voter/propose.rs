@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pawl_certificate::{BlockId, Checkpoint, FORMAT_VERSION, Hash, Seats};
+use pawl_certificate::{BlockId, Checkpoint, Hash, Seats};
 use pawl_store::StoreResult;
 
 use super::{
@@ -194,22 +194,9 @@ impl Step<'_> {
             self.get_open_requirement(&pivot.hash)?
         };
         Ok(Some(Checkpoint {
-            version: FORMAT_VERSION,
-            chain_id: parent.chain_id,
-            height,
-            parent_hash: self.context.parent_hash,
-            pivot_hash: pivot.hash,
-            pivot_height: pivot.height,
-            block_count: execution.block_count,
-            receipt_count: execution.receipt_count,
-            receipts_root: execution.receipts_root,
-            committee_hash: self.committee.get_hash(),
-            next_committee_hash: self.context.next_committee_hash,
-            round: self.instance.round,
-            vrf_proof,
-            seed: parent.compute_child_seed(&vrf_proof),
             participation: self.create_participation()?,
             required_block,
+            ..self.context.create_checkpoint(pivot, execution, self.instance.round, vrf_proof)
         }))
     }
 }

@@ -2,8 +2,7 @@
 
 use pawl_adversary::FakeScheme;
 use pawl_certificate::{
-    Certificate, Checkpoint, FORMAT_VERSION, Hash, Participation, Signature, SignatureScheme,
-    SignerSet,
+    Certificate, Checkpoint, Hash, Participation, Signature, SignatureScheme, SignerSet,
 };
 use pawl_finality::{
     BlockState, WorkChain,
@@ -125,22 +124,8 @@ impl Session {
             None => chain.select_required_block(&pivot.hash).unwrap(),
         };
         Checkpoint {
-            version: FORMAT_VERSION,
-            chain_id: self.chain_id,
-            height,
-            parent_hash: context.parent_hash,
-            pivot_hash: pivot.hash,
-            pivot_height: pivot.height,
-            block_count: execution.block_count,
-            receipt_count: execution.receipt_count,
-            receipts_root: execution.receipts_root,
-            committee_hash: context.committee.get_hash(),
-            next_committee_hash: context.next_committee_hash,
-            round,
-            vrf_proof,
-            seed: parent.compute_child_seed(&vrf_proof),
-            participation: None,
             required_block,
+            ..context.create_checkpoint(pivot, execution, round, vrf_proof)
         }
     }
 
