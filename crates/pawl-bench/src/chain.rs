@@ -75,6 +75,14 @@ impl WorkChain for LinearChain<'_> {
         Ok(false)
     }
 
+    fn select_deadlock_block(&self, _: Duration) -> StoreResult<Option<Hash>> {
+        Ok(None)
+    }
+
+    fn check_deadlock_block(&self, _: &Hash, _: Duration) -> StoreResult<bool> {
+        Ok(false)
+    }
+
     fn make_durable(&mut self) -> StoreResult<()> {
         Ok(())
     }

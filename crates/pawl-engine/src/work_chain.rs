@@ -71,6 +71,18 @@ impl WorkChain for ChainAdapter<'_> {
         self.dag.check_required_block(pivot, required)
     }
 
+    fn select_deadlock_block(&self, failed_round_time: Duration) -> StoreResult<Option<Hash>> {
+        self.dag.select_deadlock_block(failed_round_time)
+    }
+
+    fn check_deadlock_block(
+        &self,
+        required: &Hash,
+        failed_round_time: Duration,
+    ) -> StoreResult<bool> {
+        self.dag.check_deadlock_block(required, failed_round_time)
+    }
+
     fn make_durable(&mut self) -> StoreResult<()> {
         self.store.sync()
     }

@@ -62,6 +62,17 @@ pub trait WorkChain {
     /// Returns whether a proposal for `pivot` may open a requirement for the held block `required`.
     fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool>;
 
+    /// Returns the live block that a proposal with a repeated pivot should require, if rounds that
+    /// have failed for `failed_round_time` indicate a deadlock between forks.
+    fn select_deadlock_block(&self, failed_round_time: Duration) -> StoreResult<Option<Hash>>;
+
+    /// Returns whether such a proposal may open a requirement for the held block `required`.
+    fn check_deadlock_block(
+        &self,
+        required: &Hash,
+        failed_round_time: Duration,
+    ) -> StoreResult<bool>;
+
     /// Makes every held block and certificate durable.
     fn make_durable(&mut self) -> StoreResult<()>;
 }

@@ -1,15 +1,43 @@
 //! Measures the deposits' wait under a majority miner.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
-use pawl_adversary::{Activity, Behavior, MinerConfig, Release, SignerConfig, Strategy};
+use pawl_adversary::{
+    Activity, Behavior, MinerConfig, Release, SignerConfig, Strategy, get_favored_group,
+};
+use pawl_engine::Message;
 
-use crate::{Config, NodeConfig, Outcome, Role, Simulation};
+use crate::{Action, Config, FrameFilter, NodeConfig, Outcome, Role, Simulation};
 
 /// 201 and 99 seats.
 const HONEST_STAKES: [u64; 6] = [33, 33, 33, 34, 34, 34];
 const COLLUDING_STAKES: [u64; 3] = [33; 3];
 const TOTAL_BLOCK_RATE: f64 = 2.0;
+/// How much later a block reaches the other group under `Strategy::Balance`.
+const CROSS_GROUP_DELAY: Duration = Duration::from_secs(8);
+/// For how many delays after the last deposit the network still serves `Strategy::Balance`.
+const BALANCE_DRAIN_DELAYS: u32 = 8;
+
+/// Returns a network that delays news of blocks between the even and the odd nodes, and the blocks
+/// of the node `miner` to the group that they do not favor. It delays no vote.
+fn create_balance_filter(miner: usize) -> FrameFilter {
+    let mut relayed_hashes = HashSet::new();
+    Box::new(move |_, sender, receiver, message| {
+        let is_delayed = match message {
+            Message::Announce(announcement) if sender == miner => {
+                relayed_hashes.contains(&announcement.header.compute_hash())
+                    || get_favored_group(&announcement.header) != receiver % 2
+            }
+            Message::Announce(announcement) => {
+                relayed_hashes.insert(announcement.header.compute_hash());
+                sender % 2 != receiver % 2
+            }
+            Message::Status(_) => sender == miner || sender % 2 != receiver % 2,
+            _ => false,
+        };
+        Some(if is_delayed && receiver != miner { CROSS_GROUP_DELAY } else { Duration::ZERO })
+    })
+}
 
 /// Nine signers and one malicious miner.
 #[derive(Clone, Debug)]
@@ -17,7 +45,8 @@ pub struct Attack {
     pub strategy: Strategy,
     /// The miner's share of the hash rate.
     pub hash_share: f64,
-    /// Whether 99 seats send false reports and propose useless requirements.
+    /// Whether 99 seats send false reports and propose useless requirements. Under
+    /// `Strategy::Balance` they abstain.
     pub has_malicious_seats: bool,
     /// The confirmation delay. The grace and the epoch limit scale with it, to the defaults at 180 s.
     pub delay: Duration,
@@ -29,7 +58,11 @@ pub struct Attack {
 impl Attack {
     pub fn run_simulation(&self) -> Outcome {
         let honest_rate = TOTAL_BLOCK_RATE * (1.0 - self.hash_share) / HONEST_STAKES.len() as f64;
-        let behaviors = vec![Behavior::UselessRequirement, Behavior::FalseReports];
+        let is_balancing = self.strategy == Strategy::Balance;
+        let behaviors = match is_balancing {
+            true => vec![Behavior::Silent],
+            false => vec![Behavior::UselessRequirement, Behavior::FalseReports],
+        };
         let role = match self.has_malicious_seats {
             true => Role::MaliciousSigner(SignerConfig { behaviors, ..SignerConfig::default() }),
             false => Role::Honest,
@@ -55,8 +88,15 @@ impl Attack {
         config.traffic.deposits_per_second = 0.5;
         config.heal_timeout = 20 * self.delay;
 
+        let filter = is_balancing.then(|| create_balance_filter(config.nodes.len() - 1));
         let mut simulation = Simulation::new(config);
+        simulation.set_frame_filter(filter);
         simulation.run_for(self.duration);
+        if is_balancing {
+            // `finish` removes the filter.
+            simulation.apply_action(Action::SetDepositRate { deposits_per_second: 0.0 });
+            simulation.run_for(BALANCE_DRAIN_DELAYS * self.delay);
+        }
         simulation.finish()
     }
 

@@ -37,7 +37,7 @@ pub use action::{Action, DiskFault, DiskFaultKind, Medium, Trigger};
 pub use attack::Attack;
 pub use campaign::{Campaign, FailedSeed, run_campaign};
 pub use config::{Config, NodeConfig, Role, Signatures, Traffic};
-pub use network::{Conditions, Partition};
+pub use network::{Conditions, FrameFilter, Partition};
 pub use outcome::{Counters, Outcome};
 pub use scenario::{Scale, Scenario};
 pub use simulation::{Simulation, Trace};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pawl_engine::Message;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -31,10 +32,15 @@ pub struct Partition {
     pub holds_frames: bool,
 }
 
+/// Gives a script control of the network. From the time, the sender, the receiver and one message,
+/// it returns a further delay for that message, or `None` to drop it.
+pub type FrameFilter = Box<dyn FnMut(Duration, usize, usize, &Message) -> Option<Duration>>;
+
 pub(crate) struct Network {
     pub conditions: Conditions,
     pub partition: Option<Partition>,
     pub node_lags: Vec<Duration>,
+    pub filter: Option<FrameFilter>,
     pub next_header_corruption_at: Duration,
     pub rng: ChaCha8Rng,
     sites: Vec<usize>,
@@ -55,6 +61,7 @@ impl Network {
             conditions: config.conditions.clone(),
             partition: None,
             node_lags: vec![Duration::ZERO; config.nodes.len()],
+            filter: None,
             next_header_corruption_at: Duration::ZERO,
             rng,
             sites: config.nodes.iter().map(|node| node.site).collect(),

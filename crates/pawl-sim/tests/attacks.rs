@@ -48,6 +48,47 @@ fn every_deposit_becomes_final_under_each_censoring_miner() {
     });
 }
 
+#[test]
+fn every_deposit_becomes_final_under_a_balancing_miner() {
+    [false, true].into_par_iter().for_each(|has_malicious_seats| {
+        let (strategy, delay) = (Strategy::Balance, Duration::from_secs(90));
+        let duration = 2 * delay;
+        let attack =
+            Attack { strategy, hash_share: 0.7, has_malicious_seats, delay, duration, seed: 0 };
+        let outcome = attack.run_simulation();
+        assert_no_failure(&outcome, "balance");
+        let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
+        assert!(wait > 3.0, "the forks caused no deadlock: {wait} delays");
+        assert!(wait <= 5.0, "a deposit waited for {wait} delays");
+    });
+}
+
+#[test]
+fn quorum_pause_and_partition_cause_no_repeated_pivot() {
+    [false, true].into_par_iter().for_each(|is_partition| {
+        let mut simulation = Simulation::new(Config::with_equal_signers(SIGNER_COUNT, FORK_DELAY));
+        simulation.run_for(2 * FORK_DELAY);
+        if is_partition {
+            let partition = Partition::isolate_group(SIGNER_COUNT, &[2, 3]);
+            simulation.apply_action(Action::SetPartition(Some(partition)));
+        } else {
+            [2, 3].into_iter().for_each(|node| simulation.apply_action(Action::Kill { node }));
+        }
+        simulation.run_for(5 * FORK_DELAY);
+        let paused_height =
+            simulation.get_engine(0).unwrap().get_certificates().get_newest().height;
+        simulation.apply_action(Action::Heal);
+        simulation.run_for(4 * FORK_DELAY);
+
+        let chain = simulation.get_engine(0).unwrap().get_certificates();
+        let certificates = chain.scan_certificates(paused_height, usize::MAX).unwrap();
+        assert!(certificates.len() > 10, "is_partition = {is_partition}");
+        let has_repeated_pivot = certificates.iter().any(|each| each.checkpoint.block_count == 0);
+        assert!(!has_repeated_pivot, "is_partition = {is_partition}");
+        assert_no_failure(&simulation.finish(), "pause");
+    });
+}
+
 /// Returns four signers with 30% of the hash rate, and a 70% pool that starts its fork at 40 s.
 fn create_fork_config(fork: PrivateForkConfig) -> Config {
     let mut config = Config::with_equal_signers(SIGNER_COUNT, FORK_DELAY);

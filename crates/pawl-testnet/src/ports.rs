@@ -6,7 +6,8 @@ use anyhow::{Result, bail};
 use rand::RngExt;
 
 /// Ports are taken from below the ephemeral range, where outgoing connections cannot occupy them.
-const PORT_RANGE: std::ops::Range<usize> = 2048..32768;
+/// They start above 10080, the highest port that browsers refuse to open.
+const PORT_RANGE: std::ops::Range<usize> = 10240..32768;
 const ATTEMPT_COUNT: usize = 200;
 const BLOCK_PORT_COUNT: usize = 128;
 

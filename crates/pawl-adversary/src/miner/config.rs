@@ -54,10 +54,14 @@ pub enum Strategy {
     /// As `Censor`, with blocks that pull dead forks, of `premined_block_count` blocks in all, into
     /// the epochs of honest blocks, so that those have no capacity to reference each other.
     Flood { premined_block_count: u32 },
+    /// Keeps two forks at equal weight. It splits the signers only if the network delivers each
+    /// block to the group of [`crate::get_favored_group`] first.
+    Balance,
 }
 
 impl Strategy {
-    /// Returns every strategy that aims to keep deposits from becoming final, with its name.
+    /// Returns every strategy that aims to keep deposits from becoming final and needs no control
+    /// of the network, with its name.
     pub fn list_censoring() -> Vec<(&'static str, Self)> {
         vec![
             ("censor", Self::Censor),

@@ -1,5 +1,6 @@
 //! Malicious miners: the mining schedule, and the dispatch to one strategy.
 
+mod balance;
 mod bush;
 mod censor;
 mod config;
@@ -17,6 +18,7 @@ mod stall;
 
 use std::time::Duration;
 
+pub use balance::get_favored_group;
 pub use config::{ForkPoint, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy};
 use context::Context;
 use pawl_chain::{Genesis, Transaction};
@@ -63,6 +65,7 @@ fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
         Strategy::EarlyPublish => Box::new(bush::Bush::new(bush::EARLY_CHAIN_LENGTH)),
         Strategy::Decoy => Box::<decoy::Decoy>::default(),
         Strategy::Stall => Box::<stall::Stall>::default(),
+        Strategy::Balance => Box::<balance::Balance>::default(),
         Strategy::Flood { premined_block_count } => {
             Box::new(flood::Flood::new(premined_block_count))
         }

@@ -1,6 +1,6 @@
 //! Overdue blocks, and the choice and the check of a required block.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::StoreResult;
@@ -16,9 +16,16 @@ use super::{
 #[derive(Clone, Copy, Default)]
 struct Score {
     block_count: u128,
-    /// The ages of the added blocks plus the pivot times of those among the block and its ancestors
-    /// that are on the pivot chain, in nanoseconds.
+    /// The ages of the added blocks plus, under [`Scoring::WithPivotTimes`], the pivot times of those
+    /// among the block and its ancestors that are on the pivot chain, in nanoseconds.
     time_sum: u128,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Scoring {
+    WithPivotTimes,
+    /// Rule I8. Signers on different forks agree on ages, but not on pivot times.
+    AgesOnly,
 }
 
 impl Dag {
@@ -31,7 +38,7 @@ impl Dag {
         // One reorg can keep a merged block waiting for a second delay.
         let base = self.find_overdue_base(pivot, overdue_age, overdue_age.saturating_add(delay))?;
         let Some(base) = base else { return Ok(None) };
-        Ok(self.find_best_descendant(&base, 0)?.map(|(hash, _)| hash))
+        Ok(self.find_best_descendant(&base, 0, Scoring::WithPivotTimes)?.map(|(hash, _)| hash))
     }
 
     /// Returns whether a proposal for `pivot` may open a requirement for the stored block `required`,
@@ -43,17 +50,57 @@ impl Dag {
         let Some(base) = self.find_overdue_base(pivot, overdue_age, overdue_age)? else {
             return Ok(false);
         };
+        self.check_score(&base, required, tolerance, Scoring::WithPivotTimes)
+    }
+
+    /// Rule I8. Returns the block that a proposal should require, with a repeated pivot, if rounds
+    /// that have failed for `failed_round_time` indicate a deadlock between forks.
+    pub fn select_deadlock_block(&self, failed_round_time: Duration) -> StoreResult<Option<Hash>> {
+        if convert_to_nanoseconds(failed_round_time) <= self.get_overdue_age() {
+            return Ok(None);
+        }
+        let base = self.get_pivot_record(self.state.checkpoint.height)?;
+        Ok(self.find_best_descendant(&base, 0, Scoring::AgesOnly)?.map(|(hash, _)| hash))
+    }
+
+    /// Rule I8. Returns whether a proposal with a repeated pivot may require the stored block
+    /// `required`, after rounds have failed for `failed_round_time`.
+    pub fn check_deadlock_block(
+        &self,
+        required: &Hash,
+        failed_round_time: Duration,
+    ) -> StoreResult<bool> {
+        let excess = failed_round_time.saturating_sub(self.parameters.get_confirmation_delay());
+        let grace = self.parameters.get_inclusion_grace();
+        if excess <= grace / 2 {
+            return Ok(false);
+        }
+        // The tolerance grows until it exceeds the network delay.
+        let tolerance = convert_to_nanoseconds(excess.max(grace) / 2);
+        let base = self.get_pivot_record(self.state.checkpoint.height)?;
+        self.check_score(&base, required, tolerance, Scoring::AgesOnly)
+    }
+
+    /// Returns whether `required` strictly descends from `base` and scores nearly as high as every
+    /// other descendant that is at least `tolerance` nanoseconds old.
+    fn check_score(
+        &self,
+        base: &Record,
+        required: &Hash,
+        tolerance: u64,
+        scoring: Scoring,
+    ) -> StoreResult<bool> {
         let Some(mut block) = self.find_live_record(required)? else { return Ok(false) };
         let mut score = Score::default();
         while block.header.height > base.header.height {
-            score = self.add_epoch(score, &block)?;
+            score = self.add_epoch(score, &block, scoring)?;
             block = self.get_record(block.parent)?;
         }
         if block.index != base.index || block.hash == *required {
             return Ok(false);
         }
         let tolerated_sum = score.time_sum + score.block_count * u128::from(tolerance / 4);
-        let best = self.find_best_descendant(&base, tolerance)?;
+        let best = self.find_best_descendant(base, tolerance, scoring)?;
         Ok(best.is_none_or(|(_, best)| tolerated_sum >= best.time_sum))
     }
 
@@ -114,8 +161,8 @@ impl Dag {
 
     /// Returns the score of `block`, given that of its parent. A block's past is the union of the
     /// epochs of its parent chain, so no block counts twice.
-    fn add_epoch(&self, mut score: Score, block: &Record) -> StoreResult<Score> {
-        if block.is_pivot() {
+    fn add_epoch(&self, mut score: Score, block: &Record, scoring: Scoring) -> StoreResult<Score> {
+        if scoring == Scoring::WithPivotTimes && block.is_pivot() {
             score.time_sum += u128::from(self.compute_pivot_time(block));
         }
         for index in block.iter_epoch() {
@@ -135,6 +182,7 @@ impl Dag {
         &self,
         base: &Record,
         minimum_age: u64,
+        scoring: Scoring,
     ) -> StoreResult<Option<(Hash, Score)>> {
         let mut best: Option<(Hash, Score)> = None;
         let mut stack = Vec::from_iter(base.first_child.map(|child| (child, Score::default())));
@@ -144,7 +192,7 @@ impl Dag {
             if self.compute_age(&block) < minimum_age {
                 continue;
             }
-            let score = self.add_epoch(parent_score, &block)?;
+            let score = self.add_epoch(parent_score, &block, scoring)?;
             if best.is_none_or(|(_, best)| score.time_sum >= best.time_sum) {
                 best = Some((block.hash, score));
             }

@@ -122,6 +122,8 @@ pub(super) struct Instance {
     pub voters: BTreeMap<(u32, Phase), SignerSet>,
     pub signs: BTreeMap<Hash, (Checkpoint, Shares)>,
     pub pacemaker: Pacemaker,
+    /// The total duration of the rounds that have ended, without pauses. Rule I8.
+    pub failed_round_time: Duration,
     /// Whether `parent_certificate` is durable.
     pub is_parent_durable: bool,
     pub has_sent_participation: bool,
@@ -153,6 +155,7 @@ impl Instance {
             voters: BTreeMap::new(),
             signs: BTreeMap::new(),
             pacemaker: Pacemaker::new(now),
+            failed_round_time: Duration::ZERO,
             is_parent_durable: false,
             has_sent_participation: false,
             last_fetch: None,

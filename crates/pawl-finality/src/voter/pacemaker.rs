@@ -18,6 +18,8 @@ use super::{
 const MAX_SKIPPED_ROUNDS: u32 = 8;
 /// Expirations without a round change after which the timeout goes to the backup collectors.
 const MAX_EXPIRATIONS: usize = 8;
+/// Timeouts of one round that count as failed time. A longer round includes a pause. Rule I8.
+const MAX_COUNTED_TIMEOUTS: u32 = 2;
 /// Time without progress after which votes are retransmitted.
 const FIRST_RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
 const RETRANSMIT_INTERVAL: Duration = Duration::from_secs(2);
@@ -95,6 +97,8 @@ impl Step<'_> {
                 );
             }
         }
+        let duration = self.now.saturating_sub(self.instance.pacemaker.round_started_at);
+        self.instance.failed_round_time += duration.min(MAX_COUNTED_TIMEOUTS * self.get_timeout());
         self.instance.start_round(round, timeout_quorum, self.now);
         true
     }

@@ -72,7 +72,7 @@ impl Step<'_> {
         signature: Signature,
     ) {
         if height == self.committee.get_record().first_height
-            && !self.peers.culprits.contains(&self.get_key(member))
+            && !self.peers.culprits.contains_key(&self.get_key(member))
         {
             self.term.participation_shares.insert(member, signature);
         }

@@ -14,6 +14,8 @@ use super::{SignVote, ping::Pings};
 pub(super) const HINT_INTERVAL: Duration = Duration::from_secs(1);
 /// A failed proposer is skipped for about this many of its turns.
 const SUSPECTED_TURN_COUNT: u64 = 8;
+/// Rule A9. A term does not end during a pause, so an exclusion also ends after this time.
+pub(super) const EXCLUSION_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Peers {
@@ -23,8 +25,8 @@ pub(super) struct Peers {
     reachable_seats: Option<Seats>,
     /// Proposers whose round failed, oldest first, each with the height of its next attempt.
     suspects: VecDeque<(PublicKey, u64)>,
-    /// Members that have sent something invalid.
-    pub culprits: BTreeSet<PublicKey>,
+    /// Members that have sent something invalid, each with the time at which its exclusion ends.
+    pub culprits: BTreeMap<PublicKey, Duration>,
     /// Each member's newest Prepare or Commit vote, not verified.
     pub newest_votes: BTreeMap<PublicKey, Vote>,
     /// Each member's first Sign vote at the greatest height, not verified.
@@ -72,8 +74,19 @@ impl Peers {
         self.newest_signs.retain(|key, _| is_member(key));
     }
 
+    /// Excludes `member` from `now` on. Returns false if it is already excluded.
+    pub fn add_culprit(&mut self, member: PublicKey, now: Duration) -> bool {
+        let is_new = !self.culprits.contains_key(&member);
+        self.culprits.entry(member).or_insert(now + EXCLUSION_DURATION);
+        is_new
+    }
+
+    pub fn expire_culprits(&mut self, now: Duration) {
+        self.culprits.retain(|_, expires_at| now < *expires_at);
+    }
+
     pub fn is_suspect(&self, member: &PublicKey, height: u64) -> bool {
-        self.culprits.contains(member)
+        self.culprits.contains_key(member)
             || self
                 .suspects
                 .iter()

@@ -37,6 +37,8 @@ impl Step<'_> {
         }
         let (checkpoint, prepare_quorum) = if let Some(prepared) = &instance.prepared {
             (prepared.checkpoint.clone(), Some(prepared.quorum.clone()))
+        } else if let Some(checkpoint) = self.create_deadlock_checkpoint()? {
+            (checkpoint, None)
         } else if let Some(pivot) = self.select_pivot()?
             && let Some(checkpoint) = self.create_checkpoint(pivot)?
         {
@@ -56,6 +58,20 @@ impl Step<'_> {
             self.broadcast_message(proposal);
         }
         Ok(true)
+    }
+
+    /// Rule I8. Returns a checkpoint that repeats the pivot and requires a block, if rounds have
+    /// failed for longer than one reorg explains.
+    fn create_deadlock_checkpoint(&mut self) -> StoreResult<Option<Checkpoint>> {
+        if self.context.parent.required_block.is_some() {
+            return Ok(None);
+        }
+        let required_block = self.chain.select_deadlock_block(self.instance.failed_round_time)?;
+        if required_block.is_none() {
+            return Ok(None);
+        }
+        let checkpoint = self.create_checkpoint(self.context.parent.get_pivot())?;
+        Ok(checkpoint.map(|checkpoint| Checkpoint { required_block, ..checkpoint }))
     }
 
     /// Returns whether `hash` is a live block that is not yet eligible for this voter.

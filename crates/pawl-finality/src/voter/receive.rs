@@ -53,7 +53,7 @@ impl Step<'_> {
         }
         if height < self.instance.height {
             self.hint_member_behind(sender, height);
-        } else if self.is_deciding() && !self.peers.culprits.contains(&sender) {
+        } else if self.is_deciding() && !self.peers.culprits.contains_key(&sender) {
             self.receive_current_message(member, message)?;
         }
         Ok(())
@@ -174,7 +174,7 @@ impl Step<'_> {
         };
         if known.checkpoint.height > vote.checkpoint.height
             || known.checkpoint == vote.checkpoint
-            || self.peers.culprits.contains(&public_key)
+            || self.peers.culprits.contains_key(&public_key)
         {
             return;
         }

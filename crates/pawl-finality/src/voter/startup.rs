@@ -174,7 +174,7 @@ impl Step<'_> {
 
     pub fn receive_answer(&mut self, sender: PublicKey, answer: Answer) {
         let Some(member) = self.committee.find_member(&sender) else { return };
-        if answer.nonce != self.startup.get_nonce() || self.peers.culprits.contains(&sender) {
+        if answer.nonce != self.startup.get_nonce() || self.peers.culprits.contains_key(&sender) {
             return;
         }
         if let Some((message, signature)) = self.find_unrecorded_signature(&answer) {

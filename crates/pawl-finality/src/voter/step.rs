@@ -38,6 +38,7 @@ pub(super) struct Step<'a> {
 impl Step<'_> {
     /// Applies the rules until none has an effect, and returns the next deadline.
     pub fn run_to_completion(&mut self) -> StoreResult<Option<Duration>> {
+        self.peers.expire_culprits(self.now);
         let new_links = self.peers.take_new_links();
         self.query_new_links(&new_links);
         self.resend_to_new_links(&new_links);
@@ -137,10 +138,10 @@ impl Step<'_> {
         self.send_to_others(&self.list_members(), message);
     }
 
-    /// Reports `member`, and ignores its votes and proposals for the rest of the term.
+    /// Reports `member`, and ignores its votes and proposals until its exclusion ends. Rule A9.
     pub fn report_misbehavior(&mut self, member: MemberIndex, reason: String) {
         let key = self.get_key(member);
-        if !self.is_own(member) && self.peers.culprits.insert(key) {
+        if !self.is_own(member) && self.peers.add_culprit(key, self.now) {
             self.outputs.push_back(VoterOutput::Misbehavior { member: key, reason });
         }
     }

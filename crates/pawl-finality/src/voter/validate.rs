@@ -106,7 +106,10 @@ impl Step<'_> {
             Ok(self.wait_for_block(required))
         } else if self.chain.is_covered_by(&required, pivot_hash)? {
             Ok(Verdict::Rejected)
-        } else if self.chain.check_required_block(pivot_hash, &required)? {
+        } else if self.chain.check_required_block(pivot_hash, &required)?
+            || *pivot_hash == self.context.parent.pivot_hash
+                && self.chain.check_deadlock_block(&required, self.instance.failed_round_time)?
+        {
             Ok(Verdict::Accepted)
         } else {
             Ok(Verdict::Pending)

@@ -131,6 +131,7 @@ impl Simulation {
     fn heal_faults(&mut self) {
         self.network.conditions = self.config.conditions.clone();
         self.network.node_lags.fill(Duration::ZERO);
+        self.network.filter = None;
         self.set_partition(None);
         for node in 0..self.nodes.len() {
             self.nodes[node].disk.lock_state().armed_fault = None;

@@ -19,7 +19,8 @@ use pawl_engine::{Engine, Input};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Action, Config, Outcome, network::Network, node::Node, queue::Queue, recorder::Recorder,
+    Action, Config, FrameFilter, Outcome, network::Network, node::Node, queue::Queue,
+    recorder::Recorder,
 };
 
 /// Time between the observer's status queries, and the consumers' checks of their nodes.
@@ -94,6 +95,11 @@ impl Simulation {
 
     pub fn set_trace(&mut self, trace: Option<Trace>) {
         self.trace = trace;
+    }
+
+    /// Replaces the filter. `Action::Heal` removes it.
+    pub fn set_frame_filter(&mut self, filter: Option<FrameFilter>) {
+        self.network.filter = filter;
     }
 
     pub fn set_heal_timeout(&mut self, heal_timeout: Duration) {

@@ -147,6 +147,19 @@ impl Simulation {
         if let Some(loss) = &self.network.conditions.vote_loss {
             messages.retain(|message| !loss.is_dropped(receiver, message));
         }
+        if let Some(filter) = &mut self.network.filter {
+            let mut delayed = Vec::new();
+            messages.retain(|message| match filter(self.now, sender, receiver, message) {
+                Some(Duration::ZERO) => true,
+                verdict => {
+                    delayed.extend(verdict.map(|delay| (delay, message.clone())));
+                    false
+                }
+            });
+            for (delay, message) in delayed {
+                self.transmit_frame(time + delay, connection, vec![message], true);
+            }
+        }
         if !messages.is_empty() {
             self.transmit_frame(time, connection, messages, self.network.conditions.reorders);
         }

@@ -1,5 +1,7 @@
 //! The inclusion rule, and the attacks that beat simpler rules. Blocks are overdue after 210 s.
 
+use std::time::Duration;
+
 use pawl_certificate::Hash;
 
 use super::fixture::{Fixture, GENESIS};
@@ -145,4 +147,45 @@ fn required_block_stays_on_the_pivot_branch() {
     let shortcut = fixture.add_block(pivot, &[honest[239], censor_chain[481]]);
     assert_eq!(select_required_block(&fixture, pivot), Some(honest[239]));
     assert!(!is_accepted(&fixture, pivot, shortcut));
+}
+
+/// Mines two forks of genesis that reference each other, one block each per second. The first
+/// stays the pivot chain.
+fn mine_balanced_forks(fixture: &mut Fixture, seconds: usize) -> (Vec<Hash>, Vec<Hash>) {
+    let (mut first, mut second) = (fixture.add_chain(GENESIS, 2), fixture.add_chain(GENESIS, 1));
+    for index in 0..seconds {
+        first.push(fixture.add_block(first[index + 1], &[second[index]]));
+        second.push(fixture.add_block(second[index], &[first[index + 1]]));
+        fixture.advance_seconds(1);
+    }
+    (first, second)
+}
+
+#[test]
+fn deadlock_needs_rounds_that_fail_for_longer_than_the_delay() {
+    let mut fixture = Fixture::default();
+    let (_, second) = mine_balanced_forks(&mut fixture, 400);
+    assert!(!is_accepted(&fixture, GENESIS, second[400]), "no block is overdue");
+    for (seconds, is_selected, is_expected) in
+        [(195, false, false), (196, false, true), (211, true, true)]
+    {
+        let time = Duration::from_secs(seconds);
+        assert_eq!(fixture.dag.select_deadlock_block(time).unwrap().is_some(), is_selected);
+        assert_eq!(fixture.dag.check_deadlock_block(&second[400], time), Ok(is_expected));
+    }
+}
+
+#[test]
+fn deadlock_block_may_be_on_any_fork_but_must_cover_the_old_blocks() {
+    let mut fixture = Fixture::default();
+    let empty_child = fixture.add_block(GENESIS, &[]);
+    let (first, second) = mine_balanced_forks(&mut fixture, 400);
+    let time = Duration::from_secs(211);
+    let selected = fixture.dag.select_deadlock_block(time).unwrap().unwrap();
+    for required in [selected, first[401], second[400], second[385]] {
+        assert_eq!(fixture.dag.check_deadlock_block(&required, time), Ok(true));
+    }
+    for required in [GENESIS, empty_child, first[0], first[300], second[300], Hash::ZERO] {
+        assert_eq!(fixture.dag.check_deadlock_block(&required, time), Ok(false));
+    }
 }

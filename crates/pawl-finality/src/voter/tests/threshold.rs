@@ -222,3 +222,21 @@ fn two_sign_votes_for_one_height_are_evidence() {
     assert_eq!(evidence.public_key, signers.get_key(1));
     assert_eq!(evidence.verify(&*signers.scheme, &CHAIN_ID), Ok(()));
 }
+
+#[test]
+fn exclusion_expires_within_one_height() {
+    let signers = Signers::new(&[1; 4], 100);
+    let mut node = Node::new_active(&signers, 0, 0);
+    let create_timeouts = |members: &[usize]| {
+        let quorum = signers.create_quorum(members, Statement::for_timeout(1, 0));
+        VoterMessage::TimeoutQuorum(Box::new(quorum))
+    };
+    node.advance_to(to_seconds(10));
+    let outputs = node.deliver_message(signers.get_key(1), create_timeouts(&[1]));
+    assert!(matches!(outputs[..], [VoterOutput::Misbehavior { .. }]), "{outputs:?}");
+    for (seconds, expected_round) in [(9, 0), (10, 1)] {
+        node.advance_to(peers::EXCLUSION_DURATION + to_seconds(seconds));
+        node.deliver_message(signers.get_key(1), create_timeouts(&[1, 2, 3]));
+        assert_eq!(node.voter.get_status().round, expected_round);
+    }
+}

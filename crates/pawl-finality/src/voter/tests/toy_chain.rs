@@ -121,6 +121,14 @@ impl WorkChain for ToyChain {
         Ok(self.select_required_block(pivot)? == Some(*required))
     }
 
+    fn select_deadlock_block(&self, _: Duration) -> StoreResult<Option<Hash>> {
+        Ok(None)
+    }
+
+    fn check_deadlock_block(&self, _: &Hash, _: Duration) -> StoreResult<bool> {
+        Ok(false)
+    }
+
     fn make_durable(&mut self) -> StoreResult<()> {
         self.durable_count += 1;
         Ok(())

@@ -1,0 +1,55 @@
+//! Two forks of equal weight. With a network that shows each fork's blocks to one group of signers
+//! first, each group follows its own fork, and no block is eligible for a quorum.
+
+use std::time::Duration;
+
+use pawl_certificate::{BlockId, Header};
+
+use super::{
+    Attack, MinerResult,
+    context::{Context, Fork},
+};
+
+/// Returns the group, 0 or 1, that should be the first to receive a block of the balancing miner.
+pub fn get_favored_group(header: &Header) -> usize {
+    (header.timestamp_ms % 2) as usize
+}
+
+#[derive(Default)]
+pub(super) struct Balance {
+    /// The common parent of both forks.
+    root: Option<BlockId>,
+    /// The first block of each fork. Later blocks are its leaves, which honest miners reference.
+    first_blocks: Vec<BlockId>,
+}
+
+impl Attack for Balance {
+    fn mine_block(&mut self, context: &mut Context) -> MinerResult {
+        let root = match self.root {
+            Some(root) if context.is_viable(root)? => root,
+            _ => {
+                self.first_blocks.clear();
+                *self.root.insert(context.get_dag().get_tip())
+            }
+        };
+        let (group, parent) = match self.first_blocks[..] {
+            [first, second] => {
+                let is_second_lighter =
+                    context.get_weight(&second.hash)? < context.get_weight(&first.hash)?;
+                if is_second_lighter { (1, second) } else { (0, first) }
+            }
+            _ => (self.first_blocks.len() as u64, root),
+        };
+        let seconds = context.mining_time.saturating_sub(context.origin).as_secs();
+        let timestamp = Duration::from_secs(seconds) + Duration::from_millis(group);
+        let block = context.mine_block(parent, Vec::new(), Vec::new(), timestamp);
+        if parent == root {
+            self.first_blocks.push(block);
+        }
+        context.release_fork(&mut Fork { base: parent, blocks: vec![block] })
+    }
+
+    fn release_blocks(&mut self, _context: &mut Context) -> MinerResult {
+        Ok(())
+    }
+}
