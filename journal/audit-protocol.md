@@ -9,13 +9,15 @@ engine's offers, discovery and address directory, and most of its fetch schedule
 
 ## Fixed
 
-Each has a test that failed before the fix.
+Each has a test. Those of 1 to 3 failed before the fix; for 5, `inclusion-rule.md` has the figures without it.
 
 | | Severity | Finding | Fix | Test |
 |---|---|---|---|---|
 | 1 | Critical | Three seats could stop finality for good. The keys `k` and `-k` both have a valid proof of possession. An invalid share of a third key made the bisection (A9) accept their participation shares one at a time. The sum is the identity, which F4 refuses, so every member excluded the honest proposer for the rest of the term. This worked on each proposer in turn, and a term does not end without a quorum. | A proposer verifies its aggregate and omits an invalid one (A16). | `shares_whose_keys_cancel_do_not_invalidate_an_honest_proposal` |
 | 2 | High | Any peer could occupy a node's only engine thread. A valid `lock_stake` of an unfunded account cost two pairings before it was refused, and the peer kept its link. One frame holds 4,096 of them, and can be sent again. | BLS proofs are verified last (L14), and none after a peer's first invalid transaction in a message. | `tests/ledger/pairing_cost.rs` |
 | 3 | Medium | Four blocks of 13,000 transfers after a nonce gap, from an unfunded key, made each later empty block cost every node 65,541 written rows and 120 ms (test profile, in memory), until they expired after 7,200 blocks. | A tip requeues at most 1,024 blocked entries, unless a ready one follows (L15). The cost: an entry whose gap has closed can wait one block per 1,024 blocked entries before it. | `tests/ledger/overflow_cost.rs` |
+| 4 | Medium | The exclusion of A9 ended only with the term or a restart, so any way to make an honest member look faulty was a permanent stall, as 1 was. | An exclusion expires after 10 minutes (A9). | `exclusion_expires_within_one_height` |
+| 5 | High | A balancing miner paused finality; see below. | Failed rounds open a requirement (I8). | `every_deposit_becomes_final_under_a_balancing_miner` |
 
 The simulator and the model checker could not find 1: it needs keys that are algebraically related.
 
@@ -23,8 +25,6 @@ The simulator and the model checker could not find 1: it needs keys that are alg
 
 | | Severity | Finding |
 |---|---|---|
-| 4 | Medium | The exclusion of A9 ends only with the term or a restart. Any other way to make an honest member look faulty is therefore a permanent stall, as 1 was. Every other accusation was traced, and none can name an honest member. An expiry would remove the class. |
-| 5 | High | A balancing miner pauses finality; see below. The specification now states it. |
 | 6 | Medium | A conflicting certificate of any age halts a node durably (C11). A quorum of a retired committee's keys, whose stake may be released, can halt every node. This is outside the 99-seat assumption and reverts nothing. A node could ignore conflicts older than `evidence_terms`. C11 now states it. |
 | 7 | Medium | There are no fees, and the difficulty is constant. An account with one unit can keep the mempool full of transfers of 0, so that deposits are refused. A miner can add receipts and accounts with transfers of 0 from unfunded keys, up to L18 per epoch. Blocks are limited only by the difficulty. From reading. |
 | 8 | Low | `pawl node` does not verify the proofs of possession in its genesis; `pawl genesis check` does. A rogue key in an edited, unchecked file could forge certificates. L1 now states it. |
@@ -45,7 +45,7 @@ The experiment had exact timing and no voters. With a delay of 100 ms the miner 
 | Option | Why it was not built |
 |---|---|
 | Prepare a block that has been stored for `D` and has Prepare votes of 100 seats | P3 would rest on one honest signer's pivot time instead of 102 seats', and three groups still stall. |
-| After many failed rounds, accept a requirement for any child of the checkpoint that is older than `D` | It ends the stall, but a malicious proposer could then displace the whole unfinalized chain, which I4 forbids. It needs an adversary in the simulator first. |
+| After many failed rounds, accept a requirement for any child of the checkpoint that is older than `D` | It ends the stall, but a malicious proposer could then displace the whole unfinalized chain, which I4 forbids. Rule I8 adds a score test to this option. |
 
 ## What blst leaves to its caller
 

@@ -95,10 +95,33 @@ The rule changed two checkers and one test. Someone who wrote neither reviewed t
   the longest wait of each of five seeds exceeded it by 0.7 to 12.1 s at 40 s, and by 0.3 to 12.7 s at 180 s. But the move dropped the short case and halved the run to three delays.
   The test now runs six delays at 180 s with the bound of 2.5, and also at 40 s with a bound of 3.0, below the 3.5 of the other miners.
 
+## The balancing miner
+
+`balance` keeps two forks at equal weight, while the network delays blocks by 8 s between two groups of signers. Votes are not delayed. The network serves
+the miner until 8 delays after the last deposit. The setup is otherwise as above, at 70%; the malicious seats abstain.
+
+| Rule | Run | Malicious seats | Deposits final | p50 | p99 | Max |
+|---|---|---|---|---|---|---|
+| Without I8 | 1 seed of 1,200 s | 0 | 608 of 608 | 11.88 | 14.95 | 14.99 |
+| Without I8 | 1 seed of 1,200 s | 99 | 608 of 608 | 11.94 | 15.02 | 15.05 |
+| With I8 | 1 seed of 1,200 s | 0 | 608 of 608 | 2.22 | 3.30 | 3.33 |
+| With I8 | 1 seed of 1,200 s | 99 | 608 of 608 | 2.36 | 3.70 | 3.77 |
+| With I8 | 2 seeds of 3,600 s | 0 | 3635 of 3635 | 2.26 | 3.33 | 3.66 |
+| With I8 | 2 seeds of 3,600 s | 99 | 3635 of 3635 | 2.37 | 3.78 | 4.04 |
+
+Without I8 the waits match the length of the attack, 14.7 delays. The rows with I8 predate the bounded retransmission of A13.
+
+| Option | Result |
+|---|---|
+| Open a requirement after rounds have failed for `G` | Not built. After a healed partition rounds can fail for `D`, so an ordinary heal could repeat the pivot. |
+| Accept any live block that is old enough | Not built. A malicious proposer could require an empty child of the checkpoint in each deadlock. |
+| Wait for `D + G` of failed rounds, and score candidates by ages alone, from the checkpoint | **Chosen.** All groups compute nearly the same scores, and the required block must cover the old blocks. |
+
 ## Limits
 
 - While a requirement is open, the committee and not the heaviest fork decides the pivot chain up to the required block. A malicious proposer can open one after any reorg deeper than 15 s,
   though only for a block that scores almost as high as the best.
 - A miner that staggers several reusable dead forks, with carriers on a chain that it published early, might still break the references between honest blocks. I have not built it.
   Remembering the age of discarded blocks would make them overdue all the same.
-- No miner here controls the network or times a release to split the signers' views.
+- Only `balance` controls the network, with one fixed delay and two groups. No malicious proposer in the simulator exploits I8.
+- Failed time starts again at each height. A miner that lets one block become final just before I8 applies, and then balances again, is not built.
