@@ -1,6 +1,6 @@
 # What the simulator found
 
-Seeds are those of the commit on which they failed; all are in `REGRESSION_SEEDS`. Later changes to the protocol and to the fault mix
+Seeds are those of the commit on which they failed; all are in `REGRESSION_SEEDS` unless stated otherwise. Later changes to the protocol and to the fault mix
 have changed what they do.
 
 ## In the product
@@ -22,7 +22,13 @@ Each was first reported as a violation. In each the run was outside the assumpti
 | 244 | Two certificates at height 52. | A signer was restored, disk and guard, to a term in which it had held 221 seats; in the current term it had almost none. A rolled-back guard counts toward the malicious third of every term since its backup, not only of the present one. |
 | 410 | Every node waited forever for certified blocks. | A signer with 211 seats certified alone during a partition and then lost its disk. A certificate proves that a quorum stored the blocks, and nothing more. |
 | 3212 | A 90% censor held deposits for more than 230 s, at a delay of 1.5 s. | Honest miners found a block every 16 s. A censored block is kept only while a live block references it, so it was discarded before it became overdue. The inclusion rule's bound needs several honest blocks per delay (the defaults give 108 against a 70% miner); below that, inclusion takes luck. The attack stays, and the timeout now grows as honest blocks become rare: this seed heals in 351 s. |
+| 91879 | Two certificates at height 7; 3 of 7 seats signed both, where the bound is 2. | A third key, honest in term 1, became malicious when one side of a partition reached term 2. Its twin started with an old disk and guard, and voted at height 7 with the other side, which was still in term 1. All honest nodes entered `conflict` after the heal. A key that is compromised later counts toward the third of every term in which some node still is. A twin that starts now gets a guard that covers the terms in which its key was honest. |
 | 1203 | A signer stayed in `recovering`. | It had no seat and, apparently, no stake left, so members refused its links. Only a staked key has to return to voting. |
+
+Not fixed: seed 62442 fails P6, and is not in `REGRESSION_SEEDS`. A withholding censor has 90% of the hash rate, the delay is 1.9 s, and
+honest miners find a block every 8.6 s. Checkpoints continue, but none opens a requirement, and 48 transactions are still pending at the
+timeout of 644 s. With a timeout of 10,000 s the run heals after 1,065.5 s, with all 50 deposits credited and no violation. This is the
+regime of seed 3212, 0.22 honest blocks per delay, where inclusion has no bound and the timeout is an estimate. The timeout is unchanged.
 
 ## In the simulator and the checkers
 

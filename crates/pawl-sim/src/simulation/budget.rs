@@ -118,6 +118,9 @@ impl Simulation {
             {
                 self.outcome.coverage.increment("malicious_role_changes");
                 self.restart_with_repaired_guard(index, could_misbehave[index]);
+                if index != owner && !could_misbehave[index] {
+                    self.exclude_twin_from_honest_terms(index, owner);
+                }
             }
         }
         self.record_quorum_change();
@@ -140,15 +143,27 @@ impl Simulation {
     /// term, so that the key is faulty until then and correct from then on.
     fn restart_with_repaired_guard(&mut self, node: usize, needs_repair: bool) {
         self.stop_process(node, false);
-        if let Some((key, term)) = self.get_public_key(node).zip(self.budget.terms.last())
-            && needs_repair
-        {
-            let record = GuardRecord::from_bytes(&Signer::create_guard_record(&key), &key);
-            let sign_only_height = term.committee.get_record().first_height - 1;
-            let record = GuardRecord { sign_only_height, ..record.expect("a new record is valid") };
-            self.nodes[node].disk.lock_state().guard = Some(record.to_bytes());
+        if let Some(term) = self.budget.terms.last().filter(|_| needs_repair) {
+            self.replace_guard(node, term.committee.get_record().first_height - 1);
         }
         self.schedule_action(self.now, Action::start_intact(node));
+    }
+
+    /// Keeps the stopped `twin` from voting in a past term whose budget excluded `owner`. Nodes
+    /// behind a partition may still be in that term.
+    fn exclude_twin_from_honest_terms(&mut self, twin: usize, owner: usize) {
+        let is_honest = |term: &&Term| !term.malicious_owners.contains(&owner);
+        if let Some(term) = self.budget.past_terms.iter().rfind(is_honest) {
+            self.replace_guard(twin, term.committee.get_record().last_height);
+        }
+    }
+
+    /// Gives the stopped `node` a new guard that refuses to vote up to `sign_only_height`.
+    fn replace_guard(&mut self, node: usize, sign_only_height: u64) {
+        let Some(key) = self.get_public_key(node) else { return };
+        let record = GuardRecord::from_bytes(&Signer::create_guard_record(&key), &key);
+        let record = GuardRecord { sign_only_height, ..record.expect("a new record is valid") };
+        self.nodes[node].disk.lock_state().guard = Some(record.to_bytes());
     }
 
     /// Deletes or rolls back the guard of the stopped `node`, if the budget allows it.
