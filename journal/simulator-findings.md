@@ -42,3 +42,8 @@ regime of seed 3212, 0.22 honest blocks per delay, where inclusion has no bound 
 | 11366 | P3, by the whole delay. | Two corruptions of a header cancelled out, and the simulator took the original block, long public, for a new withheld one. |
 | 15907 | P3, finality without a quorum. | A key with a quorum of its own signed three heights within 11 ms and then stopped, with two certificates still in flight. A Sign signature made before the loss now shows that its parent was certified by then. |
 | 10, with `--large` | 315 s for one seed, in a campaign of 28 with 120,000 blocks where miners account for a few thousand. | Probably corrupted headers: at difficulty 1 each is a new block, which is relayed and corrupted again. They are now limited to two a second. Not confirmed: this seed of 377 nodes still exceeded 150 s on a loaded machine. It is not in `REGRESSION_SEEDS`. |
+
+## Seed 97338
+
+The third failure of the campaign of 100,000 seeds. Its parameters match those of seed 62442: a withholding miner with 90% of the hash rate, a delay of 1.6 s, and 0.33 honest blocks
+per delay. Checkpoints advance while 23 transactions stay pending. It was not traced or run with a longer timeout, and it is not fixed.

@@ -1,0 +1,32 @@
+# Runs at full size and on many machines
+
+What each round of runs showed, including the ones that were spoiled. The current figures are in `docs/performance.md` and `docs/attacks.md`.
+
+| Run | Result | What followed |
+|---|---|---|
+| `signer-faults`, first | No checkpoint for 170 s; signers at 245 MiB | Duplicate body downloads and retransmission to all members; see `overload.md`. |
+| `signer-faults`, second | Killed seats 8.9 s; malicious seats 60.6 s | See below. |
+| `signer-faults`, 100 machines | 60 s in both windows | Invalid: a machine was lost, so 102 seats were down and there was no quorum. |
+| `quorum-loss`, three runs | Backlog after the heal 45, then 4.5, then 3.0 s beyond the delay; first certificate after the return 3.9, 14.6, 5.05 s | The first gain is from relaying transactions behind a nonce gap. The third run also had twice the machines, so it does not isolate a change. |
+| `throughput`, 4 machines | Fell to 2,300 transfers a second after 125 s and stayed there | Mempools full of nonces behind gaps. The limit went from 32 to 256 MiB. |
+| `throughput`, 12 machines | p99 3.9 s, still with the 32 MiB limit | So the larger limit has no measured gain of its own. |
+| `machines`, first | Host 0 aborted after its power loss | The runner resubmitted stake transactions. Fixed, and the second run passed. |
+| `hour` | Disk full after 56 minutes | 250 nodes need more than 8 GiB. It also cost the 10,000-node run the output of the same eight machines. To repeat with at most 125 nodes per such disk. |
+
+## The 60 s of `signer-faults`
+
+Wrong guess: each collector bisects 99 bad shares, at 0.6 s each, on machines that are already busy. That predicts a stall whose length varies with the machines. But the stall
+was 58 s on four machines, and the wait was 60 s on a hundred, where checkpoints kept coming. The killed seats had been down for 55 s, and a restart costs its downtime on every unfinalized block.
+While 99 *other* seats abstain, the quorum needs the restarted ones, whose blocks are eligible 55 s late. With the malicious fault one delay after the restart (440 s), the
+same binary gave 8.0 s on one 32-core machine, with 6,215 deposits in the window.
+
+## Changes without a measured gain
+
+- Fat LTO with one codegen unit: 14.4 and 14.9 ms/s against 15.1 and 14.9 at peak, on 100 processes and a loaded machine, for a build of 7.6 minutes against 2. Rejected.
+- Syncing checkpoints lazily on every node made the simulator's P3 checker see finality during a quorum loss (seed 15), because no node reported on time. Signers now sync at once, and only nodes
+  with no key and no client wait. Its gain was not measured alone.
+
+## What is left for 2,000 nodes on 32 cores
+
+At peak a node that does not sign needs about 14 ms/s, with a flat profile: Ed25519 21%, kernel 19%, BLS 18%, allocator 6%, SQLite 6%. Not tried: verifying all of a batch interval's
+transactions together, relaying blocks and certificates along a tree, and skipping the sync before Prepare when its blocks are already durable.
