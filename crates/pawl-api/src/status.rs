@@ -22,6 +22,9 @@ pub enum FinalityState {
 pub struct Status {
     pub finality: FinalityState,
     pub reason: String,
+    /// Whether the node appears to be in a minority partition, so that newer checkpoints may exist.
+    #[serde(default)]
+    pub is_partitioned: bool,
     pub chain_id: Hash,
     /// The newest checkpoint that the node reports final; 0 is genesis.
     pub checkpoint_height: u64,

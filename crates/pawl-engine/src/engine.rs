@@ -41,7 +41,7 @@ pub struct Engine {
     pub(crate) finalizer: Finalizer,
     pub(crate) signing: Option<Signing>,
     pub(crate) started_at: Duration,
-    links: LinkManager,
+    pub(crate) links: LinkManager,
     miner: Miner,
     rng: ChaCha8Rng,
     transaction_batch_delay: Duration,

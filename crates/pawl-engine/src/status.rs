@@ -1,4 +1,4 @@
-//! Works out what a node can say about finality (rule R4).
+//! Works out what a node can say about finality (rules R4 and R5).
 
 use std::time::Duration;
 
@@ -24,17 +24,20 @@ impl Engine {
             .as_ref()
             .map(|signing| create_signer_status(&signing.voter, state, &self.peers));
         let checkpoint_age = now - self.finalizer.finalized_at.unwrap_or(self.started_at);
-        let (finality, reason) = if let Some(reason) = state.get_halt_reason() {
+        let (finality, mut reason) = if let Some(reason) = state.get_halt_reason() {
             (FinalityState::Conflict, reason)
         } else if let Some(reason) = self.find_sync_reason(now, signer.as_ref()) {
             (FinalityState::Syncing, reason)
         } else {
             self.describe_progress(checkpoint_age, signer.as_ref())?
         };
+        let partition_reason = self.find_partition_reason(now, checkpoint_age, signer.as_ref());
+        reason.extend(partition_reason.iter().map(|detail| format!("; {detail}")));
         let tip = state.dag.get_tip();
         Ok(Status {
             finality,
             reason,
+            is_partitioned: partition_reason.is_some(),
             chain_id: state.chain_id,
             checkpoint_height: context.parent.height,
             checkpoint_hash: context.parent_hash,
@@ -70,8 +73,14 @@ impl Engine {
             self.peers.iter().filter(|(_, peer)| now < peer.last_received_at + CONTACT_TIMEOUT),
         );
         let quorum = self.state.election.get_context().committee.get_quorum();
-        if peers.is_empty() && signer.is_none_or(|signer| signer.seats < quorum) {
-            return Some("no peer is in contact, so newer checkpoints may exist".into());
+        if signer.is_none_or(|signer| signer.seats < quorum) {
+            if peers.is_empty() {
+                return Some("no peer is in contact, so newer checkpoints may exist".into());
+            }
+            // The first peer to answer may have restarted with an old disk too.
+            if self.links.has_pending_dial(now, self.started_at) {
+                return Some("a bootstrap address has not answered yet".into());
+            }
         }
         // Anyone can open an inbound link and claim any height.
         if peers.iter().any(|(_, peer)| peer.is_outbound) {
@@ -83,6 +92,37 @@ impl Engine {
         let claimed_height = peers.iter().map(|(_, peer)| peer.certified_height).max()?;
         (claimed_height > height + TOLERATED_LAG_HEIGHTS)
             .then(|| format!("at checkpoint {height}; a peer is at checkpoint {claimed_height}"))
+    }
+
+    /// Returns why a quorum may be certifying checkpoints that do not reach this node (rule R5).
+    fn find_partition_reason(
+        &self,
+        now: Duration,
+        checkpoint_age: Duration,
+        signer: Option<&SignerStatus>,
+    ) -> Option<String> {
+        if checkpoint_age <= PAUSE_THRESHOLD {
+            return None;
+        }
+        let committee = &self.state.election.get_context().committee;
+        let (quorum, total) = (committee.get_quorum(), committee.get_total_seats());
+        let members = &committee.get_record().members;
+        let connectivity =
+            self.links.measure_connectivity(now, now - checkpoint_age, &self.peers, members);
+        let responsive_seats =
+            connectivity.responsive_seats + signer.map_or(0, |signer| signer.seats);
+        // Every quorum then includes a member that would have sent its certificate to this node.
+        if responsive_seats > total - quorum {
+            return None;
+        }
+        let (silent_count, responsive_count) =
+            (connectivity.silent_peer_count, connectivity.responsive_peer_count);
+        (connectivity.silent_seats >= quorum || silent_count > responsive_count).then(|| {
+            format!(
+                "this node may be in a minority partition: {silent_count} peers time out and \
+                 {responsive_count} answer, and it reaches {responsive_seats} of {total} seats"
+            )
+        })
     }
 
     fn describe_progress(

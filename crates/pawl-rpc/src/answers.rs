@@ -38,7 +38,13 @@ pub(crate) fn require_current_finality(status: &Status) -> Result<(), RpcError> 
         let message = format!("the node reports no new finality: {}", status.reason);
         return Err(RpcError::new(ErrorCode::Conflict, message));
     }
-    require_synced(status)
+    require_synced(status)?;
+    if status.is_partitioned {
+        let Status { checkpoint_height, reason, .. } = status;
+        let message = format!("checkpoints above {checkpoint_height} may exist: {reason}");
+        return Err(RpcError::new(ErrorCode::Syncing, message));
+    }
+    Ok(())
 }
 
 /// Returns the error `code` for missing data, unless the node cannot tell that it is missing.

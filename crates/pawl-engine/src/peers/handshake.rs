@@ -256,6 +256,7 @@ impl LinkManager {
             peers.disconnect(signer_links[0], "too many links to one signing key");
         }
         self.handshakes.remove(&connection);
+        self.timeouts.remove_address(address);
         if is_outbound {
             self.dials.remove(&address);
         }

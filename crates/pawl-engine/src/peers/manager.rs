@@ -18,6 +18,7 @@ use super::{
     directory::Directory,
     discovery::{AddressState, Discovery},
     handshake::Handshake,
+    silence::Timeouts,
 };
 use crate::{
     ConnectionId, EngineConfig, MAX_ADDRESS_RECORDS, MAX_ADDRESSES, Message, Output, PeerStatus,
@@ -48,6 +49,13 @@ pub(super) struct Dial {
     pub failure_count: u32,
 }
 
+impl Dial {
+    /// Returns whether the attempt in progress has had no answer for longer than any round trip.
+    pub fn is_slow(&self, now: Duration) -> bool {
+        self.started_at.is_some_and(|started_at| now > started_at + MAX_REDIAL_DELAY)
+    }
+}
+
 pub(crate) struct LinkManager {
     pub(super) config: EngineConfig,
     pub(super) instance_id: u64,
@@ -56,6 +64,7 @@ pub(crate) struct LinkManager {
     pub(super) directory: Directory,
     pub(super) handshakes: BTreeMap<ConnectionId, Handshake>,
     pub(super) dials: BTreeMap<SocketAddr, Dial>,
+    pub(super) timeouts: Timeouts,
     /// New records, each with the link that it came from, to be relayed at the next tick.
     pub(super) fresh_records: Vec<(SignedAddressRecord, Option<ConnectionId>)>,
     ticked_at: Duration,
@@ -79,6 +88,7 @@ impl LinkManager {
             directory: Directory::open(state.store.clone(), state.scheme.clone(), state.chain_id)?,
             handshakes: BTreeMap::new(),
             dials: BTreeMap::new(),
+            timeouts: Timeouts::default(),
             fresh_records: Vec::new(),
             ticked_at: now,
             address_gossip_at: now,
@@ -150,6 +160,7 @@ impl LinkManager {
         for (connection, peer) in &mut peers.links {
             if !was_paused && now > peer.last_received_at + SILENCE_TIMEOUT {
                 silent_links.push(*connection);
+                self.timeouts.insert_address(now, peer.address);
             } else if now >= peer.status_sent_at + get_status_interval(peer) {
                 peer.status_sent_at = now;
                 due_links.push(*connection);
@@ -175,11 +186,9 @@ impl LinkManager {
         let relay_addresses = BTreeSet::from_iter(confirmed.map(|(_, peer)| peer.address));
         let dials = &self.dials;
         let targets = self.discovery.select_targets(now, &mut self.rng, |address| {
-            let is_slow =
-                |dial: &Dial| dial.started_at.is_some_and(|at| now > at + MAX_REDIAL_DELAY);
             match dials.get(&address) {
                 _ if relay_addresses.contains(&address) => AddressState::Connected,
-                Some(dial) if dial.failure_count > 0 || is_slow(dial) => AddressState::Failing,
+                Some(dial) if dial.failure_count > 0 || dial.is_slow(now) => AddressState::Failing,
                 _ => AddressState::Untried,
             }
         });
@@ -224,6 +233,10 @@ impl LinkManager {
 
     pub fn handle_dial_failure(&mut self, now: Duration, address: SocketAddr) {
         let Some(dial) = self.dials.get_mut(&address) else { return };
+        match dial.is_slow(now) {
+            true => self.timeouts.insert_address(now, address),
+            false => self.timeouts.remove_address(address),
+        }
         let delay = MIN_REDIAL_DELAY * (1 << dial.failure_count.min(8));
         dial.retry_at = now + delay.min(MAX_REDIAL_DELAY);
         dial.failure_count = dial.failure_count.saturating_add(1);
@@ -319,6 +332,6 @@ impl LinkManager {
     }
 }
 
-fn get_status_interval(peer: &Peer) -> Duration {
+pub(super) fn get_status_interval(peer: &Peer) -> Duration {
     if peer.is_relay { RELAY_STATUS_INTERVAL } else { SIGNER_STATUS_INTERVAL }
 }

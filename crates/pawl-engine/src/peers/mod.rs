@@ -4,6 +4,7 @@ mod directory;
 mod discovery;
 mod handshake;
 mod manager;
+mod silence;
 
 use std::{
     cmp::Reverse,

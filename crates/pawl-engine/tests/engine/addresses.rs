@@ -3,20 +3,15 @@
 use std::net::SocketAddr;
 
 use pawl_certificate::{encode, hash_value};
-use pawl_chain::GenesisStake;
 use pawl_engine::*;
-use pawl_signer::{SecretKey, create_registration};
+use pawl_signer::SecretKey;
 
 use crate::network::*;
 
 /// Returns a network without nodes, whose committee has the keys 0 to 2.
 fn create_committee() -> Network {
     let mut network = Network::new(0);
-    let GenesisStake { owner, amount, .. } = network.genesis.stakes[0];
-    for index in 1..3 {
-        let registration = create_registration(&derive_signing_key(index), &owner);
-        network.genesis.stakes.push(GenesisStake { owner, amount, registration });
-    }
+    network.stake_keys(3);
     network
 }
 

@@ -6,5 +6,6 @@ mod catch_up;
 mod forks;
 mod links;
 mod network;
+mod partitions;
 mod request_cost;
 mod wire_format;

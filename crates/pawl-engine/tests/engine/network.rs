@@ -41,6 +41,8 @@ pub struct Network {
     /// Nodes below this index cannot exchange frames with the others.
     pub partition_index: usize,
     pub drops_frames: bool,
+    /// Nodes below this index have been killed: their links are closed and dials to them are refused.
+    killed_count: usize,
     /// What nodes sent to the scripted peer, and why they last disconnected it.
     pub scripted_inbox: Vec<Message>,
     pub disconnect_reason: Option<String>,
@@ -116,6 +118,7 @@ impl Network {
             engines: Vec::new(),
             partition_index: 0,
             drops_frames: false,
+            killed_count: 0,
             scripted_inbox: Vec::new(),
             disconnect_reason: None,
             events: Vec::new(),
@@ -145,6 +148,24 @@ impl Network {
         let (store, scheme) = (Arc::new(MemoryStore::default()), Arc::new(Bls::default()));
         let resources = Resources { store, scheme, signer };
         self.engines.push(Engine::open(config, &self.genesis, resources, self.now).unwrap());
+    }
+
+    /// Gives the keys `0..key_count` equal stake. Must precede the first node.
+    pub fn stake_keys(&mut self, key_count: usize) {
+        let GenesisStake { owner, amount, .. } = self.genesis.stakes[0];
+        for index in 1..key_count {
+            let registration = create_registration(&derive_signing_key(index), &owner);
+            self.genesis.stakes.push(GenesisStake { owner, amount, registration });
+        }
+    }
+
+    /// Kills the nodes `0..node_count`.
+    pub fn kill_nodes(&mut self, node_count: usize) {
+        self.killed_count = node_count;
+        let is_affected = |ends: &[usize; 2]| ends.iter().any(|index| *index < node_count);
+        for (connection, ends) in self.links.extract_if(.., |_, ends| is_affected(ends)) {
+            self.queue.extend(ends.map(|index| (index, Input::Disconnected { connection })));
+        }
     }
 
     pub fn get_status(&mut self, index: usize) -> Status {
@@ -270,7 +291,7 @@ impl Network {
     fn dial_address(&mut self, dialer: usize, address: SocketAddr) {
         self.dialed_addresses.push(address);
         let acceptor = usize::from(address.port() - 1);
-        if acceptor >= self.engines.len() {
+        if acceptor >= self.engines.len() || dialer.min(acceptor) < self.killed_count {
             return self.queue.push_back((dialer, Input::DialFailed { address }));
         }
         let connection = ConnectionId(self.next_connection);

@@ -196,3 +196,20 @@ async fn the_node_stops_reading_for_a_stalled_subscriber_and_then_leaves_no_gap(
     }
     assert!(received.values().all(|receipts| *receipts == expected));
 }
+
+#[tokio::test]
+async fn partitioned_node_serves_final_deposits_and_no_empty_page() {
+    let node = TestNode::start().await;
+    finalize_transfers(&node, 0, &[2]);
+    node.simulate_partition();
+    assert!(node.client.get_status().await.unwrap().is_partitioned);
+    let read_page = |cursor| node.client.call(GetDeposits { cursor, addresses: None, limit: None });
+    let page = read_page(None).await.unwrap();
+    assert_eq!(page.deposits.len(), 2);
+    let page_error = read_page(Some(page.next_cursor)).await.unwrap_err();
+    let unknown_hash = node.create_transfer(9, 0).get_hash();
+    for error in [page_error, node.client.get_transaction(unknown_hash).await.unwrap_err()] {
+        assert!(error.has_code(ErrorCode::Syncing), "{error}");
+        assert!(error.to_string().contains("minority partition"), "{error}");
+    }
+}

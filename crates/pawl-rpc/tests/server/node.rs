@@ -148,6 +148,17 @@ impl TestNode {
         });
     }
 
+    /// Advances the clock by 5 s, in which the peer stays in contact and two dials get no answer.
+    pub fn simulate_partition(&self) {
+        let addresses = [2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let messages = vec![Message::Addresses(addresses.to_vec())];
+        self.handle_input(Input::Received { connection: PEER, messages });
+        for seconds in [1, 5] {
+            let now = NOW + Duration::from_secs(seconds);
+            self.engine.lock().unwrap().handle_input(now, Input::Timer).unwrap();
+        }
+    }
+
     pub fn disconnect_peer(&self) {
         self.handle_input(Input::Disconnected { connection: PEER });
     }

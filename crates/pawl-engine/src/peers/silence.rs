@@ -1,0 +1,95 @@
+//! Finds the peers that have stopped answering (rule R5).
+//!
+//! The host of a killed process closes its connections and refuses new ones. A timeout is different:
+//! the peer may be running on the other side of a partition.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use pawl_certificate::{Member, Seats};
+
+use super::{LinkManager, Peer, Peers, manager::get_status_interval};
+
+/// A link is silent once its `Status` is overdue by this long.
+const STATUS_TOLERANCE: Duration = Duration::from_secs(4);
+/// A timeout stops counting after this long, so that machines that have left do not accumulate.
+const TIMEOUT_RETENTION: Duration = Duration::from_secs(300);
+const MAX_TIMED_OUT_ADDRESSES: usize = 1024;
+
+/// The addresses whose newest link or dial ended in a timeout, with the time of that timeout.
+#[derive(Default)]
+pub(super) struct Timeouts(BTreeMap<SocketAddr, Duration>);
+
+impl Timeouts {
+    pub fn insert_address(&mut self, now: Duration, address: SocketAddr) {
+        self.0.retain(|_, timed_out_at| now < *timed_out_at + TIMEOUT_RETENTION);
+        if self.0.len() < MAX_TIMED_OUT_ADDRESSES {
+            self.0.insert(address, now);
+        }
+    }
+
+    pub fn remove_address(&mut self, address: SocketAddr) {
+        self.0.remove(&address);
+    }
+}
+
+/// Who answers this node, and who times out.
+pub(crate) struct Connectivity {
+    pub responsive_peer_count: usize,
+    pub silent_peer_count: usize,
+    pub responsive_seats: Seats,
+    pub silent_seats: Seats,
+}
+
+impl LinkManager {
+    /// Classifies the peers and `members`. Timeouts before `start` are ignored.
+    pub fn measure_connectivity(
+        &self,
+        now: Duration,
+        start: Duration,
+        peers: &Peers,
+        members: &[Member],
+    ) -> Connectivity {
+        let is_responsive = |peer: &Peer| {
+            now < peer.last_received_at + get_status_interval(peer) + STATUS_TOLERANCE
+        };
+        let (responsive, silent): (Vec<_>, Vec<_>) =
+            peers.links.values().partition(|peer| is_responsive(peer));
+        let start = start.max(now.saturating_sub(TIMEOUT_RETENTION));
+        let timeouts = self.timeouts.0.iter().filter(|(_, timed_out_at)| **timed_out_at >= start);
+        let slow_dials = self.dials.iter().filter(|(_, dial)| dial.is_slow(now));
+        let mut silent_addresses = BTreeSet::from_iter(silent.iter().map(|peer| peer.address));
+        silent_addresses.extend(timeouts.map(|(address, _)| *address));
+        silent_addresses.extend(slow_dials.map(|(address, _)| *address));
+        for peer in &responsive {
+            silent_addresses.remove(&peer.address);
+        }
+        let (mut responsive_seats, mut silent_seats) = (0, 0);
+        for Member { public_key, seats, .. } in members {
+            let links = peers.get_signer_links(public_key);
+            let record = self.directory.get_record(public_key);
+            if links.iter().any(|connection| is_responsive(&peers.links[connection])) {
+                responsive_seats += seats;
+            } else if !links.is_empty()
+                || record.is_some_and(|record| silent_addresses.contains(&record.address))
+            {
+                silent_seats += seats;
+            }
+        }
+        Connectivity {
+            responsive_peer_count: responsive.len(),
+            silent_peer_count: silent_addresses.len(),
+            responsive_seats,
+            silent_seats,
+        }
+    }
+
+    /// Returns whether a dial for relay that began at `started_at` is neither finished nor slow.
+    pub fn has_pending_dial(&self, now: Duration, started_at: Duration) -> bool {
+        let mut relay_dials = self.dials.values().filter(|dial| dial.is_relay);
+        relay_dials.any(|dial| dial.started_at == Some(started_at) && !dial.is_slow(now))
+    }
+}

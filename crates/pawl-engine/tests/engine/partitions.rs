@@ -1,0 +1,85 @@
+//! What a node that receives no certificate can tell about the rest of the network (rule R5).
+
+use std::ops::Range;
+
+use pawl_api::FinalityState;
+
+use crate::network::*;
+
+/// Returns an advancing network whose first `signer_count` nodes have equal stake. All nodes mine.
+fn create_network(signer_count: usize, node_count: usize) -> Network {
+    let mut network = Network::new(0);
+    network.genesis.parameters.term_length = 3600;
+    network.stake_keys(signer_count);
+    network.signer_count = signer_count;
+    (0..node_count).for_each(|_| network.add_node(|config| config.hash_rate = 8.0));
+    network.run_for(10.0);
+    assert_states(&mut network, 0..node_count, (FinalityState::Advancing, false));
+    network
+}
+
+#[track_caller]
+fn assert_states(network: &mut Network, indexes: Range<usize>, expected: (FinalityState, bool)) {
+    for index in indexes {
+        let status = network.get_status(index);
+        let actual = (status.finality, status.is_partitioned);
+        assert_eq!(actual, expected, "node {index} at {:?}: {}", network.now, status.reason);
+    }
+}
+
+#[test]
+fn nodes_in_a_minority_report_the_partition_until_it_heals() {
+    let mut network = create_network(1, 8);
+    network.partition_index = 6;
+    // Before and after the silent links are closed.
+    for seconds in [7.0, 20.0, 20.0, 60.0] {
+        network.run_for(seconds);
+        assert_states(&mut network, 0..1, (FinalityState::Advancing, false));
+        assert!((6..8).all(|index| network.get_status(index).is_partitioned));
+    }
+    network.partition_index = 0;
+    network.run_for(5.0);
+    assert_states(&mut network, 0..8, (FinalityState::Advancing, false));
+}
+
+#[test]
+fn signer_reports_a_partition_if_a_quorum_is_silent_although_most_peers_answer() {
+    let mut network = create_network(5, 16);
+    network.partition_index = 4;
+    for seconds in [15.0, 60.0] {
+        network.run_for(seconds);
+        assert_states(&mut network, 0..4, (FinalityState::Advancing, false));
+        assert_states(&mut network, 4..5, (FinalityState::Paused, true));
+    }
+}
+
+#[test]
+fn signers_that_reach_a_third_of_the_seats_know_that_no_other_quorum_exists() {
+    let mut network = create_network(4, 10);
+    network.partition_index = 2;
+    for seconds in [15.0, 60.0] {
+        network.run_for(seconds);
+        assert_states(&mut network, 0..4, (FinalityState::Paused, false));
+    }
+}
+
+#[test]
+fn killed_signers_are_not_a_partition() {
+    let mut network = create_network(4, 7);
+    network.kill_nodes(4);
+    for seconds in [15.0, 60.0] {
+        network.run_for(seconds);
+        assert_states(&mut network, 4..7, (FinalityState::Paused, false));
+    }
+}
+
+#[test]
+fn starting_node_waits_for_a_bootstrap_peer_although_another_empty_node_has_answered() {
+    let mut network = create_network(1, 1);
+    network.partition_index = 1;
+    network.add_node(|config| config.bootstrap_addresses.clear());
+    network.add_node(|config| config.bootstrap_addresses.push(get_address(1)));
+    network.run_for(1.0);
+    let status = network.get_status(2);
+    assert_eq!((status.finality, status.peer_count), (FinalityState::Syncing, 1));
+}
