@@ -6,15 +6,12 @@ use pawl_api::{FinalityState, SignerState, SignerStatus, Status};
 use pawl_finality::voter::{Voter, VoterState};
 use pawl_store::StoreResult;
 
-use crate::{engine::Engine, peers::Peers, state::ChainState};
+use crate::{engine::Engine, peers::Peers, state::ChainState, sync::TOLERATED_LAG_HEIGHTS};
 
 /// Finality is paused once a block has been eligible, and no checkpoint executed, for this long.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
-/// A node is not syncing merely because it trails by this many checkpoints for this long.
-const TOLERATED_LAG_HEIGHTS: u64 = 2;
+/// A node is not syncing merely because a certificate has awaited execution for this long.
 const TOLERATED_LAG: Duration = Duration::from_secs(2);
-/// A peer that has been silent for this long is no evidence that the node is up to date.
-const CONTACT_TIMEOUT: Duration = Duration::from_secs(12);
 
 impl Engine {
     pub(crate) fn create_status(&self, now: Duration) -> StoreResult<Status> {
@@ -69,12 +66,9 @@ impl Engine {
                 "at checkpoint {height}; fetching the blocks up to checkpoint {certified_height}"
             ));
         }
-        let mut peers = Vec::from_iter(
-            self.peers.iter().filter(|(_, peer)| now < peer.last_received_at + CONTACT_TIMEOUT),
-        );
         let quorum = self.state.election.get_context().committee.get_quorum();
         if signer.is_none_or(|signer| signer.seats < quorum) {
-            if peers.is_empty() {
+            if !self.peers.iter().any(|(_, peer)| peer.is_in_contact(now)) {
                 return Some("no peer is in contact, so newer checkpoints may exist".into());
             }
             // The first peer to answer may have restarted with an old disk too.
@@ -82,16 +76,8 @@ impl Engine {
                 return Some("a bootstrap address has not answered yet".into());
             }
         }
-        // Anyone can open an inbound link and claim any height.
-        if peers.iter().any(|(_, peer)| peer.is_outbound) {
-            peers.retain(|(_, peer)| {
-                peer.is_outbound || peer.signer.is_some_and(|key| self.state.is_member(&key))
-            });
-        }
-        peers.retain(|(connection, _)| self.sync.is_credible(*connection));
-        let claimed_height = peers.iter().map(|(_, peer)| peer.certified_height).max()?;
-        (claimed_height > height + TOLERATED_LAG_HEIGHTS)
-            .then(|| format!("at checkpoint {height}; a peer is at checkpoint {claimed_height}"))
+        let claimed_height = self.sync.find_claimed_height(now, &self.peers, &self.state)?;
+        Some(format!("at checkpoint {height}; a peer is at checkpoint {claimed_height}"))
     }
 
     /// Returns why a quorum may be certifying checkpoints that do not reach this node (rule R5).

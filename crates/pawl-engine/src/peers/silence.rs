@@ -13,11 +13,19 @@ use pawl_certificate::{Member, Seats};
 
 use super::{LinkManager, Peer, Peers, manager::get_status_interval};
 
+/// A peer that has sent nothing for this long is no evidence that the node is up to date (rule R4).
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(12);
 /// A link is silent once its `Status` is overdue by this long.
 const STATUS_TOLERANCE: Duration = Duration::from_secs(4);
 /// A timeout stops counting after this long, so that machines that have left do not accumulate.
 const TIMEOUT_RETENTION: Duration = Duration::from_secs(300);
 const MAX_TIMED_OUT_ADDRESSES: usize = 1024;
+
+impl Peer {
+    pub fn is_in_contact(&self, now: Duration) -> bool {
+        now < self.last_received_at + CONTACT_TIMEOUT
+    }
+}
 
 /// The addresses whose newest link or dial ended in a timeout, with the time of that timeout.
 #[derive(Default)]

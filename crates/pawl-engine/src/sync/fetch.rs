@@ -28,7 +28,7 @@ const BODIES_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
 /// duplicates cannot outpace a congested network (rule S7).
 const BODIES_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 const MAX_BODIES_HEDGE_DELAY: Duration = Duration::from_secs(6);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a peer is not asked after a fetch from it failed.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
 /// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
@@ -270,6 +270,7 @@ impl Synchronizer {
         certificates: Vec<Certificate>,
         committees: Vec<CommitteeRecord>,
     ) -> StoreResult<Progress> {
+        let first_height = context.state.get_certified_height();
         let mut committees = committees.into_iter().peekable();
         let (mut progress, mut has_appended) = (Progress::Failed, false);
         let mut remaining = certificates.as_slice();
@@ -302,6 +303,12 @@ impl Synchronizer {
             progress = Progress::Complete;
         }
         let certificates = &context.state.certificates;
+        let deferred_count = match &self.deferred_batch {
+            Some((_, batch)) if has_appended => batch.get_certificates().len() as u64,
+            _ => 0,
+        };
+        let new_count = certificates.get_newest().height - first_height + deferred_count;
+        self.claim_window.note_delivery(context.now, new_count);
         if has_appended
             && let Some(newest) = certificates.get_certificate(certificates.get_newest().height)?
         {

@@ -3,6 +3,7 @@
 //! Each peer has its own short queue of offers and at most one fetch in progress, so a slow or
 //! malicious peer delays only what nobody else offers.
 
+mod claims;
 mod dispute;
 mod fetch;
 mod headers;
@@ -17,6 +18,8 @@ use std::{
     time::Duration,
 };
 
+use claims::ClaimWindow;
+pub(crate) use claims::TOLERATED_LAG_HEIGHTS;
 use fetch::Fetch;
 pub(crate) use import::{Provenance, relay_certificate};
 use offer::Offer;
@@ -70,6 +73,7 @@ pub(crate) struct Synchronizer {
     needs: VecDeque<Need>,
     /// An upper bound on the certified heights that peers claim.
     claimed_height: u64,
+    claim_window: ClaimWindow,
     /// The next certificates and their sender. They are verified while earlier ones execute.
     deferred_batch: Option<(ConnectionId, CertificateBatch)>,
     next_request_id: RequestId,
@@ -111,26 +115,6 @@ impl Synchronizer {
 
     pub fn remove_source(&mut self, connection: ConnectionId) {
         if self.sources.remove(&connection).is_some_and(|source| source.fetch.is_some()) {
-            self.wake();
-        }
-    }
-
-    /// Returns whether the claims of `connection` about certificates may be believed until disproved.
-    pub fn is_credible(&self, connection: ConnectionId) -> bool {
-        !self.sources.get(&connection).is_some_and(|source| source.has_overclaimed)
-    }
-
-    /// Records that a peer claims to hold the certificate at `height`.
-    pub fn note_certified_height(
-        &mut self,
-        context: &mut Context<'_>,
-        connection: ConnectionId,
-        height: u64,
-    ) {
-        let Some(peer) = context.peers.get_mut(connection) else { return };
-        peer.certified_height = peer.certified_height.max(height);
-        self.claimed_height = self.claimed_height.max(height);
-        if height > context.state.get_checkpoint().height {
             self.wake();
         }
     }

@@ -3,6 +3,7 @@
 mod addresses;
 mod bad_input;
 mod catch_up;
+mod claims;
 mod forks;
 mod links;
 mod network;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use pawl_api::Status;
-use pawl_certificate::{Amount, BlockId, Bls, FORMAT_VERSION, Hash, Header};
+use pawl_certificate::{Amount, BlockId, Bls, FORMAT_VERSION, Hash, Header, encode, hash_value};
 use pawl_chain::{
     AccountKey, Action, Block, Genesis, GenesisAccount, GenesisStake, Parameters, Transaction,
     compute_transactions_root, solve_work,
@@ -196,6 +196,19 @@ impl Network {
         }
     }
 
+    pub fn create_address_record(
+        &self,
+        key_index: usize,
+        node_id: NodeId,
+        address: SocketAddr,
+    ) -> SignedAddressRecord {
+        let (key, chain_id) = (derive_signing_key(key_index), self.genesis.compute_chain_id());
+        let record =
+            AddressRecord { public_key: key.get_public_key(), node_id, address, sequence: 0 };
+        let message = hash_value("pawl/address-record", &(chain_id, encode(&record)));
+        SignedAddressRecord { record, signature: key.sign_message(&message.0) }
+    }
+
     pub fn create_hello(&self) -> Hello {
         let chain_id = self.genesis.compute_chain_id();
         let tip = BlockId { height: 0, hash: chain_id };
@@ -223,6 +236,11 @@ impl Network {
         self.disconnect_reason = None;
         self.send_message(index, Message::Hello(Box::new(hello)));
         self.scripted_inbox.clear();
+    }
+
+    pub fn detach_peer(&mut self, index: usize) {
+        self.queue.push_back((index, Input::Disconnected { connection: SCRIPTED }));
+        self.run_for(0.0);
     }
 
     pub fn send_message(&mut self, index: usize, message: Message) {
