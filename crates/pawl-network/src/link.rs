@@ -81,6 +81,8 @@ pub(crate) struct Link {
     stream: Stream,
     waker: Waker,
     reader: FrameReader,
+    /// Whether this side dialed the link or has sent a frame on it.
+    is_accepted: bool,
     send_queue: VecDeque<u8>,
     /// Whether `send_queue` or the TLS layer may hold bytes that the socket has not taken.
     has_unsent_bytes: bool,
@@ -93,12 +95,13 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(stream: Stream, waker: Waker) -> Self {
+    pub fn new(stream: Stream, waker: Waker, is_outbound: bool) -> Self {
         waker.wake_by_ref();
         Self {
             stream,
             waker,
             reader: FrameReader::default(),
+            is_accepted: is_outbound,
             send_queue: VecDeque::new(),
             has_unsent_bytes: false,
             rate_deadline: Instant::now(),
@@ -124,10 +127,11 @@ impl Link {
         self.send_queue.reserve(PREFIX_BYTES + frame.len());
         self.send_queue.extend(length.to_be_bytes());
         self.send_queue.extend(frame);
-        self.has_unsent_bytes = true;
+        (self.has_unsent_bytes, self.is_accepted) = (true, true);
     }
 
     pub fn start_closing(&mut self, timeout: Duration) {
+        self.reader = FrameReader::default();
         self.close_timer.get_or_insert_with(|| Box::pin(sleep(timeout)));
         self.waker.wake_by_ref();
     }
@@ -181,8 +185,9 @@ impl Link {
             ready!(timer.as_mut().poll(context));
             self.throttle_timer = None;
         }
-        let frame =
-            ready!(self.reader.poll_frame(&mut self.stream, context, limits.max_frame_bytes))?;
+        let max_bytes =
+            if self.is_accepted { limits.max_frame_bytes } else { limits.max_greeting_bytes };
+        let frame = ready!(self.reader.poll_frame(&mut self.stream, context, max_bytes))?;
         let now = Instant::now();
         let cost = Duration::from_secs((frame.len() + FRAME_COST_BYTES) as u64);
         self.rate_deadline = self.rate_deadline.max(now) + cost / limits.max_bytes_per_second;

@@ -25,6 +25,9 @@ pub type LinkId = u64;
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub max_frame_bytes: usize,
+    /// Replaces `max_frame_bytes` on an inbound link until a frame is sent on it, so that peers which
+    /// the owner has not answered hold little of `max_buffered_bytes`.
+    pub max_greeting_bytes: usize,
     /// A link whose unsent frames would exceed this is closed.
     pub max_send_queue_bytes: usize,
     /// While the unsent and partly received frames of all links exceed this, the link that holds
@@ -45,6 +48,7 @@ impl Limits {
     pub fn new(max_frame_bytes: usize, max_bytes_per_second: u32) -> Self {
         Self {
             max_frame_bytes,
+            max_greeting_bytes: 4096,
             max_send_queue_bytes: 4 * max_frame_bytes,
             max_buffered_bytes: 32 * max_frame_bytes,
             max_bytes_per_second,
@@ -168,9 +172,10 @@ impl Network {
 
     /// Stops receiving on the link, and closes it once its queued frames are delivered.
     pub fn close_link(&mut self, id: LinkId) {
-        if let Some(link) = self.links.get_mut(&id) {
-            link.start_closing(self.limits.close_timeout);
-        }
+        self.use_link(id, |link, limits| {
+            link.start_closing(limits.close_timeout);
+            Ok(())
+        });
         self.disconnections.retain(
             |event| !matches!(event, NetworkEvent::Disconnected { link, .. } if *link == id),
         );
@@ -214,7 +219,8 @@ impl Network {
             {
                 let link = self.next_link_id;
                 self.next_link_id += 1;
-                self.links.insert(link, Link::new(stream, self.ready_queue.create_waker(link)));
+                let waker = self.ready_queue.create_waker(link);
+                self.links.insert(link, Link::new(stream, waker, is_outbound));
                 return Some(NetworkEvent::Connected { link, peer_key, address, is_outbound });
             }
             Err(error) if is_outbound => return Some(NetworkEvent::DialFailed { address, error }),

@@ -56,10 +56,13 @@ async fn connect_networks(dialer: &mut Network, listener: &mut Network) -> (Link
     }
 }
 
-/// Returns a sender, its link, and a receiver.
+/// Returns a sender, its link, and a receiver that has answered on it.
 async fn create_pair(sender: Limits, receiver: Limits) -> (Network, LinkId, Network) {
     let (mut sender, mut receiver) = (bind_network(sender, 1), bind_network(receiver, 2));
-    let (link, _) = connect_networks(&mut sender, &mut receiver).await;
+    let (link, inbound_link) = connect_networks(&mut sender, &mut receiver).await;
+    receiver.send_frame(inbound_link, b"hello");
+    receiver.flush_links();
+    expect_frame(receive_beside(&mut sender, &mut receiver).await);
     (sender, link, receiver)
 }
 
@@ -112,6 +115,18 @@ async fn oversized_frame_costs_the_connection() {
     sender.flush_links();
     expect_disconnection(receive_event(&mut receiver).await, "frame has 1048577 bytes");
     assert_eq!(receiver.get_link_count(), 0);
+}
+
+#[tokio::test]
+async fn inbound_link_that_was_not_answered_accepts_only_small_frames() {
+    let (mut dialer, mut listener) =
+        (bind_network(create_limits(), 1), bind_network(create_limits(), 2));
+    let (link, _) = connect_networks(&mut dialer, &mut listener).await;
+    dialer.send_frame(link, &[0; 4096]);
+    dialer.send_frame(link, &[0; 4097]);
+    dialer.flush_links();
+    assert_eq!(expect_frame(receive_event(&mut listener).await).len(), 4096);
+    expect_disconnection(receive_event(&mut listener).await, "frame has 4097 bytes");
 }
 
 #[tokio::test]
