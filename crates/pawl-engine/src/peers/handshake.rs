@@ -168,7 +168,8 @@ impl LinkManager {
             last_received_at: now,
             status_sent_at: now,
             addresses_due_at: now,
-            busy_until: now,
+            // Rule S9: reconnecting brings no new burst.
+            busy_until: peers.busy_until,
             outbox: Vec::new(),
             transaction_queue: Vec::new(),
         };

@@ -4,6 +4,7 @@ mod directory;
 mod discovery;
 mod handshake;
 mod manager;
+mod quota;
 mod silence;
 
 use std::{
@@ -69,6 +70,8 @@ pub(crate) struct Peers {
     flushable_links: Vec<ConnectionId>,
     /// When the longest transaction queues are sent.
     batch_deadline: Option<Duration>,
+    /// All peers together have used their share of this node's time until then. See `charge_peer`.
+    busy_until: Duration,
     changes: VecDeque<LinkChange>,
     outputs: VecDeque<Output>,
 }
@@ -129,17 +132,6 @@ impl Peers {
     pub fn disconnect(&mut self, connection: ConnectionId, reason: impl Into<String>) {
         self.remove(connection);
         self.outputs.push_back(Output::Disconnect { connection, reason: reason.into() });
-    }
-
-    /// Counts `cost` of this node's time against a peer, and returns whether the peer is still within
-    /// its share: half of the time, with a burst of two seconds (rule S9).
-    pub fn charge_peer(&mut self, now: Duration, connection: ConnectionId, cost: Duration) -> bool {
-        let Some(peer) = self.links.get_mut(&connection) else { return false };
-        let is_within_share = peer.busy_until < now + Duration::from_secs(4);
-        if is_within_share {
-            peer.busy_until = peer.busy_until.max(now) + 2 * cost;
-        }
-        is_within_share
     }
 
     /// Schedules a frame on a link. Queued transactions go first, so that the receiver can rebuild
