@@ -9,12 +9,15 @@ use std::{net::SocketAddr, time::Duration};
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
+use super::scope::{DialPolicy, is_loopback};
+
 /// At 32 bytes each, the address book holds at most 8 KiB.
 const MAX_KNOWN_ADDRESSES: usize = 256;
 /// Mean time after which one anchor is replaced, so that the overlay mixes and dead anchors leave.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(120);
 
 pub(super) struct Discovery {
+    pub dial_policy: DialPolicy,
     own_addresses: Vec<SocketAddr>,
     /// The bootstrap addresses come first and are never replaced.
     known_addresses: Vec<SocketAddr>,
@@ -34,11 +37,6 @@ pub(super) enum AddressState {
     Untried,
 }
 
-/// Also true for an IPv4 loopback address in its IPv6 form.
-fn is_loopback(address: SocketAddr) -> bool {
-    address.ip().to_canonical().is_loopback()
-}
-
 impl Discovery {
     pub fn new(
         own_address: SocketAddr,
@@ -51,6 +49,7 @@ impl Discovery {
         known_addresses.sort();
         known_addresses.dedup();
         Self {
+            dial_policy: DialPolicy::new(own_address, bootstrap_addresses),
             own_addresses: vec![own_address],
             bootstrap_count: known_addresses.len(),
             known_addresses,
@@ -61,16 +60,10 @@ impl Discovery {
         }
     }
 
-    /// Returns false for an address by which a remote peer would direct a dial to this node's host.
-    pub fn is_dialable(&self, address: SocketAddr) -> bool {
-        !address.ip().to_canonical().is_unspecified()
-            && (!is_loopback(address) || is_loopback(self.own_addresses[0]))
-    }
-
     pub fn add_address(&mut self, address: SocketAddr, rng: &mut ChaCha8Rng) {
         if self.known_addresses.contains(&address)
             || self.own_addresses.contains(&address)
-            || !self.is_dialable(address)
+            || !self.dial_policy.is_dialable(address)
             || is_loopback(address) != is_loopback(self.own_addresses[0])
         {
             return;

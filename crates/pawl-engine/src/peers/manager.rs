@@ -207,7 +207,7 @@ impl LinkManager {
         for key in required_signers.iter().filter(|key| peers.get_signer_links(key).is_empty()) {
             // Rule S8. A record can name another node's address, whose link each dial would replace.
             if let Some(record) = self.directory.get_record(key).filter(|_| Some(*key) != own_key)
-                && self.discovery.is_dialable(record.address)
+                && self.discovery.dial_policy.is_dialable(record.address)
                 && !peers.iter().any(|(_, peer)| peer.is_outbound && peer.address == record.address)
             {
                 let delay = if own_key > Some(*key) { SIGNER_DIAL_GRACE } else { Duration::ZERO };

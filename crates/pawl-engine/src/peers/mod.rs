@@ -5,6 +5,7 @@ mod discovery;
 mod handshake;
 mod manager;
 mod quota;
+mod scope;
 mod silence;
 
 use std::{

@@ -2,9 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pawl_certificate::{encode, hash_value};
 use pawl_engine::*;
-use pawl_signer::SecretKey;
 
 use crate::network::*;
 
@@ -17,11 +15,7 @@ fn create_committee() -> Network {
 
 /// Tells node 0 that key 2 listens on `address`.
 fn send_address_record(network: &mut Network, address: SocketAddr) {
-    let (key, chain_id) = (derive_signing_key(2), network.genesis.compute_chain_id());
-    let public_key = key.get_public_key();
-    let record = AddressRecord { public_key, node_id: get_node_id(2), address, sequence: 0 };
-    let message = hash_value("pawl/address-record", &(chain_id, encode(&record)));
-    let signed = SignedAddressRecord { record, signature: key.sign_message(&message.0) };
+    let signed = network.create_address_record(2, get_node_id(2), address);
     network.attach_peer(0, network.create_hello());
     network.send_message(0, Message::AddressRecords(vec![signed]));
     assert_eq!(network.disconnect_reason, None);
@@ -63,5 +57,40 @@ fn node_with_a_public_address_dials_no_loopback_address_from_a_peer() {
         network.send_message(0, Message::Addresses(vec![address]));
         network.run_for(5.0);
         assert_eq!(network.dialed_addresses.contains(&address), is_dialed, "{address}");
+    }
+}
+
+/// The dials are outputs of the engine, which the in-memory network only records.
+#[test]
+fn peer_cannot_direct_a_dial_to_a_kind_of_network_that_the_configuration_does_not_name() {
+    let (public, private, loopback) = ("192.0.2.1:1", "10.0.0.1:1", "127.0.0.1:1");
+    for (own_address, bootstrap_address, address, is_dialed) in [
+        (public, None, "10.1.2.3:99", false),
+        (public, None, "100.64.0.1:99", false),
+        (public, None, "[fd00::1]:99", false),
+        (public, None, "[::ffff:192.168.0.1]:99", false),
+        (public, None, "224.0.0.1:99", false),
+        (public, Some("10.0.0.2:98"), "10.1.2.3:99", true),
+        (private, None, "172.16.0.1:99", true),
+        (private, None, "192.0.2.2:99", true),
+        (private, None, "169.254.1.1:99", false),
+        (private, None, "[fe80::1]:99", false),
+        ("169.254.1.2:1", None, "169.254.1.1:99", true),
+        (loopback, None, "127.0.0.1:99", true),
+        (loopback, None, "10.1.2.3:99", true),
+        (loopback, Some("192.0.2.2:98"), "192.0.2.3:99", true),
+        (loopback, Some("192.0.2.2:98"), "10.1.2.3:99", false),
+    ] {
+        let (mut network, address) = (create_committee(), address.parse().unwrap());
+        network.add_node(|config| {
+            config.advertised_address = own_address.parse().unwrap();
+            config.bootstrap_addresses =
+                Vec::from_iter(bootstrap_address.map(|address| address.parse().unwrap()));
+        });
+        send_address_record(&mut network, address);
+        network.send_message(0, Message::Addresses(vec![address]));
+        network.run_for(5.0);
+        let actual = network.dialed_addresses.contains(&address);
+        assert_eq!(actual, is_dialed, "{address} from {own_address}");
     }
 }
