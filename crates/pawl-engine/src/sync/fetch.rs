@@ -1,6 +1,6 @@
 //! One fetch from one peer: its requests, and what their responses lead to.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, iter, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, Certificate, Committee, CommitteeRecord, Hash, Header};
 use pawl_chain::{
@@ -16,7 +16,7 @@ use super::{
     headers::{CheckedHeaders, HeadersError, check_headers, create_locator},
     import::Provenance,
     relay_certificate,
-    schedule::HEDGE_DELAY,
+    schedule::{HEDGE_DELAY, is_distant},
 };
 use crate::{Announcement, ConnectionId, Event, MAX_BODIES, Message, Request, RequestId, Response};
 
@@ -225,13 +225,13 @@ impl Synchronizer {
             }
             (Step::Headers { .. }, Response::NoCommonAncestor) => match goal {
                 Goal::Offered(tip) => {
-                    self.refuse_fork(context, connection, tip);
+                    self.refuse_offered_chain(context, connection, tip);
                     Progress::Complete
                 }
                 _ => Progress::Failed,
             },
             (Step::Bodies(headers), Response::Bodies(bodies)) if !bodies.is_empty() => {
-                self.download_at = Duration::ZERO;
+                (self.download_at, self.distant_download_at) = (Duration::ZERO, Duration::ZERO);
                 self.receive_bodies(context, connection, goal, headers, bodies.into())?
             }
             (Step::Transactions { announcement, slots }, Response::BlockTransactions(received)) => {
@@ -255,12 +255,36 @@ impl Synchronizer {
                 self.send_request(context, connection, goal, step, request)
             }
             Progress::Complete => {}
-            Progress::Deferred => self.download_at = context.now + HEDGE_DELAY,
+            Progress::Deferred => {
+                self.download_at = context.now + HEDGE_DELAY;
+                if matches!(goal, Goal::Offered(block) if is_distant(block, context.state)) {
+                    self.distant_download_at = self.download_at;
+                }
+            }
             Progress::Failed => self.fail_fetch(context, connection, goal),
             Progress::Invalid(reason) => context.peers.disconnect(connection, reason),
         }
         self.wake();
         Ok(())
+    }
+
+    /// Refuses `tip` and the offers on its parent chain, which fork below the checkpoint as it does.
+    fn refuse_offered_chain(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        tip: BlockId,
+    ) {
+        let Some(source) = self.sources.get(&connection) else { return };
+        let find_offer = |hash| source.offers.iter().find(|offer| offer.block.hash == hash);
+        let find_parent = |block: &BlockId| {
+            let announcement = find_offer(block.hash)?.announcement.as_ref()?;
+            find_offer(announcement.header.parent_hash).map(|offer| offer.block)
+        };
+        // The tip is last, so that it stays the newest of the refused blocks.
+        for block in Vec::from_iter(iter::successors(Some(tip), find_parent)).into_iter().rev() {
+            self.refuse_fork(context, connection, block);
+        }
     }
 
     fn receive_certificates(

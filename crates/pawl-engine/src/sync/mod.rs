@@ -79,6 +79,8 @@ pub(crate) struct Synchronizer {
     next_request_id: RequestId,
     /// No fetch of headers starts before this time, unless bodies arrive first.
     download_at: Duration,
+    /// The same for offers far above the tip, which only another such offer defers.
+    distant_download_at: Duration,
     /// When [`Self::advance`] has something to do.
     deadline: Option<Duration>,
     has_new_data: bool,

@@ -31,6 +31,11 @@ fn has_deferring_lead(state: &ChainState) -> bool {
     state.get_certified_height() - state.get_checkpoint().height >= MIN_DEFERRING_LEAD
 }
 
+/// Returns whether `block` is so far above the tip that no fetch near the tip brings its past.
+pub(super) fn is_distant(block: BlockId, state: &ChainState) -> bool {
+    block.height > state.dag.get_tip().height + RIVAL_HEIGHT_RANGE
+}
+
 impl Synchronizer {
     pub(super) fn can_defer_batch(&self, state: &ChainState) -> bool {
         self.deferred_batch.is_none() && has_deferring_lead(state)
@@ -77,10 +82,11 @@ impl Synchronizer {
     }
 
     /// Returns whether the last headers led only to bodies that another peer still owes.
-    fn is_download_deferred(&mut self, now: Duration) -> bool {
-        let is_deferred = now < self.download_at;
+    fn is_download_deferred(&mut self, now: Duration, is_distant: bool) -> bool {
+        let download_at = if is_distant { self.distant_download_at } else { self.download_at };
+        let is_deferred = now < download_at;
         if is_deferred {
-            self.wake_at(self.download_at);
+            self.wake_at(download_at);
         }
         is_deferred
     }
@@ -93,6 +99,16 @@ impl Synchronizer {
             self.wake_at(retry_at);
         }
         is_idle && now >= retry_at
+    }
+
+    /// Returns whether the fetch from `connection` is for an offer near the tip and awaits no bodies.
+    /// Its offer stays queued, so replacing it loses at most one small response.
+    fn is_fetch_preemptible(&self, connection: ConnectionId, state: &ChainState) -> bool {
+        let fetch = self.sources.get(&connection).and_then(|source| source.fetch.as_ref());
+        fetch.is_some_and(|fetch| {
+            matches!(fetch.goal, Goal::Offered(block) if !is_distant(block, state))
+                && !matches!(fetch.step, Step::Bodies(_))
+        })
     }
 
     /// Returns the available peer, of those that satisfy `is_candidate`, that was asked longest ago.
@@ -143,7 +159,7 @@ impl Synchronizer {
         for source in self.sources.values_mut() {
             source.fetch.take_if(|fetch| matches!(fetch.goal, Goal::Offered(_) | Goal::Needed(_)));
         }
-        if self.is_download_deferred(context.now) {
+        if self.is_download_deferred(context.now, false) {
             return Ok(());
         }
         let connection = self.select_peer(context, |peer| peer.certified_height >= height);
@@ -173,7 +189,7 @@ impl Synchronizer {
         for index in 0..self.needs.len() {
             let hash = self.needs[index].hash;
             if context.state.has_block(&hash)?
-                || self.is_download_deferred(context.now)
+                || self.is_download_deferred(context.now, false)
                 || self.is_held_back(context.now, |fetch| fetch.goal.get_target() == Some(hash))
             {
                 continue;
@@ -217,13 +233,15 @@ impl Synchronizer {
         if self.deadline.is_some_and(|deadline| deadline <= context.now) {
             return Ok(());
         }
-        // Rebuilding a block costs one round trip, so it goes first; then the newest offer, whose
-        // past usually holds the peer's other offers.
+        // A distant offer goes first, because it would preempt any other. Rebuilding a block costs one
+        // round trip, so it is next; then the newest offer, whose past usually holds the peer's others.
         let (rebuildable, mut others): (Vec<_>, Vec<_>) = mem::take(&mut open_offers)
             .into_iter()
             .partition(|(_, _, state)| matches!(state, OfferState::MissingTransactions));
         others.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::reverse);
-        for (connection, offer, state) in rebuildable.into_iter().chain(others) {
+        let distant = others.extract_if(.., |(_, offer, _)| is_distant(offer.block, context.state));
+        let distant = Vec::from_iter(distant);
+        for (connection, offer, state) in distant.into_iter().chain(rebuildable).chain(others) {
             self.fetch_offer(context, connection, offer, state)?;
         }
         Ok(())
@@ -237,7 +255,11 @@ impl Synchronizer {
         state: OfferState,
     ) -> StoreResult<()> {
         let now = context.now;
-        if context.peers.get(connection).is_none() || !self.is_available(now, connection) {
+        let is_distant = is_distant(block, context.state);
+        if context.peers.get(connection).is_none()
+            || !(self.is_available(now, connection)
+                || (is_distant && self.is_fetch_preemptible(connection, context.state)))
+        {
             return Ok(());
         }
         let fetchable_at = fetchable_at.max(self.sources[&connection].quota_at);
@@ -260,7 +282,9 @@ impl Synchronizer {
             (is_missing_past && is_download && is_near)
                 || fetch.goal.get_target().is_some_and(is_related)
         };
-        if self.is_held_back(now, is_rival) || (is_missing_past && self.is_download_deferred(now)) {
+        if self.is_held_back(now, is_rival)
+            || (is_missing_past && self.is_download_deferred(now, is_distant))
+        {
             return Ok(());
         }
         let request = match (state, announcement.clone()) {

@@ -208,3 +208,50 @@ fn certificate_that_arrives_during_the_import_of_a_heavier_fork_wins() {
     assert!(dag.get_checkpoint().height > fork_point.height);
     assert_ne!(dag.get_pivot_hash(fork_point.height + 1), Ok(Some(get_block_id(&fork[0]).hash)));
 }
+
+fn list_refused_heights(network: &mut Network) -> Vec<u64> {
+    let queries = network.engines[1].query(network.now).unwrap();
+    queries.refused_forks.iter().map(|fork| fork.tip_height).collect()
+}
+
+#[test]
+fn deep_fork_does_not_wait_for_the_transactions_of_another_block_from_its_peer() {
+    let mut network = create_network();
+    let live_fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 1);
+    network.send_message(1, create_announcement(&live_fork[0]));
+    assert!(matches!(network.take_requests()[..], [(_, Request::BlockTransactions { .. })]));
+    let dead_fork = create_fork(&network, get_genesis_id(&network), 200);
+    network.send_message(1, create_announcement(&dead_fork[199]));
+    network.answer_request(1, Response::NoCommonAncestor);
+    assert_eq!(list_refused_heights(&mut network), [200]);
+    network.answer_request(1, Response::BlockTransactions(live_fork[0].transactions.clone()));
+    assert_eq!(network.get_status(1).tip_hash, get_block_id(&live_fork[0]).hash);
+}
+
+#[test]
+fn deep_fork_does_not_wait_for_the_bodies_of_a_shallow_one() {
+    let mut network = create_network();
+    network.partition_index = 1;
+    let live_fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 5);
+    network.send_message(1, create_announcement(&live_fork[4]));
+    network.answer_request(1, create_headers(&live_fork));
+    network.run_for(0.5);
+    let [(id, _)] = announce_on_second_link(&mut network, &live_fork[4]).try_into().unwrap();
+    let response = Message::Response { id, response: create_headers(&live_fork) };
+    assert_eq!(send_on_second_link(&mut network, vec![response]), []);
+    let dead_fork = create_fork(&network, get_genesis_id(&network), 200);
+    let requests = send_on_second_link(&mut network, vec![create_announcement(&dead_fork[199])]);
+    assert!(matches!(requests[..], [(_, Request::Epochs { .. })]), "{requests:?}");
+}
+
+#[test]
+fn consecutive_blocks_of_a_deep_fork_are_refused_with_one_request() {
+    let mut network = create_network();
+    let fork = create_fork(&network, get_genesis_id(&network), 200);
+    let announcements = Vec::from_iter(fork[196..].iter().map(create_announcement));
+    announce_on_second_link(&mut network, &fork[0]);
+    let [(id, _)] = send_on_second_link(&mut network, announcements).try_into().unwrap();
+    let response = Message::Response { id, response: Response::NoCommonAncestor };
+    assert_eq!(send_on_second_link(&mut network, vec![response]), []);
+    assert_eq!(list_refused_heights(&mut network), [1, 197, 198, 199, 200]);
+}
