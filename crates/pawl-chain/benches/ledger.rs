@@ -1,6 +1,7 @@
 //! Times the ledger on the real DAG and SQLite, with Zipf traffic among 10,000 accounts.
 //!
-//! `cargo bench -p pawl-chain --bench ledger -- steady RATE SECONDS | sync SECONDS | pause SECONDS`.
+//! `cargo bench -p pawl-chain --bench ledger -- steady RATE SECONDS | sync SECONDS | pause SECONDS |
+//! memory RATE SECONDS`.
 //! `SECONDS` is chain time, at two blocks and one checkpoint a second.
 
 use std::{
@@ -240,6 +241,36 @@ impl Bench {
         self.report("catch-up", STANDARD_RATE * seconds);
     }
 
+    /// Reports the heap that transfers take, first while no block has them and then while no
+    /// checkpoint does. That includes the DAG and the store's write buffer, but not SQLite.
+    fn run_memory(&mut self, rate: u64, seconds: u64) {
+        let mut report = |title: &str, run: &mut dyn FnMut(&mut Self)| {
+            let heap = allocation_counter::measure(|| run(self));
+            let (held_bytes, peak_bytes) = (heap.bytes_current, heap.bytes_max);
+            let transfer_bytes = held_bytes / (rate * seconds) as i64;
+            println!(
+                "{title}: {transfer_bytes} bytes per transfer, {} KiB at the peak, {} allocations held",
+                peak_bytes / 1024,
+                heap.count_current
+            );
+        };
+        report("unfinalized", &mut |bench| {
+            for _ in 0..2 * seconds {
+                let transfers = bench.create_transfers(rate, false);
+                bench.ledger.observe_body(&transfers).unwrap();
+                bench.mine_block(transfers.len());
+            }
+        });
+        report("pending", &mut |bench| {
+            for _ in 0..2 * seconds {
+                let transfers = bench.create_transfers(rate, false);
+                bench.ledger.observe_body(&transfers).unwrap();
+                bench.insert_block(Vec::new());
+                bench.update_latest();
+            }
+        });
+    }
+
     /// Also checks the nonce of the busiest account.
     fn restart(&mut self) {
         let start = Instant::now();
@@ -282,6 +313,7 @@ fn main() {
         "steady" => bench.run_steady(get_number(1, 111), get_number(2, 300)),
         "sync" => bench.run_sync(get_number(1, 86_400)),
         "pause" => bench.run_pause(get_number(1, 3 * 86_400)),
-        name => panic!("unknown benchmark {name}; expected steady, sync or pause"),
+        "memory" => bench.run_memory(get_number(1, 111), get_number(2, 180)),
+        name => panic!("unknown benchmark {name}; expected steady, sync, pause or memory"),
     }
 }

@@ -169,7 +169,10 @@ impl Engine {
     }
 
     fn update_latest(&mut self) -> StoreResult<()> {
-        self.state.ledger.update_latest(&self.state.dag)
+        self.state.ledger.update_latest(&self.state.dag)?;
+        let restored = self.state.ledger.take_restored_transactions();
+        self.peers.relay_transactions(&restored, None, self.now + self.transaction_batch_delay);
+        Ok(())
     }
 
     /// Offers `transactions` to the mempool and relays the new ones.

@@ -52,7 +52,7 @@ define_tables! {
     LatestTransactions,
     /// Sequence number to a transaction from this node's clients that is not yet final or failed.
     ClientTransactions,
-    /// Sequence number to a recovered transaction for which the mempool has no capacity.
+    /// Sender, nonce and hash to a transaction for which the mempool has no capacity.
     OverflowTransactions,
     /// Transaction hash to sender and nonce, for transactions that overflowed or lost their nonce.
     DisplacedTransactions,

@@ -7,24 +7,40 @@ use pawl_store::{Batch, StoreResult};
 
 use super::{
     Account, Admission, Ledger, Origin,
+    eviction::Priority,
     execution::{Executor, SkipReason, State},
-    mempool::SenderQueue,
+    sender_queue::{SenderQueue, compute_rank},
     transaction_queue::WaitingTransaction,
     verification::check_format,
 };
-use crate::{Transaction, TransactionBody, TransactionError};
+use crate::{Action, Transaction, TransactionBody, TransactionError};
 
 /// Upper bound on the transactions that cost pairings in one submission.
 const MAX_SUBMITTED_PAIRING_TRANSACTIONS: usize = 64;
 
 type AdmissionResult = Result<Admission, TransactionError>;
 
-fn refuse(reason: impl ToString) -> StoreResult<AdmissionResult> {
+fn refuse<T>(reason: impl ToString) -> StoreResult<Result<T, TransactionError>> {
     Ok(Err(TransactionError::Inapplicable(reason.to_string())))
 }
 
+/// What the earlier transactions of a submission do for an account, if their signatures are valid.
+#[derive(Clone, Copy, Default)]
+struct Prospect {
+    next_nonce: u64,
+    credit: u128,
+}
+
+/// How a transaction that passes the checks enters the mempool.
+struct Placement {
+    account: Account,
+    priority: Priority,
+    /// The pending transaction that it replaces.
+    rival: Option<Transaction>,
+}
+
 impl Ledger {
-    /// Verifies the unknown transactions, in one batch, and admits them. One result per transaction.
+    /// Verifies the admissible transactions, in one batch, and admits them. One result per transaction.
     pub fn submit_transactions(
         &mut self,
         transactions: &[Transaction],
@@ -32,111 +48,100 @@ impl Ledger {
     ) -> StoreResult<Vec<AdmissionResult>> {
         let mut results = Vec::with_capacity(transactions.len());
         let (mut indexes, mut unknown) = (Vec::new(), Vec::new());
-        let (mut pairing_count, mut sender_counts) = (0, HashMap::new());
+        let (mut batch, mut pairing_count, mut prospects) = (Batch::default(), 0, HashMap::new());
+        // A peer can repeat a refused transaction without limit, so signatures come after these checks.
         for (index, transaction) in transactions.iter().enumerate() {
-            let mut result = self.check_novelty(transaction)?;
-            if result == Ok(Admission::Added) && transaction.get_body().action.needs_pairing() {
-                pairing_count += 1;
-                if pairing_count > MAX_SUBMITTED_PAIRING_TRANSACTIONS {
-                    result = Err(TransactionError::MempoolFull);
+            let body = transaction.get_body();
+            let prospect = prospects.get(&body.sender).copied().unwrap_or_default();
+            let outcome = self.check_admission(transaction, origin, prospect)?;
+            pairing_count +=
+                usize::from(matches!(outcome, Ok(Some(_))) && body.action.needs_pairing());
+            results.push(match outcome {
+                Ok(Some(_))
+                    if body.action.needs_pairing()
+                        && pairing_count > MAX_SUBMITTED_PAIRING_TRANSACTIONS =>
+                {
+                    Err(TransactionError::MempoolFull)
                 }
-            }
-            if result == Ok(Admission::Added)
-                && self.is_too_distant(transaction, &mut sender_counts)?
-            {
-                result = Err(TransactionError::MempoolFull);
-            }
-            if result == Ok(Admission::Added) {
-                indexes.push(index);
-                unknown.push(transaction);
-            }
-            results.push(result);
+                Ok(Some(placement)) => {
+                    if index + 1 < transactions.len() {
+                        self.update_prospects(body, placement.priority, &mut prospects);
+                    }
+                    indexes.push(index);
+                    unknown.push(transaction);
+                    Ok(Admission::Added)
+                }
+                Ok(None) => {
+                    self.store_client_transaction(transaction, origin, &mut batch);
+                    Ok(Admission::Known)
+                }
+                Err(error) => Err(error),
+            });
         }
 
         let verdicts: Vec<_> = self.verify_signatures(&unknown).collect();
-        let (mut batch, mut is_peer_at_fault) = (Batch::default(), false);
+        let mut is_peer_at_fault = false;
         for (index, verdict) in indexes.into_iter().zip(verdicts) {
             let transaction = &transactions[index];
             results[index] = match verdict {
                 Ok(()) if is_peer_at_fault && transaction.get_body().action.needs_pairing() => {
                     refuse("it follows an invalid transaction from the same peer")?
                 }
-                Ok(()) => self.admit_transaction(transaction, &mut batch)?,
+                Ok(()) => self.admit_transaction(transaction, origin, &mut batch)?,
                 Err(error) => Err(error),
             };
             is_peer_at_fault |= origin == Origin::Peer
                 && matches!(results[index], Err(TransactionError::Invalid(_)));
         }
-        if origin == Origin::Client {
-            for transaction in transactions {
-                if self.mempool.mark_stored(transaction) {
-                    self.client_queue.push_back(&self.start_waiting(transaction), &mut batch);
-                }
-            }
-        }
         self.write_batch(batch)?;
         Ok(results)
     }
 
-    /// The checks that come before signatures, because they are cheaper. `Added` means that they pass.
-    fn check_novelty(&self, transaction: &Transaction) -> StoreResult<AdmissionResult> {
+    fn update_prospects(
+        &self,
+        body: &TransactionBody,
+        priority: Priority,
+        prospects: &mut HashMap<Address, Prospect>,
+    ) {
+        if body.action.uses_nonce() && !priority.follows_gap {
+            let (queue, nonce) = (self.mempool.get_queue(&body.sender), body.nonce + 1);
+            let next_nonce = &mut prospects.entry(body.sender).or_default().next_nonce;
+            *next_nonce = queue.map_or(nonce, |queue| queue.find_gap(nonce)).max(*next_nonce);
+        }
+        if let Action::Transfer { recipient, amount, .. } = &body.action {
+            prospects.entry(*recipient).or_default().credit += u128::from(amount.0);
+        }
+    }
+
+    /// Makes every check except those of signatures. Returns `None` for a known transaction.
+    fn check_admission(
+        &self,
+        transaction: &Transaction,
+        origin: Origin,
+        prospect: Prospect,
+    ) -> StoreResult<Result<Option<Placement>, TransactionError>> {
         let (hash, body) = (transaction.get_hash(), transaction.get_body());
         if self.mempool.get_pending(&hash).is_some() {
-            return Ok(Ok(Admission::Known));
+            return Ok(Ok(None));
         }
         if let Err(error) = check_format(transaction) {
             return Ok(Err(error));
         }
         let view = self.get_latest_view();
-        let (actual, expected) = (body.nonce, view.get_account(&body.sender)?.nonce);
+        let account = view.get_account(&body.sender)?;
+        let (actual, expected) = (body.nonce, account.nonce);
         let outcome = if body.action.uses_nonce() && actual < expected {
             Err(SkipReason::WrongNonce { actual, expected })
         } else {
             Executor::new(&view).compute_stake(body)
         };
-        match outcome {
-            Err(_) if self.has_taken_effect(&hash)? => Ok(Ok(Admission::Known)),
-            Err(reason) => refuse(reason),
-            Ok(_) if !body.action.uses_nonce() && self.mempool.get_rival(body).is_some() => {
-                refuse("a transaction with the same effect is pending")
-            }
-            Ok(_) if self.mempool.is_full() => Ok(Err(TransactionError::MempoolFull)),
-            Ok(_) => Ok(Ok(Admission::Added)),
+        if let Err(reason) = outcome {
+            return if self.has_taken_effect(&hash)? { Ok(Ok(None)) } else { refuse(reason) };
         }
-    }
-
-    /// Returns whether `transaction` lacks capacity even after its sender's earlier transactions in
-    /// the submission, which `sender_counts` counts. Such a retry then costs no signature check.
-    fn is_too_distant(
-        &self,
-        transaction: &Transaction,
-        sender_counts: &mut HashMap<Address, u64>,
-    ) -> StoreResult<bool> {
-        if !self.mempool.has_reached_limit(2) {
-            return Ok(false);
-        }
-        let body = transaction.get_body();
-        let account_nonce = self.get_latest_view().get_account(&body.sender)?.nonce;
-        let earlier_count = sender_counts.entry(body.sender).or_default();
-        let distance =
-            self.mempool.compute_nonce_distance(body, account_nonce).saturating_sub(*earlier_count);
-        let is_too_distant =
-            distance > 0 && !self.mempool.has_capacity(&body.action, false, distance);
-        *earlier_count += u64::from(!is_too_distant);
-        Ok(is_too_distant)
-    }
-
-    fn admit_transaction(
-        &mut self,
-        transaction: &Transaction,
-        batch: &mut Batch,
-    ) -> StoreResult<AdmissionResult> {
-        let body = transaction.get_body();
-        let account = self.get_latest_view().get_account(&body.sender)?;
         let rival = self.mempool.get_rival(body).cloned();
         if let Some(rival) = &rival {
-            if rival.get_hash() == transaction.get_hash() {
-                return Ok(Ok(Admission::Known));
+            if !body.action.uses_nonce() {
+                return refuse("a transaction with the same effect is pending");
             }
             // Only a transaction that is next and cannot take effect may be replaced.
             if body.nonce != account.nonce || self.can_take_effect(rival)? {
@@ -147,7 +152,7 @@ impl Ledger {
             }
         }
         // Pending transfers to the sender count, so a payment may follow its funding at once.
-        let credit = self.mempool.get_total_credit(&body.sender).unwrap_or(0);
+        let credit = self.mempool.get_total_credit(&body.sender).unwrap_or(0) + prospect.credit;
         let funds = u128::from(account.balance.0) + credit;
         let earlier_debit = self.get_predecessors(body).map_or(0, |queue| queue.total_debit);
         let available = funds.saturating_sub(earlier_debit);
@@ -159,48 +164,89 @@ impl Ledger {
         if funds == 0 && body.action.is_transfer() {
             return refuse("the sender's balance is 0");
         }
-        if let Some(rival) = &rival {
-            if !self.can_take_effect(transaction)? {
-                return refuse(format!("transaction {} has the same nonce", rival.get_hash()));
+        let is_retained = origin == Origin::Client;
+        let priority = self.compute_priority(body, account, prospect.next_nonce, is_retained);
+        match &rival {
+            Some(rival) if !self.can_take_effect(transaction)? => {
+                refuse(format!("transaction {} has the same nonce", rival.get_hash()))
             }
-        } else if !self.mempool.has_capacity(
-            &body.action,
-            self.is_ready(body, account),
-            self.mempool.compute_nonce_distance(body, account.nonce),
-        ) {
-            return Ok(Err(TransactionError::MempoolFull));
+            None if !self.mempool.has_capacity(priority) => Ok(Err(TransactionError::MempoolFull)),
+            _ => Ok(Ok(Some(Placement { account, priority, rival }))),
         }
-        // Pairings come last, because a peer can repeat a refused transaction without limit.
+    }
+
+    /// Admits a transaction whose sender's signature is valid.
+    fn admit_transaction(
+        &mut self,
+        transaction: &Transaction,
+        origin: Origin,
+        batch: &mut Batch,
+    ) -> StoreResult<AdmissionResult> {
+        let placement = match self.check_admission(transaction, origin, Prospect::default())? {
+            Ok(Some(placement)) => placement,
+            Ok(None) => return Ok(Ok(Admission::Known)),
+            Err(error) => return Ok(Err(error)),
+        };
         if let Err(error) = self.verify_proofs(transaction) {
             return Ok(Err(error));
         }
-        if let Some(rival) = rival {
-            self.mempool.remove(&rival.get_hash());
+        if let Some(rival) = placement.rival {
+            self.mempool.remove(&rival);
             self.record_displacement(&rival, batch);
         }
-        self.mempool.insert(self.start_waiting(transaction), account.nonce, false);
+        self.insert_pending(
+            self.start_waiting(transaction),
+            placement.account,
+            placement.priority,
+        )?;
+        self.store_client_transaction(transaction, origin, batch);
         Ok(Ok(Admission::Added))
+    }
+
+    /// Adds a client's pending transaction to the client queue, unless that has it.
+    fn store_client_transaction(
+        &mut self,
+        transaction: &Transaction,
+        origin: Origin,
+        batch: &mut Batch,
+    ) {
+        if origin == Origin::Client && self.mempool.mark_stored(transaction) {
+            self.client_queue.push_back(&self.start_waiting(transaction), batch);
+        }
     }
 
     /// Returns the sender's pending transactions, if `body` follows all of them. A transaction that
     /// closes a gap is not charged for its successors.
     fn get_predecessors(&self, body: &TransactionBody) -> Option<&SenderQueue> {
         let queue = self.mempool.get_queue(&body.sender);
-        queue.filter(|queue| queue.entries.range(body.nonce..).next().is_none())
+        queue.filter(|queue| queue.get_last_entry().is_none_or(|last| last.nonce < body.nonce))
     }
 
-    /// Returns whether `body` is certain to take effect after the sender's earlier transactions.
-    pub(super) fn is_ready(&self, body: &TransactionBody, account: Account) -> bool {
-        let next_nonce =
-            self.mempool.get_queue(&body.sender).map_or(account.nonce, |queue| queue.next_nonce);
+    /// Returns the priority of `body` if the sender's nonces below `assumed_nonce` are pending.
+    pub(super) fn compute_priority(
+        &self,
+        body: &TransactionBody,
+        account: Account,
+        assumed_nonce: u64,
+        is_retained: bool,
+    ) -> Priority {
+        let queue = self.mempool.get_queue(&body.sender);
+        let next_nonce = queue.map_or(account.nonce, |queue| queue.next_nonce).max(assumed_nonce);
         let predecessors = self.get_predecessors(body);
         let (earlier_debit, stake_count) =
             predecessors.map_or((0, 0), |queue| (queue.total_debit, queue.stake_count));
         let debit = earlier_debit + u128::from(body.action.get_debit().0);
-        let is_next =
-            body.nonce == next_nonce && debit <= account.balance.0.into() && stake_count == 0;
-        (is_next || !body.action.uses_nonce())
-            && Executor::new(&self.get_latest_view()).compute_stake(body).is_ok()
+        let uses_nonce = body.action.uses_nonce();
+        let follows_gap = uses_nonce && body.nonce > next_nonce;
+        let is_next = !follows_gap && debit <= account.balance.0.into() && stake_count == 0;
+        Priority {
+            rank: if uses_nonce { compute_rank(account, body.nonce) } else { 0 },
+            is_ready: (is_next || !uses_nonce)
+                && Executor::new(&self.get_latest_view()).compute_stake(body).is_ok(),
+            follows_gap,
+            needs_pairing: body.action.needs_pairing(),
+            is_retained,
+        }
     }
 
     /// Returns whether `transaction` would take effect as the next one after the latest state.

@@ -66,11 +66,13 @@ impl<'a> Executor<'a> {
         self.changes
     }
 
-    pub fn get_account(&self, address: &Address) -> StoreResult<Account> {
-        match self.changes.accounts.get(address) {
-            Some(account) => Ok(*account),
-            None => self.base.get_account(address),
-        }
+    /// Returns an account that an applied transaction has changed.
+    pub fn get_changed_account(&self, address: &Address) -> Option<Account> {
+        self.changes.accounts.get(address).copied()
+    }
+
+    fn get_account(&self, address: &Address) -> StoreResult<Account> {
+        self.get_changed_account(address).map_or_else(|| self.base.get_account(address), Ok)
     }
 
     /// Returns why a verified transaction would be skipped, or what it writes. Rule L6.

@@ -1,14 +1,19 @@
 //! Verified transactions that have not taken effect in the latest state.
 //!
 //! A transaction is *ready* if it is certain to take effect after its sender's earlier pending ones,
-//! and *blocked* otherwise. Blocked transactions may fill only a part of the mempool, so that the
-//! transaction which closes a gap always finds capacity. Rule L14.
+//! and *blocked* otherwise. A full mempool admits a transaction by evicting another. Rule L14.
 
 use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
 
 use pawl_certificate::{Address, Hash, PublicKey};
 
-use super::{transaction_queue::WaitingTransaction, transaction_set::TransactionSet};
+use super::{
+    Account,
+    eviction::{EvictionIndex, Priority, Victim},
+    sender_queue::{Entry, SenderQueue},
+    transaction_queue::WaitingTransaction,
+    transaction_set::{TransactionSet, compute_retained_capacity},
+};
 use crate::{Action, Transaction, TransactionBody};
 
 /// Memory of a pending transaction beyond its encoded size: its decoded form and the indexes.
@@ -17,36 +22,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 350;
 const MAX_PAIRING_TRANSACTIONS: usize = 512;
 /// Pivot blocks for which a mined transaction stays available to reconstruct concurrent blocks.
 const RECENT_BLOCKS: u64 = 40;
-
-pub(super) struct Entry {
-    pub waiting: WaitingTransaction,
-    /// Order of arrival.
-    pub sequence: u64,
-    /// Whether the queue of client transactions has it.
-    pub is_stored: bool,
-    /// Whether a stored block has contained it.
-    pub is_from_block: bool,
-}
-
-/// The pending transactions of one account.
-pub(super) struct SenderQueue {
-    pub entries: BTreeMap<u64, Entry>,
-    /// The account's nonce in the latest state.
-    pub account_nonce: u64,
-    /// The first nonce from `account_nonce` that no entry has.
-    pub next_nonce: u64,
-    pub total_debit: u128,
-    /// The number of entries that lock or unlock stake.
-    pub stake_count: usize,
-}
-
-impl SenderQueue {
-    fn advance_next_nonce(&mut self) {
-        while self.entries.contains_key(&self.next_nonce) {
-            self.next_nonce += 1;
-        }
-    }
-}
+/// Added to each amount in `credits`, so that a sum is 0 only if no transfer is left.
+const CREDIT_COUNT_UNIT: u128 = 1 << 96;
 
 /// Identifies equivalent transactions among those that use no nonce. Evidence sorts first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +44,11 @@ fn compute_cost(transaction: &Transaction) -> usize {
     transaction.get_byte_count() + ENTRY_OVERHEAD_BYTES
 }
 
+/// A collision can only admit a blocked transaction, which a real transfer to its sender can too.
+fn get_credit_key(address: &Address) -> [u8; 16] {
+    *address.0.first_chunk().expect("an address has 32 bytes")
+}
+
 #[derive(Default)]
 pub(super) struct Mempool {
     byte_limit: usize,
@@ -76,17 +58,21 @@ pub(super) struct Mempool {
     by_hash: TransactionSet,
     by_sender: HashMap<Address, SenderQueue>,
     by_effect: BTreeMap<Effect, Entry>,
-    /// The number and the total amount of the pending transfers to each address.
-    credits: HashMap<Address, (usize, u128)>,
+    /// The total amount of the pending transfers to each address.
+    credits: HashMap<[u8; 16], u128>,
+    /// Exists from when the mempool is full until it is less than half full.
+    eviction_index: Option<EvictionIndex>,
+    /// The best rank of the blocked transactions that were evicted lately.
+    evicted_rank: u64,
     recent_by_hash: TransactionSet,
     /// The pivot height at which each recent transaction left the mempool, oldest first.
-    recent_order: VecDeque<(u64, Hash)>,
+    recent_order: VecDeque<(u64, Transaction)>,
     recent_byte_count: usize,
 }
 
 impl Mempool {
     pub fn new(byte_limit: usize) -> Self {
-        Self { byte_limit, ..Self::default() }
+        Self { byte_limit, evicted_rank: u64::MAX, ..Self::default() }
     }
 
     pub fn count_transactions(&self) -> usize {
@@ -130,164 +116,193 @@ impl Mempool {
     pub fn iter_sorted_entries(&self) -> impl Iterator<Item = &Entry> {
         let mut queues = Vec::from_iter(&self.by_sender);
         queues.sort_unstable_by_key(|(sender, _)| *sender);
-        queues.into_iter().flat_map(|(_, queue)| queue.entries.values())
+        queues.into_iter().flat_map(|(_, queue)| queue.iter_entries())
     }
 
     /// Returns the total amount of the pending transfers to `address`, if there are any.
     pub fn get_total_credit(&self, address: &Address) -> Option<u128> {
-        self.credits.get(address).map(|(_, total)| *total)
+        self.credits.get(&get_credit_key(address)).map(|sum| sum % CREDIT_COUNT_UNIT)
     }
 
     /// Returns the pending transaction with the same sender and nonce, or the same effect.
     pub fn get_rival(&self, body: &TransactionBody) -> Option<&Transaction> {
         let entry = match get_effect(&body.action) {
             Some(effect) => self.by_effect.get(&effect),
-            None => self.by_sender.get(&body.sender)?.entries.get(&body.nonce),
+            None => self.by_sender.get(&body.sender)?.get_entry(body.nonce),
         };
-        entry.map(|entry| &entry.waiting.transaction)
+        entry.map(|entry| &entry.transaction)
     }
 
     pub fn get_entry_mut(&mut self, transaction: &Transaction) -> Option<&mut Entry> {
         let body = transaction.get_body();
         let entry = match get_effect(&body.action) {
             Some(effect) => self.by_effect.get_mut(&effect),
-            None => self.by_sender.get_mut(&body.sender)?.entries.get_mut(&body.nonce),
+            None => self.by_sender.get_mut(&body.sender)?.get_entry_mut(body.nonce),
         };
-        entry.filter(|entry| entry.waiting.transaction.get_hash() == transaction.get_hash())
+        entry.filter(|entry| entry.transaction.get_hash() == transaction.get_hash())
     }
 
     /// Marks a pending transaction as stored, and returns whether it was pending and unmarked.
     pub fn mark_stored(&mut self, transaction: &Transaction) -> bool {
-        let entry = self.get_entry_mut(transaction);
-        entry.is_some_and(|entry| !std::mem::replace(&mut entry.is_stored, true))
+        self.get_entry_mut(transaction).is_some_and(|entry| {
+            entry.is_retained = true;
+            !std::mem::replace(&mut entry.is_stored, true)
+        })
     }
 
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.byte_count >= self.byte_limit
     }
 
-    /// Returns whether the bytes or the pairings have reached their limit divided by `divisor`.
-    pub fn has_reached_limit(&self, divisor: usize) -> bool {
-        divisor * self.byte_count >= self.byte_limit
-            || divisor * self.pairing_count >= MAX_PAIRING_TRANSACTIONS
+    /// Returns whether the bytes or the pairings have reached half of their limit.
+    pub fn is_half_full(&self) -> bool {
+        2 * self.byte_count >= self.byte_limit || 2 * self.pairing_count >= MAX_PAIRING_TRANSACTIONS
     }
 
-    /// Returns how far the nonce of `body` is beyond its sender's first missing one, or 0 if it
-    /// has no nonce or a stake transaction of its sender is pending.
-    pub fn compute_nonce_distance(&self, body: &TransactionBody, account_nonce: u64) -> u64 {
-        let queue = self.by_sender.get(&body.sender);
-        let distance =
-            body.nonce.saturating_sub(queue.map_or(account_nonce, |queue| queue.next_nonce));
-        let has_stake = queue.is_some_and(|queue| queue.stake_count > 0);
-        if body.action.uses_nonce() && !has_stake { distance } else { 0 }
+    pub fn has_reached_pairing_limit(&self) -> bool {
+        self.pairing_count >= MAX_PAIRING_TRANSACTIONS
     }
 
-    /// A blocked transfer gets half of the limit, and up to a quarter more the nearer it is to its
-    /// sender's gap. Otherwise distant nonces would keep out the near ones that they wait for.
-    pub fn has_capacity(&self, action: &Action, is_ready: bool, nonce_distance: u64) -> bool {
-        let sixty_fourths = match nonce_distance.checked_ilog2() {
-            _ if is_ready => 64,
-            Some(exponent) if action.is_transfer() => {
-                32 + 16_usize.saturating_sub(exponent as usize)
-            }
-            _ => 32,
-        };
-        64 * self.byte_count < sixty_fourths * self.byte_limit
-            && (!action.needs_pairing()
-                || 64 * self.pairing_count < sixty_fourths * MAX_PAIRING_TRANSACTIONS)
+    /// Returns whether a transaction with `priority` fits, if necessary after an eviction.
+    pub fn has_capacity(&self, priority: Priority) -> bool {
+        let pairing_limit = MAX_PAIRING_TRANSACTIONS / if priority.is_ready { 1 } else { 2 };
+        // What this node acknowledges and relays must also fit its peers' mempools, and stay there.
+        let is_distant = priority.is_retained
+            && priority.follows_gap
+            && self.evicted_rank < u64::MAX
+            && priority.rank > self.evicted_rank / 2;
+        if is_distant || (priority.needs_pairing && self.pairing_count >= pairing_limit) {
+            return false;
+        }
+        !self.is_full() || self.find_victim(priority).is_some()
     }
 
-    /// Adds a transaction that has no rival and whose nonce, if used, is at least `account_nonce`.
-    pub fn insert(&mut self, waiting: WaitingTransaction, account_nonce: u64, is_from_block: bool) {
+    fn find_victim(&self, priority: Priority) -> Option<Victim> {
+        self.eviction_index.as_ref()?.find_victim(priority, self.count_transactions())
+    }
+
+    /// Removes the entry that a transaction with `priority` displaces, if the mempool is full.
+    pub fn evict_entry(&mut self, priority: Priority) -> Option<Entry> {
+        let victim = self.is_full().then(|| self.find_victim(priority))??;
+        if victim.is_blocked {
+            self.evicted_rank = self.evicted_rank.min(victim.rank);
+        }
+        let last = self.by_sender[&victim.sender].get_last_entry()?.transaction.clone();
+        self.remove(&last)
+    }
+
+    /// Lifts the restrictions of an overload that has ended, and frees unused memory. Called once
+    /// for each pivot tip.
+    pub fn adapt_to_load(&mut self) {
+        if 4 * self.byte_count < 3 * self.byte_limit {
+            self.evicted_rank = self.evicted_rank.saturating_mul(2);
+        }
+        if 2 * self.byte_count < self.byte_limit {
+            self.eviction_index = None;
+        }
+        self.by_hash.shrink_table();
+        self.recent_by_hash.shrink_table();
+        self.by_sender.shrink_to(compute_retained_capacity(self.by_sender.len()));
+        self.credits.shrink_to(compute_retained_capacity(self.credits.len()));
+    }
+
+    /// Changes the queue of `sender`, if it has one, and keeps the eviction index in line.
+    fn update_queue<T>(
+        &mut self,
+        sender: Address,
+        update: impl FnOnce(&mut SenderQueue) -> T,
+    ) -> Option<T> {
+        let queue = self.by_sender.get_mut(&sender)?;
+        if let Some(index) = &mut self.eviction_index {
+            index.remove_queue(sender, queue);
+        }
+        let result = update(queue);
+        if queue.get_last_entry().is_none() {
+            self.by_sender.remove(&sender);
+        } else if let Some(index) = &mut self.eviction_index {
+            index.insert_queue(sender, queue);
+        }
+        Some(result)
+    }
+
+    /// Adds a transaction that has no rival and whose nonce, if used, is at least that of `account`.
+    pub fn insert(&mut self, waiting: WaitingTransaction, account: Account, is_retained: bool) {
         let transaction = waiting.transaction.clone();
         let body = transaction.get_body();
-        let entry =
-            Entry { waiting, sequence: self.next_sequence, is_stored: false, is_from_block };
+        let entry = Entry::new(waiting, self.next_sequence, is_retained);
         self.next_sequence += 1;
         if let Some(effect) = get_effect(&body.action) {
             self.by_effect.insert(effect, entry);
         } else {
-            let queue = self.by_sender.entry(body.sender).or_insert_with(|| SenderQueue {
-                entries: BTreeMap::new(),
-                account_nonce,
-                next_nonce: account_nonce,
-                total_debit: 0,
-                stake_count: 0,
-            });
-            queue.total_debit += u128::from(body.action.get_debit().0);
-            queue.stake_count += usize::from(!body.action.is_transfer());
-            queue.entries.insert(body.nonce, entry);
-            queue.advance_next_nonce();
+            self.by_sender.entry(body.sender).or_insert_with(|| SenderQueue::new(account));
+            self.update_queue(body.sender, |queue| queue.insert_entry(entry));
         }
         if let Action::Transfer { recipient, amount, .. } = &body.action {
-            let (count, total) = self.credits.entry(*recipient).or_default();
-            *count += 1;
-            *total += u128::from(amount.0);
+            let sum = self.credits.entry(get_credit_key(recipient)).or_default();
+            *sum += CREDIT_COUNT_UNIT + u128::from(amount.0);
         }
         self.byte_count += compute_cost(&transaction);
         self.pairing_count += usize::from(body.action.needs_pairing());
         self.by_hash.insert(transaction);
+        if self.is_full() && self.eviction_index.is_none() {
+            let index = self.eviction_index.insert(EvictionIndex::default());
+            self.by_sender.iter().for_each(|(sender, queue)| index.insert_queue(*sender, queue));
+        }
     }
 
-    pub fn remove(&mut self, hash: &Hash) {
-        let Some(transaction) = self.by_hash.remove(hash) else { return };
+    /// Removes a pending transaction.
+    pub fn remove(&mut self, transaction: &Transaction) -> Option<Entry> {
         let body = transaction.get_body();
-        self.byte_count -= compute_cost(&transaction);
-        self.pairing_count -= usize::from(body.action.needs_pairing());
-        if let Action::Transfer { recipient, amount, .. } = &body.action
-            && let hash_map::Entry::Occupied(mut credit) = self.credits.entry(*recipient)
+        let entry = match get_effect(&body.action) {
+            Some(effect) => self.by_effect.remove(&effect),
+            None => self.update_queue(body.sender, |queue| queue.remove_entry(body.nonce))?,
+        }?;
+        self.remove_from_indexes(&entry.transaction);
+        Some(entry)
+    }
+
+    fn remove_from_indexes(&mut self, transaction: &Transaction) {
+        let action = &transaction.get_body().action;
+        self.by_hash.remove(&transaction.get_hash());
+        self.byte_count -= compute_cost(transaction);
+        self.pairing_count -= usize::from(action.needs_pairing());
+        if let Action::Transfer { recipient, amount, .. } = action
+            && let hash_map::Entry::Occupied(mut sum) =
+                self.credits.entry(get_credit_key(recipient))
         {
-            let (count, total) = credit.get_mut();
-            *count -= 1;
-            *total -= u128::from(amount.0);
-            if *count == 0 {
-                credit.remove();
-            }
-        }
-        if let Some(effect) = get_effect(&body.action) {
-            self.by_effect.remove(&effect);
-        } else if let Some(queue) = self.by_sender.get_mut(&body.sender) {
-            queue.entries.remove(&body.nonce);
-            queue.stake_count -= usize::from(!body.action.is_transfer());
-            queue.total_debit -= u128::from(body.action.get_debit().0);
-            if body.nonce >= queue.account_nonce {
-                queue.next_nonce = queue.next_nonce.min(body.nonce);
-            }
-            if queue.entries.is_empty() {
-                self.by_sender.remove(&body.sender);
+            *sum.get_mut() -= CREDIT_COUNT_UNIT + u128::from(amount.0);
+            if *sum.get() == 0 {
+                sum.remove();
             }
         }
     }
 
-    /// Records an account's nonce in the latest state, and returns the transactions that it removes.
-    pub fn set_account_nonce(&mut self, sender: &Address, nonce: u64) -> Vec<Transaction> {
-        let Some(queue) = self.by_sender.get_mut(sender) else { return Vec::new() };
-        queue.next_nonce =
-            if nonce < queue.account_nonce { nonce } else { queue.next_nonce.max(nonce) };
-        queue.account_nonce = nonce;
-        queue.advance_next_nonce();
-        let entries = queue.entries.range(..nonce);
-        let removed: Vec<_> = entries.map(|(_, entry)| entry.waiting.transaction.clone()).collect();
-        for transaction in &removed {
-            self.remove(&transaction.get_hash());
-        }
-        removed
+    /// Records an account in the latest state, and moves the transactions whose nonces it has used
+    /// to `removed`.
+    pub fn set_account(
+        &mut self,
+        sender: Address,
+        account: Account,
+        removed: &mut Vec<Transaction>,
+    ) {
+        let start = removed.len();
+        self.update_queue(sender, |queue| queue.set_account(account, removed));
+        removed[start..].iter().for_each(|transaction| self.remove_from_indexes(transaction));
     }
 
     /// Keeps a transaction that left the mempool at pivot height `height` available for a while.
     pub fn insert_recent(&mut self, transaction: Transaction, height: u64) {
-        let (hash, cost) = (transaction.get_hash(), compute_cost(&transaction));
-        if self.recent_by_hash.insert(transaction) {
-            self.recent_order.push_back((height, hash));
-            self.recent_byte_count += cost;
+        if self.recent_by_hash.insert(transaction.clone()) {
+            self.recent_byte_count += compute_cost(&transaction);
+            self.recent_order.push_back((height, transaction));
         }
-        while let Some(&(oldest_height, oldest_hash)) = self.recent_order.front()
+        while let Some((oldest_height, oldest)) = self.recent_order.front()
             && (oldest_height + RECENT_BLOCKS < height
                 || 2 * self.recent_byte_count > self.byte_limit)
         {
+            self.recent_by_hash.remove(&oldest.get_hash());
+            self.recent_byte_count -= compute_cost(oldest);
             self.recent_order.pop_front();
-            let oldest = self.recent_by_hash.remove(&oldest_hash);
-            self.recent_byte_count -= oldest.as_ref().map_or(0, compute_cost);
         }
     }
 }

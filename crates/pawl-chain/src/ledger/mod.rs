@@ -3,13 +3,16 @@
 mod admission;
 mod buffered_table;
 mod epoch_quota;
+mod eviction;
 mod execution;
 mod final_state;
 mod latest_state;
 mod mempool;
+mod overflow_table;
 mod query;
 mod recovery;
 mod selection;
+mod sender_queue;
 mod transaction_queue;
 mod transaction_set;
 mod update;
@@ -27,6 +30,7 @@ use self::{
     final_state::FinalState,
     latest_state::{LatestState, LatestView},
     mempool::Mempool,
+    overflow_table::{Cursor, OverflowTable},
     transaction_queue::TransactionQueue,
 };
 use crate::{Genesis, Transaction, dag::Dag};
@@ -138,9 +142,11 @@ pub struct Ledger {
     client_queue: TransactionQueue,
     /// Entries of `client_queue` below this sequence number have not been reloaded since the start.
     reload_end: u64,
-    overflow_queue: TransactionQueue,
-    /// No entry of `overflow_queue` from this sequence number on was ready when it was added.
-    overflow_ready_end: u64,
+    overflow_table: OverflowTable,
+    /// Where the rotation over `overflow_table` continues.
+    overflow_cursor: Cursor,
+    /// Moved from `overflow_table` to the mempool, and not yet relayed.
+    restored_transactions: Vec<Transaction>,
     /// Checkpoints finalized since the last `update_latest`.
     new_checkpoint_count: u64,
     /// The pivot tip at the last `update_latest`.
@@ -175,15 +181,15 @@ impl Ledger {
         limits: LedgerLimits,
     ) -> StoreResult<Self> {
         let client_queue = TransactionQueue::open(store.clone(), Table::ClientTransactions)?;
-        let overflow_queue = TransactionQueue::open(store.clone(), Table::OverflowTransactions)?;
         Ok(Self {
             final_state: FinalState::open(store.clone(), genesis, seated_keys)?,
             latest_state: LatestState::open(store.clone(), limits.latest_buffer_rows)?,
             mempool: Mempool::new(limits.mempool_bytes),
             reload_end: client_queue.get_range().end,
             client_queue,
-            overflow_ready_end: overflow_queue.get_range().end,
-            overflow_queue,
+            overflow_table: OverflowTable::open(store.clone())?,
+            overflow_cursor: Cursor::default(),
+            restored_transactions: Vec::new(),
             new_checkpoint_count: 0,
             tip: None,
             stale_sequence: 0,

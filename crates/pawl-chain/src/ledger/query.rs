@@ -7,7 +7,7 @@ use pawl_store::{StoreResult, Table};
 
 use super::{
     Account, Ledger, Stake, StateView, TransactionState, execution::State,
-    final_state::FinalPosition, load_body,
+    final_state::FinalPosition, load_body, sender_queue::Entry,
 };
 use crate::{Action, Transaction, dag::Dag};
 
@@ -28,11 +28,16 @@ impl Ledger {
     /// a new transaction replaces it.
     pub fn get_next_nonce(&self, address: &Address) -> StoreResult<u64> {
         let nonce = self.get_account(address, StateView::Latest)?.nonce;
-        let Some(queue) = self.mempool.get_queue(address) else { return Ok(nonce) };
-        let Some(head) = queue.entries.get(&nonce) else { return Ok(nonce) };
-        let transaction = &head.waiting.transaction;
-        let is_transfer = transaction.get_body().action.is_transfer();
-        Ok(if is_transfer || self.can_take_effect(transaction)? { queue.next_nonce } else { nonce })
+        let queue = self.mempool.get_queue(address);
+        if let Some(Entry { transaction, .. }) = queue.and_then(|queue| queue.get_entry(nonce))
+            && !transaction.get_body().action.is_transfer()
+            && !self.can_take_effect(transaction)?
+        {
+            return Ok(nonce);
+        }
+        let nonce = queue.map_or(nonce, |queue| queue.find_gap(nonce));
+        let nonce = self.overflow_table.find_gap(address, nonce)?;
+        Ok(queue.map_or(nonce, |queue| queue.find_gap(nonce)))
     }
 
     pub fn get_stake(&self, key: &PublicKey, view: StateView) -> StoreResult<Option<Stake>> {
@@ -103,8 +108,7 @@ impl Ledger {
         let mut transfers = Vec::new();
         if self.mempool.get_total_credit(recipient).is_some() {
             let entries = self.mempool.iter_sorted_entries();
-            let pending =
-                entries.map(|entry| &entry.waiting.transaction).filter(is_match).take(limit);
+            let pending = entries.map(|entry| &entry.transaction).filter(is_match).take(limit);
             transfers.extend(pending.map(|pending| (TransactionState::Pending, pending.clone())));
         }
         let (mut searched_count, mut listed_hashes) = (0, HashSet::new());
@@ -136,9 +140,8 @@ impl Ledger {
         self.final_state.scan_receipts(height, limit)
     }
 
-    /// Returns the number of transactions in the mempool and its overflow queue.
+    /// Returns the number of transactions in the mempool and its overflow table.
     pub fn count_pending_transactions(&self) -> usize {
-        let overflow = self.overflow_queue.get_range();
-        self.mempool.count_transactions() + (overflow.end - overflow.start) as usize
+        self.mempool.count_transactions() + self.overflow_table.count_rows() as usize
     }
 }

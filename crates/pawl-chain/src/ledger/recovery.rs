@@ -4,7 +4,8 @@
 use pawl_store::{Batch, StoreResult, Table};
 
 use super::{
-    Ledger,
+    Account, Ledger,
+    eviction::Priority,
     execution::{Executor, State},
     transaction_queue::WaitingTransaction,
 };
@@ -12,12 +13,21 @@ use crate::Transaction;
 
 /// Pivot blocks after which a blocked transaction may be dropped for lack of capacity: one hour.
 const EXPIRY_BLOCKS: u64 = 7200;
-/// Entries that one call reads from a queue. More than a full block, so mining sets the pace.
+/// Entries that one call reads from the store. More than a full block, so mining sets the pace.
 const QUEUE_STEP: u64 = 16_384;
-/// Blocked entries that one call returns to the overflow queue, unless a ready one follows them.
-const MAX_REQUEUED_ENTRIES: u64 = 1024;
+/// Senders in the overflow table that one call finds without capacity.
+const MAX_SKIPPED_SENDERS: usize = 256;
 /// Entries that one call moves from the front of the client queue to its back.
 const MAX_ROTATED_ENTRIES: usize = 16;
+
+/// What becomes of a verified transaction that is offered to the mempool again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Recovery {
+    Inserted,
+    /// Already pending, or of no use.
+    Unneeded,
+    LacksCapacity,
+}
 
 impl Ledger {
     /// Offers the mempool the transactions of a verified block that was just stored and is not about
@@ -30,17 +40,34 @@ impl Ledger {
         self.write_batch(batch)
     }
 
-    /// Puts a verified transaction in the mempool or the overflow queue, unless it is of no use.
+    /// Returns the transactions that have moved from the overflow table to the mempool since the
+    /// last call. The caller relays them, because its peers have evicted or refused them too.
+    pub fn take_restored_transactions(&mut self) -> Vec<Transaction> {
+        std::mem::take(&mut self.restored_transactions)
+    }
+
+    /// Puts a verified transaction in the mempool or the overflow table, unless it is of no use.
     fn recover_transaction(
         &mut self,
         waiting: WaitingTransaction,
         batch: &mut Batch,
     ) -> StoreResult<()> {
+        match self.offer_transaction(&waiting, batch)? {
+            Recovery::LacksCapacity => self.push_overflow(&waiting),
+            _ => Ok(()),
+        }
+    }
+
+    fn offer_transaction(
+        &mut self,
+        waiting: &WaitingTransaction,
+        batch: &mut Batch,
+    ) -> StoreResult<Recovery> {
         let transaction = &waiting.transaction;
         let (hash, body) = (transaction.get_hash(), transaction.get_body());
         if let Some(entry) = self.mempool.get_entry_mut(transaction) {
-            entry.is_from_block = true;
-            return Ok(());
+            entry.is_retained = true;
+            return Ok(Recovery::Unneeded);
         }
         let account = self.get_latest_view().get_account(&body.sender)?;
         let is_obsolete = match body.action.uses_nonce() {
@@ -51,19 +78,31 @@ impl Ledger {
             if !self.has_taken_effect(&hash)? {
                 self.record_displacement(transaction, batch);
             }
-            return Ok(());
+            return Ok(Recovery::Unneeded);
         }
-        let is_ready = self.is_ready(body, account);
-        let nonce_distance = self.mempool.compute_nonce_distance(body, account.nonce);
-        if self.mempool.has_capacity(&body.action, is_ready, nonce_distance) {
-            self.mempool.insert(waiting, account.nonce, true);
-        } else if is_ready || !self.is_expired(&waiting) {
-            self.push_overflow(&waiting, batch);
-            // The limit on pairings can requeue a ready transaction at every call.
-            if is_ready && !body.action.needs_pairing() {
-                self.overflow_ready_end = self.overflow_queue.get_range().end;
+        let priority = self.compute_priority(body, account, 0, true);
+        if self.mempool.has_capacity(priority) {
+            self.insert_pending(waiting.clone(), account, priority)?;
+            return Ok(Recovery::Inserted);
+        }
+        let is_needed = priority.is_ready || !self.is_expired(waiting);
+        Ok(if is_needed { Recovery::LacksCapacity } else { Recovery::Unneeded })
+    }
+
+    /// Inserts a transaction for which the mempool has capacity. An evicted transaction that only a
+    /// peer sent is dropped, since its first node relays it again.
+    pub(super) fn insert_pending(
+        &mut self,
+        waiting: WaitingTransaction,
+        account: Account,
+        priority: Priority,
+    ) -> StoreResult<()> {
+        while let Some(entry) = self.mempool.evict_entry(priority) {
+            if entry.is_retained {
+                self.push_overflow(&entry.to_waiting())?;
             }
         }
+        self.mempool.insert(waiting, account, priority.is_retained);
         Ok(())
     }
 
@@ -77,65 +116,72 @@ impl Ledger {
         }
     }
 
-    fn push_overflow(&mut self, waiting: &WaitingTransaction, batch: &mut Batch) {
-        self.overflow_queue.push_back(waiting, batch);
-        self.record_displacement(&waiting.transaction, batch);
+    fn push_overflow(&mut self, waiting: &WaitingTransaction) -> StoreResult<()> {
+        let mut batch = Batch::default();
+        self.record_displacement(&waiting.transaction, &mut batch);
+        self.overflow_table.insert(waiting, batch)
     }
 
     fn is_expired(&self, waiting: &WaitingTransaction) -> bool {
         waiting.arrival_height + EXPIRY_BLOCKS < self.get_tip_height()
     }
 
-    pub(super) fn drain_overflow_queue(&mut self) -> StoreResult<()> {
-        let mut batch = Batch::default();
-        let range = self.overflow_queue.get_range();
-        for sequence in range.clone().take(QUEUE_STEP as usize) {
-            if self.mempool.is_full() {
-                break;
-            }
-            let waiting = self.overflow_queue.get(sequence)?;
-            self.overflow_queue.delete_front(&mut batch);
+    /// Continues the rotation over the senders of the overflow table, and moves the lowest nonces of
+    /// each to the mempool while they fit. A row that stays is read at most, never written.
+    pub(super) fn drain_overflow_table(&mut self) -> StoreResult<()> {
+        let (mut read_count, mut skipped_count) = (0, 0);
+        while read_count < QUEUE_STEP
+            && skipped_count < MAX_SKIPPED_SENDERS
+            && let Some(waiting) = self.overflow_table.read_next(&mut self.overflow_cursor)?
+        {
+            read_count += 1;
+            let mut batch = Batch::default();
             batch.delete(Table::DisplacedTransactions, &waiting.transaction.get_hash().0);
-            let previous_end = self.overflow_queue.get_range().end;
-            self.recover_transaction(waiting, &mut batch)?;
-            let end = self.overflow_queue.get_range().end;
-            if end > previous_end
-                && end - range.end >= MAX_REQUEUED_ENTRIES
-                && sequence >= self.overflow_ready_end
+            let recovery = self.offer_transaction(&waiting, &mut batch)?;
+            if recovery == Recovery::LacksCapacity || read_count == QUEUE_STEP {
+                self.overflow_cursor.skip_sender();
+                skipped_count += 1;
+            }
+            if recovery != Recovery::LacksCapacity {
+                self.overflow_table.delete(&waiting.transaction, batch)?;
+            }
+            if recovery == Recovery::Inserted
+                && self.restored_transactions.len() < QUEUE_STEP as usize
             {
-                break;
+                self.restored_transactions.push(waiting.transaction);
             }
         }
-        self.write_batch(batch)
+        Ok(())
     }
 
     /// Frees the capacity of transactions that cannot be mined now. A half full mempool drops the
-    /// expired ones, if `is_expiry_due`. A full one gives up all: those that only a peer sent are
-    /// dropped, since their first node relays them again, and the others go to the overflow queue.
+    /// expired ones, if `is_expiry_due`. At the limit of pairings, it evicts those that cost any.
     pub(super) fn evict_blocked_transactions(&mut self, is_expiry_due: bool) -> StoreResult<()> {
-        let is_full = self.mempool.has_reached_limit(1);
-        if !(is_full || (is_expiry_due && self.mempool.has_reached_limit(2))) {
+        let has_reached_pairing_limit = self.mempool.has_reached_pairing_limit();
+        if !(has_reached_pairing_limit || (is_expiry_due && self.mempool.is_half_full())) {
             return Ok(());
         }
         let view = self.get_latest_view();
         let mut executor = Executor::new(&view);
         let mut evicted = Vec::new();
         for entry in self.mempool.iter_sorted_entries() {
-            let is_blocked = !executor.apply(entry.waiting.transaction.get_body())?;
-            let is_expired = self.is_expired(&entry.waiting);
-            if is_blocked && (is_full || is_expired) {
-                let is_kept = !is_expired && (entry.is_stored || entry.is_from_block);
-                evicted.push((entry.waiting.clone(), is_kept));
+            let body = entry.transaction.get_body();
+            if !executor.apply(body)? {
+                let waiting = entry.to_waiting();
+                let is_expired = self.is_expired(&waiting);
+                if is_expired || (has_reached_pairing_limit && body.action.needs_pairing()) {
+                    evicted.push((waiting, entry.is_retained && !is_expired));
+                }
             }
         }
-        let mut batch = Batch::default();
-        for (waiting, is_kept) in evicted {
-            self.mempool.remove(&waiting.transaction.get_hash());
+        // From the highest nonce, so that a removal moves few entries of a queue.
+        for (waiting, is_kept) in evicted.into_iter().rev() {
+            self.mempool.remove(&waiting.transaction);
             if is_kept {
-                self.push_overflow(&waiting, &mut batch);
+                self.push_overflow(&waiting)?;
             }
         }
-        self.write_batch(batch)
+        Ok(())
     }
 
     /// Reloads the next part of the client queue after a start. The newest part comes first, because

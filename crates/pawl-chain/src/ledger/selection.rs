@@ -9,8 +9,11 @@ use pawl_certificate::Hash;
 use pawl_store::StoreResult;
 
 use super::{
-    Ledger, MAX_BLOCK_PAIRING_TRANSACTIONS, epoch_quota::load_quota, execution::Executor,
-    load_body, mempool::Entry, require_stored,
+    Ledger, MAX_BLOCK_PAIRING_TRANSACTIONS,
+    epoch_quota::load_quota,
+    execution::Executor,
+    load_body, require_stored,
+    sender_queue::{Entry, SenderQueue, compute_rank},
 };
 use crate::{
     MAX_BLOCK_TRANSACTION_BYTES, Transaction,
@@ -40,8 +43,8 @@ impl Ledger {
             }
         }
         let (mut transaction_count, mut byte_count, mut pairing_count) = (0, 0, 0);
-        self.collect_applicable(executor, |entry| {
-            let transaction = &entry.waiting.transaction;
+        self.collect_applicable(executor, u64::MAX, |entry| {
+            let transaction = &entry.transaction;
             let new_byte_count = byte_count + transaction.get_byte_count();
             let needs_pairing = transaction.get_body().action.needs_pairing();
             let new_pairing_count = pairing_count + usize::from(needs_pairing);
@@ -57,7 +60,7 @@ impl Ledger {
     }
 
     /// Returns up to `limit` transactions that were also pending at the previous call: those that can
-    /// take effect, oldest first and in nonce order per sender, then the others in rotation. The
+    /// take effect, by rank, then the others in rotation. The
     /// caller relays them again every few seconds.
     pub fn collect_stale_transactions(&mut self, limit: usize) -> Vec<Transaction> {
         let next_sequence = self.mempool.get_next_sequence();
@@ -72,46 +75,49 @@ impl Ledger {
 
     fn collect_for_relay(&mut self, end_sequence: u64, limit: usize) -> Vec<Transaction> {
         let mut count = 0;
-        let is_accepted = |entry: &Entry| {
-            count += usize::from(entry.sequence < end_sequence);
-            entry.sequence < end_sequence && count <= limit
+        let is_accepted = |_: &Entry| {
+            count += 1;
+            count <= limit
         };
         // A failed read only postpones the relay; the next update reports the failure.
         let mut selected = self
-            .collect_applicable(Executor::new(&self.get_latest_view()), is_accepted)
+            .collect_applicable(Executor::new(&self.get_latest_view()), end_sequence, is_accepted)
             .unwrap_or_default();
         // A transaction after a nonce gap is relayed too. If one sender's nonces are spread over
         // several nodes, each would otherwise move only after its predecessor has been mined.
         let hashes = HashSet::<Hash>::from_iter(selected.iter().map(Transaction::get_hash));
-        let entries = self.mempool.iter_queues().flat_map(|(_, queue)| queue.entries.values());
+        let entries = self.mempool.iter_queues().flat_map(|(_, queue)| queue.iter_entries());
         let mut others = Vec::from_iter(entries.filter(|entry| {
-            entry.sequence < end_sequence && !hashes.contains(&entry.waiting.transaction.get_hash())
+            entry.sequence < end_sequence && !hashes.contains(&entry.transaction.get_hash())
         }));
         others.sort_unstable_by_key(|entry| entry.sequence.wrapping_sub(self.relay_sequence));
         for entry in others.into_iter().take(limit - selected.len()) {
             self.relay_sequence = entry.sequence + 1;
-            selected.push(entry.waiting.transaction.clone());
+            selected.push(entry.transaction.clone());
         }
         selected
     }
 
-    /// Returns pending transactions that take effect one after the other and that `is_accepted`
-    /// accepts: first those without a nonce, then the oldest next transaction of any sender.
+    /// Returns pending transactions below `end_sequence` that take effect one after the other and
+    /// that `is_accepted` accepts: first those without a nonce, then by rank and age.
     fn collect_applicable(
         &self,
         mut executor: Executor<'_>,
+        end_sequence: u64,
         mut is_accepted: impl FnMut(&Entry) -> bool,
     ) -> StoreResult<Vec<Transaction>> {
         let mut selected = Vec::new();
+        let create_head = |sender, queue: &SenderQueue, nonce| {
+            let entry = queue.get_entry(nonce).filter(|entry| entry.sequence < end_sequence)?;
+            Some(Reverse((compute_rank(queue.account, nonce), entry.sequence, sender, nonce)))
+        };
         let mut heads = BinaryHeap::new();
         for (sender, queue) in self.mempool.iter_queues() {
-            let nonce = executor.get_account(sender)?.nonce;
-            heads.extend(
-                queue.entries.get(&nonce).map(|head| Reverse((head.sequence, sender, nonce))),
-            );
+            let nonce = executor.get_changed_account(sender).unwrap_or(queue.account).nonce;
+            heads.extend(create_head(sender, queue, nonce));
         }
         let mut select = |entry: &Entry| -> StoreResult<bool> {
-            let transaction = &entry.waiting.transaction;
+            let transaction = &entry.transaction;
             let is_selected = executor.check(transaction.get_body())?.is_ok() && is_accepted(entry);
             if is_selected {
                 executor.apply(transaction.get_body())?;
@@ -119,15 +125,13 @@ impl Ledger {
             }
             Ok(is_selected)
         };
-        for entry in self.mempool.iter_nonceless() {
+        for entry in self.mempool.iter_nonceless().filter(|entry| entry.sequence < end_sequence) {
             select(entry)?;
         }
-        while let Some(Reverse((_, sender, nonce))) = heads.pop() {
-            let entries = &self.mempool.get_queue(sender).expect("heads come from queues").entries;
-            if select(&entries[&nonce])?
-                && let Some(next) = entries.get(&(nonce + 1))
-            {
-                heads.push(Reverse((next.sequence, sender, nonce + 1)));
+        while let Some(Reverse((_, _, sender, nonce))) = heads.pop() {
+            let queue = self.mempool.get_queue(sender).expect("heads come from queues");
+            if select(queue.get_entry(nonce).expect("heads come from entries"))? {
+                heads.extend(create_head(sender, queue, nonce + 1));
             }
         }
         Ok(selected)

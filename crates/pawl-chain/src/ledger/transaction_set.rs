@@ -19,7 +19,18 @@ fn get_short_id(hash: &Hash) -> u64 {
     u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has more than 8 bytes"))
 }
 
+/// Returns the capacity to which a hash table with `length` entries shrinks. The slack keeps a table
+/// from shrinking and growing at every block.
+pub(super) fn compute_retained_capacity(length: usize) -> usize {
+    2 * length + 256
+}
+
 impl TransactionSet {
+    pub fn shrink_table(&mut self) {
+        let capacity = compute_retained_capacity(self.entries.len());
+        self.entries.shrink_to(capacity, |entry| self.hasher.hash_one(entry.0));
+    }
+
     pub fn count_transactions(&self) -> usize {
         self.entries.len()
     }

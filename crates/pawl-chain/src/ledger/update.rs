@@ -25,7 +25,8 @@ impl Ledger {
             let get_interval = |tip: BlockId| tip.height / EXPIRY_INTERVAL;
             let is_expiry_due = previous_tip.map(get_interval) != self.tip.map(get_interval);
             self.evict_blocked_transactions(is_expiry_due)?;
-            self.drain_overflow_queue()?;
+            self.mempool.adapt_to_load();
+            self.drain_overflow_table()?;
         }
         if previous_tip.is_none() {
             // The mempool of the previous process held the transactions of the side branches.
@@ -106,16 +107,16 @@ impl Ledger {
     fn remove_inapplicable_transactions(&mut self, senders: &BTreeSet<Address>) -> StoreResult<()> {
         let mut removed = Vec::new();
         for entry in self.mempool.iter_nonceless() {
-            if !self.can_take_effect(&entry.waiting.transaction)? {
-                removed.push(entry.waiting.transaction.clone());
+            if !self.can_take_effect(&entry.transaction)? {
+                removed.push(entry.transaction.clone());
             }
         }
         for transaction in &removed {
-            self.mempool.remove(&transaction.get_hash());
+            self.mempool.remove(transaction);
         }
         for sender in senders {
-            let nonce = self.get_latest_view().get_account(sender)?.nonce;
-            removed.extend(self.mempool.set_account_nonce(sender, nonce));
+            let account = self.get_latest_view().get_account(sender)?;
+            self.mempool.set_account(*sender, account, &mut removed);
         }
         let mut batch = Batch::default();
         for transaction in removed {

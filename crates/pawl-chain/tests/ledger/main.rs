@@ -1,6 +1,8 @@
 //! Tests of the ledger on the real DAG.
 
+mod congestion;
 mod epoch_quota;
+mod fairness;
 mod formats;
 mod mempool;
 mod model;

@@ -141,10 +141,10 @@ fn blocked_transactions_leave_capacity_for_the_one_that_closes_the_gap() {
             (first_nonce..100).map(|nonce| node.submit(&node.sign_transfer(sender, nonce, 2, 1)));
         results.position(|result| result == Err(TransactionError::MempoolFull)).unwrap()
     };
-    assert_eq!(fill(1, 1), 6);
+    assert_eq!(fill(1, 1), 8);
     assert_eq!(fill(1, 0), 8);
-    assert_eq!(fill(3, 0), 0);
     assert_eq!(node.mine().len(), 8);
+    assert_eq!(node.mine(), [node.sign_transfer(1, 8, 2, 1)]);
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn distant_nonces_leave_capacity_for_those_near_the_gap() {
         let results = node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
         results.iter().filter(|result| result.is_ok()).count()
     };
-    assert_eq!(count_admitted((100_000..100_200).collect()), 64);
+    assert_eq!(count_admitted((100_000..100_200).collect()), 128);
     assert_eq!(count_admitted((0..20).rev().collect()), 20);
     // A submission in nonce order is ready as a whole, whatever the distance of its last nonce.
     assert_eq!(count_admitted((20..60).collect()), 40);
@@ -183,7 +183,7 @@ fn discarded_transfers_are_mined_again_although_the_mempool_is_full() {
     for transfer in &transfers[200..] {
         node.submit(transfer).unwrap();
     }
-    assert_eq!(node.submit(&node.sign_transfer(3, 0, 2, 1)), Err(TransactionError::MempoolFull));
+    assert_eq!(node.submit(&node.sign_transfer(1, 208, 2, 1)), Err(TransactionError::MempoolFull));
     let old_tip = node.dag.get_tip().hash;
     node.extend(node.chain_id, 201, &[]);
     node.finalize_tip();
@@ -303,8 +303,8 @@ fn transfers_whose_funds_a_rival_spent_do_not_keep_the_mempool_full() {
     let mut node = Node::new(SMALL_LIMITS);
     let transfers: Vec<_> = (0..20).map(|nonce| node.sign_transfer(1, nonce, 2, 1)).collect();
     node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
-    let tip = node.extend(node.chain_id, 1, &[node.sign_transfer(1, 0, 2, BALANCE)]);
-    node.ledger.submit_transactions(&[node.sign_transfer(3, 0, 2, 1)], Origin::Peer).unwrap();
-    node.extend(tip, 1, &[]);
-    assert_eq!(node.ledger.count_pending_transactions(), 1);
+    node.extend(node.chain_id, 1, &[node.sign_transfer(1, 0, 2, BALANCE)]);
+    let others: Vec<_> = (0..8).map(|nonce| node.sign_transfer(3, nonce, 2, 1)).collect();
+    node.ledger.submit_transactions(&others, Origin::Peer).unwrap();
+    assert_eq!(node.mine(), others);
 }

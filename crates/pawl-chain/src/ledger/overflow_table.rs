@@ -1,0 +1,142 @@
+//! Verified transactions for which the mempool has no capacity, in the store by sender and nonce.
+
+use std::sync::Arc;
+
+use pawl_certificate::Address;
+use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
+
+use super::transaction_queue::WaitingTransaction;
+use crate::Transaction;
+
+const TABLE: Table = Table::OverflowTransactions;
+/// The number of rows. A store without it may have rows that are keyed by a sequence number.
+const COUNT_KEY: &[u8] = b"ledger/overflow";
+const MIGRATION_BATCH_ROWS: usize = 4096;
+
+fn encode_prefix(sender: &Address, nonce: u64) -> Vec<u8> {
+    [&sender.0[..], &nonce.to_be_bytes()].concat()
+}
+
+/// Transactions that use no nonce sort first, and hold up no sender.
+fn get_owner(transaction: &Transaction) -> Address {
+    let body = transaction.get_body();
+    if body.action.uses_nonce() { body.sender } else { Address([0; 32]) }
+}
+
+fn encode_key(transaction: &Transaction) -> Vec<u8> {
+    let prefix = encode_prefix(&get_owner(transaction), transaction.get_body().nonce);
+    [&prefix[..], &transaction.get_hash().0].concat()
+}
+
+/// A position in the table. The default is its start.
+#[derive(Default)]
+pub(super) struct Cursor(Vec<u8>);
+
+impl Cursor {
+    /// Moves past the rows of the current sender.
+    pub fn skip_sender(&mut self) {
+        self.0.truncate(size_of::<Address>());
+        self.0.extend([u8::MAX; 8 + 32 + 1]);
+    }
+}
+
+pub(super) struct OverflowTable {
+    store: Arc<dyn Store>,
+    row_count: u64,
+}
+
+impl OverflowTable {
+    pub fn open(store: Arc<dyn Store>) -> StoreResult<Self> {
+        let row_count = match store.load(Table::Metadata, COUNT_KEY)? {
+            Some(row_count) => row_count,
+            None => migrate_rows(&*store)?,
+        };
+        Ok(Self { store, row_count })
+    }
+
+    pub fn count_rows(&self) -> u64 {
+        self.row_count
+    }
+
+    /// Writes `batch` together with the row, unless the table has it.
+    pub fn insert(&mut self, waiting: &WaitingTransaction, mut batch: Batch) -> StoreResult<()> {
+        let key = encode_key(&waiting.transaction);
+        if self.store.get(TABLE, &key)?.is_some() {
+            return Ok(());
+        }
+        batch.put(TABLE, &key, waiting);
+        self.write_batch(batch, self.row_count + 1)
+    }
+
+    /// Writes `batch` together with the deletion of a row that the table has.
+    pub fn delete(&mut self, transaction: &Transaction, mut batch: Batch) -> StoreResult<()> {
+        batch.delete(TABLE, &encode_key(transaction));
+        self.write_batch(batch, self.row_count.saturating_sub(1))
+    }
+
+    fn write_batch(&mut self, mut batch: Batch, row_count: u64) -> StoreResult<()> {
+        batch.put(Table::Metadata, COUNT_KEY, &row_count);
+        self.row_count = row_count;
+        self.store.write(batch)
+    }
+
+    /// Returns the row at `cursor` and moves past it, or returns `None` and moves to the start.
+    pub fn read_next(&self, cursor: &mut Cursor) -> StoreResult<Option<WaitingTransaction>> {
+        let start = std::mem::take(&mut cursor.0);
+        let row = if self.row_count > 0 { self.store.scan(TABLE, &start, 1)?.pop() } else { None };
+        let Some((key, value)) = row else { return Ok(None) };
+        cursor.0 = [&key[..], &[0]].concat();
+        decode_value(TABLE, &value).map(Some)
+    }
+
+    fn contains_nonce(&self, sender: &Address, nonce: u64) -> StoreResult<bool> {
+        let prefix = encode_prefix(sender, nonce);
+        Ok(self.store.scan(TABLE, &prefix, 1)?.iter().any(|(key, _)| key.starts_with(&prefix)))
+    }
+
+    /// Returns a nonce from `nonce` that no row of `sender` has: the first one if those rows are
+    /// consecutive. It takes a logarithmic number of reads.
+    pub fn find_gap(&self, sender: &Address, nonce: u64) -> StoreResult<u64> {
+        if self.row_count == 0 || !self.contains_nonce(sender, nonce)? {
+            return Ok(nonce);
+        }
+        let (mut present, mut absent) = (nonce, nonce.saturating_add(1));
+        while absent < u64::MAX && self.contains_nonce(sender, absent)? {
+            (present, absent) = (absent, absent.saturating_add(absent - nonce));
+        }
+        while absent - present > 1 {
+            let middle = present.midpoint(absent);
+            match self.contains_nonce(sender, middle)? {
+                true => present = middle,
+                false => absent = middle,
+            }
+        }
+        Ok(absent)
+    }
+}
+
+/// Gives the rows that are keyed by a sequence number their present keys, and returns the number of
+/// rows. A restart repeats it until the table is next changed.
+fn migrate_rows(store: &dyn Store) -> StoreResult<u64> {
+    loop {
+        let (mut start, mut row_count, mut is_changed) = (Vec::new(), 0, false);
+        while let rows @ [.., (last_key, _)] = &store.scan(TABLE, &start, MIGRATION_BATCH_ROWS)?[..]
+        {
+            let mut batch = Batch::default();
+            for (key, value) in rows.iter().filter(|(key, _)| key.len() == size_of::<u64>()) {
+                let waiting: WaitingTransaction = decode_value(TABLE, value)?;
+                batch.delete(TABLE, key);
+                batch.put(TABLE, &encode_key(&waiting.transaction), &waiting);
+            }
+            if !batch.writes.is_empty() {
+                is_changed = true;
+                store.write(batch)?;
+            }
+            row_count += rows.len() as u64;
+            start = [&last_key[..], &[0]].concat();
+        }
+        if !is_changed {
+            return Ok(row_count);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The pending transactions of one account, and their rank among those of other accounts.
+
+use std::collections::VecDeque;
+
+use super::{Account, transaction_queue::WaitingTransaction};
+use crate::Transaction;
+
+/// A rank is a fixed-point number with this denominator.
+const RANK_SCALE: u64 = 1 << 24;
+
+/// Returns the rank of a sender's transaction with `nonce`. A lower rank is mined first and evicted
+/// last. The weight grows with the balance, so that many cheap accounts do not outrank a funded
+/// one, but slowly, so that a rich account does not outrank all others. Rule L14.
+pub(super) fn compute_rank(account: Account, nonce: u64) -> u64 {
+    let bit_count = u64::from(account.balance.0.max(1).ilog2() + 1);
+    let depth = nonce.saturating_sub(account.nonce).saturating_add(1);
+    depth.saturating_mul(RANK_SCALE) / bit_count.pow(2)
+}
+
+pub(super) struct Entry {
+    pub transaction: Transaction,
+    /// That of `transaction`, so that a search follows no pointer.
+    pub nonce: u64,
+    /// Order of arrival.
+    pub sequence: u64,
+    /// 32 bits last 68 years, and keep an entry at 32 bytes.
+    arrival_height: u32,
+    /// Whether the queue of client transactions has it.
+    pub is_stored: bool,
+    /// Whether an eviction moves it to the store, because no peer would relay it again.
+    pub is_retained: bool,
+}
+
+impl Entry {
+    pub fn new(waiting: WaitingTransaction, sequence: u64, is_retained: bool) -> Self {
+        Self {
+            nonce: waiting.transaction.get_body().nonce,
+            transaction: waiting.transaction,
+            sequence,
+            arrival_height: waiting.arrival_height.try_into().unwrap_or(u32::MAX),
+            is_stored: false,
+            is_retained,
+        }
+    }
+
+    pub fn to_waiting(&self) -> WaitingTransaction {
+        let arrival_height = self.arrival_height.into();
+        WaitingTransaction { transaction: self.transaction.clone(), arrival_height }
+    }
+}
+
+pub(super) struct SenderQueue {
+    /// In ascending order of nonce.
+    entries: VecDeque<Entry>,
+    /// The account in the latest state.
+    pub account: Account,
+    /// The first nonce from that of `account` that no entry has.
+    pub next_nonce: u64,
+    pub total_debit: u128,
+    /// The number of entries that lock or unlock stake.
+    pub stake_count: usize,
+}
+
+impl SenderQueue {
+    pub fn new(account: Account) -> Self {
+        // Most senders have one pending transaction, and the default capacity is four.
+        let entries = VecDeque::with_capacity(1);
+        Self { entries, account, next_nonce: account.nonce, total_debit: 0, stake_count: 0 }
+    }
+
+    pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter()
+    }
+
+    pub fn get_last_entry(&self) -> Option<&Entry> {
+        self.entries.back()
+    }
+
+    fn find_index(&self, nonce: u64) -> Result<usize, usize> {
+        self.entries.binary_search_by_key(&nonce, |entry| entry.nonce)
+    }
+
+    pub fn get_entry(&self, nonce: u64) -> Option<&Entry> {
+        self.entries.get(self.find_index(nonce).ok()?)
+    }
+
+    pub fn get_entry_mut(&mut self, nonce: u64) -> Option<&mut Entry> {
+        self.find_index(nonce).ok().map(|index| &mut self.entries[index])
+    }
+
+    /// Returns the first nonce from `nonce` that no entry has.
+    pub fn find_gap(&self, nonce: u64) -> u64 {
+        let Ok(start) = self.find_index(nonce) else { return nonce };
+        // Nonces are distinct, so the entries up to an index are consecutive if its own nonce fits.
+        let (mut last, mut end) = (start, self.entries.len());
+        while end - last > 1 {
+            let middle = last.midpoint(end);
+            match self.entries[middle].nonce - nonce == (middle - start) as u64 {
+                true => last = middle,
+                false => end = middle,
+            }
+        }
+        self.entries[last].nonce.saturating_add(1)
+    }
+
+    /// Returns an upper bound on the entries that are not certain to take effect. If there are any,
+    /// the last entry is one of them.
+    pub fn count_blocked_entries(&self) -> usize {
+        let consecutive_count = (self.next_nonce - self.account.nonce) as usize;
+        let ready_count = match self.stake_count {
+            _ if self.total_debit > self.account.balance.0.into() => 0,
+            0 => consecutive_count,
+            _ => consecutive_count.min(1),
+        };
+        self.entries.len().saturating_sub(ready_count)
+    }
+
+    /// Adds an entry with a nonce that no other has.
+    pub fn insert_entry(&mut self, entry: Entry) {
+        let action = &entry.transaction.get_body().action;
+        self.total_debit += u128::from(action.get_debit().0);
+        self.stake_count += usize::from(!action.is_transfer());
+        let index = self.find_index(entry.nonce).expect_err("a rival is removed first");
+        self.entries.insert(index, entry);
+        self.next_nonce = self.find_gap(self.next_nonce);
+    }
+
+    pub fn remove_entry(&mut self, nonce: u64) -> Option<Entry> {
+        let entry = self.entries.remove(self.find_index(nonce).ok()?)?;
+        let action = &entry.transaction.get_body().action;
+        self.total_debit -= u128::from(action.get_debit().0);
+        self.stake_count -= usize::from(!action.is_transfer());
+        if nonce >= self.account.nonce {
+            self.next_nonce = self.next_nonce.min(nonce);
+        }
+        if !self.entries.is_empty() && 4 * self.entries.len() < self.entries.capacity() {
+            self.entries.shrink_to(2 * self.entries.len());
+        }
+        Some(entry)
+    }
+
+    /// Records the account in the latest state, and removes the entries whose nonces it has used.
+    pub fn set_account(&mut self, account: Account, removed: &mut Vec<Transaction>) {
+        self.account = account;
+        self.next_nonce = self.find_gap(account.nonce);
+        while let Some(first) = self.entries.front().filter(|first| first.nonce < account.nonce) {
+            removed.extend(self.remove_entry(first.nonce).map(|entry| entry.transaction));
+        }
+    }
+}
