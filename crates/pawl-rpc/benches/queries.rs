@@ -55,7 +55,7 @@ async fn main() {
     let height_count = read_setting("DEPOSIT_COUNT", 60_000).div_ceil(size);
     let (deposit_count, directory) = (height_count * size, tempfile::tempdir().unwrap());
     let store = Box::new(SqliteStore::open(directory.path()).unwrap());
-    let node = &TestNode::start_without_peer("benchmark", store, 512).await;
+    let node = &TestNode::start_without_peer("benchmark", store, |_| {}).await;
     node.connect_peer();
     for index in 0..height_count {
         node.finalize_transactions(&create_transfers(node, index * size, size));

@@ -19,6 +19,7 @@ use tokio::{
 
 use crate::{
     answers::{self, load_certificate, report_absence, require_current_finality, resolve_limit},
+    budget::Meter,
     engine_handle::{EngineHandle, QueryResult},
     methods::reject_subscription,
 };
@@ -216,12 +217,16 @@ pub(crate) async fn get_checkpoints(
 struct Subscriber {
     sink: SubscriptionSink,
     changes: watch::Receiver<()>,
+    meter: Meter,
 }
 
 impl Subscriber {
     /// Waits while the connection's buffer is full.
     async fn send_item(&self, item: &impl Serialize) -> SubscriptionResult {
-        Ok(self.sink.send(to_raw_value(item)?).await?)
+        let json = to_raw_value(item)?;
+        let length = json.get().len();
+        self.meter.charge_message(length);
+        Ok(self.sink.send(json).await.inspect_err(|_| self.meter.release_messages(length))?)
     }
 
     async fn wait_for_change(&mut self) -> SubscriptionResult {
@@ -236,6 +241,7 @@ pub(crate) async fn send_deposits(
     handle: Arc<EngineHandle>,
     SubscribeDeposits { cursor, addresses }: SubscribeDeposits,
     pending: PendingSubscriptionSink,
+    meter: Meter,
 ) -> SubscriptionResult {
     let parameters = GetDeposits { cursor, addresses, limit: Some(SUBSCRIPTION_PAGE_SIZE) };
     let mut scan = match DepositScan::new(parameters) {
@@ -247,7 +253,7 @@ pub(crate) async fn send_deposits(
     if let Err(error) = result {
         return reject_subscription(pending, error).await;
     }
-    let mut subscriber = Subscriber { sink: pending.accept().await?, changes };
+    let mut subscriber = Subscriber { sink: pending.accept().await?, changes, meter };
     while !subscriber.sink.is_closed() {
         match result {
             Ok((page, is_complete)) => {
@@ -270,6 +276,7 @@ pub(crate) async fn send_certificates(
     handle: Arc<EngineHandle>,
     parameters: SubscribeCertificates,
     pending: PendingSubscriptionSink,
+    meter: Meter,
 ) -> SubscriptionResult {
     let changes = handle.watch_finality();
     let find_first_height = move |queries: &Queries| match parameters.height {
@@ -283,7 +290,7 @@ pub(crate) async fn send_certificates(
         Ok(height) => height,
         Err(error) => return reject_subscription(pending, error).await,
     };
-    let mut subscriber = Subscriber { sink: pending.accept().await?, changes };
+    let mut subscriber = Subscriber { sink: pending.accept().await?, changes, meter };
     loop {
         let parameters = GetCertificates { height, limit: Some(SUBSCRIPTION_PAGE_SIZE) };
         match handle.run_query(|queries| answers::get_certificates(queries, parameters)).await {

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use http::{Method, StatusCode, header};
+use http::{Method, StatusCode, Version, header};
 use jsonrpsee::{
     core::{BoxError, middleware::RpcServiceBuilder},
     server::{
@@ -23,8 +23,8 @@ use tokio::{
 use tower::Service;
 
 use crate::{
-    engine_handle::EngineHandle, methods::create_methods, page, send_batch::SendBatchService,
-    unsubscribe::UnsubscribeService,
+    RpcConfig, budget::ResponseBudget, dispatch::DispatchService, engine_handle::EngineHandle,
+    methods::create_methods, page, unsubscribe::UnsubscribeService,
 };
 
 /// Unsent messages, and running calls, per WebSocket connection.
@@ -37,7 +37,7 @@ const METRICS_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub(crate) async fn accept_connections(
     listener: TcpListener,
-    max_connections: u32,
+    RpcConfig { max_connections, max_unsent_bytes, .. }: RpcConfig,
     handle: Arc<EngineHandle>,
 ) {
     let ping = PingConfig::new().ping_interval(PING_INTERVAL).inactive_limit(2 * PING_INTERVAL);
@@ -46,14 +46,15 @@ pub(crate) async fn accept_connections(
         .max_response_body_size(MAX_RESPONSE_BYTES)
         .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH_CALLS))
         .max_subscriptions_per_connection(MAX_SUBSCRIPTIONS_PER_CONNECTION)
-        .max_connections(max_connections)
         .set_message_buffer_capacity(MAX_BUFFERED_MESSAGES)
-        .enable_ws_ping(ping)
-        .build();
-    let middleware =
-        RpcServiceBuilder::new().layer_fn(UnsubscribeService).layer_fn(SendBatchService);
-    let builder =
-        Server::builder().set_config(config).set_rpc_middleware(middleware).to_service_builder();
+        .enable_ws_ping(ping);
+    // A builder has one limit for its WebSockets and running HTTP requests. `Connections` bounds the latter.
+    let [http_builder, websocket_builder] = [u32::MAX, max_connections].map(|limit| {
+        Server::builder()
+            .set_config(config.clone().max_connections(limit).build())
+            .to_service_builder()
+    });
+    let budget = ResponseBudget::new(max_unsent_bytes);
     let methods = create_methods(handle.clone());
     // Dropping `_server_handle` with this task closes the WebSocket connections.
     let (stop_handle, _server_handle) = stop_channel();
@@ -71,14 +72,33 @@ pub(crate) async fn accept_connections(
         drop(stream.set_nodelay(true));
         let last_request_time = Arc::new(Mutex::new(Instant::now()));
         let request_time = last_request_time.clone();
-        let rpc_service = builder.clone().build(methods.clone(), stop_handle.clone());
-        let handle = handle.clone();
-        let service = tower::service_fn(move |request: HttpRequest<_>| {
+        let stream = budget.wrap_stream(stream);
+        let [http_service, websocket_service] =
+            [&http_builder, &websocket_builder].map(|builder| {
+                let meter = stream.meter.clone();
+                let middleware = RpcServiceBuilder::new()
+                    .layer_fn(UnsubscribeService)
+                    .layer_fn(move |inner| DispatchService { inner, meter: meter.clone() });
+                builder
+                    .clone()
+                    .set_rpc_middleware(middleware)
+                    .build(methods.clone(), stop_handle.clone())
+            });
+        let (handle, meter) = (handle.clone(), stream.meter.clone());
+        let service = tower::service_fn(move |mut request: HttpRequest<_>| {
             *request_time.lock().expect(NO_PANIC) = Instant::now();
+            // Subscriptions charge their notifications to it.
+            request.extensions_mut().insert(meter.clone());
+            let is_upgrade = is_upgrade_request(&request);
+            let rpc_service = if is_upgrade { &websocket_service } else { &http_service };
             let (mut rpc_service, handle) = (rpc_service.clone(), handle.clone());
             async move {
                 let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
-                if is_read && !is_upgrade_request(&request) {
+                if request.version() > Version::HTTP_11 {
+                    // The budget cannot tell when one of several interleaved responses is sent.
+                    let code = StatusCode::HTTP_VERSION_NOT_SUPPORTED;
+                    Ok(create_response(code, "text/plain", "expected HTTP/1.1\n".into()))
+                } else if is_read && !is_upgrade {
                     let path = request.uri().path().to_owned();
                     Ok(serve_path(&path, &handle).await.unwrap_or_else(|error| {
                         create_response(

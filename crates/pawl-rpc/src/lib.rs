@@ -16,13 +16,14 @@
 //! ```
 
 mod answers;
+mod budget;
+mod dispatch;
 mod engine_handle;
 mod feed;
 mod http;
 mod methods;
 mod openrpc;
 mod page;
-mod send_batch;
 mod server;
 mod unsubscribe;
 

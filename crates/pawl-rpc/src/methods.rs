@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use jsonrpsee::{
-    Methods, RpcModule,
+    Extensions, Methods, RpcModule,
     core::SubscriptionResult,
     server::PendingSubscriptionSink,
     types::{ErrorObjectOwned, Params},
@@ -17,6 +17,7 @@ use serde_json::value::to_raw_value;
 
 use crate::{
     answers,
+    budget::Meter,
     engine_handle::{EngineHandle, QueryResult},
     feed,
     openrpc::{DescribeMethod, create_document, describe_method, describe_subscription},
@@ -86,11 +87,19 @@ impl Registry {
 
     fn add_subscription<M: Subscription, F: Future<Output = SubscriptionResult> + Send>(
         &mut self,
-        run: impl Fn(Arc<EngineHandle>, M, PendingSubscriptionSink) -> F + Copy + Send + Sync + 'static,
+        run: impl Fn(Arc<EngineHandle>, M, PendingSubscriptionSink, Meter) -> F
+        + Copy
+        + Send
+        + Sync
+        + 'static,
     ) {
-        let callback = move |parameters: Params<'static>, pending, handle, _| async move {
+        let callback = move |parameters: Params<'static>,
+                             pending,
+                             handle,
+                             extensions: Extensions| async move {
+            let meter = extensions.get::<Meter>().ok_or("the connection has no meter")?.clone();
             match parse_parameters(&parameters) {
-                Ok(parameters) => run(handle, parameters, pending).await,
+                Ok(parameters) => run(handle, parameters, pending, meter).await,
                 Err(error) => reject_subscription(pending, error).await,
             }
         };

@@ -27,15 +27,15 @@ const MAX_GROUP_TRANSACTIONS: usize = 1024;
 #[derive(Clone, Debug)]
 pub struct RpcConfig {
     pub listen_address: SocketAddr,
-    /// Upper bound on HTTP connections, and on WebSocket connections plus running HTTP requests.
+    /// Upper bound on HTTP connections, and separately on WebSocket connections.
     pub max_connections: u32,
+    /// Upper bound on the unsent responses of all connections together.
+    pub max_unsent_bytes: usize,
 }
 
 impl RpcConfig {
-    pub const DEFAULT_MAX_CONNECTIONS: u32 = 512;
-
     pub fn new(listen_address: SocketAddr) -> Self {
-        Self { listen_address, max_connections: Self::DEFAULT_MAX_CONNECTIONS }
+        Self { listen_address, max_connections: 512, max_unsent_bytes: 128 << 20 }
     }
 }
 
@@ -60,7 +60,7 @@ impl RpcServer {
         let (finality_changes, receiver) = watch::channel(());
         let handle = Arc::new(EngineHandle { reads, submissions, finality_changes: receiver });
         let mut listener_task = JoinSet::new();
-        listener_task.spawn(accept_connections(listener, config.max_connections, handle));
+        listener_task.spawn(accept_connections(listener, config.clone(), handle));
         Ok(Self {
             local_address,
             read_queue,

@@ -86,7 +86,7 @@ async fn a_cursor_that_is_ahead_or_foreign_gets_an_error_and_no_page() {
     let (node, lagging, diverged) =
         (TestNode::start().await, TestNode::start().await, TestNode::start().await);
     let other_chain =
-        TestNode::start_without_peer("other", Box::new(MemoryStore::default()), 8).await;
+        TestNode::start_without_peer("other", Box::new(MemoryStore::default()), |_| {}).await;
     finalize_transfers(&node, 0, &[1, 1]);
     finalize_transfers(&lagging, 0, &[1]);
     finalize_transfers(&diverged, 0, &[2, 1]);

@@ -77,7 +77,7 @@ pub fn create_receipt(transaction: &Transaction) -> Receipt {
 
 impl TestNode {
     pub async fn start() -> Self {
-        let node = Self::start_without_peer("test", Box::new(MemoryStore::default()), 512).await;
+        let node = Self::start_without_peer("test", Box::new(MemoryStore::default()), |_| {}).await;
         node.connect_peer();
         node
     }
@@ -86,7 +86,7 @@ impl TestNode {
     pub async fn start_without_peer(
         name: &str,
         store: Box<dyn Store>,
-        max_connections: u32,
+        configure: impl FnOnce(&mut RpcConfig),
     ) -> Self {
         let owner = get_sender().get_address();
         let registration = create_registration(&get_signing_key(), &owner);
@@ -107,8 +107,9 @@ impl TestNode {
         let resources = Resources { store, scheme: Arc::new(Bls::default()), signer: None };
         let config = EngineConfig::new(NodeId([0; 32]), listen_address, [0; 32]);
         let engine = Arc::new(Mutex::new(Engine::open(config, &genesis, resources, NOW).unwrap()));
-        let server =
-            RpcServer::start(&RpcConfig { listen_address, max_connections }).await.unwrap();
+        let mut rpc_config = RpcConfig::new(listen_address);
+        configure(&mut rpc_config);
+        let server = RpcServer::start(&rpc_config).await.unwrap();
         let (address, has_outputs) = (server.get_local_address(), Arc::<Notify>::default());
         let mut event_loop = JoinSet::new();
         event_loop.spawn(run_event_loop(server, engine.clone(), has_outputs.clone()));

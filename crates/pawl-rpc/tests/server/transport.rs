@@ -168,7 +168,10 @@ async fn unsubscribe_takes_its_parameter_by_name() {
 
 #[tokio::test]
 async fn idle_connections_at_the_limit_lock_nobody_out() {
-    let node = TestNode::start_without_peer("test", Box::new(MemoryStore::default()), 2).await;
+    let node = TestNode::start_without_peer("test", Box::new(MemoryStore::default()), |config| {
+        config.max_connections = 2
+    })
+    .await;
     let mut oldest = TcpStream::connect(node.address).await.unwrap();
     let _second = TcpStream::connect(node.address).await.unwrap();
     assert_eq!(get_path(&node, "/metrics").await.0, 200);

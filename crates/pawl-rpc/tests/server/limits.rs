@@ -1,0 +1,132 @@
+//! The bounds on connections and on unsent responses.
+
+use std::time::Duration;
+
+use pawl_rpc::RpcConfig;
+use pawl_store::MemoryStore;
+use serde_json::{Value, json};
+use soketto::{Receiver, Sender, handshake::ServerResponse};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+    time::{sleep, timeout},
+};
+use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
+
+use crate::node::TestNode;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_UNSENT_BYTES: usize = 4 << 20;
+/// `rpc.discover` calls whose results total between a quarter and half of `MAX_UNSENT_BYTES`.
+const CALL_COUNT: usize = 50;
+
+type Socket = Compat<TcpStream>;
+
+async fn start_node(max_connections: u32) -> TestNode {
+    let configure = |config: &mut RpcConfig| {
+        (config.max_connections, config.max_unsent_bytes) = (max_connections, MAX_UNSENT_BYTES);
+    };
+    let node = TestNode::start_without_peer("test", Box::<MemoryStore>::default(), configure).await;
+    node.connect_peer();
+    node
+}
+
+async fn connect_socket(node: &TestNode) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1 << 16).unwrap();
+    socket.connect(node.address).await.unwrap()
+}
+
+/// Returns the HTTP status code of a refusal.
+async fn connect_websocket(node: &TestNode) -> Result<(Sender<Socket>, Receiver<Socket>), u16> {
+    let stream = connect_socket(node).await.compat();
+    let mut client = soketto::handshake::Client::new(stream, "test", "/");
+    match client.handshake().await.unwrap() {
+        ServerResponse::Rejected { status_code } => Err(status_code),
+        _ => Ok(client.into_builder().finish()),
+    }
+}
+
+fn create_batch(call_count: usize) -> Vec<Value> {
+    vec![json!({ "jsonrpc": "2.0", "id": 1, "method": "rpc.discover" }); call_count]
+}
+
+async fn send_batch(
+    sender: &mut Sender<Socket>,
+    batch: &[Value],
+) -> Result<(), soketto::connection::Error> {
+    sender.send_text(json!(batch).to_string()).await?;
+    sender.flush().await
+}
+
+#[tokio::test]
+async fn websockets_at_their_limit_do_not_block_http() {
+    let node = start_node(2).await;
+    let _open = [connect_websocket(&node).await.unwrap(), connect_websocket(&node).await.unwrap()];
+    assert_eq!(connect_websocket(&node).await.err(), Some(429));
+    node.client.get_status().await.unwrap();
+}
+
+#[tokio::test]
+async fn websocket_that_does_not_read_is_closed_and_one_that_reads_is_not() {
+    let node = start_node(8).await;
+    let (mut reading_sender, mut reading_receiver) = connect_websocket(&node).await.unwrap();
+    let (mut sender, _receiver) = connect_websocket(&node).await.unwrap();
+    let send_until_closed = async {
+        while send_batch(&mut sender, &create_batch(CALL_COUNT)).await.is_ok() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(TIMEOUT, send_until_closed).await.expect("the connection is still open");
+    let mut byte_count = 0;
+    while byte_count < 4 * MAX_UNSENT_BYTES {
+        send_batch(&mut reading_sender, &create_batch(CALL_COUNT)).await.unwrap();
+        let mut response = Vec::new();
+        reading_receiver.receive_data(&mut response).await.unwrap();
+        assert!(
+            (MAX_UNSENT_BYTES / 4..MAX_UNSENT_BYTES / 2).contains(&response.len()),
+            "{}",
+            response.len()
+        );
+        byte_count += response.len();
+    }
+}
+
+#[tokio::test]
+async fn results_of_incomplete_batches_count() {
+    let node = start_node(8).await;
+    let mut batch = create_batch(CALL_COUNT);
+    let parameters = json!({ "height": 1, "wait_ms": 30_000 });
+    batch.push(
+        json!({ "jsonrpc": "2.0", "id": 2, "method": "pawl_getCheckpoints", "params": parameters }),
+    );
+    let (mut sender, mut receiver) = connect_websocket(&node).await.unwrap();
+    for _ in 0..5 {
+        // Fails once the connection is closed.
+        drop(send_batch(&mut sender, &batch).await);
+    }
+    let result = timeout(TIMEOUT, receiver.receive_data(&mut Vec::new())).await;
+    assert!(result.expect("the connection is still open").is_err());
+}
+
+#[tokio::test]
+async fn http_responses_are_released_when_read_and_bounded_when_not() {
+    let node = start_node(8).await;
+    let create_request = |call_count, connection_header| {
+        let body = json!(create_batch(call_count)).to_string();
+        let headers = format!("connection: {connection_header}\r\ncontent-length: {}", body.len());
+        format!(
+            "POST / HTTP/1.1\r\nhost: test\r\ncontent-type: application/json\r\n{headers}\r\n\r\n{body}"
+        )
+    };
+    let exchange_requests = async |requests: String| {
+        let (mut stream, mut response) = (connect_socket(&node).await, Vec::new());
+        stream.write_all(requests.as_bytes()).await.unwrap();
+        // A closed connection may be reset.
+        drop(timeout(TIMEOUT, stream.read_to_end(&mut response)).await.unwrap());
+        String::from_utf8_lossy(&response).matches("HTTP/1.1 200").count()
+    };
+    let pipeline = create_request(CALL_COUNT, "keep-alive").repeat(9) + &create_request(1, "close");
+    assert_eq!(exchange_requests(pipeline).await, 10);
+    assert_eq!(exchange_requests(create_request(5 * CALL_COUNT, "close")).await, 0);
+}
