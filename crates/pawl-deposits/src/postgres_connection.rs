@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::percent_decode_str;
 use postgres::{
     Client, Config, NoTls,
-    config::{Host, SslMode},
+    config::{Host, SslMode, TargetSessionAttrs},
 };
 use rustls::{
     ClientConfig, RootCertStore,
@@ -16,6 +16,9 @@ use rustls::{
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A primary that loses power sends no reset. TCP's defaults notice that after 15 minutes to 2 hours.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) fn connect_client(url: &str) -> Result<Client> {
     let (config, root_file) = parse_url(url)?;
@@ -59,6 +62,17 @@ fn parse_url(url: &str) -> Result<(Config, Option<String>)> {
     if config.get_connect_timeout().is_none() {
         config.connect_timeout(CONNECT_TIMEOUT);
     }
+    if config.get_tcp_user_timeout().is_none() {
+        config.tcp_user_timeout(SILENCE_TIMEOUT);
+    }
+    if config.get_keepalives_idle() == Config::new().get_keepalives_idle() {
+        config.keepalives_idle(KEEPALIVE_INTERVAL);
+    }
+    if config.get_keepalives_interval().is_none() {
+        config.keepalives_interval(KEEPALIVE_INTERVAL);
+    }
+    // Of several hosts, only the primary is of any use.
+    config.target_session_attrs(TargetSessionAttrs::ReadWrite);
     Ok((config, root_file))
 }
 
@@ -109,6 +123,17 @@ mod tests {
             assert_eq!(parse_url(url).unwrap().0.get_ssl_mode(), expected, "{url}");
         }
         assert!(parse_url("postgres://localhost/a?sslmode=prefer").is_err());
+    }
+
+    #[test]
+    fn tcp_timeouts_are_short_unless_the_url_sets_them() {
+        for (query, timeout, idle) in
+            [("", 30, 10), ("?tcp_user_timeout=5000&keepalives_idle=2", 5, 2)]
+        {
+            let (config, _) = parse_url(&format!("postgres://localhost/a{query}")).unwrap();
+            assert_eq!(config.get_tcp_user_timeout(), Some(&Duration::from_secs(timeout)));
+            assert_eq!(config.get_keepalives_idle(), Duration::from_secs(idle));
+        }
     }
 
     #[test]

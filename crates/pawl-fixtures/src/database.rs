@@ -30,6 +30,10 @@ impl TestDatabase {
         database
     }
 
+    pub fn open_postgres(url: String) -> Self {
+        Self { location: url, directory: tempfile::tempdir().unwrap() }
+    }
+
     fn connect_postgres(&self) -> Option<postgres::Client> {
         let is_sqlite = self.location.starts_with(self.directory.path().to_str().unwrap());
         (!is_sqlite).then(|| postgres::Client::connect(&self.location, postgres::NoTls).unwrap())

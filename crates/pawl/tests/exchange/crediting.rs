@@ -21,14 +21,14 @@ const ROUND_COUNT: u64 = 60;
 
 test_on_each_database!(each_deposit_is_credited_once_despite_kills);
 
-fn spawn_pawl(directory: &Path, log_name: &str, arguments: &str) -> Process {
+pub fn spawn_pawl(directory: &Path, log_name: &str, arguments: &str) -> Process {
     let mut command = Command::new(PAWL);
     command.args(arguments.split(' ')).current_dir(directory);
     Process::spawn(command, &directory.join(log_name)).unwrap()
 }
 
 /// Returns the first value that `poll` yields.
-async fn wait_until<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
+pub async fn wait_until<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + Duration::from_secs(120);
     loop {
         if let Some(value) = poll().await {

@@ -1,6 +1,7 @@
 //! What an exchange and an auditor do, with the real binary.
 
 mod crediting;
+mod failover;
 mod guides;
 mod verify;
 
