@@ -90,7 +90,9 @@ fn require_successor(existing: &GuardRecord, imported: &GuardRecord) -> Result<(
         && *existing == GuardRecord { status: existing.status, ..imported.clone() };
     let is_newer = measure_progress(imported) > measure_progress(existing)
         && imported.get_last_signed_height() >= existing.get_last_signed_height()
-        && imported.sign_only_height.max(imported.height) >= existing.sign_only_height;
+        // A recovered guard stands for unknown votes up to and including `sign_only_height`.
+        && (imported.sign_only_height >= existing.sign_only_height
+            || imported.height > existing.sign_only_height);
     if is_identical || is_newer {
         Ok(())
     } else {

@@ -318,6 +318,19 @@ fn export_retires_the_source_and_import_keeps_every_refusal() {
 }
 
 #[test]
+fn import_over_a_recovered_guard_must_pass_its_sign_only_heights() {
+    let mut target = Fixture { disk: Disk::default(), ..Fixture::new() };
+    let key = target.get_key();
+    target.open_signer().recover_guard(target.create_certificate(3, 0).as_ref()).unwrap();
+    for (height, is_accepted) in [(5, false), (6, true)] {
+        let mut source = Fixture::new();
+        source.sign_prepare(height, 0, 0, None).unwrap();
+        let json = export_guard(&mut source.disk, &key).unwrap();
+        assert_eq!(import_guard(&mut target.disk, &key, &json).is_ok(), is_accepted, "{height}");
+    }
+}
+
+#[test]
 fn invalid_export_is_refused_with_its_cause() {
     let mut fixture = Fixture::new();
     let key = fixture.get_key();
