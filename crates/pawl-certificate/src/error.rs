@@ -15,6 +15,8 @@ pub enum VerifyError {
     WrongHeight { actual: u64, expected: u64 },
     #[error("signer index {index} is outside the {member_count} members")]
     UnknownSigner { index: u64, member_count: usize },
+    #[error("signer index {0} is outside every committee: none has more than {max} members", max = crate::MAX_SEATS)]
+    OversizedSigner(u64),
     #[error("signer index {0} is repeated")]
     RepeatedSigner(u64),
     #[error("the signers hold {actual} seats, but the quorum is {quorum}")]

@@ -20,7 +20,7 @@ impl SignerSet {
         let mut set = Self::default();
         for &index in indexes {
             if index >= u64::from(MAX_SEATS) {
-                return Err(VerifyError::UnknownSigner { index, member_count: MAX_SEATS as usize });
+                return Err(VerifyError::OversizedSigner(index));
             }
             if !set.insert(index as MemberIndex) {
                 return Err(VerifyError::RepeatedSigner(index));

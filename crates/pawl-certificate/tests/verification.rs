@@ -130,3 +130,9 @@ proptest! {
         prop_assert_ne!(merkle::compute_root(create_leaves(count - 1)), root);
     }
 }
+
+#[test]
+fn oversized_signer_index_is_not_blamed_on_the_committee() {
+    let error = SignerSet::from_indexes(&[1024]).unwrap_err().to_string();
+    assert!(error.contains("outside every committee"), "{error}");
+}

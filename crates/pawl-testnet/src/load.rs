@@ -25,6 +25,8 @@ use crate::{
 
 /// How long the first queries wait for a network that is starting.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// After this long, the user is told that they are waiting.
+const QUERY_NOTICE_DELAY: Duration = Duration::from_secs(1);
 /// How long a transfer is retried while no node accepts it.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(60);
 const CONCURRENT_QUERY_COUNT: usize = 16;
@@ -137,7 +139,17 @@ pub async fn submit_trace(
 ) -> Result<LoadSummary> {
     let urls: Vec<_> = manifest.nodes.iter().map(|node| node.rpc_url.as_str()).collect();
     let mut wallet = Wallet::new(manifest.chain_id, trace);
-    wallet.fetch_nonces(&urls).await?;
+    let report_wait = async {
+        tokio::time::sleep(QUERY_NOTICE_DELAY).await;
+        eprintln!(
+            "waiting up to {QUERY_TIMEOUT:?} for a node to answer; `pawl testnet up` starts the network"
+        );
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = wallet.fetch_nonces(&urls) => result?,
+        () = report_wait => {}
+    }
     let submitter = Submitter::new(&urls, SUBMIT_TIMEOUT)?;
     let mut summary =
         LoadSummary { accepted_count: 0, first_error: None, max_acceptance_time: Duration::ZERO };

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Address, Amount, Bls, FORMAT_VERSION};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{read_json_file, signer_files::write_private_file};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::account::RegistrationFile;
 
@@ -137,7 +138,8 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
     };
     Ok(Genesis {
         version: FORMAT_VERSION,
-        name: arguments.name.clone(),
+        // A name that looks the same must yield the same chain id, however it was typed.
+        name: arguments.name.nfc().collect(),
         parameters,
         accounts,
         stakes,

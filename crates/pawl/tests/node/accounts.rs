@@ -21,6 +21,17 @@ fn create_network(fixture: &Fixture) -> (Address, String) {
 }
 
 #[test]
+fn composed_and_decomposed_names_yield_one_chain_id() {
+    let fixture = Fixture::new();
+    create_network(&fixture);
+    let [composed, decomposed] = ["caf\u{e9}", "cafe\u{301}"].map(|name| {
+        fs::remove_file(fixture.get_path("genesis.json")).unwrap();
+        fixture.run_pawl(&NEW_GENESIS.replace("test", name))
+    });
+    assert_eq!(composed, decomposed);
+}
+
+#[test]
 fn key_file_is_private_checked_and_never_overwritten() {
     let fixture = Fixture::new();
     fixture.expect_failure("wallet address", "run `pawl wallet new`");

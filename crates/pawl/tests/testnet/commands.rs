@@ -58,6 +58,23 @@ fn up_refuses_a_network_that_already_runs() {
 }
 
 #[test]
+fn load_says_that_it_waits_for_a_stopped_network() {
+    let (ports, directory) = (reserve_ports(2).unwrap(), TempDir::new().unwrap());
+    let arguments = format!(
+        "testnet init network --nodes 1 --signers 1 --accounts 10 --base-port {}",
+        ports.base_port
+    );
+    run_command(&mut create_command(directory.path(), &arguments), 0);
+    let log_path = directory.path().join("load.log");
+    let command = create_command(directory.path(), "testnet load network");
+    let mut load = Process::spawn(command, &log_path).unwrap();
+    wait_until("the notice is printed", || {
+        assert_eq!(load.get_exit_status().unwrap(), None);
+        fs::read_to_string(&log_path).unwrap().contains("`pawl testnet up` starts")
+    });
+}
+
+#[test]
 fn load_fails_over_and_continues_from_current_nonces() {
     let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
     let directory = directory.path();
