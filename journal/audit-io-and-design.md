@@ -26,6 +26,8 @@ behavior of SQLite, rustls and jsonrpsee. No panic or fatal error that a peer or
 | 8 | Low | rustls accepts a peer that names no ALPN protocol, so the framing version was not enforced. | Checked after the handshake. | `peer_without_a_protocol_name_is_refused` |
 | 9 | Low | The limit on running WebSocket calls is jsonrpsee's, and was checked only in 0.26.2. | That is the minimum version. | None |
 | 10 | Low | R4 said that inbound non-members are never believed. They are while no outbound peer is in contact. | The rule says so. | None |
+| 12 | Medium | A WebSocket client that did not read held up to 64 responses of 16 MiB, and there could be 512 such clients. | One budget of 128 MiB for all unsent results; see `rpc-server.md`. | `websocket_that_does_not_read_is_closed_and_one_that_reads_is_not`, `results_of_incomplete_batches_count` |
+| 13 | Low | 512 WebSocket clients that answered pings made every JSON-RPC request fail with HTTP 429. | Separate limits. | `websockets_at_their_limit_do_not_block_http` |
 
 The tests of 1 to 5 fail on the earlier code.
 
@@ -36,8 +38,6 @@ These come from reading, and none was reproduced.
 | | Severity | Finding | Possible fix |
 |---|---|---|---|
 | 11 | Medium | An outbound peer or a member can claim a great height, close the link before the request times out, and reconnect. The node then reports `syncing` nearly all the time: deposits still flow, but `/ready`, empty pages and account queries fail. | Remember a false claim by address and signing key, not by link. |
-| 12 | Medium | A WebSocket client that does not read holds up to 64 responses of 16 MiB, and there can be 512 such clients. `docs/security.md` warns of it. | One budget in bytes for all unsent responses. jsonrpsee has none. |
-| 13 | Low | 512 WebSocket clients that answer pings make every JSON-RPC request fail with HTTP 429. | Separate limits. |
 | 14 | Medium | At `max_buffered_bytes` the link with the largest buffer is closed. 1,024 connections that never send `Hello` can hold 128 KiB each, so that an honest link is closed for any larger frame. | A small frame limit until `Hello`. |
 | 15 | Low | The quota of S9 is per link, so two peers can together use all of a node's time, and a new link starts with a new burst. | A shared quota for inbound non-members. |
 | 16 | Low | A node that advertises a loopback address dials the public addresses of members, and any node dials private addresses that a peer names. The first is how a signer with the default address votes. | An allow list of networks. |

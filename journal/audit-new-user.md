@@ -10,7 +10,7 @@ Source was read only for the three known gaps (findings 7 to 9) before the guide
 | `pawl demo` pinned to 2 cores | 41 s, exit 0. After Ctrl-C: exit 1, no node left. |
 | Prompts in tmux | No echo; differing, empty and wrong passwords are named; Ctrl-C restores the terminal. |
 | Moving a signer | `active` again with its seats, 2 to 3 s after the restart. |
-| Crediting into PostgreSQL over TLS, with the first node killed and then the database session terminated | Exit 1 and a restart, as documented. 2,400 of 2,400 transfers, none twice. A promotion of a standby was not tried. |
+| Crediting into PostgreSQL over TLS, with the first node killed and then the database session terminated | Exit 1 and a restart, as documented. 2,400 of 2,400 transfers, none twice. For a promotion of a standby, see 22. |
 | `systemd-analyze verify` | Clean once `ExecStart` exists. Exposure 3.8. The unit was not started. |
 | Every method of the interface, with Python's `jsonrpcclient` over HTTP and `websockets` | Names and types match. `params` may be absent, null, `{}` or `[]`; optional ones absent or null. Errors name the parameter. |
 | `pawl verify` on a live proof | 0; 1 for each of 8 changes to the amount, path, signers, signature, hash and height; 2 for a missing or malformed file. |
@@ -34,17 +34,19 @@ Source was read only for the three known gaps (findings 7 to 9) before the guide
 | 10 | Packages had no README or license, and nothing checked them. | `.ci/package`. Both installations run the demo. It took 25 CPU-minutes, and 7 minutes at a load average of 100 to 450; it was not timed on an idle machine. |
 | 11 | The slowest repeated operation: each change to a list of a million addresses stopped crediting for a whole parse. | Only appended lines are parsed: 100 to 120 ms of CPU instead of 820 to 880 ms (5 s windows with one append each), and 146 MiB instead of 82. `a_reload_reads_appended_extended_and_rewritten_lines` |
 | 12 | The guides lacked a PostgreSQL URL, a `genesis new` example, `genesis check`, where to find a bootstrap address, and what an empty page proves. | Added. |
+| 14 | A genesis `name` in another Unicode normalization had another chain id. | `genesis new` writes NFC, and `chain_id` in the config refuses a file that an editor has changed. Existing files keep their id. `composed_and_decomposed_names_yield_one_chain_id` |
+| 15 | A package did not carry the workspace's `overflow-checks`. | `deploy/package` adds the release profile to the `pawl` package, and `.ci/package` checks it. In the crate's own manifest it would make Cargo warn on every build. |
+| 19 | `testnet load` on a stopped network was silent until its 20 s timeout. | A notice after 1 s. `load_says_that_it_waits_for_a_stopped_network` |
+| 20 | A signer index of 1,024 or more was reported as "outside the 1024 members", whatever the committee's size. | Its own message. `oversized_signer_index_is_not_blamed_on_the_committee` |
+| 22 | With a standby as the first host of `--database`, the service failed at every start, unless the URL had `target_session_attrs`. | It always selects the primary. `tests/exchange/failover.rs` crashes a primary and promotes a synchronous standby, or an asynchronous one that lacks 30 of 60 credits: each deposit has one row. |
+| 23 | From reading: a primary that lost power would block the service for as long as TCP's defaults allow, 15 minutes to 2 hours. | Keepalives and a 30 s `tcp_user_timeout`. Only the settings are tested; loopback drops no packets. |
 
 ## Open
 
 | | Finding |
 |---|---|
 | 13 | `aggregate_verify` and `hash_to_G2` are not run: no wrapper sums signatures on distinct messages or hashes with the suite's tag. |
-| 14 | A genesis `name` in another Unicode normalization has another chain id. Operators compare the id. |
-| 15 | A package does not carry the workspace's `overflow-checks`; `CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true` restores them. |
 | 16 | `cargo install --git URL` needs the package name `pawl`, because the benchmark and the fuzz targets are binaries too. |
 | 17 | Host names are not resolved again while a node runs. PostgreSQL client certificates are not supported. |
 | 18 | Balance files with semicolons or tabs, and address lists with a second column, are refused with the cause. Guessing could misread money. |
-| 19 | `testnet load` on a stopped network is silent until its 20 s timeout. |
-| 20 | A signer index of 1,024 or more is reported as "outside the 1024 members", whatever the committee's size. |
 | 21 | Not checked here: the web page, `report.html`, the TypeScript verifier, slow subscribers and the per-peer limits, which have their own tests; `testnet run` beyond the demo; `simulate`; `--hosts`. |

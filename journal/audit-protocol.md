@@ -18,6 +18,9 @@ Each has a test. Those of 1 to 3 failed before the fix; for 5, `inclusion-rule.m
 | 3 | Medium | Four blocks of 13,000 transfers after a nonce gap, from an unfunded key, made each later empty block cost every node 65,541 written rows and 120 ms (test profile, in memory), until they expired after 7,200 blocks. | A tip requeues at most 1,024 blocked entries, unless a ready one follows (L15). The cost: an entry whose gap has closed can wait one block per 1,024 blocked entries before it. | `tests/ledger/overflow_cost.rs` |
 | 4 | Medium | The exclusion of A9 ended only with the term or a restart, so any way to make an honest member look faulty was a permanent stall, as 1 was. | An exclusion expires after 10 minutes (A9). | `exclusion_expires_within_one_height` |
 | 5 | High | A balancing miner paused finality; see below. | Failed rounds open a requirement (I8). | `every_deposit_becomes_final_under_a_balancing_miner` |
+| 6 | Medium | A conflicting certificate of any age halted a node durably, so a quorum of a retired committee's keys could halt every node. | One that is older than `evidence_terms` is logged and ignored (C11); see `trusted-checkpoint.md`. | `conflict_halts_a_node_only_while_the_stake_of_its_term_is_locked` |
+| 8 | Low | `pawl node` did not verify the proofs of possession in its genesis. A rogue key in an edited, unchecked file could forge certificates. | It verifies them once per data directory, unless `chain_id` is pinned (L1). | `genesis_with_an_invalid_registration_is_refused_with_or_without_a_chain_id` |
+| 12 | Low | An import over a recovered guard accepted an export at its last Sign-only height, which may lack later votes of that height. | The export must be past that height (G9). | `import_over_a_recovered_guard_must_pass_its_sign_only_heights` |
 
 The simulator and the model checker could not find 1: it needs keys that are algebraically related.
 
@@ -25,13 +28,10 @@ The simulator and the model checker could not find 1: it needs keys that are alg
 
 | | Severity | Finding |
 |---|---|---|
-| 6 | Medium | A conflicting certificate of any age halts a node durably (C11). A quorum of a retired committee's keys, whose stake may be released, can halt every node. This is outside the 99-seat assumption and reverts nothing. A node could ignore conflicts older than `evidence_terms`. C11 now states it. |
 | 7 | Medium | There are no fees, and the difficulty is constant. An account with one unit can keep the mempool full of transfers of 0, so that deposits are refused. A miner can add receipts and accounts with transfers of 0 from unfunded keys, up to L18 per epoch. Blocks are limited only by the difficulty. From reading. |
-| 8 | Low | `pawl node` does not verify the proofs of possession in its genesis; `pawl genesis check` does. A rogue key in an edited, unchecked file could forge certificates. L1 now states it. |
 | 9 | Low | Unfunded transfers cost their Ed25519 check before they are refused, and a batch with one invalid signature is checked singly to its end. The cost is linear in the bytes received. From reading. |
 | 10 | Low | A member whose first Sign vote at a height has an invalid signature is excluded at its second, but leaves no evidence for A15. Two conflicting certificates still name it. From reading. |
 | 11 | Low | Hints that a member is ahead share a quota of 4 per second with other hints (A14), which malicious senders can use up. `Status` messages repair the lag. From reading. |
-| 12 | Low | An import (G9) over a recovered guard accepts an export at its last Sign-only height, which may lack later votes of that height. This is the undetected rollback of G8. From reading. |
 
 ### The balancing miner
 
@@ -53,7 +53,7 @@ The experiment had exact timing and no voters. With a delay of 100 ms the miner 
 |---|---|
 | Keys in the subgroup, not the identity | `parse_key`, before the cache |
 | Signatures in the subgroup, not the identity | `parse_signature`. Shares are only decompressed, and their sum is checked. |
-| A proof of possession before aggregation | L2 and L4; but see 8 |
+| A proof of possession before aggregation | L1, L2 and L4 |
 | No empty list of keys or signatures | `sum_keys`, `aggregate_signatures`, `verify_batch` |
 | Batch weights that a forger cannot choose | 128 bits, derived from all inputs |
 | A sum of keys that is the identity | blst refuses it, so valid shares can have an invalid sum: finding 1 |

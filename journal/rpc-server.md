@@ -67,3 +67,17 @@ One run each, with 6,000 receipts per checkpoint and the first scan budget. The 
 
 Proofs and pages missed the target of 10 ms at p99 in the large run. Both runs read the same amount per call, so load or a cold cache may explain the
 difference; that has not been separated. With 11 receipts per checkpoint and 10,000 deposits, every method's p99 was below 8 ms.
+
+## Unsent responses
+
+jsonrpsee 0.26.2 limits a WebSocket to 32 queued messages and 32 running calls, whatever their size, and has no hook for a completed write. One semaphore per service builder counts
+WebSockets and running HTTP requests together, so there are now two builders.
+
+| Option | Outcome |
+|---|---|
+| Reserve 16 MiB before each call | Eight long polls would fill a budget of 128 MiB. |
+| Subtract the bytes that the socket has written | A client could read all but the end of a response, which stays allocated, or cancel its charges with pongs. |
+| Charge each message, and release it when one flush covers its length | Chosen. At the limit the connection that holds the most is closed, as for peer links. |
+
+A batch is charged call by call, since a long poll at its end holds the earlier results. HTTP/2, which jsonrpsee accepted without TLS, flushes parts of several responses, and is
+refused. Not charged: requests, and the errors that jsonrpsee answers before any middleware runs, which repeat the request's `id`.

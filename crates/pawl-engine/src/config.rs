@@ -7,9 +7,9 @@ use pawl_finality::voter::VoterConfig;
 use pawl_signer::Signer;
 use pawl_store::Store;
 
-use crate::NodeId;
+use crate::{CheckpointId, NodeId};
 
-/// Local settings. None affects safety.
+/// Local settings. Only `trusted_checkpoint` affects safety.
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     pub node_id: NodeId,
@@ -27,6 +27,8 @@ pub struct EngineConfig {
     /// How many links get a frame when that time is over. The others wait for their next message.
     pub transaction_push_count: usize,
     pub voter: VoterConfig,
+    /// The node refuses every history without this checkpoint (rule C13).
+    pub trusted_checkpoint: Option<CheckpointId>,
     /// Seeds mining times and peer selection. Must differ between nodes and between starts.
     pub random_seed: [u8; 32],
     /// Unix time at monotonic time zero. Used for block timestamps only.
@@ -46,6 +48,7 @@ impl EngineConfig {
             transaction_batch_delay: Duration::from_millis(200),
             transaction_push_count: 2,
             voter: VoterConfig::default(),
+            trusted_checkpoint: None,
             random_seed,
             unix_time_origin: Duration::ZERO,
         }

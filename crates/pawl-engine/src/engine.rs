@@ -62,7 +62,8 @@ impl Engine {
         Resources { store, scheme, signer }: Resources,
         now: Duration,
     ) -> Result<Self, EngineError> {
-        let state = ChainState::open(genesis, store, scheme.clone(), now)?;
+        let state =
+            ChainState::open(genesis, store, scheme.clone(), config.trusted_checkpoint, now)?;
         // A killed process can leave writes that are readable and not yet durable.
         state.store.sync()?;
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
@@ -403,6 +404,7 @@ impl Protocol for Engine {
             }
             Input::Timer => self.handle_timer()?,
         }
+        self.state.check_trusted_history()?;
         self.propagate_changes()?;
         self.flush_links();
         Ok(())

@@ -46,6 +46,11 @@ pub enum Event {
         member: PublicKey,
         reason: String,
     },
+    /// A valid certificate contradicts this node's chain, but is too old to stop it (rule C11).
+    ConflictIgnored {
+        height: u64,
+        checkpoint_hash: Hash,
+    },
     /// The node has stopped reporting new finality.
     Conflict {
         reason: String,

@@ -23,5 +23,6 @@ pub use config::{EngineConfig, Resources};
 pub use engine::Engine;
 pub use event::Event;
 pub use message::*;
+pub use pawl_finality::trusted_history::CheckpointId;
 pub use protocol::{ConnectionId, EngineError, Input, NodeId, Output, Protocol};
 pub use query::Queries;

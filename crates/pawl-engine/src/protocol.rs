@@ -71,6 +71,8 @@ pub enum EngineError {
     Genesis(#[from] GenesisError),
     #[error("the data directory is incompatible: {0}")]
     Incompatible(String),
+    #[error("trusted_checkpoint {0}")]
+    Untrusted(String),
 }
 
 /// An [`Engine`], or a wrapper around one.

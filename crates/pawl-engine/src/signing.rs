@@ -33,6 +33,8 @@ pub(crate) struct Signing {
     /// Transactions that this signer has created, for the node to submit.
     pub transactions: Vec<Transaction>,
     resume_at: Duration,
+    /// Whether the voter has been waiting for the trusted checkpoint.
+    is_start_deferred: bool,
     /// At most one entry per member, with the time at which it is submitted.
     pending_evidence: BTreeMap<PublicKey, (Duration, Box<DoubleSignEvidence>)>,
 }
@@ -44,6 +46,7 @@ impl Signing {
             is_stale: true,
             transactions: Vec::new(),
             resume_at: Duration::ZERO,
+            is_start_deferred: false,
             pending_evidence: BTreeMap::new(),
         }
     }
@@ -89,7 +92,7 @@ impl Signing {
     /// A signer that has seen conflicting certificates signs nothing more (rule R3).
     pub fn get_deadline(&self, state: &ChainState) -> Option<Duration> {
         let deadline = if self.is_stale { Some(Duration::ZERO) } else { self.voter.get_deadline() };
-        deadline.filter(|_| !state.is_halted())
+        deadline.filter(|_| !state.is_halted() && !state.is_below_trusted_checkpoint())
     }
 
     fn run_voter(
@@ -100,6 +103,14 @@ impl Signing {
     ) -> StoreResult<()> {
         if context.state.is_halted() {
             return Ok(());
+        }
+        // Rule C13. A retired committee's answers must not recover a guard.
+        if context.state.is_below_trusted_checkpoint() {
+            self.is_start_deferred = true;
+            return Ok(());
+        }
+        if std::mem::take(&mut self.is_start_deferred) {
+            self.voter.set_start_time(context.now);
         }
         let (mut chain, height_context, certificates) = context.state.split_for_voter();
         let mut environment = Environment {

@@ -14,7 +14,7 @@ use pawl_finality::{
 };
 use pawl_store::{Batch, Store, StoreResult, Table};
 
-use crate::{EngineError, work_chain::ChainAdapter};
+use crate::{CheckpointId, EngineError, work_chain::ChainAdapter};
 
 /// Version of the keys and values of all tables.
 const SCHEMA_VERSION: u16 = 1;
@@ -46,6 +46,7 @@ impl ChainState {
         genesis: &Genesis,
         store: Arc<dyn Store>,
         scheme: Arc<dyn SignatureScheme>,
+        trusted_checkpoint: Option<CheckpointId>,
         now: Duration,
     ) -> Result<Self, EngineError> {
         genesis.validate()?;
@@ -69,7 +70,31 @@ impl ChainState {
             parameters,
         };
         state.certificates.add_committee(state.election.get_context().committee.clone())?;
+        state.certificates.set_evidence_terms(state.parameters.evidence_terms);
+        if let Some(checkpoint) = trusted_checkpoint {
+            state.certificates.set_trusted_checkpoint(checkpoint)?;
+        }
+        state.check_trusted_history()?;
         Ok(state)
+    }
+
+    /// Fails once the stored history is shown not to lead to the trusted checkpoint (rule C13).
+    pub fn check_trusted_history(&self) -> Result<(), EngineError> {
+        let Some(history) = self.certificates.get_trusted_history() else { return Ok(()) };
+        let Some(own) = history.get_foreign_checkpoint() else { return Ok(()) };
+        let trusted = history.get_trusted_checkpoint();
+        Err(EngineError::Untrusted(match own.height {
+            0 => format!("{trusted} belongs to another chain than genesis_file"),
+            _ => format!(
+                "{trusted} is not on the history in data_directory, which has {own}; correct the \
+                 setting, or start with an empty data_directory"
+            ),
+        }))
+    }
+
+    /// Returns whether the certificates end below the trusted checkpoint. Such a node does not vote.
+    pub fn is_below_trusted_checkpoint(&self) -> bool {
+        self.get_certified_height() < self.certificates.get_trusted_height()
     }
 
     /// Borrows the parts that a voter reads.
@@ -144,7 +169,7 @@ impl ChainState {
 
     /// Executes the next certificate if its blocks are present (rule R1). Writes without a sync.
     pub fn finalize_next(&mut self) -> StoreResult<Option<Finalization>> {
-        if !self.is_behind() || self.is_halted() {
+        if !self.is_behind() || self.is_halted() || !self.certificates.is_trusted() {
             return Ok(None);
         }
         let height = self.get_checkpoint().height + 1;

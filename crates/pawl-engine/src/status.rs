@@ -31,7 +31,7 @@ impl Engine {
         let partition_reason = self.find_partition_reason(now, checkpoint_age, signer.as_ref());
         reason.extend(partition_reason.iter().map(|detail| format!("; {detail}")));
         let tip = state.dag.get_tip();
-        Ok(Status {
+        let mut status = Status {
             finality,
             reason,
             is_partitioned: partition_reason.is_some(),
@@ -52,13 +52,31 @@ impl Engine {
             unfinalized_block_count: state.dag.count_unfinalized_blocks(),
             pending_transaction_count: state.ledger.count_pending_transactions(),
             signer,
-        })
+        };
+        if !state.certificates.is_trusted() {
+            let genesis = state.certificates.get_genesis_checkpoint();
+            (status.checkpoint_height, status.checkpoint_hash) = (0, genesis.compute_hash());
+            (status.finalized_height, status.finalized_hash) = (0, genesis.pivot_hash);
+            status.certified_height = 0;
+        }
+        Ok(status)
     }
 
     /// Returns why the node may be behind the network, if it may be.
     fn find_sync_reason(&self, now: Duration, signer: Option<&SignerStatus>) -> Option<String> {
         let (height, certified_height) =
             (self.state.get_checkpoint().height, self.state.get_certified_height());
+        if let Some(history) = self.state.certificates.get_trusted_history() {
+            let trusted = history.get_trusted_checkpoint();
+            if let Some((first, last)) = history.get_missing_heights() {
+                return Some(format!(
+                    "nothing is final until a peer's checkpoints {first} to {last} are shown to lead to trusted_checkpoint {trusted}"
+                ));
+            }
+            if height < trusted.height {
+                return Some(format!("at checkpoint {height}, below trusted_checkpoint {trusted}"));
+            }
+        }
         if certified_height > height + TOLERATED_LAG_HEIGHTS
             || self.finalizer.behind_since.is_some_and(|since| now > since + TOLERATED_LAG)
         {

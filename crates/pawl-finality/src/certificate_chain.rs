@@ -9,7 +9,10 @@ use pawl_certificate::{
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 
-use crate::election::restore_committee;
+use crate::{
+    election::restore_committee,
+    trusted_history::{CheckpointId, TrustedHistory},
+};
 
 const NEWEST_HEIGHT_KEY: &[u8] = b"certificate_chain/v1/newest_height";
 const CONFLICT_KEY: &[u8] = b"certificate_chain/v1/conflict";
@@ -64,10 +67,12 @@ pub enum Outcome {
     Appended,
     /// Its checkpoint is already certified. Costs no pairing.
     Known,
-    /// Not checkable yet: earlier certificates or its committee record are missing.
+    /// Not checkable yet: earlier certificates, its committee record or the trusted history are missing.
     Ahead,
     /// The sender is at fault.
     Invalid(VerifyError),
+    /// Valid and contradicts this chain, but is too old to be a conflict. The sender is on another chain.
+    Expired,
     /// Valid and contradicts this chain, which keeps its own and appends nothing more.
     Conflict,
 }
@@ -99,6 +104,8 @@ pub struct CertificateChain {
     /// The record of the newest term that is held.
     newest_committee: Arc<Committee>,
     conflict: Option<Conflict>,
+    evidence_terms: u64,
+    trusted_history: Option<TrustedHistory>,
 }
 
 impl CertificateChain {
@@ -115,6 +122,8 @@ impl CertificateChain {
             newest_certificate: store.load(Table::Certificates, &height.to_be_bytes())?,
             newest_committee: genesis_committee.clone(),
             conflict: store.load(Table::Metadata, CONFLICT_KEY)?,
+            evidence_terms: u64::MAX,
+            trusted_history: None,
             store,
             scheme,
             genesis_committee,
@@ -128,6 +137,43 @@ impl CertificateChain {
             }
         }
         Ok(chain)
+    }
+
+    /// Limits the age of a conflict, which is otherwise unlimited. Rule C11.
+    pub fn set_evidence_terms(&mut self, evidence_terms: u64) {
+        self.evidence_terms = evidence_terms;
+    }
+
+    /// From now on appends only the history that contains `trusted`. Rule C13.
+    pub fn set_trusted_checkpoint(&mut self, trusted: CheckpointId) -> StoreResult<()> {
+        let own = self.get_certificate(trusted.height.min(self.get_newest().height))?;
+        let own = own.as_ref().map_or(&self.genesis_checkpoint, |own| &own.checkpoint);
+        let own = CheckpointId::from_checkpoint(own);
+        self.trusted_history = Some(TrustedHistory::open(self.store.clone(), trusted, own)?);
+        Ok(())
+    }
+
+    pub fn get_trusted_history(&self) -> Option<&TrustedHistory> {
+        self.trusted_history.as_ref()
+    }
+
+    pub fn get_trusted_history_mut(&mut self) -> Option<&mut TrustedHistory> {
+        self.trusted_history.as_mut()
+    }
+
+    /// Returns whether there is no trusted checkpoint, or this chain is shown to be on its history.
+    pub fn is_trusted(&self) -> bool {
+        self.trusted_history.as_ref().is_none_or(TrustedHistory::is_linked)
+    }
+
+    /// Returns 0 if there is no trusted checkpoint.
+    pub fn get_trusted_height(&self) -> u64 {
+        self.trusted_history.as_ref().map_or(0, |history| history.get_trusted_checkpoint().height)
+    }
+
+    fn check_trust(&self, checkpoint: &Checkpoint) -> StoreResult<Result<(), VerifyError>> {
+        let history = self.trusted_history.as_ref();
+        history.map_or(Ok(Ok(())), |history| history.check_checkpoint(checkpoint))
     }
 
     /// Verifies and, if it is the next, stores `certificate` without a sync. A conflict is made durable.
@@ -185,8 +231,18 @@ impl CertificateChain {
         }
         let is_next =
             |first: &Certificate| first.checkpoint.verify_parent(self.get_newest()).is_ok();
-        if self.conflict.is_some() || !certificates.first().is_some_and(is_next) {
+        if self.conflict.is_some()
+            || !self.is_trusted()
+            || !certificates.first().is_some_and(is_next)
+        {
             return Ok(Ok(None));
+        }
+        // A checkpoint's hash covers all earlier ones.
+        let trusted_height = self.get_trusted_height();
+        if let Some(last) = certificates.iter().rfind(|it| it.checkpoint.height <= trusted_height)
+            && let Err(error) = self.check_trust(&last.checkpoint)?
+        {
+            return Ok(Err(error));
         }
         self.store_certificates(&certificates)?;
         Ok(Ok(certificates.last().cloned()))
@@ -202,6 +258,9 @@ impl CertificateChain {
                 &certificate.checkpoint.height.to_be_bytes(),
                 certificate,
             );
+            if let Some(history) = &self.trusted_history {
+                history.delete_parent_hash(certificate.checkpoint.height, &mut batch);
+            }
         }
         batch.put(Table::Metadata, NEWEST_HEIGHT_KEY, &newest.checkpoint.height);
         self.store.write(batch)?;
@@ -228,6 +287,10 @@ impl CertificateChain {
     /// Returns whether the next certificate cannot be checked before [`Self::add_committee`].
     pub fn is_committee_missing(&self) -> bool {
         self.newest_committee.get_record().term < self.compute_term(self.get_newest().height + 1)
+    }
+
+    pub fn get_genesis_checkpoint(&self) -> &Checkpoint {
+        &self.genesis_checkpoint
     }
 
     pub fn get_newest(&self) -> &Checkpoint {
@@ -294,6 +357,14 @@ impl CertificateChain {
         {
             return Ok(Err(Outcome::Known));
         }
+        if !self.is_trusted() {
+            return Ok(Err(Outcome::Ahead));
+        }
+        if height == next_height
+            && let Err(error) = self.check_trust(checkpoint)?
+        {
+            return Ok(Err(Outcome::Invalid(error)));
+        }
         if let Some(conflict) = &self.conflict
             && (conflict.has_equal_heights() || height == next_height)
         {
@@ -317,6 +388,11 @@ impl CertificateChain {
         let Some(own) = self.get_certificate(height.min(self.get_newest().height))? else {
             return Ok(Outcome::Invalid(error));
         };
+        // The signers' stake may be released (rule L12), or the operator has chosen this chain.
+        let age = self.compute_term(self.get_newest().height + 1) - self.compute_term(height);
+        if age > self.evidence_terms || height <= self.get_trusted_height() {
+            return Ok(Outcome::Expired);
+        }
         let committee = committee.get_record().clone();
         let conflict = Conflict { own, other: certificate.into_inner(), committee };
         let mut batch = Batch::default();

@@ -5,6 +5,7 @@
 pub mod certificate_chain;
 pub mod election;
 pub mod sortition;
+pub mod trusted_history;
 pub mod voter;
 mod work_chain;
 

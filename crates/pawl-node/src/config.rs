@@ -3,12 +3,14 @@
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
+    num::NonZeroU64,
     path::{self, Component, Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use pawl_engine::{EngineConfig, NodeId};
+use pawl_certificate::Hash;
+use pawl_engine::{CheckpointId, EngineConfig, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{BootstrapAddress, bootstrap::is_dialable};
@@ -34,7 +36,10 @@ fn get_engine_defaults() -> EngineConfig {
 pub struct NodeConfig {
     pub version: u32,
     pub genesis_file: PathBuf,
+    /// The id of a verified genesis. With it, the node does not verify `genesis_file` itself.
+    pub chain_id: Option<Hash>,
     pub data_directory: PathBuf,
+    pub trusted_checkpoint: Option<TrustedCheckpoint>,
     #[serde(default)]
     pub network: NetworkConfig,
     pub miner: Option<MinerConfig>,
@@ -42,6 +47,14 @@ pub struct NodeConfig {
     pub rpc: Option<RpcConfig>,
     #[serde(default)]
     pub log: LogConfig,
+}
+
+/// A checkpoint that the node's history must contain.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrustedCheckpoint {
+    pub height: NonZeroU64,
+    pub hash: Hash,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -149,7 +162,9 @@ impl NodeConfig {
         Self {
             version: CONFIG_VERSION,
             genesis_file: genesis_file.into(),
+            chain_id: None,
             data_directory: data_directory.into(),
+            trusted_checkpoint: None,
             network: NetworkConfig::default(),
             miner: None,
             signer: None,
@@ -182,6 +197,8 @@ impl NodeConfig {
         engine.outbound_peer_count = self.network.outbound_peer_count;
         engine.max_inbound_peer_count = self.network.max_inbound_peer_count;
         engine.transaction_batch_delay = self.network.transaction_batch_delay;
+        engine.trusted_checkpoint = (self.trusted_checkpoint)
+            .map(|TrustedCheckpoint { height, hash }| CheckpointId { height: height.get(), hash });
         engine.hash_rate = self.get_hash_rate();
         if let Some(interval) = self.signer.as_ref().and_then(|signer| signer.checkpoint_interval) {
             engine.voter.checkpoint_interval = interval;

@@ -3,6 +3,7 @@
 mod bootstrap;
 pub mod config;
 mod event_loop;
+mod genesis_check;
 mod hooks;
 mod json_file;
 pub mod keystore;

@@ -52,6 +52,7 @@ pub(crate) struct Logger {
     states: Option<(FinalityState, Option<SignerState>)>,
     /// Peers can cause these at will, so only the first of each check interval is a warning.
     has_logged_fork: bool,
+    has_logged_conflict: bool,
 }
 
 impl Logger {
@@ -92,6 +93,11 @@ impl Logger {
             Event::MemberIgnored { member, reason } => {
                 info!(%member, reason, "member ignored");
             }
+            Event::ConflictIgnored { height, checkpoint_hash } => {
+                if !mem::replace(&mut self.has_logged_conflict, true) {
+                    warn!(height, %checkpoint_hash, "conflicting certificate of an old height ignored");
+                }
+            }
             Event::Conflict { reason } => error!(reason, "finality stopped by a conflict"),
         }
     }
@@ -102,7 +108,7 @@ impl Logger {
 
     pub fn log_status(&mut self, now: Duration, status: &Status) {
         self.status_check_at = now + STATUS_CHECK_INTERVAL;
-        self.has_logged_fork = false;
+        (self.has_logged_fork, self.has_logged_conflict) = (false, false);
         let signer = status.signer.as_ref();
         let states = (status.finality, signer.map(|signer| signer.state));
         if self.states.replace(states) == Some(states) && now < self.status_log_at {

@@ -117,6 +117,7 @@ impl Metrics {
             Event::Signed { .. } => self.signature_count += 1,
             Event::BodiesRequested { .. }
             | Event::MemberIgnored { .. }
+            | Event::ConflictIgnored { .. }
             | Event::Conflict { .. } => {}
         }
     }

@@ -21,6 +21,7 @@ use crate::{
     bootstrap::resolve_addresses,
     config::{RpcConfig, SignerConfig},
     event_loop::{EventLoop, Signals},
+    genesis_check::{require_chain_id, verify_genesis_once},
     logging::{Logger, initialize_logging},
     metrics::Metrics,
     read_json_file,
@@ -58,10 +59,16 @@ async fn start_node<H: NodeHooks>(
     let genesis: Genesis = read_json_file(&config.genesis_file).context("genesis_file")?;
     genesis.validate().context("genesis_file")?;
     let chain_id = genesis.compute_chain_id();
+    if let Some(expected) = config.chain_id {
+        require_chain_id(chain_id, expected)?;
+    }
     let bootstrap_addresses = resolve_addresses(&config.network.bootstrap_addresses).await?;
     let (key, signer) =
         config.signer.as_ref().map(|signer| open_signer(signer, chain_id)).transpose()?.unzip();
     let store = Arc::new(SqliteStore::open(&config.data_directory)?);
+    if config.chain_id.is_none() {
+        verify_genesis_once(&genesis, chain_id, &*store)?;
+    }
 
     let seed = key.as_ref().map_or_else(rand::random, |key| key.derive_transport_seed());
     let limits = Limits::new(MAX_FRAME_BYTES, config.network.max_peer_bytes_per_second);

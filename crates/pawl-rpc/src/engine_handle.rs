@@ -1,10 +1,12 @@
 //! How connection tasks reach the engine, which the node's event loop owns.
 
-use pawl_api::{ErrorCode, RpcError};
+use pawl_api::{ErrorCode, RpcError, Status};
 use pawl_chain::Transaction;
 use pawl_engine::Queries;
 use pawl_store::{StoreError, StoreResult};
 use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::answers::require_current_finality;
 
 /// Why a query has no result.
 #[derive(Debug, thiserror::Error)]
@@ -49,8 +51,27 @@ async fn send_request<R, T>(
 }
 
 impl EngineHandle {
-    /// Runs `answer` on the event loop, which it blocks; it must do bounded work.
+    /// As [`Self::run_unchecked_query`], but refused until the node's history is shown to lead to
+    /// its trusted checkpoint. Rule C13.
     pub async fn run_query<T: Send + 'static>(
+        &self,
+        answer: impl FnOnce(&Queries) -> QueryResult<T> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        self.run_unchecked_query(|queries| {
+            if !queries.certificates.is_trusted() {
+                require_current_finality(&queries.status)?;
+            }
+            answer(queries)
+        })
+        .await
+    }
+
+    pub async fn get_status(&self) -> Result<Status, RpcError> {
+        self.run_unchecked_query(|queries| Ok(queries.status.clone())).await
+    }
+
+    /// Runs `answer` on the event loop, which it blocks; it must do bounded work.
+    pub async fn run_unchecked_query<T: Send + 'static>(
         &self,
         answer: impl FnOnce(&Queries) -> QueryResult<T> + Send + 'static,
     ) -> Result<T, RpcError> {

@@ -155,16 +155,15 @@ impl Connections {
 }
 
 async fn serve_path(path: &str, handle: &EngineHandle) -> Result<HttpResponse, RpcError> {
-    let get_status = || handle.run_query(|queries| Ok(queries.status.clone()));
     Ok(match path {
         "/metrics" => create_response(StatusCode::OK, METRICS_TYPE, handle.render_metrics().await?),
         "/healthy" => {
-            let status = get_status().await?;
+            let status = handle.get_status().await?;
             report_check(status.peer_count > 0, &status)
         }
         // A pause affects every node at once, so it must not take them out of a load balancer.
         "/ready" => {
-            let status = get_status().await?;
+            let status = handle.get_status().await?;
             let is_ready =
                 !matches!(status.finality, FinalityState::Syncing | FinalityState::Conflict);
             report_check(is_ready, &status)

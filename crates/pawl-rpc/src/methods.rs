@@ -27,7 +27,7 @@ const UNIQUE_NAMES: &str = "each method is registered once";
 
 pub(crate) fn create_methods(handle: Arc<EngineHandle>) -> Methods {
     let mut registry = Registry { module: RpcModule::from_arc(handle), descriptions: Vec::new() };
-    registry.add_query(|queries, _: GetStatus| Ok(queries.status.clone()));
+    registry.add_method(|handle, _: GetStatus| async move { handle.get_status().await });
     registry.add_query(answers::get_block);
     registry.add_query(answers::get_headers);
     registry.add_query(answers::get_dag);
@@ -37,7 +37,9 @@ pub(crate) fn create_methods(handle: Arc<EngineHandle>) -> Methods {
     registry.add_query(answers::get_receipts);
     registry.add_query(answers::get_committee);
     registry.add_query(answers::get_stake_table);
-    registry.add_query(answers::get_conflict);
+    registry.add_method(|handle, parameters| async move {
+        handle.run_unchecked_query(|queries| answers::get_conflict(queries, parameters)).await
+    });
     registry.add_method(feed::get_deposits);
     registry.add_query(answers::get_deposit_proof);
     registry.add_query(answers::get_unfinalized_transfers);

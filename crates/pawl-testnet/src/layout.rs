@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::{Amount, Committee, FORMAT_VERSION, hash_value};
+use pawl_certificate::{Amount, Committee, FORMAT_VERSION, Hash, hash_value};
 use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_finality::election::{ElectionParameters, create_genesis_committee};
 use pawl_node::{
@@ -194,10 +194,17 @@ impl Layout {
         config
     }
 
-    fn write_node(&self, network_directory: &Path, node_index: usize) -> Result<()> {
+    fn write_node(
+        &self,
+        network_directory: &Path,
+        node_index: usize,
+        chain_id: Hash,
+    ) -> Result<()> {
         let directory = network_directory.join(get_node_directory(node_index));
         create_directory(&directory.join("data"))?;
-        write_bytes(&directory.join(CONFIG_FILE), self.create_config(node_index).to_toml()?)?;
+        // The genesis is derived here, so no node needs to verify its registrations.
+        let config = NodeConfig { chain_id: Some(chain_id), ..self.create_config(node_index) };
+        write_bytes(&directory.join(CONFIG_FILE), config.to_toml()?)?;
         if self.nodes[node_index].stake.is_some() {
             write_private_file(&directory.join("password.txt"), KEYSTORE_PASSWORD.as_bytes())?;
             let key = derive_signing_key(self.seed, node_index);
@@ -239,7 +246,9 @@ impl Network {
         let nodes = self.manifest.nodes.par_iter().enumerate();
         nodes
             .filter(|(_, node)| host_index.is_none_or(|index| index == node.host_index))
-            .try_for_each(|(node_index, _)| self.layout.write_node(directory, node_index))?;
+            .try_for_each(|(node_index, _)| {
+                self.layout.write_node(directory, node_index, self.manifest.chain_id)
+            })?;
         write_json(&directory.join(MANIFEST_FILE), &self.manifest)
     }
 }

@@ -17,6 +17,7 @@ use super::{
     import::Provenance,
     relay_certificate,
     schedule::{HEDGE_DELAY, is_distant},
+    trusted::receive_ancestors,
 };
 use crate::{Announcement, ConnectionId, Event, MAX_BODIES, Message, Request, RequestId, Response};
 
@@ -51,6 +52,10 @@ pub(super) enum Goal {
 /// What the outstanding request is for.
 pub(super) enum Step {
     Certificates,
+    /// Ancestors of the trusted checkpoint, up to `last_height`.
+    Ancestors {
+        last_height: u64,
+    },
     /// One certificate above `agreed_height`, up to `differing_height`.
     Probe {
         agreed_height: u64,
@@ -104,7 +109,10 @@ impl Fetch {
         match &self.step {
             Step::Bodies(headers) => &headers.dependencies,
             Step::Transactions { announcement, .. } => &announcement.header.references,
-            Step::Certificates | Step::Probe { .. } | Step::Headers { .. } => &[],
+            Step::Certificates
+            | Step::Ancestors { .. }
+            | Step::Probe { .. }
+            | Step::Headers { .. } => &[],
         }
     }
 }
@@ -213,12 +221,19 @@ impl Synchronizer {
             {
                 self.receive_certificates(context, connection, certificates, committees)?
             }
+            (Step::Ancestors { last_height }, Response::Certificates { certificates, .. })
+                if starts_as_requested(&certificates) =>
+            {
+                // Stored certificates may have become executable.
+                self.note_new_data();
+                receive_ancestors(context, last_height, &certificates)?
+            }
             (
                 Step::Probe { agreed_height, differing_height },
                 Response::Certificates { mut certificates, .. },
             ) if starts_as_requested(&certificates) => {
                 let certificate = certificates.swap_remove(0);
-                receive_probe(context, (agreed_height, differing_height), certificate)?
+                receive_probe(context, connection, (agreed_height, differing_height), certificate)?
             }
             (Step::Headers { above_height }, Response::Headers(headers)) => {
                 self.receive_headers(context, connection, goal, above_height, headers)?
@@ -322,7 +337,9 @@ impl Synchronizer {
                     }
                 }
                 Outcome::Known => {}
-                Outcome::Ahead | Outcome::Invalid(_) | Outcome::Conflict => break,
+                Outcome::Ahead | Outcome::Invalid(_) | Outcome::Expired | Outcome::Conflict => {
+                    break;
+                }
             }
             progress = Progress::Complete;
         }

@@ -10,7 +10,10 @@ use pawl_chain::{
 use pawl_finality::certificate_chain::{CertificateBatch, Outcome};
 use pawl_store::StoreResult;
 
-use super::{Context, Synchronizer, dispute::is_foreign_committee};
+use super::{
+    Context, Synchronizer,
+    dispute::{is_foreign_committee, refuse_expired_conflict},
+};
 use crate::{Announcement, ConnectionId, Event, Message, peers::Peers};
 
 /// How much of a body is already known to be valid.
@@ -134,7 +137,7 @@ impl Synchronizer {
         connection: Option<ConnectionId>,
         certificate: Certificate,
     ) -> StoreResult<Outcome> {
-        let height = certificate.checkpoint.height;
+        let (height, hash) = (certificate.checkpoint.height, certificate.checkpoint_hash);
         let outcome = context.state.certificates.add_certificate(certificate)?;
         if let Some(connection) = connection {
             match &outcome {
@@ -145,6 +148,7 @@ impl Synchronizer {
                 Outcome::Invalid(error) => {
                     context.peers.disconnect(connection, format!("invalid certificate: {error}"));
                 }
+                Outcome::Expired => refuse_expired_conflict(context, connection, (height, hash)),
                 _ => self.note_certified_height(context, connection, height),
             }
         }

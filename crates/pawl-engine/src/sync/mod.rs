@@ -11,6 +11,7 @@ mod import;
 mod offer;
 mod schedule;
 pub(crate) mod serve;
+mod trusted;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -9,6 +9,7 @@ use super::{
     Context, Synchronizer,
     fetch::{Fetch, Goal, Step, request_epochs},
     offer::{Offer, OfferState},
+    trusted::request_ancestors,
 };
 use crate::{ConnectionId, MAX_RESPONSE_CERTIFICATES, Request, peers::Peer, state::ChainState};
 
@@ -57,8 +58,12 @@ impl Synchronizer {
                 if let Some((connection, batch)) = self.deferred_batch.take_if(|_| is_due) {
                     self.import_batch(context, connection, batch)?;
                 }
+                if !context.state.certificates.is_trusted() {
+                    self.schedule_ancestors(context);
+                    continue;
+                }
                 self.schedule_certificates(context);
-                if context.state.is_behind() {
+                if context.state.is_behind() || context.state.is_below_trusted_checkpoint() {
                     // Rule S6: until the certified blocks are stored, no other block is fetched.
                     self.schedule_certified_blocks(context)?;
                     continue;
@@ -123,6 +128,19 @@ impl Synchronizer {
         connections.into_iter().min_by_key(|connection| {
             self.sources.get(connection).map(|source| source.last_fetch_at)
         })
+    }
+
+    fn schedule_ancestors(&mut self, context: &mut Context<'_>) {
+        if let Some(history) = context.state.certificates.get_trusted_history()
+            && let Some(heights) = history.get_missing_heights()
+            && !self.is_held_back(context.now, |fetch| fetch.goal == Goal::Certificates)
+            && let Some(connection) =
+                self.select_peer(context, |peer| peer.certified_height >= heights.1)
+        {
+            let request = request_ancestors(heights, MAX_RESPONSE_CERTIFICATES);
+            self.start_fetch(context, connection, Goal::Certificates, request);
+            self.wake_at(context.now + HEDGE_DELAY);
+        }
     }
 
     fn schedule_certificates(&mut self, context: &mut Context<'_>) {

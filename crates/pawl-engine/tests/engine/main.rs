@@ -9,4 +9,5 @@ mod links;
 mod network;
 mod partitions;
 mod request_cost;
+mod trust;
 mod wire_format;

@@ -19,7 +19,7 @@ use pawl_store::{MemoryStore, StoreResult};
 
 pub const DIFFICULTY: u64 = 16;
 /// The connection of the scripted peer, on whichever node it is attached to.
-const SCRIPTED: ConnectionId = ConnectionId(u64::MAX);
+pub const SCRIPTED: ConnectionId = ConnectionId(u64::MAX);
 
 struct MemoryGuard(Vec<u8>);
 
@@ -38,6 +38,7 @@ pub struct Network {
     pub now: Duration,
     pub genesis: Genesis,
     pub engines: Vec<Engine>,
+    pub stores: Vec<Arc<MemoryStore>>,
     /// Nodes below this index cannot exchange frames with the others.
     pub partition_index: usize,
     pub drops_frames: bool,
@@ -116,6 +117,7 @@ impl Network {
             now: Duration::ZERO,
             genesis,
             engines: Vec::new(),
+            stores: Vec::new(),
             partition_index: 0,
             drops_frames: false,
             killed_count: 0,
@@ -134,6 +136,14 @@ impl Network {
     }
 
     pub fn add_node(&mut self, configure: impl FnOnce(&mut EngineConfig)) {
+        self.open_node(MemoryStore::default(), configure).unwrap();
+    }
+
+    pub fn open_node(
+        &mut self,
+        store: MemoryStore,
+        configure: impl FnOnce(&mut EngineConfig),
+    ) -> Result<(), EngineError> {
         let index = self.engines.len();
         let mut config =
             EngineConfig::new(get_node_id(index), get_address(index), [index as u8; 32]);
@@ -145,9 +155,11 @@ impl Network {
             let guard = MemoryGuard(Signer::create_guard_record(&key.get_public_key()));
             Signer::open(key, Box::new(guard), self.genesis.compute_chain_id()).unwrap()
         });
-        let (store, scheme) = (Arc::new(MemoryStore::default()), Arc::new(Bls::default()));
-        let resources = Resources { store, scheme, signer };
-        self.engines.push(Engine::open(config, &self.genesis, resources, self.now).unwrap());
+        let (store, scheme) = (Arc::new(store), Arc::new(Bls::default()));
+        let resources = Resources { store: store.clone(), scheme, signer };
+        self.engines.push(Engine::open(config, &self.genesis, resources, self.now)?);
+        self.stores.push(store);
+        Ok(())
     }
 
     /// Gives the keys `0..key_count` equal stake. Must precede the first node.

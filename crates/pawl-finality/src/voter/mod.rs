@@ -81,6 +81,11 @@ impl Voter {
         Self { config, signer, scheme, state, outputs: VecDeque::new() }
     }
 
+    /// Moves the start of rule G6 to `now`, for a voter that has not run yet.
+    pub fn set_start_time(&mut self, now: Duration) {
+        self.state.startup = Startup::new(now);
+    }
+
     /// Handles a message from a link that is authenticated as `sender`, who need not be a member.
     pub fn handle_message(
         &mut self,

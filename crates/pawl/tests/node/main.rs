@@ -6,3 +6,4 @@ mod guide;
 mod keys;
 mod lifecycle;
 mod peers;
+mod trust;

@@ -1,0 +1,193 @@
+//! Two certified histories of one genesis: old conflicts and the trusted checkpoint.
+
+use std::sync::Arc;
+
+use pawl_api::{FinalityState, SignerState};
+use pawl_certificate::Certificate;
+use pawl_engine::*;
+use pawl_store::MemoryStore;
+
+use crate::network::*;
+
+/// Returns a network of one node, whose history depends on `seed`.
+fn create_history(seed: u8, height: u64, evidence_terms: u64) -> Network {
+    let mut network = Network::new(0);
+    network.genesis.parameters.evidence_terms = evidence_terms;
+    network.add_node(|config| config.random_seed = [seed; 32]);
+    while network.get_status(0).checkpoint_height < height {
+        network.run_for(0.1);
+    }
+    network
+}
+
+fn get_certificate(network: &Network, height: u64) -> Certificate {
+    network.engines[0].get_certificates().get_certificate(height).unwrap().unwrap()
+}
+
+fn get_checkpoint_id(network: &Network, height: u64) -> CheckpointId {
+    CheckpointId::from_checkpoint(&get_certificate(network, height).checkpoint)
+}
+
+fn copy_store(network: &Network, index: usize) -> MemoryStore {
+    MemoryStore::clone(&network.stores[index])
+}
+
+fn count_finalized_events(network: &Network, index: usize) -> usize {
+    let events = network.events.iter().filter(|(node, _)| *node == index);
+    events.filter(|(_, event)| matches!(event, Event::Finalized { .. })).count()
+}
+
+/// Lets the scripted peer claim `height` to node `index`.
+fn claim_height(network: &mut Network, index: usize, height: u64) {
+    let mut hello = network.create_hello();
+    network.attach_peer(index, hello.clone());
+    hello.status.checkpoint_height = height;
+    network.send_message(index, Message::Status(hello.status));
+}
+
+fn create_response(network: &Network, height: u64, limit: usize) -> Response {
+    let certificates = network.engines[0].get_certificates().scan_certificates(height, limit);
+    Response::Certificates { certificates: certificates.unwrap(), committees: Vec::new() }
+}
+
+#[test]
+fn conflict_halts_a_node_only_while_the_stake_of_its_term_is_locked() {
+    // Term 0 ends at height 4, and its stake is locked through term 2, which ends at height 12.
+    let rival = Arc::new(get_certificate(&create_history(1, 1, 2), 1));
+    for (height, expects_halt) in [(11, true), (12, false)] {
+        let mut network = create_history(0, height, 2);
+        network.attach_peer(0, network.create_hello());
+        network.send_message(0, Message::Certificate(rival.clone()));
+        let is_logged =
+            |(_, event): &(_, Event)| matches!(event, Event::ConflictIgnored { height: 1, .. });
+        assert_eq!(network.events.iter().any(is_logged), !expects_halt);
+        network.run_for(5.0);
+        let status = network.get_status(0);
+        assert_eq!(status.finality == FinalityState::Conflict, expects_halt);
+        assert_eq!(status.checkpoint_height == height, expects_halt);
+    }
+}
+
+#[test]
+fn peer_on_a_history_that_diverged_long_ago_does_not_halt_a_node() {
+    let (mut network, other) = (create_history(0, 20, 1), create_history(1, 16, 1));
+    network.open_node(copy_store(&other, 0), |_| {}).unwrap();
+    network.run_for(10.0);
+    assert!(network.events.iter().any(|(_, event)| matches!(event, Event::ConflictIgnored { .. })));
+    let status = network.get_status(0);
+    assert!(status.finality != FinalityState::Conflict && status.checkpoint_height > 22);
+}
+
+#[test]
+fn new_node_refuses_the_history_that_arrives_first_and_syncs_the_trusted_one() {
+    let (mut network, other) = (create_history(0, 300, 1), create_history(1, 300, 1));
+    let trusted = get_checkpoint_id(&network, 290);
+    network.partition_index = 1;
+    network.add_node(|config| config.trusted_checkpoint = Some(trusted));
+    let forged = Message::Certificate(Arc::new(get_certificate(&other, 1)));
+    claim_height(&mut network, 1, 300);
+    network.send_message(1, forged.clone());
+    let request = network.answer_request(1, create_response(&other, 35, 256));
+    assert_eq!(request, Request::Certificates { height: 35 });
+    assert!(network.disconnect_reason.as_ref().unwrap().contains("trusted_checkpoint"));
+    let status = network.get_status(1);
+    assert_eq!((status.finality, status.certified_height), (FinalityState::Syncing, 0));
+    assert!(status.reason.contains(&trusted.to_string()), "{}", status.reason);
+
+    // A response that stops short is followed by a request that starts later.
+    claim_height(&mut network, 1, 300);
+    for (height, limit) in [(35, 200), (91, 200), (1, 256)] {
+        let request = network.answer_request(1, create_response(&network, height, limit));
+        assert_eq!(request, Request::Certificates { height });
+    }
+    // The hashes are known now, and single certificates and batches are compared with them.
+    network.send_message(1, forged);
+    assert!(network.disconnect_reason.as_ref().unwrap().contains("trusted_checkpoint"));
+    assert_eq!(network.get_status(1).certified_height, 0);
+
+    network.partition_index = 0;
+    network.run_for(30.0);
+    assert_eq!(network.get_status(1).checkpoint_hash, network.get_status(0).checkpoint_hash);
+    assert_ne!(network.get_status(1).finality, FinalityState::Syncing);
+}
+
+#[test]
+fn batch_that_leaves_the_trusted_history_is_not_stored() {
+    let mut network = create_history(0, 8, 336);
+    let trusted = get_checkpoint_id(&network, 8);
+    network.partition_index = 1;
+    network.add_node(|config| config.trusted_checkpoint = Some(trusted));
+    claim_height(&mut network, 1, 8);
+    network.answer_request(1, create_response(&network, 1, 8));
+    let mut certificates = [1, 2, 3].map(|height| get_certificate(&network, height)).to_vec();
+    let forged = &mut certificates[2];
+    forged.checkpoint.round += 1;
+    forged.checkpoint_hash = forged.checkpoint.compute_hash();
+    forged.signature =
+        pawl_signer::SecretKey::sign_message(&get_signing_key(), &forged.checkpoint_hash.0);
+    network.answer_request(1, Response::Certificates { certificates, committees: Vec::new() });
+    assert!(network.disconnect_reason.as_ref().unwrap().contains("trusted_checkpoint"));
+    assert_eq!(network.get_status(1).certified_height, 1);
+
+    // A restart needs no second search.
+    let store = copy_store(&network, 1);
+    network.open_node(store, |config| config.trusted_checkpoint = Some(trusted)).unwrap();
+    assert!(network.engines[2].get_certificates().is_trusted());
+}
+
+#[test]
+fn old_data_directory_reports_nothing_final_until_it_is_linked() {
+    let mut network = create_history(0, 6, 336);
+    let store = copy_store(&network, 0);
+    network.run_for(15.0);
+    let trusted = get_checkpoint_id(&network, 14);
+    network.partition_index = 1;
+    network.open_node(store, |config| config.trusted_checkpoint = Some(trusted)).unwrap();
+    network.run_for(2.0);
+    let status = network.get_status(1);
+    assert_eq!((status.checkpoint_height, status.finalized_hash), (0, status.chain_id));
+    network.partition_index = 0;
+    network.run_for(30.0);
+    assert_eq!(network.get_status(1).checkpoint_hash, network.get_status(0).checkpoint_hash);
+}
+
+#[test]
+fn data_directory_with_another_history_is_an_error() {
+    let (mut network, other) = (create_history(0, 12, 336), create_history(1, 6, 336));
+    let assert_refusal = |result: Result<(), EngineError>| {
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("is not on the history in data_directory"), "{error}");
+    };
+    let [early, late] = [4, 12].map(|height| Some(get_checkpoint_id(&network, height)));
+    assert_refusal(
+        network.open_node(copy_store(&other, 0), |config| config.trusted_checkpoint = early),
+    );
+
+    network.partition_index = 1;
+    network.open_node(copy_store(&other, 0), |config| config.trusted_checkpoint = late).unwrap();
+    claim_height(&mut network, 1, 12);
+    let [(id, request)] = network.take_requests().try_into().unwrap();
+    assert_eq!(request, Request::Certificates { height: 7 });
+    let messages = vec![Message::Response { id, response: create_response(&network, 7, 256) }];
+    let input = Input::Received { connection: SCRIPTED, messages };
+    assert_refusal(network.engines[1].handle_input(network.now, input));
+    assert_refusal(
+        network.open_node(copy_store(&network, 1), |config| config.trusted_checkpoint = late),
+    );
+}
+
+#[test]
+fn signer_does_not_sign_below_the_trusted_checkpoint() {
+    let source = create_history(1, 6, 336);
+    let mut network = Network::new(0);
+    network.add_node(|config| config.trusted_checkpoint = Some(get_checkpoint_id(&source, 6)));
+    network.run_for(10.0);
+    assert!(!network.events.iter().any(|(_, event)| matches!(event, Event::Signed { .. })));
+    assert_eq!(count_finalized_events(&network, 0), 0);
+    network.open_node(copy_store(&source, 0), |_| {}).unwrap();
+    network.run_for(15.0);
+    let status = network.get_status(0);
+    // The voter has started, and has found its own key in a certificate that its guard lacks.
+    assert_eq!(status.signer.unwrap().state, SignerState::Recovering);
+    assert_eq!(get_checkpoint_id(&network, 6), get_checkpoint_id(&source, 6));
+}

@@ -1,0 +1,56 @@
+//! What a node takes on trust: its genesis and the trusted checkpoint.
+
+use pawl_api::{BlockSelector, ErrorCode, FinalityState, methods::GetBlock};
+use pawl_certificate::{Address, Hash};
+use pawl_client::Client;
+
+use crate::fixture::{Fixture, OWNER};
+
+const START_NODE: &str = "node --config node.toml";
+
+#[test]
+fn genesis_with_an_invalid_registration_is_refused_with_or_without_a_chain_id() {
+    let fixture = Fixture::new();
+    let (chain_id, genesis) =
+        (fixture.run_pawl("genesis check"), fixture.read_file("genesis.json"));
+    fixture.edit_file("genesis.json", OWNER, &Address([9; 32]).to_string());
+    fixture.expect_failure(START_NODE, "stakes[0].registration");
+    fixture.edit_file(
+        "node.toml",
+        "data_directory",
+        &format!("chain_id = '{}'\ndata_directory", chain_id.trim()),
+    );
+    fixture.expect_failure(START_NODE, "genesis_file does not have the chain_id");
+    fixture.write_file("genesis.json", &genesis);
+    fixture.start_node().wait_for_checkpoint(1);
+}
+
+#[test]
+fn node_serves_only_history_that_leads_to_its_trusted_checkpoint() {
+    let fixture = Fixture::new();
+    let status = fixture.start_node().wait_for_checkpoint(2);
+    let (config, height) = (fixture.read_file("node.toml"), status.checkpoint_height);
+    let trust_checkpoint = |height: u64, hash: Hash| {
+        let section = format!("[trusted_checkpoint]\nheight = {height}\nhash = '{hash}'");
+        fixture.write_file("node.toml", &format!("{config}{section}"));
+    };
+    trust_checkpoint(0, Hash::ZERO);
+    fixture.expect_failure(START_NODE, "trusted_checkpoint.height");
+    trust_checkpoint(height, Hash::ZERO);
+    fixture.expect_failure(START_NODE, "is not on the history in data_directory");
+
+    trust_checkpoint(height + 1_000_000, Hash::ZERO);
+    let node = fixture.start_node();
+    let hidden = node.get_status();
+    assert_eq!((hidden.finality, hidden.checkpoint_height), (FinalityState::Syncing, 0));
+    assert!(hidden.reason.contains("trusted_checkpoint"), "{}", hidden.reason);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let request = GetBlock { block: BlockSelector::Hash(status.finalized_hash) };
+        let result = Client::new(&node.rpc_url).unwrap().call(request).await;
+        assert!(result.unwrap_err().has_code(ErrorCode::Syncing));
+    });
+    drop(node);
+
+    trust_checkpoint(height, status.checkpoint_hash);
+    fixture.start_node().wait_for_checkpoint(height + 3);
+}
