@@ -64,4 +64,4 @@ No source file exceeds 520 lines, and every rule that code or docs cite exists. 
 | The voter, the malicious proposer, the fuzz target and the history example each filled in a `Checkpoint`. | `HeightContext::create_checkpoint`, except in the example, which has the ledger's `Execution` type. |
 | The docs did not say where `.ci/run` finds the public test vectors. | `docs/testing.md` does. |
 | An in-memory `GuardStore` of ten lines is written three times. | Kept: in `pawl-signer` it would put a guard that is not durable within reach of the node. |
-| `Bls::is_valid_key`, `Bls::is_valid_signature`, `Network::get_link_count` and `Conflict::find_double_signers` are called only by tests. | Kept: integration tests need them to be public. |
+| `Bls::is_valid_key`, `Bls::is_valid_signature` and `Conflict::find_double_signers` are called only by tests. | Kept: integration tests need them to be public. |

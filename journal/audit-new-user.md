@@ -35,7 +35,8 @@ Source was read only for the three known gaps (findings 7 to 9) before the guide
 | 11 | The slowest repeated operation: each change to a list of a million addresses stopped crediting for a whole parse. | Only appended lines are parsed: 100 to 120 ms of CPU instead of 820 to 880 ms (5 s windows with one append each), and 146 MiB instead of 82. `a_reload_reads_appended_extended_and_rewritten_lines` |
 | 12 | The guides lacked a PostgreSQL URL, a `genesis new` example, `genesis check`, where to find a bootstrap address, and what an empty page proves. | Added. |
 | 14 | A genesis `name` in another Unicode normalization had another chain id. | `genesis new` writes NFC, and `chain_id` in the config refuses a file that an editor has changed. Existing files keep their id. `composed_and_decomposed_names_yield_one_chain_id` |
-| 15 | A package did not carry the workspace's `overflow-checks`. | `deploy/package` adds the release profile to the `pawl` package, and `.ci/package` checks it. In the crate's own manifest it would make Cargo warn on every build. |
+| 15 | A package did not carry the workspace's `overflow-checks`. | `deploy/package` adds the release profile to the `pawl` package, and `.ci/package` checks it. In the crate's own manifest it would make Cargo warn on every build. The crates that others embed under their own profile (`pawl-certificate`, `-client`, `-audit`, `-api`) were read with Clippy's `arithmetic_side_effects`: its 20 results are on local counters, times and verified values. |
+| 17 | Host names were not resolved again while a node ran. | A failed dial of a node with no link starts a lookup, at most every 30 s. The resolver and the engine are tested separately, since a test cannot change DNS. |
 | 19 | `testnet load` on a stopped network was silent until its 20 s timeout. | A notice after 1 s. `load_says_that_it_waits_for_a_stopped_network` |
 | 20 | A signer index of 1,024 or more was reported as "outside the 1024 members", whatever the committee's size. | Its own message. `oversized_signer_index_is_not_blamed_on_the_committee` |
 | 22 | With a standby as the first host of `--database`, the service failed at every start, unless the URL had `target_session_attrs`. | It always selects the primary. `tests/exchange/failover.rs` crashes a primary and promotes a synchronous standby, or an asynchronous one that lacks 30 of 60 credits: each deposit has one row. |
@@ -47,6 +48,6 @@ Source was read only for the three known gaps (findings 7 to 9) before the guide
 |---|---|
 | 13 | `aggregate_verify` and `hash_to_G2` are not run: no wrapper sums signatures on distinct messages or hashes with the suite's tag. |
 | 16 | `cargo install --git URL` needs the package name `pawl`, because the benchmark and the fuzz targets are binaries too. |
-| 17 | Host names are not resolved again while a node runs. PostgreSQL client certificates are not supported. |
+| 17 | PostgreSQL client certificates are not supported. |
 | 18 | Balance files with semicolons or tabs, and address lists with a second column, are refused with the cause. Guessing could misread money. |
 | 21 | Not checked here: the web page, `report.html`, the TypeScript verifier, slow subscribers and the per-peer limits, which have their own tests; `testnet run` beyond the demo; `simulate`; `--hosts`. |

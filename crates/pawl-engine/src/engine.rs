@@ -1,6 +1,6 @@
 //! Dispatches inputs to the parts of a node.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_chain::{
     Block, Genesis, Transaction, TransactionError, compute_transactions_root,
@@ -131,6 +131,11 @@ impl Engine {
     /// Returns the chain as the voter sees it.
     pub fn get_work_chain(&mut self) -> impl WorkChain + '_ {
         self.state.split_for_voter().0
+    }
+
+    /// Adds candidates for relay links, such as the new addresses of a bootstrap host name.
+    pub fn add_addresses(&mut self, addresses: &[SocketAddr]) {
+        self.links.add_addresses(addresses);
     }
 
     pub fn set_hash_rate(&mut self, now: Duration, hash_rate: f64) {

@@ -3,6 +3,7 @@
 use std::{
     future::{pending, poll_fn},
     io,
+    net::SocketAddr,
     path::PathBuf,
     pin::pin,
     sync::Arc,
@@ -21,7 +22,9 @@ use tokio::{
 };
 use tracing::{debug, error, info, warn};
 
-use crate::{NodeConfig, NodeHooks, logging::Logger, metrics::Metrics};
+use crate::{
+    NodeConfig, NodeHooks, bootstrap::BootstrapResolver, logging::Logger, metrics::Metrics,
+};
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
 const YIELD_INTERVAL: Duration = Duration::from_millis(1);
@@ -46,6 +49,7 @@ enum Wakeup {
     Timer,
     Network(NetworkEvent),
     Rpc,
+    Resolved(Vec<SocketAddr>),
     Reload,
     Stop,
 }
@@ -59,6 +63,7 @@ pub(crate) struct EventLoop<H> {
     pub store: Arc<SqliteStore>,
     pub network: Network,
     pub rpc: Option<RpcServer>,
+    pub resolver: BootstrapResolver,
     pub signals: Signals,
     pub hooks: H,
     pub logger: Logger,
@@ -90,6 +95,7 @@ impl<H: NodeHooks> EventLoop<H> {
                 () = &mut timer, if !is_due => Wakeup::Timer,
                 event = poll_fn(|context| self.network.poll_event(context)) => Wakeup::Network(event),
                 () = wait_for_requests(&mut self.rpc) => Wakeup::Rpc,
+                addresses = self.resolver.wait_for_addresses() => Wakeup::Resolved(addresses),
                 _ = self.signals.hangup.recv() => Wakeup::Reload,
                 _ = self.signals.terminate.recv() => Wakeup::Stop,
                 _ = self.signals.interrupt.recv() => Wakeup::Stop,
@@ -102,6 +108,7 @@ impl<H: NodeHooks> EventLoop<H> {
                     self.protocol.handle_input(now, input)?;
                 }
                 Wakeup::Rpc => self.serve_requests(now)?,
+                Wakeup::Resolved(addresses) => self.protocol.get_engine().add_addresses(&addresses),
                 Wakeup::Reload => self.reload_config(now),
                 Wakeup::Stop => break,
             }
@@ -170,6 +177,9 @@ impl<H: NodeHooks> EventLoop<H> {
             }
             NetworkEvent::DialFailed { address, error } => {
                 debug!(%address, error = error.to_string(), "dial failed");
+                if self.network.get_link_count() == 0 {
+                    self.resolver.request_lookup(self.clock_origin.elapsed());
+                }
                 Input::DialFailed { address }
             }
             NetworkEvent::Received { link, frame } => match decode_frame(&frame) {

@@ -18,7 +18,7 @@ use tracing::{error, info, warn};
 
 use crate::{
     NodeConfig, NodeHooks, StartContext,
-    bootstrap::resolve_addresses,
+    bootstrap::{BootstrapResolver, resolve_addresses},
     config::{RpcConfig, SignerConfig},
     event_loop::{EventLoop, Signals},
     genesis_check::{require_chain_id, verify_genesis_once},
@@ -111,6 +111,7 @@ async fn start_node<H: NodeHooks>(
         "node started"
     );
     Ok(EventLoop {
+        resolver: BootstrapResolver::new(&config.network.bootstrap_addresses),
         config_path: config_path.to_owned(),
         config,
         clock_origin,

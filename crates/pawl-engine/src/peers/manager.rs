@@ -282,7 +282,7 @@ impl LinkManager {
         }
     }
 
-    pub(super) fn add_addresses(&mut self, addresses: &[SocketAddr]) {
+    pub fn add_addresses(&mut self, addresses: &[SocketAddr]) {
         for address in addresses {
             self.discovery.add_address(*address, &mut self.rng);
         }

@@ -94,3 +94,14 @@ fn peer_cannot_direct_a_dial_to_a_kind_of_network_that_the_configuration_does_no
         assert_eq!(actual, is_dialed, "{address} from {own_address}");
     }
 }
+
+#[test]
+fn node_whose_bootstrap_address_has_moved_joins_through_an_added_one() {
+    let mut network = Network::new(1);
+    network.add_node(|config| config.bootstrap_addresses = vec![get_address(50)]);
+    network.run_for(10.0);
+    assert_eq!(network.get_status(1).peer_count, 0);
+    network.engines[1].add_addresses(&[get_address(0)]);
+    network.run_for(5.0);
+    assert_eq!(network.get_status(1).peer_count, 1);
+}
