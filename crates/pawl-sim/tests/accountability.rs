@@ -150,8 +150,14 @@ fn a_member_too_slow_for_any_certificate_is_never_suspended() {
 
 #[test]
 fn chains_that_diverged_many_terms_ago_still_end_in_conflict() {
+    let length_differences = [1.0, 0.3].map(assert_conflict_after_long_split);
+    assert!(length_differences[1] > 10 * TERM_LENGTH, "{length_differences:?}");
+}
+
+/// Returns by how many checkpoints the chains differed in length. Node 1 mines at `block_rate`.
+fn assert_conflict_after_long_split(block_rate: f64) -> u64 {
     let mut config = create_split_config([10, 10, 140, 140]);
-    config.nodes[1].block_rate = 1.0;
+    config.nodes[1].block_rate = block_rate;
     config.parameters.term_length = TERM_LENGTH;
     let mut simulation = Simulation::new(config);
     split_network(&mut simulation);
@@ -164,10 +170,12 @@ fn chains_that_diverged_many_terms_ago_still_end_in_conflict() {
         certificates.get_committee(10 * TERM_LENGTH).unwrap().unwrap().get_hash()
     });
     assert_ne!(left_hash, right_hash);
+    let [left_height, right_height] = get_final_heights(&mut simulation);
 
     heal_until_conflict(&mut simulation);
     for node in 0..2 {
         let certificates = simulation.get_engine(node).unwrap().get_certificates();
         assert!(certificates.get_conflict().unwrap().find_double_signers().seats >= 102);
     }
+    left_height.abs_diff(right_height)
 }

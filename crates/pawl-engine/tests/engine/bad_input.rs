@@ -75,6 +75,16 @@ fn forged_transaction_is_refused() {
 }
 
 #[test]
+fn one_forged_signature_among_valid_ones_costs_the_link() {
+    let mut network = create_isolated_node();
+    let mut transfers = Vec::from_iter((0..100).map(|nonce| network.create_transfer(nonce, 1)));
+    transfers[50] =
+        Transaction::new(transfers[50].get_body().clone(), *transfers[0].get_signature());
+    network.send_message(1, Message::Transactions(transfers));
+    assert!(network.disconnect_reason.is_some_and(|reason| reason.contains("signature")));
+}
+
+#[test]
 fn block_with_forged_transaction_is_refused() {
     let mut network = create_isolated_node();
     let block =
