@@ -26,21 +26,14 @@ behavior of SQLite, rustls and jsonrpsee. No panic or fatal error that a peer or
 | 8 | Low | rustls accepts a peer that names no ALPN protocol, so the framing version was not enforced. | Checked after the handshake. | `peer_without_a_protocol_name_is_refused` |
 | 9 | Low | The limit on running WebSocket calls is jsonrpsee's, and was checked only in 0.26.2. | That is the minimum version. | None |
 | 10 | Low | R4 said that inbound non-members are never believed. They are while no outbound peer is in contact. | The rule says so. | None |
+| 11 | Medium | An outbound peer or a member could claim a great height, close the link before the request timed out, and reconnect. It could also keep the link and answer with certificates that the node already had. The node reported `syncing` for 120 of 120 s. | Claims are believed for 20 s in 10 minutes, over all links (R4). | `claims.rs` |
 | 12 | Medium | A WebSocket client that did not read held up to 64 responses of 16 MiB, and there could be 512 such clients. | One budget of 128 MiB for all unsent results; see `rpc-server.md`. | `websocket_that_does_not_read_is_closed_and_one_that_reads_is_not`, `results_of_incomplete_batches_count` |
 | 13 | Low | 512 WebSocket clients that answered pings made every JSON-RPC request fail with HTTP 429. | Separate limits. | `websockets_at_their_limit_do_not_block_http` |
+| 14 | Medium | At `max_buffered_bytes` the link with the largest buffer is closed. 1,024 connections that never sent `Hello` could hold 128 KiB each, so that an honest link was closed for any larger frame. | An inbound link takes frames of 4 KiB until it is answered (S1), so they hold 4 MiB of 128. A closing link frees its partial frame. | `inbound_link_that_was_not_answered_accepts_only_small_frames` |
+| 15 | Low | The quota of S9 was per link. Eight peers were served an estimated 93 s of work in 20 s, and 20 new links 13 s at one instant. | One quota with equal shares, whose debt a new link inherits (S9). | `request_cost.rs` |
+| 16 | Low | Any node dialed the private and link-local addresses that a peer named. | Only if a configured address is of that kind (S10). A node that advertises a loopback address still dials members' public addresses: that is how a signer with the default address votes. | `peer_cannot_direct_a_dial_to_a_kind_of_network_that_the_configuration_does_not_name` |
 
-The tests of 1 to 5 fail on the earlier code.
-
-## Open
-
-These come from reading, and none was reproduced.
-
-| | Severity | Finding | Possible fix |
-|---|---|---|---|
-| 11 | Medium | An outbound peer or a member can claim a great height, close the link before the request times out, and reconnect. The node then reports `syncing` nearly all the time: deposits still flow, but `/ready`, empty pages and account queries fail. | Remember a false claim by address and signing key, not by link. |
-| 14 | Medium | At `max_buffered_bytes` the link with the largest buffer is closed. 1,024 connections that never send `Hello` can hold 128 KiB each, so that an honest link is closed for any larger frame. | A small frame limit until `Hello`. |
-| 15 | Low | The quota of S9 is per link, so two peers can together use all of a node's time, and a new link starts with a new burst. | A shared quota for inbound non-members. |
-| 16 | Low | A node that advertises a loopback address dials the public addresses of members, and any node dials private addresses that a peer names. The first is how a signer with the default address votes. | An allow list of networks. |
+The tests of 1 to 5, 11, 15 and 16 fail on the earlier code. `staleness.md` and `link-limits.md` have the options for 11 and 14 to 16.
 
 ## Checkers that were changed after they failed
 

@@ -9,9 +9,7 @@ have changed what they do.
 |---|---|---|---|
 | Seed 124 | Finality stopped for good at a handoff. | A member that once misbehaved was ignored for as long as it kept a seat. Its key was repaired, drew 35% of the next committee, and no quorum could form without it. | The exclusion ends with the term. |
 | The test with 102 malicious seats | A node entered `conflict` with evidence that named nobody. | It met the rival chain at its next height, where only the parent differs. Only the rival certificate of its own height names the double signers, and a halted node fetched nothing. | A halted node disputes its own height until it has that certificate. |
-
-Not fixed: if two certified chains have already drawn different committees, each side takes the other's certificates for invalid, and
-nobody enters `conflict`. Finding the fork would take a backward search by term. This is from reading the code; no test shows it.
+| Reading the code | Nobody would enter `conflict` once two certified chains had drawn different committees. | Each side took the other's certificates for invalid. | A binary search for the first differing height, which has a common committee (R3, d694bf5). `chains_that_diverged_many_terms_ago_still_end_in_conflict` covers 12 terms, also with one chain more than 10 terms longer. |
 
 ## Limits of the design
 

@@ -1,0 +1,46 @@
+# When a node may say "nothing new"
+
+An empty page and "not found" claim that no newer checkpoint exists. A node with no peer, or with a peer that is ahead, already refused them (R4).
+Three cases were left: a minority partition, a start among other stale nodes, and a peer that lies about its height.
+
+## A node that receives no certificates
+
+From inside, a minority partition and a loss of quorum look alike. Only one thing is proof: members with 100 seats who have no newer certificate.
+
+| Option | Outcome |
+|---|---|
+| Refuse whenever finality is paused | Never wrong, but every polling consumer fails through a real pause, when there is nothing to miss. It also misses a minority without a miner, which reports `waiting`. |
+| Refuse unless 100 seats answer on the node's own links | Exact for a member. A non-member has about six links, so with 300 signers this equals the first option. |
+| Gossip the age of that proof from the signers | Exact for everyone. It needs a new message, and wire version 1 has no negotiation, so an upgrade would split the network. With every signer killed, all nodes would refuse. Not built. |
+| A stalled node dials members to find 100 seats | 2,000 nodes would open handshakes to the signers exactly when those are overloaded or restarting. Not built. |
+| Tell timeouts from closed connections (chosen, R5) | A killed process closes its links and refuses dials; a partition times out. The node refuses if it lacks the proof, and a quorum of seats or most of its peers time out. |
+
+The state stays `paused` or `waiting`, and `/ready` does not change: the node still serves final data, accounts and submissions.
+
+Non-members that gave no negative answer 7 s, 15 s and 60 s after a split, on the engine tests' in-memory network, one run each:
+
+| Nodes | The observed side | Is it behind? | Refusing |
+|---|---|---|---|
+| 40 | 2, 4, 8 or 12 nodes, no seat | Yes | All, at each time |
+| 40 | 20 nodes, no seat | Yes | 20, 20 and 16 of 20 |
+| 40 | 37 nodes with one of 4 signers | Yes | **1 of 36**, at each time |
+| 40 | 38 nodes with two of 4 signers | No | 0 of 36 |
+| 8 | 6 nodes with two of 4 signers | No | 0 of 4 |
+
+The third row is the limit: when a few machines with a quorum are split from nearly everyone, non-members cannot see it. Neither can a node see a partition that resets connections.
+Their pages say `paused`. Closing this takes the third option, with the next wire version. The split at 20 is better than chance, probably because the overlay was 10 s old and the first nodes had most of the links.
+
+## A start among stale nodes
+
+Two nodes with empty disks that linked to each other first both reported `waiting` at height 0. A node now reports `syncing` until its bootstrap dials have ended, for at most 2 s.
+Only the dials of its first tick count, so the state cannot return to `syncing` as it learns addresses.
+
+## False claims
+
+| Option | Outcome |
+|---|---|
+| Remember a failed claim by address and signing key, as the audit proposed | 30 malicious members in turn would still cover 10 minutes. And no request needs to fail: the peer can wait until the node has the requested certificate, and send that. The second test in `claims.rs` does so. |
+| Forgive a claim once the node reaches its height | A peer that always claims 3 heights ahead is always forgiven. |
+| One window of 20 s in 10 minutes for all peers (chosen) | Two timestamps, and no state per peer. A response with more than 2 new certificates shows that the node was behind, and renews the window. |
+
+The cost: after a false claim, a true one is not believed until its certificates arrive, one round trip later.
