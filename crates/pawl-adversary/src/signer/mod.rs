@@ -34,6 +34,8 @@ pub struct MaliciousSigner {
     config: SignerConfig,
     key: Arc<dyn SecretKey>,
     setup: Setup,
+    /// The signer forges nothing for the heights from 1 to this one.
+    last_honest_height: u64,
     now: Duration,
     /// The signing key that each peer claimed in its `Hello`.
     signer_links: BTreeMap<ConnectionId, PublicKey>,
@@ -64,6 +66,7 @@ impl MaliciousSigner {
             config,
             key,
             setup,
+            last_honest_height: 0,
             now: Duration::ZERO,
             signer_links: BTreeMap::new(),
             height: 0,
@@ -73,6 +76,12 @@ impl MaliciousSigner {
             outputs: VecDeque::new(),
             reports: VecDeque::new(),
         }
+    }
+
+    /// Keeps the signer's proposals and votes honest up to the checkpoint `height`, which this node
+    /// or its peers may not have reached yet.
+    pub fn set_last_honest_height(&mut self, height: u64) {
+        self.last_honest_height = height;
     }
 
     fn is_enabled(&self, behavior: Behavior) -> bool {
@@ -96,6 +105,9 @@ impl MaliciousSigner {
 
     /// Draws one of the enabled `candidates`.
     fn select_behavior(&self, candidates: &[Behavior], position: Position) -> Option<Behavior> {
+        if (1..=self.last_honest_height).contains(&position.0) {
+            return None;
+        }
         let enabled = Vec::from_iter(candidates.iter().filter(|&&each| self.is_enabled(each)));
         enabled.get(self.draw_index("behavior", position, enabled.len())).map(|&&each| each)
     }

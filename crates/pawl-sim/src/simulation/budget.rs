@@ -53,6 +53,22 @@ impl Budget {
     pub fn may_misbehave(&self, owner: usize) -> bool {
         self.terms.iter().all(|term| term.malicious_owners.contains(&owner))
     }
+
+    /// Returns the last height of the newest past term whose budget excluded `owner`. Nodes behind
+    /// a partition may still be in that term.
+    pub fn find_last_honest_height(&self, owner: usize) -> Option<u64> {
+        let term = self.past_terms.iter().rfind(|term| !term.malicious_owners.contains(&owner))?;
+        Some(term.committee.get_record().last_height)
+    }
+
+    /// Returns whether `height` is in a known term whose budget excludes `owner`.
+    pub fn is_honest_at(&self, owner: usize, height: u64) -> bool {
+        self.past_terms.iter().chain(&self.terms).any(|term| {
+            let record = term.committee.get_record();
+            (record.first_height..=record.last_height).contains(&height)
+                && !term.malicious_owners.contains(&owner)
+        })
+    }
 }
 
 impl Simulation {
@@ -118,8 +134,13 @@ impl Simulation {
             {
                 self.outcome.coverage.increment("malicious_role_changes");
                 self.restart_with_repaired_guard(index, could_misbehave[index]);
-                if index != owner && !could_misbehave[index] {
-                    self.exclude_twin_from_honest_terms(index, owner);
+                // A twin must not vote in a term in which its key was honest. For a malicious signer,
+                // `create_process` sets the same bound.
+                if index != owner
+                    && !could_misbehave[index]
+                    && let Some(height) = self.budget.find_last_honest_height(owner)
+                {
+                    self.replace_guard(index, height);
                 }
             }
         }
@@ -147,15 +168,6 @@ impl Simulation {
             self.replace_guard(node, term.committee.get_record().first_height - 1);
         }
         self.schedule_action(self.now, Action::start_intact(node));
-    }
-
-    /// Keeps the stopped `twin` from voting in a past term whose budget excluded `owner`. Nodes
-    /// behind a partition may still be in that term.
-    fn exclude_twin_from_honest_terms(&mut self, twin: usize, owner: usize) {
-        let is_honest = |term: &&Term| !term.malicious_owners.contains(&owner);
-        if let Some(term) = self.budget.past_terms.iter().rfind(is_honest) {
-            self.replace_guard(twin, term.committee.get_record().last_height);
-        }
     }
 
     /// Gives the stopped `node` a new guard that refuses to vote up to `sign_only_height`.

@@ -173,6 +173,11 @@ impl Simulation {
                     continue;
                 }
                 Activity::CheckpointSigned { height, checkpoint_hash } => {
+                    if self.budget.is_honest_at(node, height) {
+                        let message =
+                            format!("forged votes at height {height}, outside the budget");
+                        self.report_error("FaultBound", node, message);
+                    }
                     self.record_signature(node, VoteKind::Sign, height, None, checkpoint_hash);
                     continue;
                 }

@@ -62,7 +62,9 @@ impl Simulation {
             }
             Role::MaliciousSigner(attack) if self.budget.may_misbehave(node) => {
                 let key = machine.key.clone().expect("a malicious signer needs has_key");
-                let signer = MaliciousSigner::new(engine, &self.genesis, attack, key, setup);
+                let mut signer = MaliciousSigner::new(engine, &self.genesis, attack, key, setup);
+                signer
+                    .set_last_honest_height(self.budget.find_last_honest_height(node).unwrap_or(0));
                 Participant::Signer(Box::new(signer))
             }
             _ => Participant::Honest(Box::new(engine)),
