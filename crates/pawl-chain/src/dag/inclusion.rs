@@ -28,6 +28,14 @@ enum Scoring {
     AgesOnly,
 }
 
+/// Rule I1. The ages, in nanoseconds, above which a pending block is overdue.
+#[derive(Clone, Copy)]
+struct OverdueAges {
+    /// For a block outside the past of the tip.
+    unmerged: u64,
+    merged: u64,
+}
+
 impl Dag {
     /// Returns the block that a proposal for `pivot`, which is live or the checkpoint, should
     /// require, if any block is overdue. If none is, it visits only the blocks of the last delay.
@@ -36,9 +44,11 @@ impl Dag {
         let overdue_age = self.get_overdue_age();
         let delay = convert_to_nanoseconds(self.parameters.get_confirmation_delay());
         // One reorg can keep a merged block waiting for a second delay.
-        let base = self.find_overdue_base(pivot, overdue_age, overdue_age.saturating_add(delay))?;
-        let Some(base) = base else { return Ok(None) };
-        Ok(self.find_best_descendant(&base, 0, Scoring::WithPivotTimes)?.map(|(hash, _)| hash))
+        let ages = OverdueAges { unmerged: overdue_age, merged: overdue_age.saturating_add(delay) };
+        let Some(base) = self.find_overdue_base(pivot, ages)? else { return Ok(None) };
+        let best = self.find_best_descendant(&base, 0, Scoring::WithPivotTimes)?;
+        let Some((hash, _)) = best else { return Ok(None) };
+        Ok(self.adds_overdue_block(&base, &hash, ages)?.then_some(hash))
     }
 
     /// Returns whether a proposal for `pivot` may open a requirement for the stored block `required`,
@@ -47,10 +57,10 @@ impl Dag {
         // Rule I4.
         let tolerance = convert_to_nanoseconds(self.parameters.get_inclusion_grace()) / 2;
         let overdue_age = self.get_overdue_age() - tolerance;
-        let Some(base) = self.find_overdue_base(pivot, overdue_age, overdue_age)? else {
-            return Ok(false);
-        };
-        self.check_score(&base, required, tolerance, Scoring::WithPivotTimes)
+        let ages = OverdueAges { unmerged: overdue_age, merged: overdue_age };
+        let Some(base) = self.find_overdue_base(pivot, ages)? else { return Ok(false) };
+        Ok(self.adds_overdue_block(&base, required, ages)?
+            && self.check_score(&base, required, tolerance, Scoring::WithPivotTimes)?)
     }
 
     /// Rule I8. Returns the block that a proposal should require, with a repeated pivot, if rounds
@@ -111,18 +121,42 @@ impl Dag {
         )
     }
 
-    fn compute_age(&self, block: &Record) -> u64 {
+    pub(super) fn compute_age(&self, block: &Record) -> u64 {
         self.state.clock - block.first_seen
     }
 
-    /// Rule I1. Returns the base of a proposal for `pivot`, if a block outside its past is older
-    /// than `merged_age`, or than `unmerged_age` and outside the past of the tip too. The base is
-    /// the newest eligible block if that descends from `pivot`, and otherwise `pivot`.
+    fn is_overdue(&self, block: &Record, ages: OverdueAges) -> bool {
+        self.compute_age(block)
+            > if block.pivot_merger.is_some() { ages.merged } else { ages.unmerged }
+    }
+
+    /// Returns whether an epoch above the height of `base`, on the parent chain of the live block
+    /// `candidate`, holds an overdue block. A requirement that adds none would keep the next one
+    /// from opening for a delay.
+    fn adds_overdue_block(
+        &self,
+        base: &Record,
+        candidate: &Hash,
+        ages: OverdueAges,
+    ) -> StoreResult<bool> {
+        let Some(mut block) = self.find_live_record(candidate)? else { return Ok(false) };
+        while block.header.height > base.header.height {
+            for index in block.iter_epoch() {
+                if self.is_overdue(&*self.get_record(index)?, ages) {
+                    return Ok(true);
+                }
+            }
+            block = self.get_record(block.parent)?;
+        }
+        Ok(false)
+    }
+
+    /// Rule I1. Returns the base of a proposal for `pivot`, if a block outside its past is overdue.
+    /// The base is the newest eligible block if that descends from `pivot`, and otherwise `pivot`.
     fn find_overdue_base(
         &self,
         pivot: &Hash,
-        unmerged_age: u64,
-        merged_age: u64,
+        ages: OverdueAges,
     ) -> StoreResult<Option<Arc<Record>>> {
         let Some(mut base) = self.find_extendable_record(pivot)? else { return Ok(None) };
         let eligible_height = self.find_eligible_height()?;
@@ -132,11 +166,10 @@ impl Dag {
         let mut base_past = PastQuery::new(self, base.clone())?;
         for index in self.collect_window(eligible_height)? {
             let block = self.get_record(index)?;
-            let age = self.compute_age(&block);
-            if age <= unmerged_age {
+            if self.compute_age(&block) <= ages.unmerged {
                 break;
             }
-            if (block.pivot_merger.is_none() || age > merged_age) && !base_past.contains(&block)? {
+            if self.is_overdue(&block, ages) && !base_past.contains(&block)? {
                 return Ok(Some(base));
             }
         }

@@ -5,15 +5,17 @@ mod cache;
 mod discard;
 mod fork_choice;
 mod inclusion;
+mod past_set;
 mod pivot_time;
 mod record;
+mod retention;
 mod side_weights;
 mod storage;
 mod template;
 #[cfg(test)]
 mod tests;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
@@ -40,7 +42,7 @@ pub enum BlockStatus {
     /// The checkpoint's pivot block, or in its past.
     Final,
     /// Neither, or its epoch or that of an ancestor exceeds `max_epoch_blocks`.
-    /// Kept only while it is in the past of a live or pinned block.
+    /// Kept only while it is in the past of a live, retained or pinned block.
     Dead,
 }
 
@@ -120,6 +122,8 @@ pub struct Dag {
     now: Duration,
     next_deep_reorg: Clock,
     discard: DiscardProgress,
+    /// Rule I9. The dead blocks that are kept with their past. Empty after a restart.
+    retained_tips: BTreeSet<Index>,
 }
 
 impl Dag {
@@ -227,17 +231,23 @@ impl Dag {
         let checkpoint = pivot.get_id();
         // Fork choice can write batches of its own, so it precedes every change that is final.
         let reorg_depth = self.choose_fork(pivot, required_block)?;
-        for height in self.state.checkpoint.height + 1..=checkpoint.height {
-            if self.side_weights.get(height - 1)? > 0 {
-                self.discard.is_clean = false;
-            }
+        let heights = self.state.checkpoint.height + 1..=checkpoint.height;
+        for height in heights.clone() {
             for index in self.get_pivot_record(height)?.iter_epoch() {
                 self.get_record_mut(index)?.checkpoint_height = Some(checkpoint_height);
                 self.state.unfinalized_count -= 1;
             }
         }
+        let mut bypassed = Vec::new();
+        for height in heights {
+            if self.side_weights.get(height - 1)? > 0 {
+                self.discard.is_clean = false;
+                self.collect_bypassed_blocks(height, &mut bypassed)?;
+            }
+        }
         self.side_weights.prune(checkpoint.height);
         self.state.checkpoint = checkpoint;
+        self.retain_blocks(bypassed)?;
         self.state.required_block = required_block;
         self.flush_changes(batch);
         Ok(reorg_depth)

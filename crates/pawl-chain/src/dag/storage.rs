@@ -1,6 +1,6 @@
 //! Reads and writes of the DAG's tables.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
@@ -70,6 +70,7 @@ impl Dag {
             now,
             next_deep_reorg: 0,
             discard: DiscardProgress::default(),
+            retained_tips: BTreeSet::new(),
         };
         if is_new {
             dag.records.put(0, Record::create_genesis(chain_id));

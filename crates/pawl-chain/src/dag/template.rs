@@ -8,29 +8,39 @@ use std::{
 use pawl_certificate::{Hash, MAX_REFERENCES};
 use pawl_store::StoreResult;
 
-use super::{BlockTemplate, Dag, record::Index};
+use super::{BlockTemplate, Dag, past_set::PastSet, record::Index};
 
 /// Number of most recent arrivals among which leaves are searched.
 const RECENT_BLOCKS: u64 = 1024;
 
-/// Number of reference candidates from each of the three sources.
+/// Number of reference candidates from each of the four sources.
 const CANDIDATE_COUNT: usize = 2 * MAX_REFERENCES;
 
-/// Number of blocks that may exceed the epoch before the search of the backlog ends.
-const MAX_OVERSIZED_BLOCKS: usize = 8;
+/// Upper bound on the references to retained blocks that precede all other candidates.
+const MAX_RETAINED_REFERENCES: usize = MAX_REFERENCES / 2;
 
 impl Dag {
-    /// Returns the pivot tip and references to the other live tips.
+    /// Returns the pivot tip and references to the retained blocks and the other live tips.
     /// A backlog that exceeds one epoch is merged oldest first.
     pub fn create_template(&self) -> StoreResult<BlockTemplate> {
         // Rule W11.
-        let mut merged = BTreeSet::new();
+        let mut epoch = self.create_empty_epoch();
         let mut references = Vec::new();
+        // Rule I9. These come first, so that no flood takes their capacity.
+        for &index in &self.retained_tips {
+            if references.len() < MAX_RETAINED_REFERENCES
+                && let Some(past) = epoch.collect_addition(index)?.filter(|past| !past.is_empty())
+            {
+                epoch.add_blocks(past);
+                references.push(index);
+            }
+        }
         let mut candidates = self.find_backlog_tips()?;
         if candidates.len() > 2 * CANDIDATE_COUNT {
             candidates.drain(CANDIDATE_COUNT..candidates.len() - CANDIDATE_COUNT);
         }
         candidates.extend(self.find_recent_leaves(CANDIDATE_COUNT)?);
+        candidates.extend(self.retained_tips.iter().take(CANDIDATE_COUNT));
         candidates.sort_unstable();
         candidates.dedup();
 
@@ -41,13 +51,13 @@ impl Dag {
         while references.len() < MAX_REFERENCES
             && let Some((_, Reverse(index))) = queue.pop()
         {
-            let past = self.collect_unmerged_past(index, &merged)?;
+            let past = epoch.collect_addition(index)?;
             let Some(past) = past.filter(|past| !past.is_empty()) else { continue };
             let priority = (past.len(), Reverse(index));
             if queue.peek().is_some_and(|next| *next > priority) {
                 queue.push(priority);
             } else {
-                merged.extend(past);
+                epoch.add_blocks(past);
                 references.push(index);
             }
         }
@@ -67,55 +77,18 @@ impl Dag {
         self.collect_hashes(leaves.into_iter().rev().take(limit))
     }
 
-    /// Returns what a reference to `index` adds to an epoch that holds `merged`, if that fits.
-    fn collect_unmerged_past(
-        &self,
-        index: Index,
-        merged: &BTreeSet<Index>,
-    ) -> StoreResult<Option<BTreeSet<Index>>> {
-        let limit = self.get_max_epoch_blocks() - 1 - merged.len();
-        let past = self.collect_past(&[index], limit, |block| {
-            Ok(block.pivot_merger.is_some() || merged.contains(&block.index))
-        })?;
-        let Some(past) = past else { return Ok(None) };
-        // Rule I7. A full epoch would keep other honest blocks from referencing this one.
-        let dead_count = self.count_dead_arrivals(&past)?;
-        let is_flood = dead_count > 0
-            && dead_count + self.count_dead_arrivals(merged)? > self.get_max_epoch_blocks() / 4;
-        Ok((!is_flood).then_some(past))
-    }
-
-    /// Counts the `blocks` that were dead on arrival.
-    fn count_dead_arrivals(&self, blocks: &BTreeSet<Index>) -> StoreResult<usize> {
-        blocks.iter().map(|&index| Ok(usize::from(self.get_record(index)?.epoch.is_none()))).sum()
+    /// Returns the epoch of a child of the tip that has no references, without that child.
+    fn create_empty_epoch(&self) -> PastSet<'_> {
+        PastSet::new(self, self.get_max_epoch_blocks() - 1, |block| block.pivot_merger.is_some())
     }
 
     /// Fills an epoch with the oldest live blocks and their past, and returns
     /// those of them that no other depends on, oldest first.
     fn find_backlog_tips(&self) -> StoreResult<Vec<Index>> {
-        let mut merged = BTreeSet::new();
-        let mut tips = BTreeSet::new();
-        let mut oversized_count = 0;
-        for index in self.scan_unmerged(0, 4 * self.get_max_epoch_blocks())? {
-            if merged.contains(&index) || !self.is_live(&self.get_record(index)?)? {
-                continue;
-            }
-            let Some(past) = self.collect_unmerged_past(index, &merged)? else {
-                oversized_count += 1;
-                if oversized_count == MAX_OVERSIZED_BLOCKS {
-                    break;
-                }
-                continue;
-            };
-            for &member in &past {
-                for dependency in self.get_record(member)?.iter_dependencies() {
-                    tips.remove(&dependency);
-                }
-            }
-            merged.extend(past);
-            tips.insert(index);
-        }
-        Ok(tips.into_iter().collect())
+        let select_live = |index| Ok(self.is_live(&self.get_record(index)?)?.then_some(index));
+        let unmerged = self.scan_unmerged(0, 4 * self.get_max_epoch_blocks())?;
+        let live_blocks = unmerged.into_iter().map(select_live).filter_map(Result::transpose);
+        Ok(Vec::from_iter(self.create_empty_epoch().fill(live_blocks)?))
     }
 
     /// Returns up to `limit` recent live leaves besides the tip, newest first.

@@ -10,7 +10,8 @@ use crate::{BlockState, Execution};
 
 /// How often a missing block is requested again.
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
-/// If a block is eligible within this time, its checkpoint can open a requirement.
+/// If a block is eligible within this time, its checkpoint can open a requirement. The forecast
+/// limits it to a quarter of the delay, or a short delay would always have such a block.
 const MAX_ELIGIBLE_WAIT: Duration = Duration::from_secs(2);
 
 impl Step<'_> {
@@ -136,11 +137,7 @@ impl Step<'_> {
     pub fn is_requirement_due(&self) -> StoreResult<bool> {
         let parent = &self.context.parent;
         Ok(parent.required_block.is_none()
-            && self.chain.get_newest_eligible()?.is_none()
-            && self
-                .chain
-                .get_time_to_next_eligible()?
-                .is_none_or(|delay| delay > MAX_ELIGIBLE_WAIT)
+            && self.chain.forecast_eligible(MAX_ELIGIBLE_WAIT)?.0.is_none()
             && self.chain.select_required_block(&parent.pivot_hash)?.is_some())
     }
 

@@ -72,11 +72,9 @@ impl Generator {
         let start = self.draw_time() / 2;
         let end = (!has_capacity || self.draw_bool(0.5)).then(|| start + self.draw_time() / 2);
         if end.is_none() {
-            // A censored block stays alive only if another honest block follows within the delay.
+            // Rule I9. Inclusion takes two or three honest blocks, whose intervals are exponential.
             let honest_rate = self.block_rate * (1.0 - share);
-            let survival_probability = (honest_rate * delay.as_secs_f64()).min(1.0);
-            self.config.heal_timeout +=
-                Duration::from_secs_f64(10.0 / honest_rate / survival_probability);
+            self.config.heal_timeout += Duration::from_secs_f64(10.0 / honest_rate);
         }
         let attack = MinerConfig {
             start,

@@ -4,5 +4,6 @@ mod incidents;
 mod inclusion;
 mod property;
 mod reference;
+mod retention;
 mod template;
 mod validation;

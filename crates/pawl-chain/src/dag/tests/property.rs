@@ -182,8 +182,9 @@ impl History {
             }
             Step::Finalize { pivot, requirement } => self.finalize(pivot, requirement),
             Step::Discard { pinned } => {
-                let pinned = self.select_blocks(&pinned);
+                let mut pinned = self.select_blocks(&pinned);
                 self.fixture.dag.discard_dead_blocks(&pinned).unwrap();
+                pinned.extend(self.fixture.list_retained_blocks());
                 self.reference.discard_dead_blocks(&pinned);
             }
             Step::SaveClock => self.fixture.dag.save_clock().unwrap(),
@@ -263,13 +264,27 @@ impl History {
             blocks.iter().filter(|hash| !reference.blocks[hash].was_live_on_arrival).count()
         };
         assert!(count_dead_arrivals(&epoch) <= limit / 4);
-        let backlog = compute_epoch(&reference.list_live_blocks());
+        let backlog = compute_epoch(
+            &[reference.list_live_blocks(), self.fixture.list_retained_blocks()].concat(),
+        );
         if backlog.len() < limit
             && count_dead_arrivals(&backlog) <= limit / 4
             && template.references.len() < MAX_REFERENCES
         {
             assert_eq!(epoch, backlog);
         }
+    }
+
+    fn check_retained_blocks(&self) {
+        let reference = &self.reference;
+        let mut past = BTreeSet::new();
+        for hash in self.fixture.list_retained_blocks() {
+            let block = &reference.blocks[&hash];
+            assert_eq!(reference.get_status(&hash), BlockStatus::Dead);
+            assert!(block.was_live_on_arrival && block.age_seconds > block.pivot_seconds);
+            past.extend(reference.compute_unfinalized_past(&hash));
+        }
+        assert!(past.len() <= reference.parameters.max_epoch_blocks as usize / 2);
     }
 
     fn check_requirement(&self) {
@@ -279,9 +294,15 @@ impl History {
         if dag.count_unfinalized_blocks() > window_size {
             return;
         }
-        let scores = reference.score_required_blocks(&pivot);
+        let (scores, overdue) =
+            (reference.score_candidates(&pivot), reference.list_overdue_blocks(&pivot));
+        // Any of the candidates with the greatest score may be examined.
+        let best = scores.iter().filter(|(_, score)| Some(*score) == scores.values().max());
+        let expected = Vec::from_iter(best.map(|(hash, _)| {
+            (!reference.blocks[hash].past.is_disjoint(&overdue)).then_some(*hash)
+        }));
         let selected = dag.select_required_block(&pivot).unwrap();
-        assert_eq!(selected.map(|hash| &scores[&hash]), scores.values().max());
+        assert!(expected.contains(&selected) || expected.is_empty() && selected.is_none());
         assert!(selected.is_none_or(|hash| dag.check_required_block(&pivot, &hash).unwrap()));
     }
 }
@@ -298,6 +319,7 @@ proptest! {
             history.run_step(step);
             history.check_chain();
             history.check_template();
+            history.check_retained_blocks();
             history.check_requirement();
         }
         for hash in history.reference.blocks.keys() {

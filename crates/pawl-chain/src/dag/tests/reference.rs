@@ -152,17 +152,24 @@ impl ReferenceDag {
         })
     }
 
-    /// Returns the score of every block that a proposal for `pivot` could require.
-    pub fn score_required_blocks(&self, pivot: &Hash) -> BTreeMap<Hash, u64> {
+    /// Returns the blocks that are overdue in a proposal for `pivot`.
+    pub fn list_overdue_blocks(&self, pivot: &Hash) -> BTreeSet<Hash> {
         let eligible = self.find_newest_eligible().unwrap_or(self.checkpoint);
         let covered = &self.blocks[pivot].past | &self.blocks[&eligible].past;
         let overdue_ms = self.parameters.confirmation_delay_ms + self.parameters.inclusion_grace_ms;
         let pivot_chain = self.compute_pivot_chain();
         let merged = &self.blocks[&pivot_chain[pivot_chain.len() - 1]].past;
-        let has_overdue_block = self.blocks.iter().any(|(hash, block)| {
+        let is_overdue = |hash: &Hash| {
             let extra_ms = u64::from(merged.contains(hash)) * self.parameters.confirmation_delay_ms;
-            !covered.contains(hash) && block.age_seconds * 1000 > overdue_ms + extra_ms
-        });
+            !covered.contains(hash) && self.blocks[hash].age_seconds * 1000 > overdue_ms + extra_ms
+        };
+        self.blocks.keys().copied().filter(is_overdue).collect()
+    }
+
+    /// Returns the score of every candidate in a proposal for `pivot`.
+    pub fn score_candidates(&self, pivot: &Hash) -> BTreeMap<Hash, u64> {
+        let eligible = self.find_newest_eligible().unwrap_or(self.checkpoint);
+        let pivot_chain = self.compute_pivot_chain();
         let base = if self.blocks[&eligible].ancestors.contains(pivot) { &eligible } else { pivot };
         let score_block = |hash: Hash| {
             let block = &self.blocks[&hash];
@@ -174,7 +181,7 @@ impl ReferenceDag {
                         * pivot_seconds
             };
             let score = block.past.difference(&self.blocks[base].past).map(score_member).sum();
-            let is_candidate = has_overdue_block && hash != *base && block.ancestors.contains(base);
+            let is_candidate = hash != *base && block.ancestors.contains(base);
             is_candidate.then_some((hash, score))
         };
         self.list_live_blocks().into_iter().filter_map(score_block).collect()
