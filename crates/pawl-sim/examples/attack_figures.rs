@@ -16,7 +16,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     let seed_count = env::args().nth(2).map_or(Ok(4), |text| text.parse())?;
     let duration = Duration::from_secs(env::args().nth(3).map_or(Ok(5400), |text| text.parse())?);
     let mut strategies = Strategy::list_censoring();
-    strategies.push(("balance", Strategy::Balance));
+    strategies.extend([("balance", Strategy::Balance), ("rebalance", Strategy::Rebalance)]);
     strategies.retain(|(name, _)| env::args().nth(4).is_none_or(|selected| selected == *name));
 
     let cases = Vec::from_iter(strategies.iter().flat_map(|each| [(each, false), (each, true)]));

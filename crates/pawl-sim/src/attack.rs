@@ -13,9 +13,9 @@ use crate::{Action, Config, FrameFilter, NodeConfig, Outcome, Role, Simulation};
 const HONEST_STAKES: [u64; 6] = [33, 33, 33, 34, 34, 34];
 const COLLUDING_STAKES: [u64; 3] = [33; 3];
 const TOTAL_BLOCK_RATE: f64 = 2.0;
-/// How much later a block reaches the other group under `Strategy::Balance`.
+/// How much later a block reaches the other group under a balancing miner.
 const CROSS_GROUP_DELAY: Duration = Duration::from_secs(8);
-/// For how many delays after the last deposit the network still serves `Strategy::Balance`.
+/// For how many delays after the last deposit the network still serves a balancing miner.
 const BALANCE_DRAIN_DELAYS: u32 = 8;
 
 /// Returns a network that delays news of blocks between the even and the odd nodes, and the blocks
@@ -46,7 +46,7 @@ pub struct Attack {
     /// The miner's share of the hash rate.
     pub hash_share: f64,
     /// Whether 99 seats send false reports and propose useless requirements. Under
-    /// `Strategy::Balance` they abstain.
+    /// a balancing miner they abstain.
     pub has_malicious_seats: bool,
     /// The confirmation delay. The grace and the epoch limit scale with it, to the defaults at 180 s.
     pub delay: Duration,
@@ -58,7 +58,7 @@ pub struct Attack {
 impl Attack {
     pub fn run_simulation(&self) -> Outcome {
         let honest_rate = TOTAL_BLOCK_RATE * (1.0 - self.hash_share) / HONEST_STAKES.len() as f64;
-        let is_balancing = self.strategy == Strategy::Balance;
+        let is_balancing = matches!(self.strategy, Strategy::Balance | Strategy::Rebalance);
         let behaviors = match is_balancing {
             true => vec![Behavior::Silent],
             false => vec![Behavior::UselessRequirement, Behavior::FalseReports],

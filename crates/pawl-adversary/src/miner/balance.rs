@@ -15,6 +15,24 @@ pub fn get_favored_group(header: &Header) -> usize {
     (header.timestamp_ms % 2) as usize
 }
 
+/// Mines an empty child of `parent` that favors `group`.
+pub(super) fn mine_for_group(context: &mut Context, parent: BlockId, group: usize) -> BlockId {
+    let seconds = context.mining_time.saturating_sub(context.origin).as_secs();
+    let timestamp = Duration::from_secs(seconds) + Duration::from_millis(group as u64);
+    context.mine_block(parent, Vec::new(), Vec::new(), timestamp)
+}
+
+/// Mines and releases a leaf under the lighter of `first_blocks`, which are indexed by group.
+pub(super) fn support_lighter_fork(
+    context: &mut Context,
+    first_blocks: [BlockId; 2],
+) -> MinerResult {
+    let [first, second] = first_blocks;
+    let group = usize::from(context.get_weight(&second.hash)? < context.get_weight(&first.hash)?);
+    let block = mine_for_group(context, first_blocks[group], group);
+    context.release_fork(&mut Fork { base: first_blocks[group], blocks: vec![block] })
+}
+
 #[derive(Default)]
 pub(super) struct Balance {
     /// The common parent of both forks.
@@ -32,21 +50,12 @@ impl Attack for Balance {
                 *self.root.insert(context.get_dag().get_tip())
             }
         };
-        let (group, parent) = match self.first_blocks[..] {
-            [first, second] => {
-                let is_second_lighter =
-                    context.get_weight(&second.hash)? < context.get_weight(&first.hash)?;
-                if is_second_lighter { (1, second) } else { (0, first) }
-            }
-            _ => (self.first_blocks.len() as u64, root),
-        };
-        let seconds = context.mining_time.saturating_sub(context.origin).as_secs();
-        let timestamp = Duration::from_secs(seconds) + Duration::from_millis(group);
-        let block = context.mine_block(parent, Vec::new(), Vec::new(), timestamp);
-        if parent == root {
-            self.first_blocks.push(block);
+        if let [first, second] = self.first_blocks[..] {
+            return support_lighter_fork(context, [first, second]);
         }
-        context.release_fork(&mut Fork { base: parent, blocks: vec![block] })
+        let block = mine_for_group(context, root, self.first_blocks.len());
+        self.first_blocks.push(block);
+        context.release_fork(&mut Fork { base: root, blocks: vec![block] })
     }
 
     fn release_blocks(&mut self, _context: &mut Context) -> MinerResult {

@@ -57,6 +57,8 @@ pub enum Strategy {
     /// Keeps two forks at equal weight. It splits the signers only if the network delivers each
     /// block to the group of [`crate::get_favored_group`] first.
     Balance,
+    /// As `Balance`, but lets one empty block become final per delay, and balances again above it.
+    Rebalance,
 }
 
 impl Strategy {

@@ -11,6 +11,7 @@ mod flip;
 mod flood;
 mod payload;
 mod private_fork;
+mod rebalance;
 mod release;
 mod restart;
 mod server;
@@ -66,6 +67,7 @@ fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
         Strategy::Decoy => Box::<decoy::Decoy>::default(),
         Strategy::Stall => Box::<stall::Stall>::default(),
         Strategy::Balance => Box::<balance::Balance>::default(),
+        Strategy::Rebalance => Box::<rebalance::Rebalance>::default(),
         Strategy::Flood { premined_block_count } => {
             Box::new(flood::Flood::new(premined_block_count))
         }
