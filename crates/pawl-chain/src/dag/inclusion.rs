@@ -140,9 +140,13 @@ impl Dag {
         ages: OverdueAges,
     ) -> StoreResult<bool> {
         let Some(mut block) = self.find_live_record(candidate)? else { return Ok(false) };
+        let eligible_height = self.find_eligible_height()?;
         while block.header.height > base.header.height {
             for index in block.iter_epoch() {
-                if self.is_overdue(&*self.get_record(index)?, ages) {
+                let member = self.get_record(index)?;
+                let is_pending =
+                    member.pivot_merger.is_none_or(|merger| merger.height > eligible_height);
+                if is_pending && self.is_overdue(&member, ages) {
                     return Ok(true);
                 }
             }

@@ -12,37 +12,54 @@ use super::{
 /// Number of blocks that may exceed the limits before [`PastSet::fill`] ends.
 const MAX_OVERSIZED_BLOCKS: usize = 8;
 
+/// What one block and its past add to a [`PastSet`].
+pub struct Addition {
+    pub blocks: BTreeSet<Index>,
+    /// Number of `blocks` that were dead on arrival.
+    dead_arrival_count: usize,
+    /// The parents and references of `blocks`.
+    dependencies: Vec<Index>,
+}
+
 pub struct PastSet<'a> {
     dag: &'a Dag,
     max_block_count: usize,
     /// The blocks that do not count. It holds for their past too.
     is_excluded: fn(&Record) -> bool,
     members: BTreeSet<Index>,
+    dead_arrival_count: usize,
 }
 
 impl<'a> PastSet<'a> {
     pub fn new(dag: &'a Dag, max_block_count: usize, is_excluded: fn(&Record) -> bool) -> Self {
-        Self { dag, max_block_count, is_excluded, members: BTreeSet::new() }
+        Self { dag, max_block_count, is_excluded, members: BTreeSet::new(), dead_arrival_count: 0 }
     }
 
-    /// Returns what the block `index` and its past add to the set, if that fits.
-    pub fn collect_addition(&self, index: Index) -> StoreResult<Option<BTreeSet<Index>>> {
+    /// Returns what the block `index` and its past add to the set, or `None` if that does not fit.
+    pub fn collect_addition(&self, index: Index) -> StoreResult<Option<Addition>> {
+        let (mut dead_arrival_count, mut dependencies) = (0, Vec::new());
         let limit = self.max_block_count - self.members.len();
-        let addition = self.dag.collect_past(&[index], limit, |block| {
-            Ok((self.is_excluded)(block) || self.members.contains(&block.index))
+        let blocks = self.dag.collect_past(&[index], limit, |block| {
+            let is_excluded = (self.is_excluded)(block) || self.members.contains(&block.index);
+            if !is_excluded {
+                dead_arrival_count += usize::from(block.epoch.is_none());
+                dependencies.extend(block.iter_dependencies());
+            }
+            Ok(is_excluded)
         })?;
-        let Some(addition) = addition else { return Ok(None) };
         // Rule I7. A full epoch would keep other honest blocks from referencing this one.
-        let dead_count = self.count_dead_arrivals(&addition)?;
-        let is_flood = dead_count > 0
-            && dead_count + self.count_dead_arrivals(&self.members)?
-                > self.dag.get_max_epoch_blocks() / 4;
-        Ok((!is_flood).then_some(addition))
+        let is_flood =
+            self.dead_arrival_count + dead_arrival_count > self.dag.get_max_epoch_blocks() / 4;
+        Ok(blocks.filter(|_| !is_flood).map(|blocks| Addition {
+            blocks,
+            dead_arrival_count,
+            dependencies,
+        }))
     }
 
-    /// Adds a result of [`Self::collect_addition`].
-    pub fn add_blocks(&mut self, addition: BTreeSet<Index>) {
-        self.members.extend(addition);
+    pub fn add_blocks(&mut self, addition: Addition) {
+        self.members.extend(addition.blocks);
+        self.dead_arrival_count += addition.dead_arrival_count;
     }
 
     /// Adds each of `candidates` that fits, in order, and returns the added blocks that no other
@@ -62,20 +79,12 @@ impl<'a> PastSet<'a> {
                 }
                 continue;
             };
-            for &member in &addition {
-                for dependency in self.dag.get_record(member)?.iter_dependencies() {
-                    tips.remove(&dependency);
-                }
+            for dependency in &addition.dependencies {
+                tips.remove(dependency);
             }
-            tips.extend(addition.get(&index));
+            tips.extend(addition.blocks.get(&index));
             self.add_blocks(addition);
         }
         Ok(tips)
-    }
-
-    /// Counts the `blocks` that were dead on arrival.
-    fn count_dead_arrivals(&self, blocks: &BTreeSet<Index>) -> StoreResult<usize> {
-        let is_dead_arrival = |index| Ok(self.dag.get_record(index)?.epoch.is_none());
-        blocks.iter().map(|&index| is_dead_arrival(index).map(usize::from)).sum()
     }
 }

@@ -13,10 +13,6 @@ use super::{
 pub(super) const RETENTION_HEIGHT: u64 = 4096;
 
 impl Dag {
-    fn get_max_retained_blocks(&self) -> usize {
-        self.get_max_epoch_blocks() / 2
-    }
-
     /// Appends to `bypassed` the blocks that branch off below the pivot block at `height`, are not
     /// final, and have been off the pivot chain for long enough that every node holds them.
     ///
@@ -32,7 +28,8 @@ impl Dag {
             parameters.get_inclusion_grace().min(parameters.get_confirmation_delay()) / 2,
         );
         let mut stack = Vec::from_iter(self.get_pivot_record(height - 1)?.first_child);
-        while bypassed.len() < self.get_max_retained_blocks()
+        // The limit bounds the cost after a pause. By default it exceeds the blocks of one delay.
+        while bypassed.len() < self.get_max_epoch_blocks() / 4
             && let Some(index) = stack.pop()
         {
             let block = self.get_record(index)?;
@@ -56,7 +53,7 @@ impl Dag {
             }
         }
         bypassed.sort_unstable();
-        let past = PastSet::new(self, self.get_max_retained_blocks(), Record::is_final);
+        let past = PastSet::new(self, self.get_max_epoch_blocks() / 2, Record::is_final);
         let tips = past.fill(bypassed.into_iter().map(Ok))?;
         if tips != self.retained_tips {
             self.retained_tips = tips;

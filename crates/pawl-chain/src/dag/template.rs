@@ -29,7 +29,8 @@ impl Dag {
         // Rule I9. These come first, so that no flood takes their capacity.
         for &index in &self.retained_tips {
             if references.len() < MAX_RETAINED_REFERENCES
-                && let Some(past) = epoch.collect_addition(index)?.filter(|past| !past.is_empty())
+                && let Some(past) =
+                    epoch.collect_addition(index)?.filter(|past| !past.blocks.is_empty())
             {
                 epoch.add_blocks(past);
                 references.push(index);
@@ -52,8 +53,8 @@ impl Dag {
             && let Some((_, Reverse(index))) = queue.pop()
         {
             let past = epoch.collect_addition(index)?;
-            let Some(past) = past.filter(|past| !past.is_empty()) else { continue };
-            let priority = (past.len(), Reverse(index));
+            let Some(past) = past.filter(|past| !past.blocks.is_empty()) else { continue };
+            let priority = (past.blocks.len(), Reverse(index));
             if queue.peek().is_some_and(|next| *next > priority) {
                 queue.push(priority);
             } else {
