@@ -12,23 +12,24 @@ From inside, a minority partition and a loss of quorum look alike. Only one thin
 | Refuse whenever finality is paused | Never wrong, but every polling consumer fails through a real pause, when there is nothing to miss. It also misses a minority without a miner, which reports `waiting`. |
 | Refuse unless 100 seats answer on the node's own links | Exact for a member. A non-member has about six links, so with 300 signers this equals the first option. |
 | Gossip the age of that proof from the signers | Exact for everyone. It needs a new message, and wire version 1 has no negotiation, so an upgrade would split the network. With every signer killed, all nodes would refuse. Not built. |
-| A stalled node dials members to find 100 seats | 2,000 nodes would open handshakes to the signers exactly when those are overloaded or restarting. Not built. |
+| A stalled node dials members to find 100 seats | 2,000 nodes would open handshakes to the signers exactly when those are overloaded or restarting. Added later in a limited form: only a node with a silent peer does it, and only if 16 members hold a quorum. |
 | Tell timeouts from closed connections (chosen, R5) | A killed process closes its links and refuses dials; a partition times out. The node refuses if it lacks the proof, and a quorum of seats or most of its peers time out. |
 
 The state stays `paused` or `waiting`, and `/ready` does not change: the node still serves final data, accounts and submissions.
 
 Non-members that gave no negative answer 7 s, 15 s and 60 s after a split, on the engine tests' in-memory network, one run each:
 
-| Nodes | The observed side | Is it behind? | Refusing |
-|---|---|---|---|
-| 40 | 2, 4, 8 or 12 nodes, no seat | Yes | All, at each time |
-| 40 | 20 nodes, no seat | Yes | 20, 20 and 16 of 20 |
-| 40 | 37 nodes with one of 4 signers | Yes | **1 of 36**, at each time |
-| 40 | 38 nodes with two of 4 signers | No | 0 of 36 |
-| 8 | 6 nodes with two of 4 signers | No | 0 of 4 |
+| Nodes | The observed side | Is it behind? | From its own peers alone | With dials to members |
+|---|---|---|---|---|
+| 40 | 2, 8 or 12 nodes, no seat | Yes | All, at each time | The same |
+| 40 | 20 nodes, no seat | Yes | 20, 20, 16 of 20 | 20, 20, 20 |
+| 40 | 37 nodes with one of 4 signers | Yes | **1, 1, 1 of 36** | 1, 33, 33 |
+| 40 | 38 nodes with two of 4 signers | No | 0 of 36 | 0 |
+| 8 | 6 nodes with two of 4 signers | No | 0 of 4 | 0 |
 
-The third row is the limit: when a few machines with a quorum are split from nearly everyone, non-members cannot see it. Neither can a node see a partition that resets connections.
-Their pages say `paused`. Closing this takes the third option, with the next wire version. The split at 20 is better than chance, probably because the overlay was 10 s old and the first nodes had most of the links.
+The third row led to the dials. The overlay was 10 s old, so the first nodes, which sign, probably had more than their share of the links; in an older or larger one, fewer nodes would have a silent peer.
+What remains: a non-member with no silent peer, one that keeps most of its peers under a committee of many small members, and any node in a partition that resets connections.
+Their pages say `paused` or `waiting`. Closing this takes the third option, with the next wire version.
 
 ## A start among stale nodes
 

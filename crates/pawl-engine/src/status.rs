@@ -6,7 +6,12 @@ use pawl_api::{FinalityState, SignerState, SignerStatus, Status};
 use pawl_finality::voter::{Voter, VoterState};
 use pawl_store::StoreResult;
 
-use crate::{engine::Engine, peers::Peers, state::ChainState, sync::TOLERATED_LAG_HEIGHTS};
+use crate::{
+    engine::Engine,
+    peers::{Peers, STALL_THRESHOLD},
+    state::ChainState,
+    sync::TOLERATED_LAG_HEIGHTS,
+};
 
 /// Finality is paused once a block has been eligible, and no checkpoint executed, for this long.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
@@ -105,7 +110,7 @@ impl Engine {
         checkpoint_age: Duration,
         signer: Option<&SignerStatus>,
     ) -> Option<String> {
-        if checkpoint_age <= PAUSE_THRESHOLD {
+        if checkpoint_age <= STALL_THRESHOLD {
             return None;
         }
         let committee = &self.state.election.get_context().committee;

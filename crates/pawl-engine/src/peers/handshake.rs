@@ -9,6 +9,8 @@ use super::{LinkManager, Peer, Peers, directory::RecordOutcome, manager::SILENCE
 use crate::{ConnectionId, Hello, Message, NodeId, Output, WIRE_VERSION, state::ChainState};
 
 const HELLO_INTERVAL: Duration = Duration::from_secs(1);
+/// Every stalled node may be dialing the same members (rule R5), so a full one is dialed rarely.
+const FULL_MEMBER_REDIAL_DELAY: Duration = Duration::from_secs(60);
 /// Upper bound on inbound connections that have not sent `Hello`. The oldest gives way.
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// Upper bound on the links to one signing key. More than one is needed only across a move.
@@ -120,11 +122,18 @@ impl LinkManager {
         peers: &mut Peers,
     ) {
         let Some(handshake) = self.handshakes.get(&connection) else { return };
+        let address = handshake.address;
         if handshake.dialed_for_relay.is_some() {
-            self.discovery.release_address(handshake.address);
+            self.discovery.release_address(address);
             self.add_addresses(addresses);
         }
         self.abort_handshake(now, connection, peers, "the peer has no room for this link");
+        if self.member_targets.contains(&address)
+            && let Some(dial) = self.dials.get_mut(&address)
+        {
+            // The failure count ends the short ticks of `is_connecting`.
+            (dial.retry_at, dial.failure_count) = (now + FULL_MEMBER_REDIAL_DELAY, u32::MAX);
+        }
     }
 
     pub fn handle_hello(

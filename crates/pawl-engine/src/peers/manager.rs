@@ -65,6 +65,11 @@ pub(crate) struct LinkManager {
     pub(super) handshakes: BTreeMap<ConnectionId, Handshake>,
     pub(super) dials: BTreeMap<SocketAddr, Dial>,
     pub(super) timeouts: Timeouts,
+    /// The addresses of the members that this node dials for relay while it is stalled (rule R5).
+    pub(super) member_targets: Vec<SocketAddr>,
+    /// The checkpoint height at the last tick, and the first tick that saw it.
+    pub(super) observed_height: u64,
+    pub(super) advanced_at: Duration,
     /// New records, each with the link that it came from, to be relayed at the next tick.
     pub(super) fresh_records: Vec<(SignedAddressRecord, Option<ConnectionId>)>,
     ticked_at: Duration,
@@ -89,6 +94,9 @@ impl LinkManager {
             handshakes: BTreeMap::new(),
             dials: BTreeMap::new(),
             timeouts: Timeouts::default(),
+            member_targets: Vec::new(),
+            observed_height: state.get_checkpoint().height,
+            advanced_at: now,
             fresh_records: Vec::new(),
             ticked_at: now,
             address_gossip_at: now,
@@ -143,6 +151,7 @@ impl LinkManager {
         }
         self.check_liveness(now, peers, state);
         self.retry_handshakes(now, peers, state);
+        self.update_member_targets(now, peers, state, !required_signers.is_empty());
         self.update_dials(now, peers, required_signers);
         self.exchange_addresses(now, peers);
         Ok(())
@@ -185,13 +194,14 @@ impl LinkManager {
         let confirmed = peers.iter_relay().filter(|(_, peer)| peer.is_address_confirmed);
         let relay_addresses = BTreeSet::from_iter(confirmed.map(|(_, peer)| peer.address));
         let dials = &self.dials;
-        let targets = self.discovery.select_targets(now, &mut self.rng, |address| {
-            match dials.get(&address) {
-                _ if relay_addresses.contains(&address) => AddressState::Connected,
-                Some(dial) if dial.failure_count > 0 || dial.is_slow(now) => AddressState::Failing,
-                _ => AddressState::Untried,
-            }
+        let mut targets = self.discovery.select_targets(now, &mut self.rng, |address| match dials
+            .get(&address)
+        {
+            _ if relay_addresses.contains(&address) => AddressState::Connected,
+            Some(dial) if dial.failure_count > 0 || dial.is_slow(now) => AddressState::Failing,
+            _ => AddressState::Untried,
         });
+        targets.extend(&self.member_targets);
         let is_surplus = |peer: &Peer| match peer.is_relay {
             true => !targets.contains(&peer.address),
             false => !peer.signer.is_some_and(|signer| required_signers.contains(&signer)),

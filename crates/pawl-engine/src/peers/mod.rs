@@ -19,6 +19,7 @@ use std::{
 pub(crate) use manager::LinkManager;
 use pawl_certificate::{Hash, PublicKey};
 use pawl_chain::Transaction;
+pub(crate) use silence::STALL_THRESHOLD;
 
 use crate::{ConnectionId, Event, MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, Message, NodeId, Output};
 

@@ -4,6 +4,7 @@
 //! the peer may be running on the other side of a partition.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     time::Duration,
@@ -12,6 +13,7 @@ use std::{
 use pawl_certificate::{Member, Seats};
 
 use super::{LinkManager, Peer, Peers, manager::get_status_interval};
+use crate::state::ChainState;
 
 /// A peer that has sent nothing for this long is no evidence that the node is up to date (rule R4).
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(12);
@@ -20,6 +22,10 @@ const STATUS_TOLERANCE: Duration = Duration::from_secs(4);
 /// A timeout stops counting after this long, so that machines that have left do not accumulate.
 const TIMEOUT_RETENTION: Duration = Duration::from_secs(300);
 const MAX_TIMED_OUT_ADDRESSES: usize = 1024;
+/// A node is stalled once it has executed no checkpoint for this long.
+pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(4);
+/// Upper bound on the members that a stalled non-member dials.
+const MAX_MEMBER_TARGETS: usize = 16;
 
 impl Peer {
     pub fn is_in_contact(&self, now: Duration) -> bool {
@@ -92,6 +98,37 @@ impl LinkManager {
             silent_peer_count: silent_addresses.len(),
             responsive_seats,
             silent_seats,
+        }
+    }
+
+    /// Chooses the members that a stalled non-member with a silent peer needs relay links to: their
+    /// answers or timeouts decide rule R5. None if a quorum takes more than `MAX_MEMBER_TARGETS`.
+    pub(super) fn update_member_targets(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        state: &ChainState,
+        has_signer_links: bool,
+    ) {
+        self.member_targets = Vec::new();
+        if self.observed_height != state.get_checkpoint().height {
+            (self.observed_height, self.advanced_at) = (state.get_checkpoint().height, now);
+        }
+        if has_signer_links
+            || now <= self.advanced_at + STALL_THRESHOLD
+            || self.measure_connectivity(now, self.advanced_at, peers, &[]).silent_peer_count == 0
+        {
+            return;
+        }
+        let committee = &state.election.get_context().committee;
+        let mut members = Vec::from_iter(&committee.get_record().members);
+        members.sort_by_key(|member| Reverse(member.seats));
+        members.truncate(MAX_MEMBER_TARGETS);
+        if members.iter().map(|member| member.seats).sum::<Seats>() >= committee.get_quorum() {
+            let records = members.iter().filter_map(|it| self.directory.get_record(&it.public_key));
+            let addresses = records.map(|record| record.address);
+            self.member_targets
+                .extend(addresses.filter(|it| self.discovery.dial_policy.is_dialable(*it)));
         }
     }
 

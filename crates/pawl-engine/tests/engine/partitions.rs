@@ -54,13 +54,22 @@ fn signer_reports_a_partition_if_a_quorum_is_silent_although_most_peers_answer()
 }
 
 #[test]
-fn signers_that_reach_a_third_of_the_seats_know_that_no_other_quorum_exists() {
+fn nodes_that_reach_a_third_of_the_seats_know_that_no_other_quorum_exists() {
     let mut network = create_network(4, 10);
     network.partition_index = 2;
     for seconds in [15.0, 60.0] {
         network.run_for(seconds);
-        assert_states(&mut network, 0..4, (FinalityState::Paused, false));
+        assert_states(&mut network, 0..10, (FinalityState::Paused, false));
     }
+}
+
+#[test]
+fn non_member_with_one_silent_peer_dials_the_members_and_finds_the_quorum_silent() {
+    let mut network = create_network(4, 12);
+    network.partition_index = 3;
+    network.run_for(20.0);
+    assert_states(&mut network, 0..3, (FinalityState::Advancing, false));
+    assert_states(&mut network, 3..12, (FinalityState::Paused, true));
 }
 
 #[test]
