@@ -31,6 +31,9 @@ The third row led to the dials. The overlay was 10 s old, so the first nodes, wh
 What remains: a non-member with no silent peer, one that keeps most of its peers under a committee of many small members, and any node in a partition that resets connections.
 Their pages say `paused` or `waiting`. Closing this takes the third option, with the next wire version.
 
+A black-box run on an overloaded machine then showed an empty page 28 s behind, just after a heal. The stalled connections first delivered their backlog, so the peers seemed to answer, at their old heights.
+A link that resumes now stays silent for 5 s more. A backlog that takes longer than that is not covered.
+
 ## A start among stale nodes
 
 Two nodes with empty disks that linked to each other first both reported `waiting` at height 0. A node now reports `syncing` until its bootstrap dials have ended, for at most 2 s.

@@ -175,6 +175,7 @@ impl LinkManager {
             certified_height: hello.status.checkpoint_height,
             address_digest: hello.status.address_digest,
             last_received_at: now,
+            responsive_at: now,
             status_sent_at: now,
             addresses_due_at: now,
             // Rule S9: reconnecting brings no new burst.

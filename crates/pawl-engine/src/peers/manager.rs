@@ -167,6 +167,7 @@ impl LinkManager {
         let was_paused = now - mem::replace(&mut self.ticked_at, now) > SILENCE_TIMEOUT / 4;
         let (mut silent_links, mut due_links) = (Vec::new(), Vec::new());
         for (connection, peer) in &mut peers.links {
+            peer.track_silence(now);
             if !was_paused && now > peer.last_received_at + SILENCE_TIMEOUT {
                 silent_links.push(*connection);
                 self.timeouts.insert_address(now, peer.address);

@@ -42,6 +42,8 @@ pub(crate) struct Peer {
     pub certified_height: u64,
     pub address_digest: u64,
     pub last_received_at: Duration,
+    /// Until this time the link counts as silent (rule R5).
+    responsive_at: Duration,
     pub status_sent_at: Duration,
     /// When the peer's next `Addresses` message is accepted.
     pub addresses_due_at: Duration,

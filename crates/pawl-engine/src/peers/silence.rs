@@ -19,6 +19,8 @@ use crate::state::ChainState;
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(12);
 /// A link is silent once its `Status` is overdue by this long.
 const STATUS_TOLERANCE: Duration = Duration::from_secs(4);
+/// A link that resumes first delivers old messages, which do not show that the node is current.
+const BACKLOG_DELAY: Duration = Duration::from_secs(5);
 /// A timeout stops counting after this long, so that machines that have left do not accumulate.
 const TIMEOUT_RETENTION: Duration = Duration::from_secs(300);
 const MAX_TIMED_OUT_ADDRESSES: usize = 1024;
@@ -30,6 +32,17 @@ const MAX_MEMBER_TARGETS: usize = 16;
 impl Peer {
     pub fn is_in_contact(&self, now: Duration) -> bool {
         now < self.last_received_at + CONTACT_TIMEOUT
+    }
+
+    fn is_overdue(&self, now: Duration) -> bool {
+        now >= self.last_received_at + get_status_interval(self) + STATUS_TOLERANCE
+    }
+
+    /// Keeps an overdue link silent until `BACKLOG_DELAY` after it resumes. Called at each tick.
+    pub(super) fn track_silence(&mut self, now: Duration) {
+        if self.is_overdue(now) {
+            self.responsive_at = now + BACKLOG_DELAY;
+        }
     }
 }
 
@@ -67,9 +80,7 @@ impl LinkManager {
         peers: &Peers,
         members: &[Member],
     ) -> Connectivity {
-        let is_responsive = |peer: &Peer| {
-            now < peer.last_received_at + get_status_interval(peer) + STATUS_TOLERANCE
-        };
+        let is_responsive = |peer: &Peer| !peer.is_overdue(now) && now >= peer.responsive_at;
         let (responsive, silent): (Vec<_>, Vec<_>) =
             peers.links.values().partition(|peer| is_responsive(peer));
         let start = start.max(now.saturating_sub(TIMEOUT_RETENTION));

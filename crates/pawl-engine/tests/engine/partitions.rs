@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use pawl_api::FinalityState;
+use pawl_engine::Message;
 
 use crate::network::*;
 
@@ -91,4 +92,18 @@ fn starting_node_waits_for_a_bootstrap_peer_although_another_empty_node_has_answ
     network.run_for(1.0);
     let status = network.get_status(2);
     assert_eq!((status.finality, status.peer_count), (FinalityState::Syncing, 1));
+}
+
+#[test]
+fn old_status_on_a_link_that_resumes_does_not_end_the_partition_at_once() {
+    let mut network = create_network(1, 1);
+    network.add_node(|config| config.outbound_peer_count = 0);
+    let hello = network.create_hello();
+    network.attach_peer(1, hello.clone());
+    network.run_for(20.0);
+    for is_partitioned in [true, true, true, false] {
+        network.send_message(1, Message::Status(hello.status));
+        assert_eq!(network.get_status(1).is_partitioned, is_partitioned, "at {:?}", network.now);
+        network.run_for(1.7);
+    }
 }
