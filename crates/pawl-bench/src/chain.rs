@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Checkpoint, Hash};
 use pawl_finality::{BlockState, Execution, WorkChain};
 use pawl_store::StoreResult;
 
@@ -83,7 +83,7 @@ impl WorkChain for LinearChain<'_> {
         Ok(false)
     }
 
-    fn make_durable(&mut self) -> StoreResult<()> {
+    fn make_durable(&mut self, _: &Checkpoint) -> StoreResult<()> {
         Ok(())
     }
 }

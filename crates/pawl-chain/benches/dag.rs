@@ -97,7 +97,11 @@ impl Node {
             let step_start = Instant::now();
             step(self);
             slowest = slowest.max(step_start.elapsed());
-            if self.store.get_commit_deadline().is_some_and(|deadline| deadline <= step_start) {
+            if self
+                .store
+                .get_oldest_write_time()
+                .is_some_and(|time| step_start - time >= Duration::from_secs(1))
+            {
                 self.store.commit_writes().unwrap();
             }
         }

@@ -2,6 +2,7 @@
 
 use std::{mem, net::SocketAddr, sync::Arc, time::Duration};
 
+use pawl_api::Status;
 use pawl_chain::{
     Block, Genesis, Transaction, TransactionError, compute_transactions_root,
     dag::{Dag, check_header},
@@ -62,10 +63,10 @@ impl Engine {
         Resources { store, scheme, signer }: Resources,
         now: Duration,
     ) -> Result<Self, EngineError> {
-        let state =
+        let mut state =
             ChainState::open(genesis, store, scheme.clone(), config.trusted_checkpoint, now)?;
         // A killed process can leave writes that are readable and not yet durable.
-        state.store.sync()?;
+        state.sync_store()?;
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
         let mut miner = Miner::new(state.parameters.difficulty, config.unix_time_origin, &mut rng);
         miner.set_hash_rate(now, config.hash_rate);
@@ -142,14 +143,25 @@ impl Engine {
         self.miner.set_hash_rate(now, hash_rate);
     }
 
+    /// Returns the status, after a sync if a checkpoint is not yet durable (rule R2).
+    pub fn report_status(&mut self, now: Duration) -> Result<Status, EngineError> {
+        self.set_time(now);
+        self.finalizer.report_checkpoints(self.now, &mut self.state, &mut self.peers)?;
+        self.update_latest()?;
+        Ok(self.create_status(self.now)?)
+    }
+
+    /// Returns whether [`Self::report_status`] would sync.
+    pub fn has_unreported_checkpoints(&self) -> bool {
+        self.finalizer.has_unreported_checkpoints()
+    }
+
     /// Returns a read-only view for answering clients.
     pub fn query(&mut self, now: Duration) -> Result<Queries<'_>, EngineError> {
-        self.set_time(now);
-        self.finalizer.prepare_query(self.now, &self.state, &mut self.peers)?;
-        self.update_latest()?;
+        let status = self.report_status(now)?;
+        self.finalizer.expedite_report(self.now);
         let ChainState { dag, ledger, certificates, election, .. } = &self.state;
-        let (status, refused_forks) =
-            (self.create_status(self.now)?, self.sync.get_refused_forks());
+        let refused_forks = self.sync.get_refused_forks();
         Ok(Queries { status, dag, ledger, certificates, election, refused_forks })
     }
 

@@ -14,7 +14,7 @@ use crate::{
 const MAX_CHECKPOINTS_PER_STEP: usize = 256;
 const MAX_BLOCKS_PER_STEP: u32 = 512;
 /// A node with no signing key and no client syncs and reports after this long or this many checkpoints.
-const REPORT_INTERVAL: Duration = Duration::from_secs(4);
+const REPORT_INTERVAL: Duration = Duration::from_secs(6);
 const MAX_UNREPORTED_CHECKPOINTS: usize = 16;
 
 pub(crate) struct Finalizer {
@@ -92,26 +92,23 @@ impl Finalizer {
         Ok(checkpoint_count > 0)
     }
 
-    /// Makes the final state durable for a client, who is also told of the next checkpoint at once.
-    pub fn prepare_query(
-        &mut self,
-        now: Duration,
-        state: &ChainState,
-        peers: &mut Peers,
-    ) -> StoreResult<()> {
-        self.report_checkpoints(now, state, peers)?;
-        self.report_at = now;
-        Ok(())
+    pub fn has_unreported_checkpoints(&self) -> bool {
+        !self.unreported.is_empty()
     }
 
-    fn report_checkpoints(
+    /// Makes the next checkpoint durable without delay, for a client that may be waiting for it.
+    pub fn expedite_report(&mut self, now: Duration) {
+        self.report_at = now;
+    }
+
+    pub fn report_checkpoints(
         &mut self,
         now: Duration,
-        state: &ChainState,
+        state: &mut ChainState,
         peers: &mut Peers,
     ) -> StoreResult<()> {
         if !self.unreported.is_empty() {
-            state.store.sync()?;
+            state.sync_store()?;
             self.report_at = now + self.report_interval;
         }
         for Finalization { certificate, committee, .. } in self.unreported.drain(..) {

@@ -4,6 +4,7 @@
 
 mod address_record;
 mod config;
+mod durability;
 mod engine;
 mod event;
 mod finalizer;

@@ -14,7 +14,7 @@ use pawl_finality::{
 };
 use pawl_store::{Batch, Store, StoreResult, Table};
 
-use crate::{CheckpointId, EngineError, work_chain::ChainAdapter};
+use crate::{CheckpointId, EngineError, durability::DurablePrefix, work_chain::ChainAdapter};
 
 /// Version of the keys and values of all tables.
 const SCHEMA_VERSION: u16 = 1;
@@ -29,7 +29,7 @@ pub(crate) struct ChainState {
     pub ledger: Ledger,
     pub certificates: CertificateChain,
     pub election: Election,
-
+    durable_prefix: DurablePrefix,
     /// Why a valid certificate could not be reproduced. The node then finalizes nothing more.
     divergence: Option<String>,
 }
@@ -63,6 +63,7 @@ impl ChainState {
             certificates: CertificateChain::open(store.clone(), scheme.clone(), committee.clone())?,
             election: Election::open(store.clone(), election_parameters, committee, &stake)?,
 
+            durable_prefix: DurablePrefix::default(),
             divergence: None,
             store,
             scheme,
@@ -99,10 +100,22 @@ impl ChainState {
 
     /// Borrows the parts that a voter reads.
     pub fn split_for_voter(&mut self) -> (ChainAdapter<'_>, &HeightContext, &CertificateChain) {
+        let durable_prefix = self.durable_prefix;
         let Self { dag, ledger, store, parameters, election, certificates, .. } = self;
         let confirmation_delay = parameters.get_confirmation_delay();
-        let chain = ChainAdapter { dag, ledger, store: &**store, confirmation_delay };
+        let chain =
+            ChainAdapter { dag, ledger, store: &**store, durable_prefix, confirmation_delay };
         (chain, election.get_context(), certificates)
+    }
+
+    /// Makes all writes durable.
+    pub fn sync_store(&mut self) -> StoreResult<()> {
+        self.store.sync()?;
+        self.durable_prefix = DurablePrefix {
+            checkpoint_height: self.get_checkpoint().height,
+            arrival_index_end: self.dag.get_next_arrival_index(),
+        };
+        Ok(())
     }
 
     /// Returns the newest executed checkpoint.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Checkpoint, Hash};
 use pawl_chain::{
     dag::{BlockStatus, Dag},
     ledger::{self, Ledger},
@@ -10,10 +10,13 @@ use pawl_chain::{
 use pawl_finality::{BlockState, Execution, WorkChain};
 use pawl_store::{Store, StoreResult};
 
+use crate::durability::DurablePrefix;
+
 pub(crate) struct ChainAdapter<'a> {
     pub dag: &'a Dag,
     pub ledger: &'a mut Ledger,
     pub store: &'a dyn Store,
+    pub durable_prefix: DurablePrefix,
     pub confirmation_delay: Duration,
 }
 
@@ -83,7 +86,7 @@ impl WorkChain for ChainAdapter<'_> {
         self.dag.check_deadlock_block(required, failed_round_time)
     }
 
-    fn make_durable(&mut self) -> StoreResult<()> {
-        self.store.sync()
+    fn make_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()> {
+        if self.durable_prefix.covers(self.dag, checkpoint)? { Ok(()) } else { self.store.sync() }
     }
 }

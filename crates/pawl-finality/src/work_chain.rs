@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Checkpoint, Hash};
 use pawl_store::StoreResult;
 
 /// A block as seen from the newest executed checkpoint.
@@ -73,6 +73,7 @@ pub trait WorkChain {
         failed_round_time: Duration,
     ) -> StoreResult<bool>;
 
-    /// Makes every held block and certificate durable.
-    fn make_durable(&mut self) -> StoreResult<()>;
+    /// Makes durable the certificate of the parent of `checkpoint`, and what is held of the past of
+    /// its pivot block and of its required block.
+    fn make_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()>;
 }

@@ -28,6 +28,10 @@ use crate::{
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
 const YIELD_INTERVAL: Duration = Duration::from_millis(1);
+/// The age at which writes are committed, which bounds what a killed process must fetch again. A
+/// signer would also lose that much pivot time.
+const COMMIT_DELAY: Duration = Duration::from_secs(6);
+const SIGNER_COMMIT_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Signals {
     terminate: Signal,
@@ -130,14 +134,16 @@ impl<H: NodeHooks> EventLoop<H> {
     fn finish_turn(&mut self) -> Result<Instant> {
         self.perform_outputs()?;
         let now = self.clock_origin.elapsed();
-        if self.logger.is_status_due(now) {
-            self.logger.log_status(now, &self.protocol.get_engine().query(now)?.status);
-            self.perform_outputs()?;
+        let engine = self.protocol.get_engine();
+        // The log waits for the next sync, so that it causes none.
+        if self.logger.is_status_due(now) && !engine.has_unreported_checkpoints() {
+            self.logger.log_status(now, &engine.report_status(now)?);
         }
         let deadline = self.clock_origin + self.protocol.get_deadline();
         // Committing early, if the loop might sleep past the commit's deadline, saves a wakeup.
         let next_turn = deadline.max(self.clock_origin + now);
-        if self.store.get_commit_deadline().is_some_and(|commit| commit <= next_turn) {
+        let delay = if self.config.signer.is_some() { SIGNER_COMMIT_DELAY } else { COMMIT_DELAY };
+        if self.store.get_oldest_write_time().is_some_and(|time| time + delay <= next_turn) {
             self.store.commit_writes()?;
         }
         Ok(deadline)

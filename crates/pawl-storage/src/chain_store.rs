@@ -1,9 +1,10 @@
-//! The chain store: batches accumulate in one open transaction, which commits about once a second.
+//! The chain store: batches accumulate in one open transaction, which the host commits.
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table};
@@ -16,8 +17,9 @@ use crate::{
 };
 
 const FORMAT_VERSION: u32 = 1;
-/// The age at which the open transaction is due to commit. Bounds what a killed process loses.
-const COMMIT_DELAY: Duration = Duration::from_secs(1);
+/// The write-ahead log is copied to the database at a size drawn from this range. Nodes write the
+/// same data, so a fixed size would stall all signers, and all nodes on one disk, at one instant.
+const WAL_PAGE_LIMITS: Range<u32> = 256..1024;
 
 /// The page cache holds 4 MiB; a larger transaction spills to the write-ahead log.
 const SETTINGS: &str = "PRAGMA cache_size = -4096; PRAGMA journal_size_limit = 67108864;";
@@ -27,7 +29,7 @@ struct Database {
     buffer: WriteBuffer,
     wal: Wal,
     /// Set while a transaction is open.
-    commit_deadline: Option<Instant>,
+    transaction_start: Option<Instant>,
     has_unsynced_writes: bool,
     /// The first error. It may have interrupted a batch, so nothing is read or committed after it.
     failure: Option<StoreError>,
@@ -40,6 +42,11 @@ impl Database {
         let path = directory.join("chain.sqlite");
         let connection = open_database(&path)?;
         connection.execute_batch(SETTINGS)?;
+        connection.pragma_update(
+            None,
+            "wal_autocheckpoint",
+            rand::random_range(WAL_PAGE_LIMITS),
+        )?;
         connection.execute_batch("BEGIN")?;
         if read_format_version(&connection)? == 0 {
             connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
@@ -51,7 +58,7 @@ impl Database {
             buffer: WriteBuffer::open(&tables)?,
             wal: Wal::open(&tables.connection, directory, &path)?,
             tables,
-            commit_deadline: None,
+            transaction_start: None,
             has_unsynced_writes: false,
             failure: None,
             _lock: lock,
@@ -59,15 +66,15 @@ impl Database {
     }
 
     fn begin_transaction(&mut self) -> Result<()> {
-        if self.commit_deadline.is_none() {
+        if self.transaction_start.is_none() {
             self.tables.connection.prepare_cached("BEGIN")?.execute([])?;
-            self.commit_deadline = Some(Instant::now() + COMMIT_DELAY);
+            self.transaction_start = Some(Instant::now());
         }
         Ok(())
     }
 
     fn commit_transaction(&mut self) -> Result<()> {
-        if self.commit_deadline.take().is_some() {
+        if self.transaction_start.take().is_some() {
             self.tables.connection.prepare_cached("COMMIT")?.execute([])?;
         }
         Ok(())
@@ -92,9 +99,9 @@ impl SqliteStore {
         Ok(Self { directory: directory.to_owned(), database: Mutex::new(database) })
     }
 
-    /// Returns when the host should call [`Self::commit_writes`], if any write is uncommitted.
-    pub fn get_commit_deadline(&self) -> Option<Instant> {
-        self.lock_database().commit_deadline
+    /// Returns the time of the oldest write that [`Self::commit_writes`] would commit.
+    pub fn get_oldest_write_time(&self) -> Option<Instant> {
+        self.lock_database().transaction_start
     }
 
     /// Hands all writes to the operating system, so that they survive the end of this process.

@@ -266,6 +266,16 @@ impl Dag {
         self.find_record(hash)?.map(|block| self.compute_status(&block)).transpose()
     }
 
+    /// Returns the position of a block in the order of storage, in which its past precedes it.
+    pub fn get_arrival_index(&self, hash: &Hash) -> StoreResult<Option<u64>> {
+        Ok(self.indices.get(*hash)?.as_deref().copied())
+    }
+
+    /// Returns the arrival index of the next block that is stored. No index is used twice.
+    pub fn get_next_arrival_index(&self) -> u64 {
+        self.state.next_index
+    }
+
     /// The genesis block has a header of zeros at height 0.
     pub fn get_summary(&self, hash: &Hash) -> StoreResult<Option<BlockSummary>> {
         let Some(block) = self.find_record(hash)? else { return Ok(None) };

@@ -47,7 +47,7 @@ impl Step<'_> {
             None => self.check_blocks(&checkpoint)?,
         };
         if verdict == Verdict::Accepted {
-            self.make_blocks_durable()?;
+            self.make_blocks_durable(&checkpoint)?;
         }
         if let Some(candidate) = &mut self.instance.candidate {
             candidate.verdict = verdict;
@@ -64,8 +64,8 @@ impl Step<'_> {
             .or(candidate.prepare_quorum.as_ref())
     }
 
-    pub fn make_blocks_durable(&mut self) -> StoreResult<()> {
-        self.chain.make_durable()?;
+    pub fn make_blocks_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()> {
+        self.chain.make_durable(checkpoint)?;
         self.instance.is_parent_durable = true;
         Ok(())
     }
@@ -78,7 +78,7 @@ impl Step<'_> {
         if !self.is_held(&checkpoint.pivot_hash)? {
             self.fetch_block(checkpoint.pivot_hash, self.get_proposer(self.instance.round));
         }
-        self.make_blocks_durable()
+        self.make_blocks_durable(checkpoint)
     }
 
     fn cast_prepare(&mut self) -> StoreResult<bool> {

@@ -47,7 +47,7 @@ impl Step<'_> {
             return Ok(false);
         };
         if prepare_quorum.is_some() || !self.is_awaiting_delay(&checkpoint.pivot_hash)? {
-            self.make_blocks_durable()?;
+            self.make_blocks_durable(&checkpoint)?;
             self.adopt_candidate(Candidate::new(checkpoint, prepare_quorum, Verdict::Accepted));
             return Ok(true);
         }

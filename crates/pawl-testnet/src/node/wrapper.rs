@@ -208,7 +208,7 @@ impl ScenarioNode {
         }
         if self.next_sample_time <= time {
             let now = self.get_time().saturating_sub(self.origin);
-            let status = self.participant.get_protocol_mut().get_engine().query(now)?.status;
+            let status = self.participant.get_protocol_mut().get_engine().report_status(now)?;
             self.collect_outputs();
             self.observer.record_sample(self.get_time(), &status).map_err(convert_error)?;
             for ((fault_index, counter), count) in self.shaper.take_counts() {

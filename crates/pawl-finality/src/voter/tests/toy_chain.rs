@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Hash, hash_value};
+use pawl_certificate::{BlockId, Checkpoint, Hash, hash_value};
 use pawl_store::StoreResult;
 
 use crate::{BlockState, Execution, WorkChain};
@@ -129,7 +129,7 @@ impl WorkChain for ToyChain {
         Ok(false)
     }
 
-    fn make_durable(&mut self) -> StoreResult<()> {
+    fn make_durable(&mut self, _: &Checkpoint) -> StoreResult<()> {
         self.durable_count += 1;
         Ok(())
     }
