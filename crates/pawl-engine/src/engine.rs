@@ -63,11 +63,17 @@ impl Engine {
         Resources { store, scheme, signer }: Resources,
         now: Duration,
     ) -> Result<Self, EngineError> {
-        let mut state =
-            ChainState::open(genesis, store, scheme.clone(), config.trusted_checkpoint, now)?;
+        let mut rng = ChaCha8Rng::from_seed(config.random_seed);
+        let mut state = ChainState::open(
+            genesis,
+            store,
+            scheme.clone(),
+            config.trusted_checkpoint,
+            &mut rng,
+            now,
+        )?;
         // A killed process can leave writes that are readable and not yet durable.
         state.sync_store()?;
-        let mut rng = ChaCha8Rng::from_seed(config.random_seed);
         let mut miner = Miner::new(state.parameters.difficulty, config.unix_time_origin, &mut rng);
         miner.set_hash_rate(now, config.hash_rate);
         let create_voter = |signer| Voter::new(config.voter.clone(), signer, scheme, now);

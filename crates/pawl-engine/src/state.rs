@@ -6,13 +6,14 @@ use pawl_certificate::{Certificate, Checkpoint, Committee, Hash, PublicKey, Sign
 use pawl_chain::{
     Genesis, Parameters,
     dag::{BlockStatus, Dag},
-    ledger::{Ledger, StateView, TermChange},
+    ledger::{Ledger, LedgerLimits, StateView, TermChange},
 };
 use pawl_finality::{
     certificate_chain::CertificateChain,
     election::{Election, ElectionParameters, HeightContext, create_genesis_committee},
 };
 use pawl_store::{Batch, Store, StoreResult, Table};
+use rand::RngExt;
 
 use crate::{CheckpointId, EngineError, durability::DurablePrefix, work_chain::ChainAdapter};
 
@@ -47,6 +48,7 @@ impl ChainState {
         store: Arc<dyn Store>,
         scheme: Arc<dyn SignatureScheme>,
         trusted_checkpoint: Option<CheckpointId>,
+        rng: &mut impl RngExt,
         now: Duration,
     ) -> Result<Self, EngineError> {
         genesis.validate()?;
@@ -57,9 +59,19 @@ impl ChainState {
         let stake = genesis.get_stake_table();
         let committee = Arc::new(create_genesis_committee(chain_id, &election_parameters, &stake));
         let seated = Vec::from_iter(committee.get_record().members.iter().map(|m| m.public_key));
+        // With one limit for all, every signer would flush its ledger at the same height.
+        let mut limits = LedgerLimits::default();
+        limits.final_buffer_rows = limits.final_buffer_rows * rng.random_range(50..150) / 100;
         let mut state = Self {
             dag: Dag::open(store.clone(), chain_id, &parameters, now)?,
-            ledger: Ledger::open(store.clone(), scheme.clone(), genesis, chain_id, &seated)?,
+            ledger: Ledger::open_with_limits(
+                store.clone(),
+                scheme.clone(),
+                genesis,
+                chain_id,
+                &seated,
+                limits,
+            )?,
             certificates: CertificateChain::open(store.clone(), scheme.clone(), committee.clone())?,
             election: Election::open(store.clone(), election_parameters, committee, &stake)?,
 

@@ -65,7 +65,11 @@ async fn supervise_nodes<'a>(
     for &node in nodes {
         let mut command = Command::new(&executable);
         command.args(["node", "--config"]).arg(directory.join(&node.config_path));
-        running.push((node, Process::spawn(command, &directory.join(&node.log_path))?));
+        let process = Process::spawn(command, &directory.join(&node.log_path))?;
+        if node.public_key.is_none() {
+            process.lower_priority(nodes.len())?;
+        }
+        running.push((node, process));
         tokio::task::yield_now().await;
     }
     let mut ready_count = 0;

@@ -85,11 +85,11 @@ fn killed_process_keeps_synced_and_committed_batches() {
     let store = SqliteStore::open(directory.path()).unwrap();
     put_value(&store, b"a", b"synced");
     store.sync().unwrap();
-    assert_eq!(store.get_commit_deadline(), None);
+    assert_eq!(store.get_oldest_write_time(), None);
     assert_eq!(list_keys(copy_directory(directory.path()).path()), [b"a"]);
 
     put_value(&store, b"b", b"committed");
-    assert!(store.get_commit_deadline().is_some());
+    assert!(store.get_oldest_write_time().is_some());
     store.commit_writes().unwrap();
     // These exceed the page cache, so part of the open transaction reaches the log.
     for key in [b"c", b"d", b"e", b"f"] {

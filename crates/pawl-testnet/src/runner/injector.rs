@@ -214,9 +214,16 @@ impl Injector {
     fn start_node(&mut self, node_index: usize) -> Result<()> {
         let mut command = Command::new(&self.executable);
         command.args(["testnet", "scenario-node"]).arg(&self.directory).arg(node_index.to_string());
-        let log_path =
-            self.directory.join(&self.shared.network.manifest.nodes[node_index].log_path);
-        self.processes.insert(node_index, Process::spawn(command, &log_path)?);
+        let Shared { plan, network, .. } = &*self.shared;
+        let (node, scenario) = (&network.manifest.nodes[node_index], plan.get_scenario());
+        let process = Process::spawn(command, &self.directory.join(&node.log_path))?;
+        if node.public_key.is_none()
+            && !plan.is_malicious(node_index)
+            && !scenario.get_group_range(&scenario.consumer.group).contains(&node_index)
+        {
+            process.lower_priority(self.select_local_nodes(0..plan.nodes.len()).len())?;
+        }
+        self.processes.insert(node_index, process);
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use crate::{
     clock::get_unix_time,
     files::{create_directory, read_json, remove_directory, write_bytes},
     layout::Network,
+    manifest::ManifestNode,
     measurement::Measurement,
     node::PLAN_FILE,
     ports::{PortRange, reserve_ports},
@@ -24,13 +25,17 @@ use crate::{
 
 /// The first port of every host of a distributed run, unless another is given.
 const DISTRIBUTED_BASE_PORT: u16 = 7400;
-/// The time allowed for starting the nodes: a constant, and CPU time per node.
+/// The time allowed for starting the nodes: a constant, CPU time per node, and CPU time per node
+/// and signer, whose address record every node verifies.
 const STARTUP_TIME: Duration = Duration::from_millis(1000);
 const STARTUP_CPU_TIME_PER_NODE: Duration = Duration::from_millis(250);
+const STARTUP_CPU_TIME_PER_RECORD: Duration = Duration::from_millis(2);
 
-fn estimate_start_time(node_count: usize) -> Result<Duration> {
+fn estimate_start_time(nodes: &[ManifestNode]) -> Result<Duration> {
     let core_count = std::thread::available_parallelism()?.get() as u32;
-    Ok(get_unix_time() + STARTUP_TIME + STARTUP_CPU_TIME_PER_NODE * node_count as u32 / core_count)
+    let signer_count = nodes.iter().filter(|node| node.public_key.is_some()).count() as u32;
+    let node_time = STARTUP_CPU_TIME_PER_NODE + STARTUP_CPU_TIME_PER_RECORD * signer_count;
+    Ok(get_unix_time() + STARTUP_TIME + node_time * nodes.len() as u32 / core_count)
 }
 
 /// Writes the network under another name first, so that `directory` is complete if it exists.
@@ -40,7 +45,8 @@ fn create_network(options: &RunOptions, plan: &mut Plan, network: &Network) -> R
     remove_directory(&partial)?;
     network.write_files(&partial, Some(options.host_index))?;
     if options.start_unix_ms.is_none() {
-        plan.settings.start_unix_ms = estimate_start_time(plan.nodes.len())?.as_millis() as u64;
+        plan.settings.start_unix_ms =
+            estimate_start_time(&network.manifest.nodes)?.as_millis() as u64;
     }
     write_bytes(&partial.join(PLAN_FILE), serde_json::to_vec(plan)?)?;
     if plan.is_distributed() {
