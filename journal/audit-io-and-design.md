@@ -43,6 +43,10 @@ The tests of 1 to 5, 11, 15 and 16 fail on the earlier code. `staleness.md` and 
 | 1ecb147, the simulator corrupts at most two headers a second | It changes the faults, not a check. Other fields are corrupted as before. | Unchanged. |
 | 50650b7, `signing_history` skips a recovering signer | Stricter for a kept guard, and the height is still compared across a recovery. But one replaced guard excused any number of recoveries. | One recovery per replacement, with a mutation test. |
 | 50650b7, `processes` accepts SIGKILL near a planned kill | Nearly. It also applied to the supervisor's own kills, which need no exception. | Only external faults. |
+| 7bb3fb1, `handoff-reorg` releases four forks 105 s apart, not three 130 s apart | Yes. The old schedule missed the scenario's own evidence, a release within 10 s of a handoff, and no promise. Every limit is the same, the late registrations still race the third fork, and there is one more reorg. | Unchanged. |
+| f9cb2b6, `split-votes` starts the vote lag at 335 s, not 320 s | No, and the old file was not wrong. A deposit of the block-lag window that meets its 15 s bound is credited by 315 s, so one that met the vote lag had already failed. The change only cut 15 s from the vote lag and its window. | The old timing is restored. |
+| c3dc8e7, the simulator's restored node has 32 outbound peers, not 3 | Yes, in its assertions and timeouts. With 3 of 5 peers, whether it had a link to the attacker depended on the seed, and that link is the test's premise. It now has 4 honest peers after the heal, not 2 or 3. | Unchanged. `deep-fork-small` recovers a restored node on processes. |
+| 26abfd2, decoding a frame may take 128 KiB beyond 4 times its size, not 64 KiB (the history has only the new value) | No. The old limit was wrong for a full frame, since 64 `Answer`s take 1.7 KiB each. But the new one also applied to single messages with false lengths. | 2 KiB per message, and 64 KiB for a single one. |
 
 ## Design
 

@@ -19,7 +19,7 @@ Wrong guess: each collector bisects 99 bad shares, at 0.6 s each, on machines th
 was 58 s on four machines, and the wait was 60 s on a hundred, where checkpoints kept coming. The killed seats had been down for 55 s, and a restart costs its downtime on every unfinalized block.
 While 99 *other* seats abstain, the quorum needs the restarted ones, whose blocks are eligible 55 s late. With the malicious fault one delay after the restart (440 s), the
 same binary gave 8.0 s on one 32-core machine, with 6,215 deposits in the window. An independent review accepted the new timing only if the peak lasts through the fault. The scenario
-now does that, with the same limits, and gave 9.3 s in its one run. The review also asked to keep the old timing as a scenario of its own, with a bound of 65 s; that is not done.
+now does that, with the same limits, and gave 9.3 s in its one run. The review also asked to keep the old timing as a scenario of its own, with a bound of 65 s: that is `restart-then-malice`.
 
 ## Changes without a measured gain
 

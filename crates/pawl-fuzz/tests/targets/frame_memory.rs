@@ -10,14 +10,17 @@ use pawl_fuzz::Decoder;
 /// A list that grows by doubling holds up to twice its items, and three times while it moves.
 const MAX_RATIO: u64 = 4;
 /// The fixed part of a decoded message is largest for an `Answer`, at 1.7 KiB.
-const SLACK_BYTES: u64 = 2048 * MAX_FRAME_MESSAGES as u64;
+const SLACK_BYTES_PER_MESSAGE: u64 = 2048;
+/// Covers the capacity that a list reserves before its items are read.
+const MIN_SLACK_BYTES: u64 = 64 * 1024;
 
 /// Returns the peak heap use of decoding `frame`, and whether it was accepted.
 #[track_caller]
-fn check_frame(frame: &[u8]) -> (u64, bool) {
+fn check_frame(frame: &[u8], message_count: usize) -> (u64, bool) {
     let mut is_accepted = false;
     let peak = allocation_counter::measure(|| is_accepted = decode_frame(frame).is_ok()).bytes_max;
-    let limit = MAX_RATIO * frame.len() as u64 + SLACK_BYTES;
+    let slack = MIN_SLACK_BYTES.max(SLACK_BYTES_PER_MESSAGE * message_count as u64);
+    let limit = MAX_RATIO * frame.len() as u64 + slack;
     assert!(peak <= limit, "{peak} bytes for {} bytes: {:?}", frame.len(), &frame[..16]);
     (peak, is_accepted)
 }
@@ -78,7 +81,7 @@ fn longest_lists_of_the_smallest_items() {
     ]);
     for (name, message) in messages {
         let frame = encode_frame(&[message]);
-        let (peak, is_accepted) = check_frame(&frame);
+        let (peak, is_accepted) = check_frame(&frame, 1);
         assert!(is_accepted, "{name}");
         println!("{name}: {:.2} times {} bytes", peak as f64 / frame.len() as f64, frame.len());
     }
@@ -101,11 +104,12 @@ fn full_frames_and_false_lengths_of_every_message_type() {
         for message in decode_frame(&frame).unwrap() {
             let frame = encode_frame(std::slice::from_ref(&message));
             types.insert(frame[4]);
-            assert!(check_frame(&encode_frame(&vec![message; MAX_FRAME_MESSAGES])).1);
+            let full_frame = encode_frame(&vec![message; MAX_FRAME_MESSAGES]);
+            assert!(check_frame(&full_frame, MAX_FRAME_MESSAGES).1);
             for index in 0..frame.len() - 3 {
                 let mut frame = frame.clone();
                 frame[index..index + 4].fill(0xff);
-                check_frame(&frame);
+                check_frame(&frame, 1);
             }
         }
     }
