@@ -1,8 +1,14 @@
 //! The committee's signature scheme.
 
-use std::{collections::HashMap, sync::Mutex, thread};
+mod isolation;
 
-use blst::{BLST_ERROR::BLST_SUCCESS, blst_scalar, min_pk};
+use std::{
+    collections::HashMap,
+    sync::{LazyLock, Mutex},
+    thread,
+};
+
+use blst::{BLST_ERROR::BLST_SUCCESS, Pairing, blst_p1_affine, blst_scalar, min_pk};
 
 use crate::{Hash, PublicKey, Signature, VerifyError, hash_value};
 
@@ -18,6 +24,13 @@ const MAX_INLINE_SIGNATURES: usize = 64;
 const MAX_BATCH_THREADS: usize = 8;
 /// The weights of a batch are public, so a forger can search offline: 64 bits would be too few.
 const WEIGHT_BITS: usize = 128;
+/// In the first byte of a compressed point, this bit tells the point from its negation.
+const SIGN_BIT: u8 = 0x20;
+
+static NEGATED_GENERATOR: LazyLock<blst_p1_affine> = LazyLock::new(|| {
+    let generator = PublicKey(create_unit_secret().sk_to_pk().compress());
+    parse_key(&negate_key(&generator)).expect("the generator is a valid key").into()
+});
 
 /// One element of a batch: the arguments of [`SignatureScheme::verify_aggregate`].
 pub struct SignedMessage<'a> {
@@ -46,6 +59,27 @@ pub trait SignatureScheme: Send + Sync {
         self.verify_aggregate(&[key], message, signature)
     }
 
+    /// Returns ascending indexes of `shares` that are not their key's signature on `message`. The
+    /// other shares are valid in sum, unless their keys add up to the identity.
+    fn find_invalid_shares(
+        &self,
+        shares: &[(&PublicKey, Signature)],
+        message: &Hash,
+    ) -> Vec<usize> {
+        let (keys, signatures): (Vec<_>, Vec<_>) = shares.iter().copied().unzip();
+        let sum = self.aggregate_signatures(&signatures);
+        if sum.is_some_and(|sum| self.verify_aggregate(&keys, &message.0, &sum)) {
+            return Vec::new();
+        }
+        let is_invalid =
+            |&index: &usize| !self.verify_signature(keys[index], &message.0, &signatures[index]);
+        (0..shares.len()).filter(is_invalid).collect()
+    }
+
+    /// Makes later verifications for `message` faster, without changing their results. `signature`
+    /// is not checked: it must come from the secret of `key` in this process, never from a peer.
+    fn remember_own_signature(&self, _key: &PublicKey, _message: &Hash, _signature: &Signature) {}
+
     /// Returns whether [`Self::verify_aggregate`] accepts every element of `batch`.
     fn verify_batch(&self, batch: &[SignedMessage<'_>]) -> bool {
         batch.iter().all(|item| self.verify_aggregate(&item.keys, &item.message.0, item.signature))
@@ -61,6 +95,21 @@ pub trait SignatureScheme: Send + Sync {
 #[derive(Default)]
 pub struct Bls {
     keys: Mutex<HashMap<PublicKey, min_pk::PublicKey>>,
+    /// The newest arguments of [`SignatureScheme::remember_own_signature`].
+    own_signature: Mutex<Option<(PublicKey, Hash, Signature)>>,
+}
+
+/// Returns the secret 1. Its key is the generator of G1, and its signature is the message's point.
+fn create_unit_secret() -> min_pk::SecretKey {
+    let mut bytes = [0; 32];
+    bytes[31] = 1;
+    min_pk::SecretKey::from_bytes(&bytes).expect("1 is below the group order")
+}
+
+fn negate_key(key: &PublicKey) -> PublicKey {
+    let mut negated = *key;
+    negated.0[0] ^= SIGN_BIT;
+    negated
 }
 
 /// Rule F4. Refuses the identity and points outside the subgroup.
@@ -139,17 +188,57 @@ impl Bls {
         signature: &Signature,
         ciphersuite: &[u8],
     ) -> Option<()> {
-        let key = self.sum_keys(keys)?;
-        let signature = parse_signature(signature)?;
-        // Both points are in their subgroups, and `verify` refuses a sum that is the identity.
-        (signature.verify(false, message, ciphersuite, &[], &key, false) == BLST_SUCCESS)
-            .then_some(())
+        // Both points are in their subgroups. blst represents the identity as zeros.
+        let key = blst_p1_affine::from(self.sum_keys(keys)?);
+        let signature = parse_signature(signature)?.into();
+        if key == blst_p1_affine::default() {
+            return None;
+        }
+        // Checks e(key, H(message)) * e(-generator, signature) = 1, in one Miller loop.
+        let mut pairing = Pairing::new(true, ciphersuite);
+        if ciphersuite == SIGNATURE_CIPHERSUITE
+            && let Some((negated_own_key, own_signature)) = self.find_own_signature(message)
+        {
+            // The same equation to the power of the own secret, which needs no hash to the curve.
+            pairing.raw_aggregate(&own_signature.into(), &key);
+            pairing.raw_aggregate(&signature, &negated_own_key.into());
+        } else {
+            (pairing.aggregate(&key, false, &(), false, message, &[]) == BLST_SUCCESS)
+                .then_some(())?;
+            pairing.raw_aggregate(&signature, &NEGATED_GENERATOR);
+        }
+        pairing.commit();
+        pairing.finalverify(None).then_some(())
+    }
+
+    /// Returns the negated key and the signature that are remembered for `message`.
+    fn find_own_signature(&self, message: &[u8]) -> Option<(min_pk::PublicKey, min_pk::Signature)> {
+        let entry = *self.own_signature.lock().expect("no code panics while it holds the entry");
+        let (key, _, signature) = entry.filter(|(_, own_message, _)| own_message.0 == message)?;
+        let negated_key = self.parse_keys(&[&negate_key(&key)])?.pop()?;
+        Some((negated_key, min_pk::Signature::uncompress(&signature.0).ok()?))
     }
 }
 
 impl SignatureScheme for Bls {
     fn verify_aggregate(&self, keys: &[&PublicKey], message: &[u8], signature: &Signature) -> bool {
         self.verify_in_suite(keys, message, signature, SIGNATURE_CIPHERSUITE).is_some()
+    }
+
+    fn find_invalid_shares(
+        &self,
+        shares: &[(&PublicKey, Signature)],
+        message: &Hash,
+    ) -> Vec<usize> {
+        let parse_share = |(key, signature): &(&PublicKey, Signature)| {
+            Some((self.parse_keys(&[key])?.pop()?, parse_signature(signature)?))
+        };
+        isolation::find_invalid_shares(shares.iter().map(parse_share), message)
+    }
+
+    fn remember_own_signature(&self, key: &PublicKey, message: &Hash, signature: &Signature) {
+        let mut entry = self.own_signature.lock().expect("no code panics while it holds the entry");
+        *entry = Some((*key, *message, *signature));
     }
 
     fn verify_batch(&self, batch: &[SignedMessage<'_>]) -> bool {

@@ -25,6 +25,8 @@ const RESUME_INTERVAL: Duration = Duration::from_secs(5);
 /// Evidence is submitted after this long times the index of the member that it names. It costs every
 /// node two pairings, which would otherwise come in one burst during the attack. Rule A15.
 const EVIDENCE_DELAY_PER_INDEX: Duration = Duration::from_secs(1);
+/// Per member: all pairs of the Sign votes that the voter keeps.
+const MAX_PENDING_EVIDENCE: usize = 6;
 
 pub(crate) struct Signing {
     pub voter: Voter,
@@ -35,8 +37,8 @@ pub(crate) struct Signing {
     resume_at: Duration,
     /// Whether the voter has been waiting for the trusted checkpoint.
     is_start_deferred: bool,
-    /// At most one entry per member, with the time at which it is submitted.
-    pending_evidence: BTreeMap<PublicKey, (Duration, Box<DoubleSignEvidence>)>,
+    /// Unverified evidence per member, with the time at which the first valid one is submitted.
+    pending_evidence: BTreeMap<PublicKey, (Duration, Vec<DoubleSignEvidence>)>,
 }
 
 impl Signing {
@@ -182,7 +184,8 @@ impl Signing {
                 let (key, mut committees) = (evidence.public_key, context.state.iter_committees());
                 let index = committees.find_map(|committee| committee.find_member(&key));
                 let due_at = context.now + EVIDENCE_DELAY_PER_INDEX * index.map_or(0, u32::from);
-                self.pending_evidence.entry(key).or_insert((due_at, evidence));
+                let (_, pending) = self.pending_evidence.entry(key).or_insert((due_at, Vec::new()));
+                pending.extend((pending.len() < MAX_PENDING_EVIDENCE).then_some(*evidence));
             }
             VoterOutput::Signed { kind, height, round, checkpoint_hash } => {
                 context.peers.emit(Event::Signed { kind, height, round, checkpoint_hash });
@@ -194,8 +197,10 @@ impl Signing {
     /// Queues the evidence that is due.
     pub fn submit_evidence(&mut self, now: Duration, state: &ChainState) {
         let due = self.pending_evidence.extract_if(.., |_, (due_at, _)| *due_at <= now);
-        for (_, (_, evidence)) in Vec::from_iter(due) {
-            self.queue_transaction(state, Action::SubmitEvidence(evidence));
+        let is_valid = |it: &DoubleSignEvidence| it.verify(&*state.scheme, &state.chain_id).is_ok();
+        let valid = due.filter_map(|(_, (_, pending))| pending.into_iter().find(is_valid));
+        for evidence in Vec::from_iter(valid) {
+            self.queue_transaction(state, Action::SubmitEvidence(Box::new(evidence)));
         }
     }
 

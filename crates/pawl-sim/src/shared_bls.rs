@@ -22,6 +22,14 @@ impl SignatureScheme for SharedBls {
         self.bls.aggregate_signatures(signatures)
     }
 
+    fn find_invalid_shares(
+        &self,
+        shares: &[(&PublicKey, Signature)],
+        message: &Hash,
+    ) -> Vec<usize> {
+        self.bls.find_invalid_shares(shares, message)
+    }
+
     fn verify_possession(&self, key: &PublicKey, proof: &Signature) -> bool {
         self.bls.verify_possession(key, proof)
     }

@@ -2,7 +2,7 @@
 //!
 //! A refusal by the guard needs no handling here: no signature exists, and the status shows a failure.
 
-use pawl_certificate::{Checkpoint, Hash, MemberIndex};
+use pawl_certificate::{Checkpoint, Hash, MemberIndex, Signature};
 use pawl_signer::{Phase, VerifiedQuorum, Vote};
 use pawl_store::StoreResult;
 
@@ -144,6 +144,8 @@ impl Step<'_> {
 
     fn send_vote(&mut self, kind: VoteKind, vote: Vote) {
         self.report_signature(kind, Some(vote.statement.round), vote.statement.checkpoint_hash);
+        let message = vote.statement.compute_signing_hash(&self.context.parent.chain_id);
+        self.remember_own_signature(&message, &vote.signature);
         self.instance.vote_sent_at = Some(self.now);
         self.instance.pacemaker.restart_retransmit_timer();
         let is_slow = self.latency.is_slow();
@@ -182,7 +184,9 @@ impl Step<'_> {
             let Ok(signature) = result else { return Ok(false) };
             self.instance.own_sign = Some(signature);
             self.instance.vote_sent_at = Some(self.now);
-            self.report_signature(VoteKind::Sign, None, decided.quorum.statement.checkpoint_hash);
+            let checkpoint_hash = decided.quorum.statement.checkpoint_hash;
+            self.remember_own_signature(&checkpoint_hash, &signature);
+            self.report_signature(VoteKind::Sign, None, checkpoint_hash);
             // The next proposer then has the certificate one network delay earlier.
             let collectors = self.list_collectors().into_iter().chain(self.get_next_proposer());
             self.instance.sign_requests.extend(collectors);
@@ -203,6 +207,11 @@ impl Step<'_> {
             vote: Box::new(SignVote { checkpoint: decided.checkpoint.clone(), signature }),
             commit_quorum: has_commit_quorum.then(|| Box::new(decided.quorum.to_quorum())),
         })
+    }
+
+    /// The next quorum or certificate to verify is most likely for the same `message`.
+    fn remember_own_signature(&self, message: &Hash, signature: &Signature) {
+        self.scheme.remember_own_signature(&self.signer.get_public_key(), message, signature);
     }
 
     fn report_signature(&mut self, kind: VoteKind, round: Option<u32>, checkpoint_hash: Hash) {

@@ -77,7 +77,7 @@ impl Step<'_> {
         let statement = statements.find(|statement| self.has_quorum(statement));
         let quorum = statement.and_then(|statement| self.aggregate_votes(statement));
         let Some(quorum) = quorum else { return false };
-        if self.instance.pacemaker.is_stalled
+        if self.instance.pacemaker.is_stalled()
             && self.list_backup_collectors(current.round).iter().any(|&member| self.is_own(member))
         {
             self.broadcast_message(VoterMessage::TimeoutQuorum(Box::new(quorum.to_quorum())));
@@ -164,7 +164,7 @@ fn aggregate_quorum<T>(
     match try_sum(shares) {
         Some(result) => (Some(result), Vec::new()),
         None => {
-            let culprits = shares.remove_invalid(verifier, true);
+            let culprits = shares.remove_invalid(verifier);
             let is_quorum = shares.get_seats() >= verifier.committee.get_quorum();
             (is_quorum.then(|| try_sum(shares)).flatten(), culprits)
         }

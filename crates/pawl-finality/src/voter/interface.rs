@@ -54,7 +54,7 @@ pub enum VoterOutput {
     /// `member` sent something that no honest signer sends. The voter ignores it.
     Misbehavior { member: PublicKey, reason: String },
     /// Evidence to submit as a transaction. It is not verified, so that a collector spends no
-    /// pairings on it during a round: admission to the mempool verifies it.
+    /// pairings on it during a round. A member can cause up to six, of which any may be valid.
     DoubleSigned(Box<DoubleSignEvidence>),
     /// A signature left the guard. `round` is `None` for Sign.
     Signed { kind: VoteKind, height: u64, round: Option<u32>, checkpoint_hash: Hash },

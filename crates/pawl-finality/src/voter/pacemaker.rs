@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use pawl_certificate::{BlockId, MemberIndex, PublicKey};
-use pawl_signer::{Statement, VerifiedQuorum};
+use pawl_signer::{Statement, VerifiedQuorum, Vote};
 use pawl_store::StoreResult;
 
 use super::{
@@ -47,8 +47,8 @@ pub(super) struct Pacemaker {
     pub round_change_count: u32,
     /// The rounds, from the current one on, for which the timer has expired.
     pub expired_rounds: Vec<u32>,
-    /// Whether the timeout of the current round is retransmitted. The round timer is then off.
-    pub is_stalled: bool,
+    /// The timeout of the current round, once it is retransmitted. The round timer is then off.
+    pub stall_vote: Option<Vote>,
     pub round_timer_started_at: Option<Duration>,
     pub retransmit_timer_started_at: Option<Duration>,
     /// Whether the retransmit timer has expired since the last progress.
@@ -67,6 +67,10 @@ impl Pacemaker {
             round_change_count: self.round_change_count.saturating_add(1),
             ..Self::new(now)
         };
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stall_vote.is_some()
     }
 
     /// Both timers start again at the end of this step.
@@ -132,7 +136,7 @@ impl Step<'_> {
         let has_work = eligible.is_some()
             || instance.own_vote.is_some()
             || instance.own_sign.is_some()
-            || instance.pacemaker.is_stalled
+            || instance.pacemaker.is_stalled()
             || self.is_active() && (instance.prepared.is_some() || self.is_requirement_due()?);
         if !has_work || !self.may_sign() {
             self.instance.pacemaker.restart_timers();
@@ -167,20 +171,19 @@ impl Step<'_> {
     }
 
     fn stall_round(&mut self) {
-        if !self.instance.pacemaker.is_stalled
-            && let Some(message) =
-                self.create_timeout_message(self.instance.height, self.instance.round)
+        if !self.instance.pacemaker.is_stalled()
+            && let Ok(vote) = self.signer.sign_timeout(self.instance.height, self.instance.round)
         {
-            self.instance.pacemaker.is_stalled = true;
+            self.instance.pacemaker.stall_vote = Some(vote);
             let mut recipients = self.select_retransmit_recipients();
             recipients.extend(self.term.own_index);
-            self.send_message(&recipients, message);
+            self.send_message(&recipients, self.create_timeout_message(vote));
         }
     }
 
     /// Returns whether the timer has expired.
     fn run_round_timer(&mut self) -> bool {
-        if self.instance.pacemaker.is_stalled {
+        if self.instance.pacemaker.is_stalled() {
             return false;
         }
         let (height, round) = (self.instance.height, self.instance.round);
@@ -204,7 +207,7 @@ impl Step<'_> {
             || awaited_round - round >= MAX_ROUNDS_AHEAD
         {
             self.stall_round();
-            return self.instance.pacemaker.is_stalled;
+            return self.instance.pacemaker.is_stalled();
         }
         pacemaker.expired_rounds.push(awaited_round);
         pacemaker.outreach =
@@ -229,15 +232,15 @@ impl Step<'_> {
         {
             self.send_to_others(&[proposer], message);
         }
-        if let Some(message) = self.create_timeout_message(height, round) {
-            self.send_message(&[proposer], message);
+        if let Ok(vote) = self.signer.sign_timeout(height, round) {
+            self.send_message(&[proposer], self.create_timeout_message(vote));
         }
     }
 
-    fn create_timeout_message(&self, height: u64, round: u32) -> Option<VoterMessage> {
-        let vote = self.signer.sign_timeout(height, round).ok()?;
-        let prepared = self.instance.prepared.as_ref().filter(|_| height == self.instance.height);
-        Some(VoterMessage::Vote { vote, prepared: prepared.map(VerifiedEvidence::to_evidence) })
+    fn create_timeout_message(&self, vote: Vote) -> VoterMessage {
+        let is_current = vote.statement.height == self.instance.height;
+        let prepared = self.instance.prepared.as_ref().filter(|_| is_current);
+        VoterMessage::Vote { vote, prepared: prepared.map(VerifiedEvidence::to_evidence) }
     }
 
     /// Reports to the proposers of this height and, once this height has a value, of the next.
@@ -400,6 +403,7 @@ impl Step<'_> {
         let (height, round, outreach) =
             (instance.height, instance.round, instance.pacemaker.outreach);
         let prepared = instance.prepared.as_ref().map(VerifiedEvidence::to_evidence);
+        let stall_vote = instance.pacemaker.stall_vote.filter(|_| self.is_active());
         let messages = [
             self.create_round_proof().filter(|_| round > 0 && instance.own_vote.is_none()),
             self.create_proposal_message(),
@@ -407,11 +411,7 @@ impl Step<'_> {
                 Some(vote) => Some(VoterMessage::Vote { vote, prepared }),
                 None => self.create_sign_message(true).or(prepared.map(VoterMessage::Quorum)),
             },
-            instance
-                .pacemaker
-                .is_stalled
-                .then(|| self.create_timeout_message(height, round))
-                .flatten(),
+            stall_vote.map(|vote| self.create_timeout_message(vote)),
         ];
         for message in messages.into_iter().flatten() {
             self.send_to_others(members, message);

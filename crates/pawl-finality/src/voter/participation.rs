@@ -93,7 +93,7 @@ impl Step<'_> {
         }
         let message = certificate.checkpoint_hash;
         let verifier = Verifier { scheme: self.scheme, committee: self.committee, message };
-        let culprits = shares.remove_invalid(&verifier, false);
+        let culprits = shares.remove_invalid(&verifier);
         self.term.participation_shares.retain(|member, _| !culprits.contains(member));
         self.report_invalid_shares(culprits);
         let height = certificate.checkpoint.height;

@@ -5,17 +5,26 @@ use std::{
     time::Duration,
 };
 
-use pawl_certificate::{Committee, PublicKey, Seats};
+use pawl_certificate::{Committee, MAX_SEATS, PublicKey, Seats};
 use pawl_signer::Vote;
 
 use super::{SignVote, ping::Pings};
 
-/// A member gets at most one catch-up hint in this time, and none for being less far behind.
+/// A member gets at most one hint of each kind in this time, and none for being less far behind.
 pub(super) const HINT_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the hints within `HINT_INTERVAL`, which may also name signers that are not members.
+const MAX_HINTS: usize = 4 * MAX_SEATS as usize;
 /// A failed proposer is skipped for about this many of its turns.
 const SUSPECTED_TURN_COUNT: u64 = 8;
 /// Rule A9. A term does not end during a pause, so an exclusion also ends after this time.
 pub(super) const EXCLUSION_DURATION: Duration = Duration::from_secs(600);
+
+/// Where a member is, relative to this voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Hint {
+    Ahead,
+    Behind,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Peers {
@@ -29,12 +38,14 @@ pub(super) struct Peers {
     pub culprits: BTreeMap<PublicKey, Duration>,
     /// Each member's newest Prepare or Commit vote, not verified.
     pub newest_votes: BTreeMap<PublicKey, Vote>,
-    /// Each member's first Sign vote at the greatest height, not verified.
-    pub newest_signs: BTreeMap<PublicKey, SignVote>,
+    /// Each member's first few distinct Sign votes at the greatest height, not verified.
+    pub newest_signs: BTreeMap<PublicKey, Vec<SignVote>>,
+    /// For each culprit that has sent conflicting Sign votes, the first height at which it did.
+    pub evidence_heights: BTreeMap<PublicKey, u64>,
     pub pings: Pings,
     /// How far the recipients of retransmissions have rotated through the members.
     pub rotation_offset: usize,
-    hinted: BTreeSet<PublicKey>,
+    hinted: BTreeSet<(Hint, PublicKey)>,
     hints_expire_at: Duration,
 }
 
@@ -70,6 +81,7 @@ impl Peers {
         self.suspects.retain(|(key, _)| is_member(key));
         // A key that was compromised and then repaired must not stay excluded from every quorum.
         self.culprits.clear();
+        self.evidence_heights.clear();
         self.newest_votes.retain(|key, _| is_member(key));
         self.newest_signs.retain(|key, _| is_member(key));
     }
@@ -83,6 +95,7 @@ impl Peers {
 
     pub fn expire_culprits(&mut self, now: Duration) {
         self.culprits.retain(|_, expires_at| now < *expires_at);
+        self.evidence_heights.retain(|key, _| self.culprits.contains_key(key));
     }
 
     pub fn is_suspect(&self, member: &PublicKey, height: u64) -> bool {
@@ -105,13 +118,13 @@ impl Peers {
         }
     }
 
-    /// Returns whether a hint about `member` is due, if fewer than `max_hint_count` are recent.
-    pub fn take_hint(&mut self, member: PublicKey, max_hint_count: usize, now: Duration) -> bool {
+    /// Returns whether a hint about `member` is due. Each member has its own quota. Rule A14.
+    pub fn take_hint(&mut self, hint: Hint, member: PublicKey, now: Duration) -> bool {
         if now >= self.hints_expire_at {
             self.hinted.clear();
             self.hints_expire_at = now + HINT_INTERVAL;
         }
-        self.hinted.len() < max_hint_count && self.hinted.insert(member)
+        self.hinted.len() < MAX_HINTS && self.hinted.insert((hint, member))
     }
 }
 

@@ -1,19 +1,17 @@
 //! Checks of incoming messages, and their effect on the current height.
 
-use pawl_certificate::{
-    Checkpoint, DoubleSignEvidence, MAX_SEATS, MemberIndex, PublicKey, Signature,
-};
+use pawl_certificate::{Checkpoint, DoubleSignEvidence, MemberIndex, PublicKey, Signature};
 use pawl_signer::{Evidence, Phase, Quorum, Statement, VerifiedQuorum, Vote};
 use pawl_store::StoreResult;
 
 use super::{
     Proposal, SignVote, Step, VoterMessage, VoterOutput,
     instance::{Candidate, Verdict, VerifiedEvidence},
-    peers::HINT_INTERVAL,
+    peers::{HINT_INTERVAL, Hint},
 };
 
-/// Members that are named as ahead within `HINT_INTERVAL`. One honest source is enough.
-const MAX_AHEAD_HINTS: usize = 4;
+/// Distinct Sign votes that are kept per member, so that an invalid one hides no valid pair.
+const MAX_SIGN_VOTES: usize = 4;
 /// Decades of failed rounds. Keeps every round far below `u32::MAX`, which has no successor.
 const MAX_QUORUM_ROUND: u32 = 1 << 31;
 
@@ -114,7 +112,7 @@ impl Step<'_> {
         };
         let executed_height = height.saturating_sub(lead);
         if executed_height > self.certificates.get_newest().height
-            && self.peers.take_hint(sender, MAX_AHEAD_HINTS, self.now)
+            && self.peers.take_hint(Hint::Ahead, sender, self.now)
         {
             let output = VoterOutput::MemberAhead { member: sender, height: executed_height };
             self.outputs.push_back(output);
@@ -128,7 +126,7 @@ impl Step<'_> {
             && self.now < self.instance.started_at + HINT_INTERVAL;
         if !is_merely_late
             && member != self.signer.get_public_key()
-            && self.peers.take_hint(member, MAX_SEATS as usize, self.now)
+            && self.peers.take_hint(Hint::Behind, member, self.now)
         {
             let height = height.saturating_sub(1);
             self.outputs.push_back(VoterOutput::MemberBehind { member, height });
@@ -140,7 +138,7 @@ impl Step<'_> {
         if round < self.instance.round
             && self.now >= self.instance.pacemaker.round_started_at + HINT_INTERVAL
             && let Some(message) = self.create_round_proof()
-            && self.peers.take_hint(self.get_key(member), MAX_SEATS as usize, self.now)
+            && self.peers.take_hint(Hint::Behind, self.get_key(member), self.now)
         {
             self.send_to_others(&[member], message);
         }
@@ -166,27 +164,31 @@ impl Step<'_> {
     /// Rule A15.
     fn remember_sign(&mut self, member: MemberIndex, vote: &SignVote) {
         let public_key = self.get_key(member);
-        let known = self.peers.newest_signs.get(&public_key);
-        let Some(known) = known.filter(|known| known.checkpoint.height >= vote.checkpoint.height)
-        else {
-            self.peers.newest_signs.insert(public_key, vote.clone());
-            return;
-        };
-        if known.checkpoint.height > vote.checkpoint.height
-            || known.checkpoint == vote.checkpoint
-            || self.peers.culprits.contains_key(&public_key)
+        let height = vote.checkpoint.height;
+        let votes = self.peers.newest_signs.entry(public_key).or_default();
+        votes.retain(|known| known.checkpoint.height >= height);
+        if votes.len() == MAX_SIGN_VOTES
+            || votes.iter().any(|known| known.checkpoint.height > height || known == vote)
         {
             return;
         }
-        let evidence = Box::new(DoubleSignEvidence {
-            public_key,
-            first: known.checkpoint.clone(),
-            first_signature: known.signature,
-            second: vote.checkpoint.clone(),
-            second_signature: vote.signature,
-        });
-        self.outputs.push_back(VoterOutput::DoubleSigned(evidence));
-        let height = vote.checkpoint.height;
+        votes.push(vote.clone());
+        let mut rivals =
+            votes.iter().filter(|known| known.checkpoint != vote.checkpoint).peekable();
+        if rivals.peek().is_none()
+            || *self.peers.evidence_heights.entry(public_key).or_insert(height) != height
+        {
+            return;
+        }
+        self.outputs.extend(rivals.map(|known| {
+            VoterOutput::DoubleSigned(Box::new(DoubleSignEvidence {
+                public_key,
+                first: known.checkpoint.clone(),
+                first_signature: known.signature,
+                second: vote.checkpoint.clone(),
+                second_signature: vote.signature,
+            }))
+        }));
         self.report_misbehavior(
             member,
             format!("sent Sign for two checkpoints at height {height}"),
@@ -200,6 +202,7 @@ impl Step<'_> {
         {
             let shares = instance.votes.entry(statement).or_default();
             shares.add_share(self.committee, member, signature);
+            shares.sum_group(self.scheme);
         }
     }
 
@@ -209,6 +212,7 @@ impl Step<'_> {
             let entry = self.instance.signs.entry(checkpoint.compute_hash());
             let (_, shares) = entry.or_insert_with(|| (checkpoint, Default::default()));
             shares.add_share(self.committee, member, signature);
+            shares.sum_group(self.scheme);
         }
     }
 

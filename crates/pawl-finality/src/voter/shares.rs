@@ -6,7 +6,9 @@ use pawl_certificate::{
     Committee, Hash, MemberIndex, Seats, Signature, SignatureScheme, SignerSet,
 };
 
-type Share = (MemberIndex, Signature);
+/// Shares are added up in groups of this size while they arrive. Decompressing 201 of them takes
+/// 6 ms, which would otherwise follow the last one.
+const GROUP_SIZE: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Shares {
@@ -14,6 +16,8 @@ pub(super) struct Shares {
     /// Together these are the signature of `verified_signers`.
     verified_sums: Vec<Signature>,
     unverified: BTreeMap<MemberIndex, Signature>,
+    /// These have the same sum as `unverified`. Sorted, so that equal states compare equal.
+    unverified_sums: Vec<Signature>,
     seats: Seats,
 }
 
@@ -31,7 +35,7 @@ impl Shares {
             seats: committee.count_seats(&signers).unwrap_or(0),
             verified_signers: signers,
             verified_sums: vec![signature],
-            unverified: BTreeMap::new(),
+            ..Self::default()
         }
     }
 
@@ -39,7 +43,18 @@ impl Shares {
     pub fn add_share(&mut self, committee: &Committee, member: MemberIndex, signature: Signature) {
         if !self.verified_signers.contains(member) && !self.unverified.contains_key(&member) {
             self.unverified.insert(member, signature);
+            self.unverified_sums.push(signature);
+            self.unverified_sums.sort_unstable();
             self.seats += get_seats(committee, member);
+        }
+    }
+
+    /// Does part of the work of [`Self::compute_sum`] in advance, if a group of shares is complete.
+    pub fn sum_group(&mut self, scheme: &dyn SignatureScheme) {
+        if self.unverified_sums.len() > GROUP_SIZE {
+            // If one share is not a curve point, neither is the replacement.
+            let sum = scheme.aggregate_signatures(&self.unverified_sums);
+            self.unverified_sums = vec![sum.unwrap_or(Signature::ZERO)];
         }
     }
 
@@ -49,61 +64,37 @@ impl Shares {
 
     /// Returns the sum of all shares, or `None` if there is none or one is not a curve point.
     pub fn compute_sum(&self, scheme: &dyn SignatureScheme) -> Option<(SignerSet, Signature)> {
-        let parts = self.verified_sums.iter().chain(self.unverified.values());
+        let parts = self.verified_sums.iter().chain(&self.unverified_sums);
         let signature = scheme.aggregate_signatures(&parts.copied().collect::<Vec<_>>())?;
         let mut signers = self.verified_signers.clone();
         signers.extend(self.unverified.keys().copied());
         Some((signers, signature))
     }
 
-    /// Verifies the unverified shares by bisection, removes the invalid ones and returns their
-    /// senders. `is_sum_invalid` saves a pairing if the caller has already tried the sum.
-    pub fn remove_invalid(
-        &mut self,
-        verifier: &Verifier,
-        is_sum_invalid: bool,
-    ) -> Vec<MemberIndex> {
-        let shares: Vec<Share> = std::mem::take(&mut self.unverified).into_iter().collect();
-        let mut culprits = Vec::new();
-        if !shares.is_empty() {
-            self.bisect_shares(verifier, &shares, is_sum_invalid, &mut culprits);
+    /// Verifies the unverified shares, removes the invalid ones and returns their senders.
+    pub fn remove_invalid(&mut self, verifier: &Verifier) -> Vec<MemberIndex> {
+        let mut unverified = std::mem::take(&mut self.unverified);
+        self.unverified_sums.clear();
+        if unverified.is_empty() {
+            return Vec::new();
         }
-        for &member in &culprits {
-            self.seats -= get_seats(verifier.committee, member);
+        let records = &verifier.committee.get_record().members;
+        let (members, shares): (Vec<_>, Vec<_>) = unverified
+            .iter()
+            .map(|(&member, &share)| (member, (&records[usize::from(member)].public_key, share)))
+            .unzip();
+        let indexes = verifier.scheme.find_invalid_shares(&shares, &verifier.message);
+        let culprits = Vec::from_iter(indexes.into_iter().map(|index| members[index]));
+        for member in &culprits {
+            unverified.remove(member);
+            self.seats -= get_seats(verifier.committee, *member);
         }
+        self.verified_signers.extend(unverified.keys().copied());
+        // Each later sum then decompresses one point for all of these.
+        let signatures = Vec::from_iter(unverified.into_values());
+        let sum = verifier.scheme.aggregate_signatures(&signatures);
+        self.verified_sums.extend(sum.map_or(signatures, |sum| vec![sum]));
         culprits
-    }
-
-    /// Returns whether the sum of `shares` is valid.
-    fn bisect_shares(
-        &mut self,
-        verifier: &Verifier,
-        shares: &[Share],
-        is_sum_invalid: bool,
-        culprits: &mut Vec<MemberIndex>,
-    ) -> bool {
-        if !is_sum_invalid && let Some(sum) = verifier.verify_sum(shares) {
-            self.verified_signers.extend(shares.iter().map(|share| share.0));
-            self.verified_sums.push(sum);
-            return true;
-        }
-        if let [(member, _)] = shares {
-            culprits.push(*member);
-        } else {
-            let (left, right) = shares.split_at(shares.len() / 2);
-            let is_left_valid = self.bisect_shares(verifier, left, false, culprits);
-            self.bisect_shares(verifier, right, is_left_valid, culprits);
-        }
-        false
-    }
-}
-
-impl Verifier<'_> {
-    fn verify_sum(&self, shares: &[Share]) -> Option<Signature> {
-        let (signers, signatures): (SignerSet, Vec<_>) = shares.iter().copied().unzip();
-        let sum = self.scheme.aggregate_signatures(&signatures)?;
-        self.committee.verify_aggregate(self.scheme, &signers, &self.message, &sum).ok()?;
-        Some(sum)
     }
 }
 

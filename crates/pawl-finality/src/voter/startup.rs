@@ -165,7 +165,11 @@ impl Step<'_> {
             last_signed_height,
             certificate,
             vote: self.peers.newest_votes.get(&sender).copied(),
-            sign_vote: self.peers.newest_signs.get(&sender).cloned(),
+            sign_vote: self
+                .peers
+                .newest_signs
+                .get(&sender)
+                .and_then(|votes| votes.first().cloned()),
         };
         let message = VoterMessage::Answer(Box::new(answer));
         self.outputs.push_back(VoterOutput::Send { recipients: vec![sender], message });

@@ -139,7 +139,7 @@ fn measure_invalid_share_isolation() {
             shares.add_share(committee, index as u16, signature);
         }
         let start = read_cpu_time();
-        assert_eq!(shares.remove_invalid(&verifier, true).len(), invalid_count);
+        assert_eq!(shares.remove_invalid(&verifier).len(), invalid_count);
         println!("{invalid_count} invalid of 300 shares: {:.0?}", read_cpu_time() - start);
     }
 }

@@ -224,6 +224,48 @@ fn two_sign_votes_for_one_height_are_evidence() {
 }
 
 #[test]
+fn invalid_sign_votes_hide_no_evidence_and_cause_a_bounded_amount() {
+    let signers = Signers::new(&[1; 4], 100);
+    let create_vote = |pivot| signers.create_sign_vote(1, &signers.create_checkpoint(0, pivot));
+    let create_invalid = |pivot| SignVote { signature: Signature::ZERO, ..create_vote(pivot) };
+    for first_votes in [
+        vec![create_invalid(1), create_vote(1)],
+        vec![create_invalid(3), create_vote(1)],
+        vec![create_invalid(3), create_vote(1), create_invalid(4)],
+    ] {
+        let mut node = Node::new_active(&signers, 0, 0);
+        let votes = first_votes.into_iter().chain([create_vote(2)]);
+        let outputs = votes.chain((5..50).map(create_invalid)).flat_map(|vote| {
+            let message = VoterMessage::Sign { vote: Box::new(vote), commit_quorum: None };
+            node.deliver_message(signers.get_key(1), message)
+        });
+        let results = Vec::from_iter(outputs.filter_map(|output| match output {
+            VoterOutput::DoubleSigned(evidence) => {
+                Some(evidence.verify(&*signers.scheme, &CHAIN_ID).is_ok())
+            }
+            _ => None,
+        }));
+        assert!(results.contains(&true) && results.len() <= 6, "{results:?}");
+    }
+}
+
+#[test]
+fn false_hints_of_a_third_suppress_no_hint_of_another_member() {
+    let signers = Signers::new(&[1; 30], 100);
+    let mut node = Node::new_active(&signers, 0, 0);
+    let eligible = signers.create_checkpoint(0, 1).get_pivot();
+    let mut count_hints = |sender, height| {
+        let message = VoterMessage::Report { height, eligible };
+        let outputs = node.deliver_message(signers.get_key(sender), message);
+        outputs.iter().filter(|output| matches!(output, VoterOutput::MemberAhead { .. })).count()
+    };
+    for sender in 1..10 {
+        count_hints(sender, [0, u64::MAX][sender % 2]);
+    }
+    assert_eq!([count_hints(10, 5), count_hints(10, 6)], [1, 0]);
+}
+
+#[test]
 fn exclusion_expires_within_one_height() {
     let signers = Signers::new(&[1; 4], 100);
     let mut node = Node::new_active(&signers, 0, 0);
