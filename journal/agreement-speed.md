@@ -102,5 +102,50 @@ members return to one collector at the first such height. Machines too slow even
 
 ## Invalid shares
 
-Bisection takes 60, 200 and 584 ms for 1, 10 and 99 invalid shares of 300, with real BLS. The last is about what is left of the round timer, so
+The first bisection took 60, 200 and 584 ms for 1, 10 and 99 invalid shares of 300, with real BLS. The last is about what is left of the round timer, so
 each honest collector may lose one round per term to that attack. The simulated figures for malicious seats do not include this time.
+
+## Signature work
+
+A profile of 300 signer processes (`perf`, off peak) had about 42% of the time in BLS and 24% in the kernel. The machine has no instruction counters, and at a load average of 100 to 400 the CPU time of
+`pawl-bench` varied by more than any one change (7.5 to 9.6 ms). So each operation was timed alone, interleaved with its old form. Each figure is the range of three runs, each the minimum of 300 calls, or of 3 for the searches.
+
+| Operation | Before | After | Per checkpoint |
+|---|---|---|---|
+| Verify 201 signers with one Miller loop for both pairings; blst's `verify` runs two | 1.29 to 1.38 ms | 1.21 to 1.31 ms | 4 times on a signer, once on another node |
+| The same, with the signer's own vote in place of the hash to G2 | 1.21 to 1.31 ms | 1.04 to 1.12 ms | 3 times on a signer |
+| Decompress 201 shares after the last one arrives; now in groups of 16 while they arrive | 6.2 ms | 0.5 ms at most (computed) | 3 times on the critical path; the total CPU is the same |
+| Find 1 invalid share of 300 | 41 to 73 ms | 37 to 55 ms | |
+| Find 10 | 179 to 283 ms | 86 to 137 ms | |
+| Find 99 | 726 to 1,708 ms | 282 to 453 ms | |
+
+Four verifications and three signatures add up to 5.4 ms instead of 6.3.
+
+**The own vote as the hash.** A signer verifies a quorum for the message that it has just signed, and so hashed it twice. A cache of the point needs unsafe calls into blst and state that the secret key
+shares with the verifier. But `e(keys, H) = e(g, sum)` holds exactly when `e(keys, own vote) = e(own key, sum)` does, and that needs neither.
+
+**One pairing per split.** The error of a set of shares in the target group is the product of its halves' errors, so only the first half needs a pairing. Each share is also parsed only once.
+
+| Rejected | Why |
+|---|---|
+| Trying the signers of the parent certificate first | The attacker of `signer-faults` draws its behavior per height, so a quarter of its seats are in that certificate and half of those send a bad share next. A real one would do the same on purpose. From reading; not built. |
+| Subtracting the 99 absent keys from a cached total | The sum takes 68 µs for 201 keys and 37 µs for 99: 3% of a verification, for a cache per committee. |
+| Skipping a prepare quorum once a commit quorum is known | One collector sends both on one link, in order. Not built. |
+
+No share past the quorum was being decompressed, no subgroup was checked twice, and a collector verifies its own sum only once, in place of the shares.
+
+## Resuming after half of the signers return
+
+`cargo run --release -p pawl-sim --example resume_figures -- 60 24 60` has four sites and no CPU time. The first checkpoint follows the restart after 1.3 s on average, and 1.9 s in the worst of
+24 seeds. That includes the start-up queries, the dial grace, redials and any round change, so the timers do not explain 5 s.
+
+On processes (150 signers, 840 missed blocks, a loaded machine that gave the network 6.5 cores) it took 12.3 s. The cores were busy throughout, and each of the three votes took 2 to 3 s. Of the 66 s of CPU time,
+Ed25519 had 17%, TLS 11%, SQLite 9%, the DAG, ledger and sync 10%, the allocator and copies 15%, the kernel 19% and BLS 4%. The wait is thus the catch-up and the handshakes of many processes on
+shared cores: about 0.3 s of CPU time per returning signer beyond that of the others.
+
+| Option | Outcome |
+|---|---|
+| A stalled signer signed its timeout again for every new link and retransmission | Signed once: 0.4 ms for each of 150 links (computed). |
+| Dial without the 1 s grace after a start | Not built. Two returning signers would both dial, which adds a third to the handshakes that are the bottleneck. |
+| Postpone the catch-up until the first certificate | Not built. It would meet the number on shared cores. On separate machines it gains 0.3 s for a few blocks, and delays every deposit of the outage by 1.3 s. |
+| Import a response in slices, between votes | Not built. It helps only with a strict priority for votes in the event loop. |

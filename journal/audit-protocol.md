@@ -21,6 +21,8 @@ Each has a test. Those of 1 to 3 failed before the fix; for 5, `inclusion-rule.m
 | 6 | Medium | A conflicting certificate of any age halted a node durably, so a quorum of a retired committee's keys could halt every node. | One that is older than `evidence_terms` is logged and ignored (C11); see `trusted-checkpoint.md`. | `conflict_halts_a_node_only_while_the_stake_of_its_term_is_locked` |
 | 8 | Low | `pawl node` did not verify the proofs of possession in its genesis. A rogue key in an edited, unchecked file could forge certificates. | It verifies them once per data directory, unless `chain_id` is pinned (L1). | `genesis_with_an_invalid_registration_is_refused_with_or_without_a_chain_id` |
 | 12 | Low | An import over a recovered guard accepted an export at its last Sign-only height, which may lack later votes of that height. | The export must be past that height (G9). | `import_over_a_recovered_guard_must_pass_its_sign_only_heights` |
+| 10 | Low | A member whose first Sign vote at a height had an invalid signature was excluded at its second, but left no evidence for A15. | A signer keeps four distinct votes, and submits the first valid pair. It verifies none during the round. | `invalid_sign_votes_hide_no_evidence_and_cause_a_bounded_amount` |
+| 11 | Low | Hints that a member is ahead shared a quota of 4 per second with other hints (A14), which malicious senders could use up. | Each member has its own quota. The engine fetches from one peer at a time anyway. | `false_hints_of_a_third_suppress_no_hint_of_another_member` |
 
 The simulator and the model checker could not find 1: it needs keys that are algebraically related.
 
@@ -30,8 +32,6 @@ The simulator and the model checker could not find 1: it needs keys that are alg
 |---|---|---|
 | 7 | Medium | There are no fees, and the difficulty is constant. An account with one unit can keep the mempool full of transfers of 0, so that deposits are refused. A miner can add receipts and accounts with transfers of 0 from unfunded keys, up to L18 per epoch. Blocks are limited only by the difficulty. From reading. |
 | 9 | Low | Unfunded transfers cost their Ed25519 check before they are refused, and a batch with one invalid signature is checked singly to its end. The cost is linear in the bytes received. From reading. |
-| 10 | Low | A member whose first Sign vote at a height has an invalid signature is excluded at its second, but leaves no evidence for A15. Two conflicting certificates still name it. From reading. |
-| 11 | Low | Hints that a member is ahead share a quota of 4 per second with other hints (A14), which malicious senders can use up. `Status` messages repair the lag. From reading. |
 
 ### The balancing miner
 

@@ -44,6 +44,6 @@ Honest signers peaked at 36 MiB or less in the last four runs. The gain of keepi
 
 ## Not done
 
-- Each collector finds the senders of invalid shares for itself. That takes 0.3 to 2.5 s of each height under this attack. A list of
+- Each collector finds the senders of invalid shares for itself. That took 0.3 to 2.5 s of each height under this attack, before the faster search of `agreement-speed.md`. A list of
   culprits cannot be taken on trust, because an invalid share proves nothing about its sender to a third party.
 - Both ends dial after a restart, so some pairs of signers do two handshakes.
