@@ -81,3 +81,15 @@ WebSockets and running HTTP requests together, so there are now two builders.
 
 A batch is charged call by call, since a long poll at its end holds the earlier results. HTTP/2, which jsonrpsee accepted without TLS, flushes parts of several responses, and is
 refused. Not charged: requests, and the errors that jsonrpsee answers before any middleware runs, which repeat the request's `id`.
+
+Peak resident memory of one node process (test profile, one run each). Each client sends 64 batches of 400 `rpc.discover` calls, 22 KB each, and reads nothing.
+
+| Version | 4 clients | 100 clients | 500 clients |
+|---|---|---|---|
+| No budget | 1,214 MiB, and it stays | Not run | Not run |
+| The budget | 231 MiB | 1,256 MiB | 1,440 MiB |
+| A batch also yields after each call | Not run | 828 MiB | Not run |
+| A batch is also charged 1 KiB per entry | 184 MiB | 347 MiB | 719 MiB |
+
+The budget alone passed its tests and still missed its purpose. A closed connection's tasks waited behind thousands of batches that never yielded, and a parsed
+batch is about ten times its text. The remainder was not profiled; the text of 32 running requests per client accounts for up to 340 MiB of the last figure.

@@ -41,7 +41,10 @@ impl BudgetState {
                 (usage.byte_count + if other == id { byte_count } else { 0 }, other)
             };
             let (total, largest) = self.usages.iter().map(get_total).max().expect("`id` is a key");
-            tracing::warn!(unsent_bytes = total, "closing an RPC connection that does not read");
+            tracing::warn!(
+                byte_count = total,
+                "closing the RPC connection that holds the most memory"
+            );
             self.close_connection(largest);
         }
         if let Some(usage) = self.usages.get_mut(&id) {
@@ -128,7 +131,7 @@ impl Meter {
     }
 }
 
-/// The bytes of an incomplete response. Dropping it releases them.
+/// The bytes of a running batch. Dropping it releases them.
 pub(crate) struct Reservation<'a> {
     meter: &'a Meter,
     byte_count: usize,

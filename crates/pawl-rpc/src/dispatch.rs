@@ -13,6 +13,9 @@ use pawl_api::{
 
 use crate::budget::Meter;
 
+/// Upper bound on the memory of a parsed batch entry, which is many times its text.
+const BATCH_ENTRY_BYTES: usize = 1024;
+
 #[derive(Clone)]
 pub(crate) struct DispatchService<S> {
     pub inner: S,
@@ -49,6 +52,8 @@ where
             };
             reservation.add_bytes(response.as_json().get().len());
             builder.append(response)?;
+            // A closed connection frees its memory only when its tasks run, and some methods never wait.
+            tokio::task::yield_now().await;
         }
         if builder.is_empty() {
             return Ok(MethodResponse::notification());
@@ -105,6 +110,8 @@ where
             .collect();
         async move {
             let run = async {
+                let mut reservation = service.meter.create_reservation();
+                reservation.add_bytes(batch.len() * BATCH_ENTRY_BYTES);
                 let result = match sends {
                     Some(sends) => service.run_sends(sends).await,
                     None => service.run_entries(batch).await,

@@ -92,12 +92,36 @@ async fn websocket_that_does_not_read_is_closed_and_one_that_reads_is_not() {
     }
 }
 
+/// The tasks of a closed connection must get a turn, too, before other batches grow.
+#[tokio::test]
+async fn batch_of_methods_that_never_wait_yields_to_other_tasks() {
+    let node = start_node(8).await;
+    let (mut sender, mut receiver) = connect_websocket(&node).await.unwrap();
+    for call_count in [CALL_COUNT, 1] {
+        send_batch(&mut sender, &create_batch(call_count)).await.unwrap();
+    }
+    let mut response = Vec::new();
+    receiver.receive_data(&mut response).await.unwrap();
+    assert_eq!(serde_json::from_slice::<Vec<Value>>(&response).unwrap().len(), 1);
+}
+
 #[tokio::test]
 async fn results_of_incomplete_batches_count() {
+    expect_close_during_long_poll(CALL_COUNT, CALL_COUNT).await;
+}
+
+#[tokio::test]
+async fn waiting_entries_of_batches_count() {
+    expect_close_during_long_poll(999, 0).await;
+}
+
+/// Sends five batches of `call_count` calls, each with a long poll inserted at `poll_index`.
+async fn expect_close_during_long_poll(call_count: usize, poll_index: usize) {
     let node = start_node(8).await;
-    let mut batch = create_batch(CALL_COUNT);
+    let mut batch = create_batch(call_count);
     let parameters = json!({ "height": 1, "wait_ms": 30_000 });
-    batch.push(
+    batch.insert(
+        poll_index,
         json!({ "jsonrpc": "2.0", "id": 2, "method": "pawl_getCheckpoints", "params": parameters }),
     );
     let (mut sender, mut receiver) = connect_websocket(&node).await.unwrap();
