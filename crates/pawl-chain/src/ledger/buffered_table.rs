@@ -5,8 +5,8 @@ use std::{collections::HashMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
-/// Rows per batch when a table is emptied.
-const DELETE_BATCH_ROWS: usize = 4096;
+/// Rows per batch when a table is written or emptied in parts. A row costs a batch about 180 bytes.
+const BATCH_ROWS: usize = 1024;
 
 /// A row that is put and deleted between two flushes never reaches the store.
 pub(super) struct BufferedTable<const KEY_BYTES: usize, V> {
@@ -34,6 +34,11 @@ where
         }
     }
 
+    /// Returns a row that was put since the last flush.
+    pub fn get_buffered(&self, key: &[u8; KEY_BYTES]) -> Option<&V> {
+        self.buffer.get(key)?.as_ref()
+    }
+
     pub fn put(&mut self, key: [u8; KEY_BYTES], value: V) {
         self.buffer.insert(key, Some(value));
     }
@@ -50,24 +55,47 @@ where
         self.buffer.len()
     }
 
-    /// Moves the buffer to `batch`, in key order, which is deterministic and fastest for a B-tree.
-    pub fn flush(&mut self, batch: &mut Batch) {
-        let mut rows: Vec<_> = std::mem::take(&mut self.buffer).into_iter().collect();
+    /// Empties the buffer, in key order, which is deterministic and fastest for a B-tree.
+    fn take_rows(&mut self) -> Vec<([u8; KEY_BYTES], Option<V>)> {
+        self.has_stored_rows = true;
+        let mut rows = Vec::from_iter(std::mem::take(&mut self.buffer));
         rows.sort_unstable_by_key(|(key, _)| *key);
-        for (key, value) in rows {
-            match value {
-                Some(value) => batch.put(self.table, &key, &value),
-                None => batch.delete(self.table, &key),
+        rows
+    }
+
+    fn add_row(&self, key: &[u8], value: Option<&V>, batch: &mut Batch) {
+        match value {
+            Some(value) => batch.put(self.table, key, value),
+            None => batch.delete(self.table, key),
+        }
+    }
+
+    /// Moves the buffer to `batch`.
+    pub fn flush(&mut self, batch: &mut Batch) {
+        for (key, value) in self.take_rows() {
+            self.add_row(&key, value.as_ref(), batch);
+        }
+    }
+
+    /// Moves the buffer to the store in small batches, so not atomically. `add_index_rows` adds the
+    /// rows of other tables that derive from a value.
+    pub fn flush_in_parts(&mut self, add_index_rows: impl Fn(&V, &mut Batch)) -> StoreResult<()> {
+        let (mut rows, mut batch) = (self.take_rows().into_iter().peekable(), Batch::default());
+        while let Some((key, value)) = rows.next() {
+            self.add_row(&key, value.as_ref(), &mut batch);
+            value.inspect(|value| add_index_rows(value, &mut batch));
+            if batch.writes.len() >= BATCH_ROWS || rows.peek().is_none() {
+                self.store.write(std::mem::take(&mut batch))?;
             }
         }
-        self.has_stored_rows = true;
+        Ok(())
     }
 
     /// Deletes every row of the store and keeps the buffered ones.
     pub fn delete_stored_rows(&mut self) -> StoreResult<()> {
         loop {
             let mut batch = Batch::default();
-            for (key, _) in self.store.scan(self.table, &[], DELETE_BATCH_ROWS)? {
+            for (key, _) in self.store.scan(self.table, &[], BATCH_ROWS)? {
                 batch.delete(self.table, &key);
             }
             if batch.writes.is_empty() {

@@ -15,6 +15,7 @@ use super::{
     buffered_table::BufferedTable,
     execution::{Executor, State},
     final_state::FinalState,
+    mined_index::MinedIndex,
     require_stored,
 };
 use crate::{Parameters, Transaction, dag::Dag};
@@ -36,6 +37,7 @@ pub(super) struct UndoRecord {
     pub block_hash: Hash,
     /// The pivot block whose epoch contains the block.
     pivot: BlockId,
+    /// Sorted while the record is buffered.
     transaction_hashes: Vec<Hash>,
     /// Sorted by address.
     previous_accounts: Vec<(Address, Option<Versioned<Account>>)>,
@@ -67,8 +69,10 @@ pub(super) struct LatestState {
     records: BufferedTable<8, Arc<UndoRecord>>,
     blocks: BufferedTable<32, ()>,
     accounts: BufferedTable<32, Versioned<Account>>,
-    /// The block in which each transaction took effect.
+    /// The block in which each transaction of a stored record took effect.
     transactions: BufferedTable<32, Hash>,
+    /// The transactions of the buffered records.
+    mined_index: MinedIndex,
 }
 
 impl LatestState {
@@ -82,6 +86,7 @@ impl LatestState {
             blocks: BufferedTable::new(&store, Table::LatestBlocks),
             accounts: BufferedTable::new(&store, Table::LatestAccounts),
             transactions: BufferedTable::new(&store, Table::LatestTransactions),
+            mined_index: MinedIndex::default(),
             store,
         };
         if state.snapshot_end.is_none() {
@@ -96,7 +101,15 @@ impl LatestState {
 
     /// Returns the block in which a transaction took effect.
     pub fn get_mining_block(&self, transaction_hash: &Hash) -> StoreResult<Option<Hash>> {
-        self.transactions.get(&transaction_hash.0)
+        let record = self
+            .mined_index
+            .iter_candidates(transaction_hash, self.metadata.end_position)
+            .filter_map(|position| self.records.get_buffered(&position.to_be_bytes()))
+            .find(|record| record.transaction_hashes.binary_search(transaction_hash).is_ok());
+        match record {
+            Some(record) => Ok(Some(record.block_hash)),
+            None => self.transactions.get(&transaction_hash.0),
+        }
     }
 
     pub fn contains_block(&self, block_hash: &Hash) -> StoreResult<bool> {
@@ -197,10 +210,7 @@ impl LatestState {
         self.metadata.term = term;
         if self.snapshot_end.is_some_and(|end| end <= self.metadata.first_position) {
             // Every row that is still needed was written after the snapshot, so it is in a buffer.
-            let mut batch = Batch::default();
-            batch.delete(Table::Metadata, METADATA_KEY);
-            self.store.write(batch)?;
-            self.snapshot_end = None;
+            self.delete_snapshot()?;
             self.delete_stored_rows()?;
         }
         Ok(())
@@ -217,7 +227,7 @@ impl LatestState {
     ) -> StoreResult<Arc<UndoRecord>> {
         let view = self.get_view(final_state);
         let mut executor = Executor::new(&view);
-        let mut transaction_hashes = Vec::new();
+        let mut transaction_hashes = Vec::with_capacity(transactions.len());
         for transaction in std::mem::take(transactions) {
             match executor.apply(transaction.get_body())? {
                 true => transaction_hashes.push(transaction.get_hash()),
@@ -238,8 +248,9 @@ impl LatestState {
             |(key, value)| (key, self.metadata.stakes.insert(key, Versioned { position, value }));
         let previous_stakes = changes.stakes.into_iter().map(replace_stake).collect();
         transaction_hashes.shrink_to_fit();
+        transaction_hashes.sort_unstable();
         for hash in &transaction_hashes {
-            self.transactions.put(hash.0, block_hash);
+            self.mined_index.insert(hash, position);
         }
         let record = UndoRecord {
             block_hash,
@@ -257,8 +268,12 @@ impl LatestState {
     }
 
     fn delete_record(&mut self, position: u64, record: &UndoRecord) -> StoreResult<()> {
+        let is_buffered = self.records.get_buffered(&position.to_be_bytes()).is_some();
         for hash in &record.transaction_hashes {
-            self.transactions.delete(hash.0);
+            match is_buffered {
+                true => self.mined_index.remove(hash, position),
+                false => self.transactions.delete(hash.0),
+            }
         }
         self.blocks.delete(record.block_hash.0);
         self.records.delete(position.to_be_bytes());
@@ -268,17 +283,32 @@ impl LatestState {
     fn flush_if_full(&mut self) -> StoreResult<()> {
         let row_count = ROWS_PER_RECORD * self.records.count_buffered_rows()
             + self.accounts.count_buffered_rows()
-            + self.transactions.count_buffered_rows();
+            + self.transactions.count_buffered_rows()
+            + self.mined_index.count_transactions();
         if row_count <= self.row_limit {
             return Ok(());
         }
+        // One batch would double the memory. A crash between the parts leaves no snapshot.
+        self.delete_snapshot()?;
+        self.mined_index = MinedIndex::default();
+        self.transactions.flush_in_parts(|_, _| ())?;
+        self.records.flush_in_parts(|record, batch| {
+            for hash in &record.transaction_hashes {
+                batch.put(Table::LatestTransactions, &hash.0, &record.block_hash);
+            }
+        })?;
+        self.blocks.flush_in_parts(|_, _| ())?;
+        self.accounts.flush_in_parts(|_, _| ())?;
         let mut batch = Batch::default();
-        self.records.flush(&mut batch);
-        self.blocks.flush(&mut batch);
-        self.accounts.flush(&mut batch);
-        self.transactions.flush(&mut batch);
         batch.put(Table::Metadata, METADATA_KEY, &self.metadata);
         self.snapshot_end = Some(self.metadata.end_position);
+        self.store.write(batch)
+    }
+
+    fn delete_snapshot(&mut self) -> StoreResult<()> {
+        let mut batch = Batch::default();
+        batch.delete(Table::Metadata, METADATA_KEY);
+        self.snapshot_end = None;
         self.store.write(batch)
     }
 

@@ -8,6 +8,7 @@ mod execution;
 mod final_state;
 mod latest_state;
 mod mempool;
+mod mined_index;
 mod overflow_table;
 mod query;
 mod recovery;
