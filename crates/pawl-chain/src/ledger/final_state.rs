@@ -220,14 +220,29 @@ impl FinalState {
         Ok(StakeTable { entries: drawable_stakes.map(create_entry).collect() })
     }
 
-    /// Moves the buffers to `batch` if they exceed `row_limit` or could not be replayed.
-    pub fn flush_above(&mut self, row_limit: usize, batch: &mut Batch) {
-        let row_count = self.accounts.count_buffered_rows() + self.positions.count_buffered_rows();
-        if std::mem::take(&mut self.needs_flush) || row_count > row_limit {
-            self.accounts.flush(batch);
+    /// Moves the buffers to `batch` if they hold a change that a restart could not replay.
+    pub fn flush_if_needed(&mut self, batch: &mut Batch) {
+        if std::mem::take(&mut self.needs_flush) {
             self.positions.flush(batch);
-            batch.put(Table::Metadata, METADATA_KEY, &self.metadata);
+            self.flush_accounts(batch);
         }
+    }
+
+    /// Writes the buffers if they exceed `row_limit`. The batch of the last checkpoint is written.
+    pub fn flush_above(&mut self, row_limit: usize) -> StoreResult<()> {
+        if self.accounts.count_buffered_rows() + self.positions.count_buffered_rows() <= row_limit {
+            return Ok(());
+        }
+        // A replay writes the same positions again, so only the accounts must be atomic.
+        self.positions.flush_in_parts(|_, _| ())?;
+        let mut batch = Batch::default();
+        self.flush_accounts(&mut batch);
+        self.store.write(batch)
+    }
+
+    fn flush_accounts(&mut self, batch: &mut Batch) {
+        self.accounts.flush(batch);
+        batch.put(Table::Metadata, METADATA_KEY, &self.metadata);
     }
 
     pub fn get_last_adjusted_term(&self) -> u64 {

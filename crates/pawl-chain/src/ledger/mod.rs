@@ -219,11 +219,11 @@ impl Ledger {
         term_change: Option<&TermChange>,
         batch: &mut Batch,
     ) -> StoreResult<Option<StakeTable>> {
-        let factor = if self.new_checkpoint_count == 0 { 1 } else { SYNC_BUFFER_FACTOR };
+        self.final_state.flush_above(self.limits.final_buffer_rows * SYNC_BUFFER_FACTOR)?;
         self.new_checkpoint_count += 1;
         self.final_state.finalize(dag, checkpoint_height, pivot, batch)?;
         let table = term_change.map(|change| self.final_state.start_term(change, batch));
-        self.final_state.flush_above(self.limits.final_buffer_rows * factor, batch);
+        self.final_state.flush_if_needed(batch);
         table.transpose()
     }
 

@@ -36,6 +36,7 @@ impl Ledger {
         }
         self.reload_client_transactions()?;
         if has_new_checkpoint {
+            self.final_state.flush_above(self.limits.final_buffer_rows)?;
             self.prune_client_queue()?;
         }
         Ok(())
