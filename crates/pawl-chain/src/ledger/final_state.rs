@@ -13,6 +13,7 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 
 use super::{
     Account, Execution, Stake, TermChange,
+    account_table::AccountTable,
     buffered_table::BufferedTable,
     epoch_quota::load_quota,
     execution::{Changes, Executor, State},
@@ -54,7 +55,7 @@ pub(super) struct FinalState {
     store: Arc<dyn Store>,
     parameters: Parameters,
     metadata: Metadata,
-    accounts: BufferedTable<32, Account>,
+    accounts: AccountTable,
     positions: BufferedTable<32, FinalPosition>,
     stakes: BTreeMap<PublicKey, Stake>,
     candidate: Option<Candidate>,
@@ -83,7 +84,7 @@ impl FinalState {
         }
         let mut state = Self {
             parameters: genesis.parameters.clone(),
-            accounts: BufferedTable::new(&store, Table::Accounts),
+            accounts: AccountTable::new(&store),
             positions: BufferedTable::new(&store, Table::TransactionIndex),
             candidate: None,
             needs_flush: false,
@@ -99,8 +100,8 @@ impl FinalState {
         let first_height = self.metadata.checkpoint_height + 1;
         for (height, receipts) in self.scan_receipts(first_height, u32::MAX as usize)? {
             for Receipt { sender, recipient, amount, .. } in &receipts {
-                self.accounts.put(sender.0, self.get_account(sender)?.debit(*amount));
-                self.accounts.put(recipient.0, self.get_account(recipient)?.credit(*amount));
+                self.accounts.put(*sender, self.get_account(sender)?.debit(*amount));
+                self.accounts.put(*recipient, self.get_account(recipient)?.credit(*amount));
             }
             self.index_receipts(height, &receipts);
         }
@@ -164,7 +165,7 @@ impl FinalState {
     ) -> StoreResult<()> {
         let candidate = self.take_candidate(dag, pivot)?;
         for (address, account) in candidate.changes.accounts {
-            self.accounts.put(address.0, account);
+            self.accounts.put(address, account);
         }
         for (key, stake) in candidate.changes.stakes {
             batch.put(Table::Stakes, &key.0, &stake);
@@ -210,7 +211,7 @@ impl FinalState {
             stake.compute_release_term(evidence_terms).is_some_and(|release| release <= term)
         };
         for (key, stake) in self.stakes.extract_if(.., is_free).collect::<Vec<_>>() {
-            self.accounts.put(stake.owner.0, self.get_account(&stake.owner)?.credit(stake.amount));
+            self.accounts.put(stake.owner, self.get_account(&stake.owner)?.credit(stake.amount));
             batch.delete(Table::Stakes, &key.0);
             self.metadata.last_adjusted_term = term;
         }
@@ -273,7 +274,7 @@ impl FinalState {
 
 impl State for FinalState {
     fn get_account(&self, address: &Address) -> StoreResult<Account> {
-        Ok(self.accounts.get(&address.0)?.unwrap_or_default())
+        self.accounts.get(address)
     }
 
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {

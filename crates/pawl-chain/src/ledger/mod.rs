@@ -1,5 +1,6 @@
 //! The ledger: final state, its history, the disposable `latest` overlay and the mempool.
 
+mod account_table;
 mod admission;
 mod buffered_table;
 mod epoch_quota;
