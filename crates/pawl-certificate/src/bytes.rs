@@ -1,6 +1,6 @@
 //! Fixed-size values, their text forms and domain-separated hashing.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -122,5 +122,26 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 
 /// Returns SHA-256 of the Borsh encoding of `(domain, value)`.
 pub fn hash_value(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash {
-    Hash(Sha256::digest(encode(&(domain, value))).into())
+    let mut writer = HashWriter(Sha256::new());
+    borsh::to_writer(&mut writer, &(domain, value)).expect("writing to a hasher cannot fail");
+    Hash(writer.0.finalize().into())
+}
+
+/// Hashes an encoding without allocating it.
+struct HashWriter(Sha256);
+
+impl io::Write for HashWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.update(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

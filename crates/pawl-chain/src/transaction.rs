@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use pawl_certificate::{
     Address, Amount, DoubleSignEvidence, FORMAT_VERSION, Hash, MAX_MEMO_BYTES, PublicKey,
-    Signature, StakeRegistration, encode, hash_value,
+    Signature, StakeRegistration, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -92,9 +92,10 @@ pub struct Transaction(Arc<SignedBody>);
 
 impl Transaction {
     pub fn new(body: TransactionBody, signature: [u8; 64]) -> Self {
-        let bytes = encode(&(&body, &signature));
-        let hash = hash_value("pawl/transaction", &bytes);
-        Self(Arc::new(SignedBody { hash, byte_count: bytes.len(), body, signature }))
+        let byte_count = borsh::object_length(&(&body, &signature)).expect("counting cannot fail");
+        // The count and the fields encode as the bytes of the transaction in a `Vec<u8>` would.
+        let hash = hash_value("pawl/transaction", &(byte_count as u32, &body, &signature));
+        Self(Arc::new(SignedBody { hash, byte_count, body, signature }))
     }
 
     /// Returns the hash of body and signature.
