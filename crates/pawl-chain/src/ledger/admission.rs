@@ -79,19 +79,29 @@ impl Ledger {
             });
         }
 
-        let verdicts: Vec<_> = self.verify_signatures(&unknown).collect();
-        let mut is_peer_at_fault = false;
-        for (index, verdict) in indexes.into_iter().zip(verdicts) {
-            let transaction = &transactions[index];
+        // An invalid transaction closes a peer's link, so nothing that follows it is verified.
+        let is_peer_at_fault = |error: Option<&TransactionError>| {
+            origin == Origin::Peer && matches!(error, Some(TransactionError::Invalid(_)))
+        };
+        let mut verdicts = Vec::with_capacity(unknown.len());
+        for verdict in self.verify_signatures(&unknown) {
+            verdicts.push(verdict);
+            if verdicts.last().is_some_and(|verdict| is_peer_at_fault(verdict.as_ref().err())) {
+                break;
+            }
+        }
+        let mut indexes = indexes.into_iter();
+        for (verdict, index) in verdicts.into_iter().zip(&mut indexes) {
             results[index] = match verdict {
-                Ok(()) if is_peer_at_fault && transaction.get_body().action.needs_pairing() => {
-                    refuse("it follows an invalid transaction from the same peer")?
-                }
-                Ok(()) => self.admit_transaction(transaction, origin, &mut batch)?,
+                Ok(()) => self.admit_transaction(&transactions[index], origin, &mut batch)?,
                 Err(error) => Err(error),
             };
-            is_peer_at_fault |= origin == Origin::Peer
-                && matches!(results[index], Err(TransactionError::Invalid(_)));
+            if is_peer_at_fault(results[index].as_ref().err()) {
+                break;
+            }
+        }
+        for index in indexes {
+            results[index] = refuse("it follows an invalid transaction from the same peer")?;
         }
         self.write_batch(batch)?;
         Ok(results)

@@ -103,6 +103,10 @@ fn invalid_signature_fails_alone_in_a_batch_and_invalidates_a_body() {
     transfers[2] = AccountKey::derive_test_key(1).sign_transaction(&Hash::ZERO, 2, action);
     assert!(matches!(node.ledger.verify_body(&transfers), Err(TransactionError::Invalid(_))));
     let mut results = node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
+    assert_refused(results.remove(3), "follows an invalid transaction");
+    assert_refused(results.remove(2), "signature does not match");
+    assert_eq!(results, [const { Ok(Admission::Added) }; 2]);
+    let mut results = create_node().ledger.submit_transactions(&transfers, Origin::Client).unwrap();
     assert_refused(results.remove(2), "signature does not match");
     assert_eq!(results, [const { Ok(Admission::Added) }; 3]);
     assert!(node.ledger.verify_body(&transfers).is_err());
