@@ -180,6 +180,7 @@ impl Bench {
             if height % 2 == 0 {
                 if height > DELAY_BLOCKS {
                     self.finalize(height - DELAY_BLOCKS);
+                    self.update_latest();
                 }
                 self.commit();
             }

@@ -65,8 +65,9 @@ pub struct Batch {
 
 impl Batch {
     pub fn put(&mut self, table: Table, key: &[u8], value: &(impl BorshSerialize + ?Sized)) {
-        // `borsh::to_vec` would reserve 1 KiB for each value.
-        let mut bytes = Vec::with_capacity(64);
+        // `borsh::to_vec` would reserve 1 KiB for each value, and up to twice a large one.
+        let byte_count = borsh::object_length(value).expect("counting bytes cannot fail");
+        let mut bytes = Vec::with_capacity(byte_count);
         value.serialize(&mut bytes).expect("writing to a vector cannot fail");
         self.writes.push(Write { table, key: key.to_vec(), value: Some(bytes) });
     }

@@ -289,10 +289,16 @@ impl Dag {
     }
 
     pub fn get_transactions(&self, hash: &Hash) -> StoreResult<Option<Vec<Transaction>>> {
+        let bytes = self.get_encoded_transactions(hash)?;
+        bytes.map(|bytes| pawl_store::decode_value(Table::Bodies, &bytes)).transpose()
+    }
+
+    /// Returns the Borsh encoding of [`Self::get_transactions`].
+    pub fn get_encoded_transactions(&self, hash: &Hash) -> StoreResult<Option<Vec<u8>>> {
         match self.find_record(hash)? {
             None => Ok(None),
-            Some(block) if block.transaction_count == 0 => Ok(Some(Vec::new())),
-            Some(block) => self.store.load(Table::Bodies, &block.index.to_be_bytes()),
+            Some(block) if block.transaction_count == 0 => Ok(Some(vec![0; size_of::<u32>()])),
+            Some(block) => self.store.get(Table::Bodies, &block.index.to_be_bytes()),
         }
     }
 

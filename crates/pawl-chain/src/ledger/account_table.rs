@@ -11,7 +11,7 @@ use pawl_store::{Batch, Store, StoreResult, Table};
 use super::{Account, buffered_table::BufferedTable};
 
 /// Slots of 56 bytes. The cache is direct-mapped, so addresses that collide only cause misses.
-const CACHE_SLOTS: usize = 8192;
+const CACHE_SLOTS: usize = 4096;
 
 type Slot = Cell<Option<(Address, Account)>>;
 

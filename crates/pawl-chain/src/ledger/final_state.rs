@@ -17,11 +17,14 @@ use super::{
     buffered_table::BufferedTable,
     epoch_quota::load_quota,
     execution::{Changes, Executor, State},
-    load_body, load_epoch, require_stored,
+    load_epoch, require_stored,
+    stored_body::stream_body,
 };
 use crate::{Action, Genesis, Parameters, dag::Dag};
 
 const METADATA_KEY: &[u8] = b"ledger/final";
+/// The checkpoint height up to which the transaction index is stored. Without it, that of `Metadata`.
+const INDEXED_HEIGHT_KEY: &[u8] = b"ledger/indexed";
 /// Version of all tables of the ledger.
 const STORE_VERSION: u16 = 1;
 
@@ -55,6 +58,7 @@ pub(super) struct FinalState {
     store: Arc<dyn Store>,
     parameters: Parameters,
     metadata: Metadata,
+    indexed_height: u64,
     accounts: AccountTable,
     positions: BufferedTable<32, FinalPosition>,
     stakes: BTreeMap<PublicKey, Stake>,
@@ -84,6 +88,9 @@ impl FinalState {
         }
         let mut state = Self {
             parameters: genesis.parameters.clone(),
+            indexed_height: store
+                .load(Table::Metadata, INDEXED_HEIGHT_KEY)?
+                .unwrap_or(metadata.checkpoint_height),
             accounts: AccountTable::new(&store),
             positions: BufferedTable::new(&store, Table::TransactionIndex),
             candidate: None,
@@ -97,11 +104,13 @@ impl FinalState {
     }
 
     fn replay_receipts(&mut self) -> StoreResult<()> {
-        let first_height = self.metadata.checkpoint_height + 1;
-        for (height, receipts) in self.scan_receipts(first_height, u32::MAX as usize)? {
-            for Receipt { sender, recipient, amount, .. } in &receipts {
-                self.accounts.put(*sender, self.get_account(sender)?.debit(*amount));
-                self.accounts.put(*recipient, self.get_account(recipient)?.credit(*amount));
+        for (height, receipts) in self.scan_receipts(self.indexed_height + 1, u32::MAX as usize)? {
+            if height > self.metadata.checkpoint_height {
+                for Receipt { sender, recipient, amount, .. } in &receipts {
+                    self.accounts.put(*sender, self.get_account(sender)?.debit(*amount));
+                    self.accounts.put(*recipient, self.get_account(recipient)?.credit(*amount));
+                }
+                self.metadata.checkpoint_height = height;
             }
             self.index_receipts(height, &receipts);
         }
@@ -113,7 +122,6 @@ impl FinalState {
             let position = FinalPosition { checkpoint_height, receipt_index: Some(index) };
             self.positions.put(receipt.transaction_hash.0, position);
         }
-        self.metadata.checkpoint_height = checkpoint_height;
     }
 
     pub fn execute(&mut self, dag: &Dag, pivot: &Hash) -> StoreResult<Execution> {
@@ -130,7 +138,8 @@ impl FinalState {
         let (mut receipts, mut stake_transaction_hashes) = (Vec::new(), Vec::new());
         let blocks = list_blocks(dag, pivot)?;
         for (block_hash, quota) in &blocks {
-            for transaction in load_body(dag, block_hash)?.iter().take(*quota) {
+            for transaction in stream_body(dag, block_hash)?.take(*quota) {
+                let transaction = transaction?;
                 let (transaction_hash, body) = (transaction.get_hash(), transaction.get_body());
                 match (executor.apply(body)?, &body.action) {
                     (false, _) => {}
@@ -172,13 +181,15 @@ impl FinalState {
             self.stakes.insert(key, stake);
         }
         for hash in candidate.stake_transaction_hashes {
-            self.positions.put(hash.0, FinalPosition { checkpoint_height, receipt_index: None });
+            let position = FinalPosition { checkpoint_height, receipt_index: None };
+            batch.put(Table::TransactionIndex, &hash.0, &position);
             self.needs_flush = true;
         }
         if !candidate.receipts.is_empty() {
             batch.put(Table::Receipts, &checkpoint_height.to_be_bytes(), &candidate.receipts);
         }
         self.index_receipts(checkpoint_height, &candidate.receipts);
+        self.metadata.checkpoint_height = checkpoint_height;
         Ok(())
     }
 
@@ -221,10 +232,9 @@ impl FinalState {
         Ok(StakeTable { entries: drawable_stakes.map(create_entry).collect() })
     }
 
-    /// Moves the buffers to `batch` if they hold a change that a restart could not replay.
+    /// Moves the accounts to `batch` if they hold a change that a restart could not replay.
     pub fn flush_if_needed(&mut self, batch: &mut Batch) {
         if std::mem::take(&mut self.needs_flush) {
-            self.positions.flush(batch);
             self.flush_accounts(batch);
         }
     }
@@ -236,6 +246,7 @@ impl FinalState {
         }
         // A replay writes the same positions again, so only the accounts must be atomic.
         self.positions.flush_in_parts(|_, _| ())?;
+        self.indexed_height = self.metadata.checkpoint_height;
         let mut batch = Batch::default();
         self.flush_accounts(&mut batch);
         self.store.write(batch)
@@ -244,6 +255,7 @@ impl FinalState {
     fn flush_accounts(&mut self, batch: &mut Batch) {
         self.accounts.flush(batch);
         batch.put(Table::Metadata, METADATA_KEY, &self.metadata);
+        batch.put(Table::Metadata, INDEXED_HEIGHT_KEY, &self.indexed_height);
     }
 
     pub fn get_last_adjusted_term(&self) -> u64 {

@@ -216,22 +216,23 @@ impl LatestState {
         Ok(())
     }
 
-    /// Executes the next block of the ledger order, and removes from `transactions` those that take
-    /// effect.
+    /// Executes the next block of the ledger order, and adds what it skips to `skipped_hashes`.
     pub fn execute_block(
         &mut self,
         final_state: &FinalState,
         pivot: BlockId,
         block_hash: Hash,
-        transactions: &mut Vec<Transaction>,
+        transactions: impl Iterator<Item = StoreResult<Transaction>>,
+        skipped_hashes: &mut Vec<Hash>,
     ) -> StoreResult<Arc<UndoRecord>> {
         let view = self.get_view(final_state);
         let mut executor = Executor::new(&view);
-        let mut transaction_hashes = Vec::with_capacity(transactions.len());
-        for transaction in std::mem::take(transactions) {
+        let mut transaction_hashes = Vec::new();
+        for transaction in transactions {
+            let transaction = transaction?;
             match executor.apply(transaction.get_body())? {
                 true => transaction_hashes.push(transaction.get_hash()),
-                false => transactions.push(transaction),
+                false => skipped_hashes.push(transaction.get_hash()),
             }
         }
         let changes = executor.into_changes();

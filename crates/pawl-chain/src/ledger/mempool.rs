@@ -192,8 +192,10 @@ impl Mempool {
     }
 
     /// Lifts the restrictions of an overload that has ended, and frees unused memory. Called once
-    /// for each pivot tip.
-    pub fn adapt_to_load(&mut self) {
+    /// for each pivot tip, with its `height`.
+    pub fn adapt_to_load(&mut self, height: u64) {
+        self.prune_recent(height);
+        self.recent_order.shrink_to(compute_retained_capacity(2 * self.recent_order.len()));
         if 4 * self.byte_count < 3 * self.byte_limit {
             self.evicted_rank = self.evicted_rank.saturating_mul(2);
         }
@@ -296,6 +298,10 @@ impl Mempool {
             self.recent_byte_count += compute_cost(&transaction);
             self.recent_order.push_back((height, transaction));
         }
+        self.prune_recent(height);
+    }
+
+    fn prune_recent(&mut self, height: u64) {
         while let Some((oldest_height, oldest)) = self.recent_order.front()
             && (oldest_height + RECENT_BLOCKS < height
                 || 2 * self.recent_byte_count > self.byte_limit)

@@ -15,6 +15,7 @@ mod query;
 mod recovery;
 mod selection;
 mod sender_queue;
+mod stored_body;
 mod transaction_queue;
 mod transaction_set;
 mod update;
@@ -116,9 +117,9 @@ pub enum Origin {
 /// Memory limits of one node. They change no result of execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LedgerLimits {
-    /// Memory of pending transactions, at about 500 bytes per transfer.
+    /// Memory of pending transactions, which counts 500 bytes per transfer.
     pub mempool_bytes: usize,
-    /// Rows of the latest state that are held in memory, at about 200 bytes each.
+    /// Rows of the latest state that are held in memory, at about 150 bytes each.
     pub latest_buffer_rows: usize,
     /// Rows of the final state that are held in memory while the node follows the tip.
     pub final_buffer_rows: usize,
@@ -126,7 +127,7 @@ pub struct LedgerLimits {
 
 impl Default for LedgerLimits {
     fn default() -> Self {
-        Self { mempool_bytes: 256 << 20, latest_buffer_rows: 40_000, final_buffer_rows: 1024 }
+        Self { mempool_bytes: 64 << 20, latest_buffer_rows: 40_000, final_buffer_rows: 1024 }
     }
 }
 
@@ -244,10 +245,6 @@ impl Ledger {
 /// Turns the absence of something that the ledger's invariants guarantee into a storage failure.
 fn require_stored<T>(value: Option<T>, name: &str, key: impl std::fmt::Display) -> StoreResult<T> {
     value.ok_or_else(|| StoreError(format!("the ledger needs {name} {key}, which is missing")))
-}
-
-fn load_body(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Transaction>> {
-    require_stored(dag.get_transactions(hash)?, "the body of block", hash)
 }
 
 fn load_epoch(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Hash>> {

@@ -7,7 +7,7 @@ use pawl_store::{StoreResult, Table};
 
 use super::{
     Account, Ledger, Stake, StateView, TransactionState, execution::State,
-    final_state::FinalPosition, load_body, sender_queue::Entry,
+    final_state::FinalPosition, sender_queue::Entry, stored_body::stream_body,
 };
 use crate::{Action, Transaction, dag::Dag};
 
@@ -116,7 +116,7 @@ impl Ledger {
             if transfers.len() >= limit || searched_count >= MAX_SEARCHED_TRANSACTIONS {
                 break;
             }
-            let body = load_body(dag, &block_hash)?;
+            let body = stream_body(dag, &block_hash)?.collect::<StoreResult<Vec<_>>>()?;
             searched_count += body.len();
             for transaction in body.iter().rev().filter(is_match) {
                 let hash = transaction.get_hash();

@@ -33,9 +33,16 @@ impl Ledger {
     /// Offers the mempool the transactions of a verified block that was just stored and is not about
     /// to be finalized, so that they are mined again if that block is never ordered.
     pub fn observe_body(&mut self, transactions: &[Transaction]) -> StoreResult<()> {
+        self.observe_transactions(transactions.iter().cloned().map(Ok))
+    }
+
+    pub(super) fn observe_transactions(
+        &mut self,
+        transactions: impl Iterator<Item = StoreResult<Transaction>>,
+    ) -> StoreResult<()> {
         let mut batch = Batch::default();
         for transaction in transactions {
-            self.recover_transaction(self.start_waiting(transaction), &mut batch)?;
+            self.recover_transaction(self.start_waiting(&transaction?), &mut batch)?;
         }
         self.write_batch(batch)
     }

@@ -12,8 +12,9 @@ use super::{
     Ledger, MAX_BLOCK_PAIRING_TRANSACTIONS,
     epoch_quota::load_quota,
     execution::Executor,
-    load_body, require_stored,
+    require_stored,
     sender_queue::{Entry, SenderQueue, compute_rank},
+    stored_body::stream_body,
 };
 use crate::{
     MAX_BLOCK_TRANSACTION_BYTES, Transaction,
@@ -38,8 +39,8 @@ impl Ledger {
         // The new body's length is not known yet. This bound can only repeat more transactions.
         let quota = load_quota(dag, &merged_blocks, self.mempool.count_transactions())?;
         for block_hash in &merged_blocks {
-            for transaction in load_body(dag, block_hash)?.iter().take(quota) {
-                executor.apply(transaction.get_body())?;
+            for transaction in stream_body(dag, block_hash)?.take(quota) {
+                executor.apply(transaction?.get_body())?;
             }
         }
         let (mut transaction_count, mut byte_count, mut pairing_count) = (0, 0, 0);

@@ -6,8 +6,12 @@ use pawl_certificate::{Address, BlockId};
 use pawl_store::{Batch, StoreResult};
 
 use super::{
-    Ledger, epoch_quota::load_quota, execution::State, latest_state::UndoRecord, load_body,
+    Ledger,
+    epoch_quota::load_quota,
+    execution::State,
+    latest_state::UndoRecord,
     load_epoch, require_stored,
+    stored_body::{StoredBody, stream_body},
 };
 use crate::dag::Dag;
 
@@ -25,13 +29,13 @@ impl Ledger {
             let get_interval = |tip: BlockId| tip.height / EXPIRY_INTERVAL;
             let is_expiry_due = previous_tip.map(get_interval) != self.tip.map(get_interval);
             self.evict_blocked_transactions(is_expiry_due)?;
-            self.mempool.adapt_to_load();
+            self.mempool.adapt_to_load(self.get_tip_height());
             self.drain_overflow_table()?;
         }
         if previous_tip.is_none() {
             // The mempool of the previous process held the transactions of the side branches.
             for hash in self.list_merged_blocks(dag, &dag.create_template()?)? {
-                self.observe_body(&load_body(dag, &hash)?)?;
+                self.observe_transactions(stream_body(dag, &hash)?)?;
             }
         }
         self.reload_client_transactions()?;
@@ -65,17 +69,18 @@ impl Ledger {
             let epoch = load_epoch(dag, &hash)?;
             let quota = load_quota(dag, &epoch, 0)?;
             for block_hash in epoch {
-                let mut transactions = load_body(dag, &block_hash)?;
-                let excess = transactions.split_off(quota.min(transactions.len()));
+                let (mut body, mut skipped_hashes) = (stream_body(dag, &block_hash)?, Vec::new());
                 let record = self.latest_state.execute_block(
                     &self.final_state,
                     BlockId { height, hash },
                     block_hash,
-                    &mut transactions,
+                    body.by_ref().take(quota),
+                    &mut skipped_hashes,
                 )?;
                 changed_senders.extend(self.filter_senders(&record));
-                for transaction in transactions.into_iter().chain(excess) {
-                    let hash = transaction.get_hash();
+                let excess_hashes = body.map(|excess| excess.map(|excess| excess.get_hash()));
+                for hash in skipped_hashes.into_iter().map(Ok).chain(excess_hashes) {
+                    let hash = hash?;
                     if self.mempool.get_pending(&hash).is_none() && !self.has_taken_effect(&hash)? {
                         blocks_with_skips.push(block_hash);
                         break;
@@ -94,7 +99,7 @@ impl Ledger {
         }
         for hash in displaced_blocks.iter().chain(&blocks_with_skips) {
             // After a restart, the snapshot may name blocks that were recovered and discarded since.
-            self.observe_body(&dag.get_transactions(hash)?.unwrap_or_default())?;
+            self.observe_transactions(StoredBody::load(dag, hash)?.into_iter().flatten())?;
         }
         Ok(())
     }
