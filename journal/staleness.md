@@ -33,6 +33,8 @@ Their pages say `paused` or `waiting`. Closing this takes the third option, with
 
 A black-box run on an overloaded machine then showed an empty page 28 s behind, just after a heal. The stalled connections first delivered their backlog, so the peers seemed to answer, at their old heights.
 A link that resumes now stays silent for 5 s more. A backlog that takes longer than that is not covered.
+That run failed five other checks too; its recorder, which also carries the proxies, fell up to 40 s behind at a load average of 200 to 375. A second `full` run on the less loaded machine, with the dials
+to members and without this change, passed all 29. Its stalest negative answer was 7.3 s behind, although 3 of 10 nodes were partitioned for 30 s.
 
 ## A start among stale nodes
 
