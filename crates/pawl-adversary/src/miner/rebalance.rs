@@ -62,7 +62,9 @@ impl Attack for Rebalance {
         context.release_fork(&mut fork)?;
         if let Some(rival) = rival {
             self.first_blocks.insert([rival; 2])[self.next_group] = first;
-            self.release_time = context.now + context.delay;
+            // Sooner, both groups would have overdue blocks at once. Later, rule I8 would apply.
+            let margin = context.parameters.get_inclusion_grace() * 2 / 3;
+            self.release_time = context.now + context.delay + margin;
         }
         self.next_fork = Some((Fork::new(first), Some(second)));
         self.next_group = 1 - self.next_group;
