@@ -83,6 +83,10 @@ impl WorkChain for LinearChain<'_> {
         Ok(false)
     }
 
+    fn limit_failed_time(&self, _: Duration) -> StoreResult<Duration> {
+        Ok(Duration::ZERO)
+    }
+
     fn make_durable(&mut self, _: &Checkpoint) -> StoreResult<()> {
         Ok(())
     }

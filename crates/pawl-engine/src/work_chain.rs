@@ -86,6 +86,10 @@ impl WorkChain for ChainAdapter<'_> {
         self.dag.check_deadlock_block(required, failed_round_time)
     }
 
+    fn limit_failed_time(&self, failed_round_time: Duration) -> StoreResult<Duration> {
+        self.dag.limit_failed_time(failed_round_time)
+    }
+
     fn make_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()> {
         if self.durable_prefix.covers(self.dag, checkpoint)? { Ok(()) } else { self.store.sync() }
     }

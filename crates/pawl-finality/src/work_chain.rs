@@ -73,6 +73,10 @@ pub trait WorkChain {
         failed_round_time: Duration,
     ) -> StoreResult<bool>;
 
+    /// Returns the part of `failed_round_time` that still counts after a checkpoint, because that
+    /// checkpoint has left old blocks unfinalized.
+    fn limit_failed_time(&self, failed_round_time: Duration) -> StoreResult<Duration>;
+
     /// Makes durable the certificate of the parent of `checkpoint`, and what is held of the past of
     /// its pivot block and of its required block.
     fn make_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()>;

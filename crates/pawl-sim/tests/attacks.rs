@@ -64,6 +64,26 @@ fn every_deposit_becomes_final_under_a_balancing_miner() {
 }
 
 #[test]
+fn miner_that_lets_single_blocks_become_final_does_not_postpone_the_deadlock_rule() {
+    [false, true].into_par_iter().for_each(|has_malicious_seats| {
+        let (strategy, delay) = (Strategy::Rebalance, Duration::from_secs(180));
+        let attack = Attack {
+            strategy,
+            hash_share: 0.7,
+            has_malicious_seats,
+            delay,
+            duration: delay,
+            seed: 0,
+        };
+        let outcome = attack.run_simulation();
+        assert_no_failure(&outcome, "rebalance");
+        let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
+        assert!(wait > 3.0, "the forks caused no deadlock: {wait} delays");
+        assert!(wait <= 4.0, "a deposit waited for {wait} delays");
+    });
+}
+
+#[test]
 fn quorum_pause_and_partition_cause_no_repeated_pivot() {
     [false, true].into_par_iter().for_each(|is_partition| {
         let mut simulation = Simulation::new(Config::with_equal_signers(SIGNER_COUNT, FORK_DELAY));

@@ -91,6 +91,20 @@ impl Dag {
         self.check_score(&base, required, tolerance, Scoring::AgesOnly)
     }
 
+    /// Rule I8. Returns the part of `failed_round_time` that carries over to the next height: at
+    /// most the time by which the oldest unfinalized block in the past of the tip is late.
+    pub fn limit_failed_time(&self, failed_round_time: Duration) -> StoreResult<Duration> {
+        if failed_round_time.is_zero() || self.state.required_block.is_some() {
+            return Ok(Duration::ZERO);
+        }
+        let oldest = self.collect_epochs(self.state.checkpoint.height)?.into_iter().min();
+        let Some(oldest) = oldest else { return Ok(Duration::ZERO) };
+        let age = Duration::from_nanos(self.compute_age(&*self.get_record(oldest)?));
+        let expected_age =
+            self.parameters.get_confirmation_delay() + self.parameters.get_inclusion_grace() / 2;
+        Ok(failed_round_time.min(age.saturating_sub(expected_age)))
+    }
+
     /// Returns whether `required` strictly descends from `base` and scores nearly as high as every
     /// other descendant that is at least `tolerance` nanoseconds old.
     fn check_score(
@@ -183,17 +197,22 @@ impl Dag {
     /// Returns, in arrival order, the oldest unmerged blocks and the first epochs above
     /// `pivot_height`: two epoch limits of each.
     fn collect_window(&self, pivot_height: u64) -> StoreResult<Vec<Index>> {
-        let limit = 2 * self.get_max_epoch_blocks();
-        let mut window = Vec::new();
-        for height in pivot_height + 1..=self.state.tip.height {
-            if window.len() >= limit {
-                break;
-            }
-            window.extend(self.get_pivot_record(height)?.iter_epoch());
-        }
-        window.extend(self.scan_unmerged(0, limit)?);
+        let mut window = self.collect_epochs(pivot_height)?;
+        window.extend(self.scan_unmerged(0, 2 * self.get_max_epoch_blocks())?);
         window.sort_unstable();
         Ok(window)
+    }
+
+    /// Returns the first epochs of the pivot chain above `pivot_height`, up to two epoch limits.
+    fn collect_epochs(&self, pivot_height: u64) -> StoreResult<Vec<Index>> {
+        let mut blocks = Vec::new();
+        for height in pivot_height + 1..=self.state.tip.height {
+            if blocks.len() >= 2 * self.get_max_epoch_blocks() {
+                break;
+            }
+            blocks.extend(self.get_pivot_record(height)?.iter_epoch());
+        }
+        Ok(blocks)
     }
 
     /// Returns the score of `block`, given that of its parent. A block's past is the union of the

@@ -122,7 +122,8 @@ pub(super) struct Instance {
     pub voters: BTreeMap<(u32, Phase), SignerSet>,
     pub signs: BTreeMap<Hash, (Checkpoint, Shares)>,
     pub pacemaker: Pacemaker,
-    /// The total duration of the rounds that have ended, without pauses. Rule I8.
+    /// The total duration of the rounds that have ended, without pauses, plus what is carried over
+    /// from the previous height. Rule I8.
     pub failed_round_time: Duration,
     /// Whether `parent_certificate` is durable.
     pub is_parent_durable: bool,

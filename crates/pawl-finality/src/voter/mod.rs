@@ -186,6 +186,8 @@ impl Voter {
             if let Some(sent_at) = previous.vote_sent_at.filter(|_| previous.own_sign.is_some()) {
                 state.latency.add_sample(environment.now.saturating_sub(sent_at));
             }
+            instance.failed_round_time =
+                environment.chain.limit_failed_time(previous.failed_round_time)?;
             instance.inherit_timing(previous, self.config.checkpoint_interval);
         }
         let term = previous_term

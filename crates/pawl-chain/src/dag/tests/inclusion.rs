@@ -189,3 +189,21 @@ fn deadlock_block_may_be_on_any_fork_but_must_cover_the_old_blocks() {
         assert_eq!(fixture.dag.check_deadlock_block(&required, time), Ok(false));
     }
 }
+
+#[test]
+fn failed_time_carries_over_only_while_old_blocks_stay_unfinalized() {
+    let mut fixture = Fixture::default();
+    let (first, _) = mine_balanced_forks(&mut fixture, 400);
+    // The oldest blocks have an age of 400 s, which is 205 s more than `D + G/2`.
+    let cases = [
+        (first[0], None, 100, 100),
+        (first[1], None, 300, 205),
+        (first[2], Some(first[401]), 300, 0),
+        (first[220], None, 300, 0),
+    ];
+    for (pivot, required, failed_seconds, expected_seconds) in cases {
+        fixture.finalize(pivot, required);
+        let carried_time = fixture.dag.limit_failed_time(Duration::from_secs(failed_seconds));
+        assert_eq!(carried_time, Ok(Duration::from_secs(expected_seconds)));
+    }
+}

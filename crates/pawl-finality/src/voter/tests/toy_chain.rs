@@ -129,6 +129,10 @@ impl WorkChain for ToyChain {
         Ok(false)
     }
 
+    fn limit_failed_time(&self, _: Duration) -> StoreResult<Duration> {
+        Ok(Duration::ZERO)
+    }
+
     fn make_durable(&mut self, _: &Checkpoint) -> StoreResult<()> {
         self.durable_count += 1;
         Ok(())
