@@ -1,19 +1,26 @@
-//! One chain of empty blocks, published immediately or as late as possible.
+//! One chain of blocks without public transactions, published immediately or as late as possible.
 
 use super::{
-    Attack, MinerResult,
+    Attack, MinerResult, PrivateForkConfig,
     context::{Context, Fork},
+    payload::Payload,
 };
 
 #[derive(Default)]
 pub(super) struct Censor {
     is_withholding: bool,
+    payload: Payload,
     fork: Option<Fork>,
 }
 
 impl Censor {
-    pub fn new(is_withholding: bool) -> Self {
-        Self { is_withholding, fork: None }
+    pub fn new(is_withholding: bool, filler_transaction_count: u32) -> Self {
+        let config = PrivateForkConfig {
+            filler_transaction_count,
+            reuses_filler: true,
+            ..Default::default()
+        };
+        Self { is_withholding, payload: Payload::new(&config), fork: None }
     }
 }
 
@@ -23,7 +30,9 @@ impl Attack for Censor {
             Some(fork) if context.is_viable(fork.base)? => fork,
             slot => slot.insert(Fork::new(context.get_dag().get_tip())),
         };
-        context.extend_fork(fork);
+        let body = self.payload.create_body(context, fork.base)?;
+        let timestamp = context.mining_time.saturating_sub(context.origin);
+        fork.blocks.push(context.mine_block(fork.get_tip(), Vec::new(), body, timestamp));
         Ok(())
     }
 

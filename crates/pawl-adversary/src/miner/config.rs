@@ -26,7 +26,7 @@ impl MinerConfig {
     }
 }
 
-/// All strategies except `PrivateFork` mine empty blocks, and start again whenever a checkpoint or a
+/// All strategies except `PrivateFork` and `Fill` mine empty blocks, and start again whenever a checkpoint or a
 /// required block has passed their fork.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
@@ -35,6 +35,9 @@ pub enum Strategy {
     PrivateFork(PrivateForkConfig),
     /// Publishes one chain immediately.
     Censor,
+    /// As `Censor`, with `transaction_count` transfers without effect in each block, so that the
+    /// epoch that merges those blocks exceeds the limit of rule L18.
+    Fill { transaction_count: u32 },
     /// Releases one chain just before the first honest rival block becomes eligible.
     Withhold,
     /// Alternates between two forks, each time just before the leading one becomes eligible.

@@ -57,8 +57,11 @@ trait Attack: Send {
 fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
     match strategy.clone() {
         Strategy::PrivateFork(fork) => Box::new(private_fork::PrivateFork::new(fork)),
-        Strategy::Censor => Box::new(censor::Censor::new(false)),
-        Strategy::Withhold => Box::new(censor::Censor::new(true)),
+        Strategy::Censor => Box::new(censor::Censor::new(false, 0)),
+        Strategy::Fill { transaction_count } => {
+            Box::new(censor::Censor::new(false, transaction_count))
+        }
+        Strategy::Withhold => Box::new(censor::Censor::new(true, 0)),
         Strategy::Flip => Box::<flip::Flip>::default(),
         Strategy::Restart => Box::new(restart::Restart::new(false)),
         Strategy::MergingRestart => Box::new(restart::Restart::new(true)),

@@ -11,6 +11,7 @@ use crate::{Activity, DoubleSpend};
 /// A test account that no genesis funds, so that its transfers have no effect.
 const FILLER_ACCOUNT_INDEX: u64 = u64::MAX;
 
+#[derive(Default)]
 pub(super) struct Payload {
     copies_transactions: bool,
     filler_transaction_count: u32,
