@@ -79,8 +79,24 @@ fn miner_that_lets_single_blocks_become_final_does_not_postpone_the_deadlock_rul
         assert_no_failure(&outcome, "rebalance");
         let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
         assert!(wait > 3.0, "the forks caused no deadlock: {wait} delays");
-        assert!(wait <= 4.0, "a deposit waited for {wait} delays");
+        // Rule I8: `4D + 2G` and the last rounds. Without the carry, this run takes 4.9 delays.
+        assert!(wait <= 4.6, "a deposit waited for {wait} delays");
     });
+}
+
+#[test]
+#[ignore = "takes 4 GiB and a minute of CPU in release mode"]
+fn full_blocks_do_not_delay_inclusion() {
+    let (strategy, delay) = (Strategy::Fill { transaction_count: 20_000 }, Duration::from_secs(30));
+    let duration = 3 * delay;
+    let attack =
+        Attack { strategy, hash_share: 0.7, has_malicious_seats: false, delay, duration, seed: 0 };
+    let outcome = attack.run_simulation();
+    assert_no_failure(&outcome, "fill");
+    // The epoch that merges ten full blocks exceeds the limit of rule L18.
+    assert!(outcome.coverage.get_count("reorgs_of_10_or_more_blocks") > 0);
+    let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
+    assert!((1.8..=2.5).contains(&wait), "the slowest deposit waited for {wait} delays");
 }
 
 #[test]
