@@ -228,7 +228,11 @@ impl Mempool {
     }
 
     /// Adds a transaction that has no rival and whose nonce, if used, is at least that of `account`.
-    pub fn insert(&mut self, waiting: WaitingTransaction, account: Account, is_retained: bool) {
+    pub fn insert(&mut self, mut waiting: WaitingTransaction, account: Account, is_retained: bool) {
+        // A reorg returns a copy from the store of what is still in memory.
+        if let Some(recent) = self.recent_by_hash.get(&waiting.transaction.get_hash()) {
+            waiting.transaction = recent.clone();
+        }
         let transaction = waiting.transaction.clone();
         let body = transaction.get_body();
         let entry = Entry::new(waiting, self.next_sequence, is_retained);
