@@ -117,11 +117,61 @@ Without I8 the waits match the length of the attack, 14.7 delays. The rows with 
 | Accept any live block that is old enough | Not built. A malicious proposer could require an empty child of the checkpoint in each deadlock. |
 | Wait for `D + G` of failed rounds, and score candidates by ages alone, from the checkpoint | **Chosen.** All groups compute nearly the same scores, and the required block must cover the old blocks. |
 
+## The rebalancing miner
+
+Failed time started again at each height. `rebalance` exploits that: every `D + 2G/3` it moves one group of signers to a new fork under the first block of the other group's fork. That empty block
+becomes final a delay later, and the groups disagree above it. My first version moved every `D` and reached only 4.1 delays, because both groups then had overdue blocks at the same moment.
+
+| Rule | Commit | Malicious seats | p50 | p99 | Max |
+|---|---|---|---|---|---|
+| Failed time per height | e338237, before a rebase | 0 | 2.23 | 4.94 | 5.26 |
+| | | 99 | 2.60 | 5.20 | 5.44 |
+| Failed time carried over | The same, with only that change | 0 | 2.16 | 3.95 | 4.16 |
+| | | 99 | 2.42 | 4.23 | 4.43 |
+| Failed time carried over | c468a67, with other changes to the voter and to relay | 0 | 2.25 | 3.99 | 4.41 |
+| | | 99 | 2.53 | 4.69 | 5.04 |
+
+Each row is 2 seeds of 3,600 s. Under the old rule the attack ended only when lag made blocks overdue for both groups.
+
+The carry is limited by the lateness of the oldest unfinalized block in the tip's past, so it is zero in ordinary operation. A reset at the first height without a failed round would let the miner
+finalize two blocks in a row. Blocks outside the tip's past do not count, because a miner can keep one there forever. A requirement resets the carry.
+
+I expected 3.4 delays and set the new test's limit to 4; with 99 abstaining seats it measured 4.46, as under the old rule. The trace showed why: signers that have just been moved have no eligible block and run no
+round timer, so rounds stall instead of failing, and only 20 to 80 s of a 200 s height counted. They resume when blocks are overdue, which gives `4D + 2G` plus the last rounds. The limit is 4.6, which the old rule
+misses with 4.88. Running the timer in that state should remove up to a delay. It is not built, because it could make an ordinary healed partition trigger I8.
+
+## Rare honest blocks
+
+Seeds 62442 and 97338 had two causes. Each fix alone fails `rare_honest_blocks.rs`.
+
+- **A bypassed block was deleted** at an age of `D` to `2D`, unless another honest block had referenced it by then. At 0.1 honest blocks per delay, without retention, `withhold` censored 12 honest blocks in a row.
+- **The 2 s wait of I6.** With `D` below 2 s, the censor's fork was always about to be eligible, so no proposer repeated the pivot, and the next checkpoint bypassed the overdue block. I had not expected this one.
+
+| Option | Result |
+|---|---|
+| Require the block before a checkpoint bypasses it | Not built. One late block of a minority would revert a delay of the heavier chain. |
+| Remember only the age of deleted blocks | Not built. It opens a requirement, but nothing in the score distinguishes the next honest block from the censor's. |
+| A miner references its own bypassed blocks | Not built. The wait would depend on one miner's rate and not on that of all honest miners. |
+| Choose only among candidates that cover an overdue block | Not built. A miner can keep an old block that honest miners cannot reference (I7), and would then win every requirement with one block. |
+| Retain every block that was live on arrival | Not built. After a partition, or a race with a certificate, honest miners would reference the dead heavier fork, and other nodes would fetch it. |
+| Retain blocks that lost by weight some time before the checkpoint, and reference them first | **Chosen** (I9). |
+
+A retained block is overdue while no live block covers it. The old I3 would then have required the censor's tip, again and again, and an honest block would have had to wait for that requirement to close. So the best
+candidate must now also cover an overdue block. The comparison is still with all candidates.
+
+Result, over 10 strategies, 90% with `D` = 1.6 s and 99% with `D` = 6 s, and 5 seeds: the slowest deposit of a run was credited within four delays of the second honest block after it in 96 runs, and of the third in 4.
+At the default parameters the p99 of the eleven earlier strategies rose by at most 0.02 delays, except for `bush` with 99 seats, from 2.00 to 2.50; `stall` with 99 seats fell from 2.59 to 1.99. I did not trace those two.
+
+Two tests failed on the first version, and the code was changed: a checkpoint after a pause visited 4,096 bypassed blocks (now 512), and a template left out retained blocks beyond the first 16.
+
 ## Limits
 
 - While a requirement is open, the committee and not the heaviest fork decides the pivot chain up to the required block. A malicious proposer can open one after any reorg deeper than 15 s,
   though only for a block that scores almost as high as the best.
+- A block that a checkpoint kills within `min(D, G) / 2` of leaving the pivot chain is not retained. A miner can arrange that with a fork that it has kept almost eligible, but it has to
+  give each such fork a delay on the pivot chain first. I have not built that miner.
+- A miner can keep its own blocks stored behind a dead fork that honest miners may not reference, let their ages grow, and outscore the honest candidate once. By arithmetic, 10% of the hash rate needs about 800 s
+  for that. The requirement then makes those blocks final. I have not built it.
 - A miner that staggers several reusable dead forks, with carriers on a chain that it published early, might still break the references between honest blocks. I have not built it.
-  Remembering the age of discarded blocks would make them overdue all the same.
-- Only `balance` controls the network, with one fixed delay and two groups. No malicious proposer in the simulator exploits I8.
-- Failed time starts again at each height. A miner that lets one block become final just before I8 applies, and then balances again, is not built.
+- Only `balance` and `rebalance` control the network, with one fixed delay and two groups. No malicious proposer in the simulator exploits I8.
+- `fill` measures the rules under full blocks (2.30 delays at most, as with empty ones), but the simulator charges nothing for their verification.

@@ -9,6 +9,7 @@ have changed what they do.
 |---|---|---|---|
 | Seed 124 | Finality stopped for good at a handoff. | A member that once misbehaved was ignored for as long as it kept a seat. Its key was repaired, drew 35% of the next committee, and no quorum could form without it. | The exclusion ends with the term. |
 | The test with 102 malicious seats | A node entered `conflict` with evidence that named nobody. | It met the rival chain at its next height, where only the parent differs. Only the rival certificate of its own height names the double signers, and a halted node fetched nothing. | A halted node disputes its own height until it has that certificate. |
+| Seeds 3212, 62442 and 97338 | A 90% withholding miner held deposits for hundreds of delays. | Honest blocks were 3 to 10 delays apart, so each was bypassed and deleted before the next could reference it. And with a delay of 1.5 to 1.9 s, a block was always eligible within the 2 s for which a proposer waits before it repeats the pivot. | Rule I9, and the wait is at most `D/4`; see [inclusion-rule.md](inclusion-rule.md#rare-honest-blocks). The healed phases took 351 s, 1,066 s and over 375 s, and now take 20, 15 and 17 s. |
 | Reading the code | Nobody would enter `conflict` once two certified chains had drawn different committees. | Each side took the other's certificates for invalid. | A binary search for the first differing height, which has a common committee (R3, d694bf5). `chains_that_diverged_many_terms_ago_still_end_in_conflict` covers 12 terms, also with one chain more than 10 terms longer. |
 
 ## Limits of the design
@@ -19,14 +20,12 @@ Each was first reported as a violation. In each the run was outside the assumpti
 |---|---|---|
 | 244 | Two certificates at height 52. | A signer was restored, disk and guard, to a term in which it had held 221 seats; in the current term it had almost none. A rolled-back guard counts toward the malicious third of every term since its backup, not only of the present one. |
 | 410 | Every node waited forever for certified blocks. | A signer with 211 seats certified alone during a partition and then lost its disk. A certificate proves that a quorum stored the blocks, and nothing more. |
-| 3212 | A 90% censor held deposits for more than 230 s, at a delay of 1.5 s. | Honest miners found a block every 16 s. A censored block is kept only while a live block references it, so it was discarded before it became overdue. The inclusion rule's bound needs several honest blocks per delay (the defaults give 108 against a 70% miner); below that, inclusion takes luck. The attack stays, and the timeout now grows as honest blocks become rare: this seed heals in 351 s. |
 | 91879 | Two certificates at height 7; 3 of 7 seats signed both, where the bound is 2. | A third key, honest in term 1, became malicious when one side of a partition reached term 2. Its twin started with an old disk and guard, and voted at height 7 with the other side, which was still in term 1. All honest nodes entered `conflict` after the heal. A key that is compromised later counts toward the third of every term in which some node still is. A twin that starts now gets a guard that covers the terms in which its key was honest. |
 | 1203 | A signer stayed in `recovering`. | It had no seat and, apparently, no stake left, so members refused its links. Only a staked key has to return to voting. |
 
-Not fixed: seed 62442 fails P6, and is not in `REGRESSION_SEEDS`. A withholding censor has 90% of the hash rate, the delay is 1.9 s, and
-honest miners find a block every 8.6 s. Checkpoints continue, but none opens a requirement, and 48 transactions are still pending at the
-timeout of 644 s. With a timeout of 10,000 s the run heals after 1,065.5 s, with all 50 deposits credited and no violation. This is the
-regime of seed 3212, 0.22 honest blocks per delay, where inclusion has no bound and the timeout is an estimate. The timeout is unchanged.
+Seed 3212 was first taken for such a limit, and the healed phase got the time of 10 honest blocks divided by the honest blocks per delay. That hid a defect of the product until the campaign.
+The divisor is gone, which takes that seed's timeout from 1,689 s to 380 s. The time of 10 honest blocks stays: inclusion takes two or three, at exponential intervals. Among 473 fresh seeds with a censor
+in the healed phase and at most one honest block per delay, the longest healed phase was the mean time of 7.8 honest blocks, recovery from the other faults included.
 
 ## In the simulator and the checkers
 
@@ -39,9 +38,5 @@ regime of seed 3212, 0.22 honest blocks per delay, where inclusion has no bound 
 | 2379 | 43 s for one seed. | An attacker that repeated a fork with premined blocks had an unbounded hash rate: 21,000 blocks in 3 minutes. Removing that took the mean cost of a seed from 0.64 to 0.29 CPU-seconds. |
 | 11366 | P3, by the whole delay. | Two corruptions of a header cancelled out, and the simulator took the original block, long public, for a new withheld one. |
 | 15907 | P3, finality without a quorum. | A key with a quorum of its own signed three heights within 11 ms and then stopped, with two certificates still in flight. A Sign signature made before the loss now shows that its parent was certified by then. |
-| 10, with `--large` | 315 s for one seed, in a campaign of 28 with 120,000 blocks where miners account for a few thousand. | Probably corrupted headers: at difficulty 1 each is a new block, which is relayed and corrupted again. They are now limited to two a second. Not confirmed: this seed of 377 nodes still exceeded 150 s on a loaded machine. It is not in `REGRESSION_SEEDS`. |
-
-## Seed 97338
-
-The third failure of the campaign of 100,000 seeds. Its parameters match those of seed 62442: a withholding miner with 90% of the hash rate, a delay of 1.6 s, and 0.33 honest blocks
-per delay. Checkpoints advance while 23 transactions stay pending. It was not traced or run with a longer timeout, and it is not fixed.
+| 221040, 221832 | `FaultBound`, a check added to look for the hole of seed 91879 in keys without a twin. 2 of 3,000 seeds failed it. | A key that had turned malicious forged votes for any proposal, also from nodes that were still in a term in which it counted as honest. It now forges nothing up to the last height of that term. Only 221040 is in `REGRESSION_SEEDS`. |
+| 10, with `--large` | 315 s for one seed, in a campaign of 28 with 120,000 blocks where miners account for a few thousand. | Corrupted headers were blamed first: at difficulty 1 each is a new block. They are now limited to two a second, and the seed has 180 blocks, but it still takes 111 CPU-seconds. The cause is its size: 377 nodes, 163 partitions and three restarts of all signers give 3.2 million frames, at 35 µs each and 0.3 CPU-seconds per node. The profile is flat: member lookup 10%, DAG cache 9%, link tick 9%, sync 8%, voter 7%. Nothing was changed. It is not in `REGRESSION_SEEDS`. |
