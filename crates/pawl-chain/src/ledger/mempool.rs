@@ -166,7 +166,7 @@ impl Mempool {
     /// Returns whether a transaction with `priority` fits, if necessary after an eviction.
     pub fn has_capacity(&self, priority: Priority) -> bool {
         let pairing_limit = MAX_PAIRING_TRANSACTIONS / if priority.is_ready { 1 } else { 2 };
-        // What this node acknowledges and relays must also fit its peers' mempools, and stay there.
+        // Without this bound, a client's descending nonces would each evict another to the store.
         let is_distant = priority.is_retained
             && priority.follows_gap
             && self.evicted_rank < u64::MAX

@@ -104,6 +104,15 @@ fn evicted_client_transactions_keep_their_nonces_and_are_relayed_and_mined() {
 }
 
 #[test]
+fn client_cannot_fill_the_store_with_descending_nonces() {
+    let mut node = create_node();
+    let transfers = sign_transfers(&node, 1, (1..=32 * CAPACITY).rev());
+    submit_all(&mut node, &transfers, Origin::Client);
+    // Each mempool of evicted transactions halves the nonces that are admitted.
+    assert!(node.count_rows(Table::OverflowTransactions) as u64 <= 6 * CAPACITY);
+}
+
+#[test]
 fn overflow_rows_with_sequence_numbers_are_mined() {
     let mut node = Node::new(SMALL_LIMITS);
     let transfers = sign_transfers(&node, 1, 0..20);
