@@ -23,6 +23,8 @@ Each has a test. Those of 1 to 3 failed before the fix; for 5, `inclusion-rule.m
 | 12 | Low | An import over a recovered guard accepted an export at its last Sign-only height, which may lack later votes of that height. | The export must be past that height (G9). | `import_over_a_recovered_guard_must_pass_its_sign_only_heights` |
 | 10 | Low | A member whose first Sign vote at a height had an invalid signature was excluded at its second, but left no evidence for A15. | A signer keeps four distinct votes, and submits the first valid pair. It verifies none during the round. | `invalid_sign_votes_hide_no_evidence_and_cause_a_bounded_amount` |
 | 11 | Low | Hints that a member is ahead shared a quota of 4 per second with other hints (A14), which malicious senders could use up. | Each member has its own quota. The engine fetches from one peer at a time anyway. | `false_hints_of_a_third_suppress_no_hint_of_another_member` |
+| 7 | Medium | An account with one unit could keep the mempool full of transfers of 0, so that deposits were refused. | Admission, eviction and mining follow a rank (L14, L16); see `mempool-eviction.md`. | `flood_neither_refuses_nor_evicts_the_transfers_of_a_funded_sender` |
+| 9 | Low | Unfunded transfers cost their Ed25519 check before they were refused, and a batch with one invalid signature was checked singly to its end. | The state is checked first (L14), and nothing after a peer's first invalid transaction is verified. | `refusals_that_read_the_state_come_before_the_signature_check` |
 
 The simulator and the model checker could not find 1: it needs keys that are algebraically related.
 
@@ -30,8 +32,7 @@ The simulator and the model checker could not find 1: it needs keys that are alg
 
 | | Severity | Finding |
 |---|---|---|
-| 7 | Medium | There are no fees, and the difficulty is constant. An account with one unit can keep the mempool full of transfers of 0, so that deposits are refused. A miner can add receipts and accounts with transfers of 0 from unfunded keys, up to L18 per epoch. Blocks are limited only by the difficulty. From reading. |
-| 9 | Low | Unfunded transfers cost their Ed25519 check before they are refused, and a batch with one invalid signature is checked singly to its end. The cost is linear in the bytes received. From reading. |
+| 7 | Medium | There are no fees, and the difficulty is constant. A miner can add receipts and accounts with transfers of 0 from unfunded keys, up to L18 per epoch. Blocks are limited only by the difficulty. From reading. The part about the mempool is fixed. |
 
 ### The balancing miner
 

@@ -9,14 +9,14 @@ transactions than the mempool holds.
 ## Decisions
 
 - A transaction leaves only when the latest state has used its nonce. Undone and skipped transactions come back from the stored bodies.
-- What does not fit goes to a first-in, first-out queue in the store, which drains ahead of new submissions.
-- Transactions that may never take effect get half of the capacity. With one limit, nonces behind a gap would fill it and keep out the one that closes the gap.
+- What does not fit goes to an overflow table in the store, which drains ahead of new submissions.
+- A full mempool evicts by rank; see [mempool-eviction.md](mempool-eviction.md). That replaced a first-in, first-out overflow queue and a limit of half of the capacity for blocked transactions.
 - A miner first executes the blocks that its references add. Otherwise, under a censor, each honest block would repeat the whole backlog: at 11
   transfers a second and 200 s, 330 KB a block (calculated).
 - `failed` is derived at query time from a stored (sender, nonce) and the final nonce, so finalization searches for no losers. These rows are never deleted.
 - Batch verification takes its coefficients from a hash of the whole batch, so it needs no randomness of the host.
 - A transfer of 0 is valid, since a refusal would leave a gap in its sender's nonces and a transfer to oneself is just as free. Without fees, anyone with
-  one unit can fill blocks; transactions are then mined in order of arrival.
+  one unit can fill blocks; transactions are then mined by rank.
 
 ## What failed
 

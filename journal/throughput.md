@@ -26,7 +26,7 @@ before its signature is checked. Evicting the most distant nonce was the alterna
 **That only postpones it too.** In a later run of 10 nodes the load average rose above 300 at second 130, and each node got 0.2 cores. The mempools settled at 72% of their limit, where
 only the next few nonces fit, and about 500 transfers a second were accepted from a backlog of 700,000. Mined transfers still became final. The rate had risen to 2,200 when the run was stopped,
 so a full recovery was not observed. The submitter retries in no nonce order and at changing nodes; a sender that resubmits to one node in nonce order is ready as a whole and is not affected.
-The next thing to try is to move distant nonces to the overflow queue on disk, ordered by sender and nonce.
+Eviction by rank has since replaced this rule: [mempool-eviction.md](mempool-eviction.md).
 
 ## The longest run
 
