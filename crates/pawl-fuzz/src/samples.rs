@@ -33,6 +33,8 @@ fn create_session() -> (Session, Vec<Message>) {
         session.run_steps(&steps);
         messages.extend(session.list_recent_messages());
     }
+    // Whether a session has this message depends on every choice that the engine makes.
+    messages.push(Message::Full(vec![([192, 0, 2, 1], 7400).into()]));
     (session, messages)
 }
 
