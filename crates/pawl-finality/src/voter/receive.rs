@@ -167,28 +167,28 @@ impl Step<'_> {
         let height = vote.checkpoint.height;
         let votes = self.peers.newest_signs.entry(public_key).or_default();
         votes.retain(|known| known.checkpoint.height >= height);
-        if votes.len() == MAX_SIGN_VOTES
-            || votes.iter().any(|known| known.checkpoint.height > height || known == vote)
-        {
+        if votes.iter().any(|known| known.checkpoint.height > height || known == vote) {
             return;
         }
-        votes.push(vote.clone());
+        // A vote that is not kept is no evidence, but it still excludes its sender.
+        let is_kept = votes.len() < MAX_SIGN_VOTES;
+        votes.extend(is_kept.then(|| vote.clone()));
         let mut rivals =
             votes.iter().filter(|known| known.checkpoint != vote.checkpoint).peekable();
-        if rivals.peek().is_none()
-            || *self.peers.evidence_heights.entry(public_key).or_insert(height) != height
-        {
+        if rivals.peek().is_none() {
             return;
         }
-        self.outputs.extend(rivals.map(|known| {
-            VoterOutput::DoubleSigned(Box::new(DoubleSignEvidence {
-                public_key,
-                first: known.checkpoint.clone(),
-                first_signature: known.signature,
-                second: vote.checkpoint.clone(),
-                second_signature: vote.signature,
-            }))
-        }));
+        if is_kept && *self.peers.evidence_heights.entry(public_key).or_insert(height) == height {
+            self.outputs.extend(rivals.map(|known| {
+                VoterOutput::DoubleSigned(Box::new(DoubleSignEvidence {
+                    public_key,
+                    first: known.checkpoint.clone(),
+                    first_signature: known.signature,
+                    second: vote.checkpoint.clone(),
+                    second_signature: vote.signature,
+                }))
+            }));
+        }
         self.report_misbehavior(
             member,
             format!("sent Sign for two checkpoints at height {height}"),

@@ -250,6 +250,22 @@ fn invalid_sign_votes_hide_no_evidence_and_cause_a_bounded_amount() {
 }
 
 #[test]
+fn second_checkpoint_excludes_a_member_whose_sign_votes_are_at_the_limit() {
+    let signers = Signers::new(&[1; 4], 100);
+    let mut node = Node::new_active(&signers, 0, 0);
+    let mut is_excluded_by = |pivot, signature_byte| {
+        let checkpoint = signers.create_checkpoint(0, pivot);
+        let vote = Box::new(SignVote { checkpoint, signature: Signature([signature_byte; 96]) });
+        let message = VoterMessage::Sign { vote, commit_quorum: None };
+        let outputs = node.deliver_message(signers.get_key(1), message);
+        outputs.iter().any(|output| matches!(output, VoterOutput::Misbehavior { .. }))
+    };
+    assert!(!(0..10).any(|signature_byte| is_excluded_by(1, signature_byte)));
+    // Otherwise each further checkpoint would take an entry in `Instance::signs`.
+    assert!(is_excluded_by(2, 0));
+}
+
+#[test]
 fn false_hints_of_a_third_suppress_no_hint_of_another_member() {
     let signers = Signers::new(&[1; 30], 100);
     let mut node = Node::new_active(&signers, 0, 0);
