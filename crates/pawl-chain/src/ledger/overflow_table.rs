@@ -58,13 +58,16 @@ impl OverflowTable {
         self.row_count
     }
 
+    pub fn contains_transaction(&self, transaction: &Transaction) -> StoreResult<bool> {
+        Ok(self.row_count > 0 && self.store.get(TABLE, &encode_key(transaction))?.is_some())
+    }
+
     /// Writes `batch` together with the row, unless the table has it.
     pub fn insert(&mut self, waiting: &WaitingTransaction, mut batch: Batch) -> StoreResult<()> {
-        let key = encode_key(&waiting.transaction);
-        if self.store.get(TABLE, &key)?.is_some() {
+        if self.contains_transaction(&waiting.transaction)? {
             return Ok(());
         }
-        batch.put(TABLE, &key, waiting);
+        batch.put(TABLE, &encode_key(&waiting.transaction), waiting);
         self.write_batch(batch, self.row_count + 1)
     }
 

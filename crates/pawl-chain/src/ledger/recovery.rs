@@ -223,7 +223,9 @@ impl Ledger {
             {
                 break;
             }
-            let is_pending = self.mempool.get_pending(&hash).is_some();
+            // A row leaves the overflow table for the mempool, which a restart does not keep.
+            let is_pending = self.mempool.get_pending(&hash).is_some()
+                || self.overflow_table.contains_transaction(&waiting.transaction)?;
             let is_needed = is_pending
                 || (body.action.uses_nonce()
                     && body.nonce >= self.final_state.get_account(&body.sender)?.nonce

@@ -152,3 +152,23 @@ fn payment_may_follow_its_funding_in_one_submission() {
     assert_eq!(submit_all(&mut node, &chain, Origin::Peer), chain);
     assert_eq!(node.mine(), chain);
 }
+
+#[test]
+fn client_transfers_that_return_from_an_hour_in_the_overflow_table_survive_a_restart() {
+    let mut node = Node::new(SMALL_LIMITS);
+    let transfers = Vec::from_iter((0..8).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
+    node.ledger.submit_transactions(&transfers, Origin::Client).unwrap();
+    let others = Vec::from_iter((2..6).map(|sender| node.sign_transfer(sender, 0, 0, 1)));
+    node.ledger.submit_transactions(&others, Origin::Peer).unwrap();
+    assert_eq!(node.count_rows(Table::OverflowTransactions), 4);
+    for _ in 0..73 {
+        node.extend(node.dag.get_tip().hash, 100, &[]);
+        node.finalize_tip();
+    }
+    let mut mined = node.mine();
+    assert_eq!(node.count_rows(Table::OverflowTransactions), 0);
+    node.restart();
+    mined.extend(node.mine());
+    mined.retain(|transaction| !others.contains(transaction));
+    assert_eq!(mined, transfers);
+}
