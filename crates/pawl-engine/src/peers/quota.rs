@@ -9,6 +9,11 @@ use crate::ConnectionId;
 const SHARE_DIVISOR: u32 = 2;
 /// How far `busy_until` may be ahead of the clock, which allows a burst of 2 s.
 const MAX_DEBT: Duration = Duration::from_secs(4);
+/// The same for all peers together. A new link starts with that debt, so this bounds its wait.
+const MAX_TOTAL_DEBT: Duration = MAX_DEBT.saturating_mul(2);
+/// A peer counts as busy for this long after its debt ends. Otherwise links that take turns would
+/// each be charged for fewer rivals than they have.
+const BUSY_RETENTION: Duration = Duration::from_secs(30);
 
 impl Peers {
     /// Counts `cost` of this node's time against a peer, and returns whether the peer was still within
@@ -20,9 +25,11 @@ impl Peers {
         let mut busy_count = 1;
         if self.busy_until >= now + MAX_DEBT {
             let others = self.iter().filter(|(other, _)| *other != connection);
-            busy_count += others.filter(|(_, peer)| peer.busy_until > now).count() as u32;
+            let busy_peers = others.filter(|(_, peer)| peer.busy_until + BUSY_RETENTION > now);
+            busy_count += busy_peers.count() as u32;
         }
-        self.busy_until = self.busy_until.max(now) + SHARE_DIVISOR * cost;
+        self.busy_until =
+            (self.busy_until.max(now) + SHARE_DIVISOR * cost).min(now + MAX_TOTAL_DEBT);
         let peer = self.links.get_mut(&connection).expect("the link was just found");
         peer.busy_until = peer.busy_until.max(now) + SHARE_DIVISOR * busy_count * cost;
         true

@@ -111,3 +111,25 @@ fn new_link_brings_no_new_burst() {
     let busy_s = response_count as f64 * LARGE_REQUEST_COST_S;
     assert!((1.0..2.1).contains(&busy_s), "the links used {busy_s} s at one instant");
 }
+
+/// Uses one burst of each of the links `0..link_count` in turn, and returns the time that they got.
+fn use_bursts(network: &mut Network, link_count: usize, hash: pawl_certificate::Hash) -> f64 {
+    let request = |index| request_bodies(network, index, vec![hash; MAX_BODIES], 100);
+    (0..link_count).map(request).sum::<usize>() as f64 * LARGE_REQUEST_COST_S
+}
+
+#[test]
+fn links_that_take_turns_get_half_of_the_time_and_delay_a_new_link_by_4_s_at_most() {
+    let (mut network, hash) = create_node_with_block(0);
+    (0..4).for_each(|index| open_link(&mut network, index));
+    let mut busy_s = 0.0;
+    for _ in 0..10 {
+        network.now += Duration::from_millis(4200);
+        busy_s += use_bursts(&mut network, 4, hash);
+    }
+    open_link(&mut network, 4);
+    network.now += Duration::from_millis(4200);
+    use_bursts(&mut network, 4, hash);
+    assert_eq!(request_bodies(&mut network, 4, vec![hash], 1), 1);
+    assert!(busy_s < 25.0, "the links used {busy_s} s of 42");
+}
