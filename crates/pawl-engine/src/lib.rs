@@ -8,6 +8,7 @@ mod durability;
 mod engine;
 mod event;
 mod finalizer;
+mod inbox;
 mod message;
 mod miner;
 mod peers;

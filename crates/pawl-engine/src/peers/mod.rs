@@ -176,17 +176,12 @@ impl Peers {
         }
     }
 
-    /// Queues `transactions` on every relay link but `source`, and starts the batch timer (rule S3).
-    pub fn relay_transactions(
-        &mut self,
-        transactions: &[Transaction],
-        source: Option<ConnectionId>,
-        deadline: Duration,
-    ) {
+    /// Queues `transactions` on every relay link, and starts the batch timer (rule S3).
+    pub fn relay_transactions(&mut self, transactions: &[Transaction], deadline: Duration) {
         if transactions.is_empty() {
             return;
         }
-        for connection in self.relay_links.iter().filter(|link| Some(**link) != source) {
+        for connection in &self.relay_links {
             let peer = self.links.get_mut(connection).expect("relay links are links");
             peer.transaction_queue.extend_from_slice(transactions);
         }
