@@ -1,6 +1,6 @@
 //! Dispatches inputs to the parts of a node.
 
-use std::{collections::BTreeMap, mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_api::Status;
 use pawl_chain::{
@@ -18,7 +18,6 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     ConnectionId, EngineConfig, EngineError, Input, Message, Output, Protocol, Queries, Resources,
     finalizer::Finalizer,
-    inbox::Inbox,
     miner::Miner,
     peers::{LinkChange, LinkManager, Peers},
     signing::Signing,
@@ -44,7 +43,6 @@ pub struct Engine {
     pub(crate) signing: Option<Signing>,
     pub(crate) started_at: Duration,
     pub(crate) links: LinkManager,
-    inbox: Inbox,
     miner: Miner,
     rng: ChaCha8Rng,
     transaction_batch_delay: Duration,
@@ -81,7 +79,6 @@ impl Engine {
         let create_voter = |signer| Voter::new(config.voter.clone(), signer, scheme, now);
         let mut engine = Self {
             peers: Peers::default(),
-            inbox: Inbox::default(),
             sync: Synchronizer::default(),
             finalizer: Finalizer::new(signer.is_some()),
             signing: signer.map(create_voter).map(Signing::new),
@@ -110,8 +107,7 @@ impl Engine {
         transactions: &[Transaction],
     ) -> Result<Vec<Result<(), TransactionError>>, EngineError> {
         self.set_time(now);
-        self.admit_inbox()?;
-        let results = self.admit_transactions(transactions, Origin::Client)?;
+        let results = self.admit_transactions(transactions, Origin::Client, None)?;
         self.state.store.sync()?;
         self.flush_links();
         Ok(results)
@@ -199,7 +195,7 @@ impl Engine {
     fn update_latest(&mut self) -> StoreResult<()> {
         self.state.ledger.update_latest(&self.state.dag)?;
         let restored = self.state.ledger.take_restored_transactions();
-        self.peers.relay_transactions(&restored, self.now + self.transaction_batch_delay);
+        self.peers.relay_transactions(&restored, None, self.now + self.transaction_batch_delay);
         Ok(())
     }
 
@@ -208,6 +204,7 @@ impl Engine {
         &mut self,
         transactions: &[Transaction],
         origin: Origin,
+        source: Option<ConnectionId>,
     ) -> StoreResult<Vec<Result<(), TransactionError>>> {
         self.update_latest()?;
         let results = self.state.ledger.submit_transactions(transactions, origin)?;
@@ -216,8 +213,8 @@ impl Engine {
             .zip(&results)
             .filter(|(_, result)| **result == Ok(Admission::Added));
         let added = Vec::from_iter(added.map(|(transaction, _)| transaction.clone()));
-        self.peers.relay_transactions(&added, self.now + self.transaction_batch_delay);
-        if origin == Origin::Client && !added.is_empty() && self.now >= self.first_hop_at {
+        self.peers.relay_transactions(&added, source, self.now + self.transaction_batch_delay);
+        if source.is_none() && !added.is_empty() && self.now >= self.first_hop_at {
             // The first hop does not wait: until then only this node has the transaction. Under load
             // it does, because a frame for each transaction would rule out batch verification.
             self.first_hop_at = self.now + self.transaction_batch_delay;
@@ -227,11 +224,6 @@ impl Engine {
     }
 
     fn handle_message(&mut self, connection: ConnectionId, message: Message) -> StoreResult<()> {
-        // Waiting transactions share the frames that relay a new certificate.
-        if matches!(&message, Message::Certificate(it) if it.checkpoint.height > self.state.get_certified_height())
-        {
-            self.admit_inbox()?;
-        }
         let Self { state, peers, sync, links, signing, now, .. } = self;
         let now = *now;
         match &message {
@@ -264,7 +256,7 @@ impl Engine {
                 }
             }
             Message::Transactions(transactions) => {
-                self.handle_transactions(connection, transactions)?
+                self.handle_transactions(connection, &transactions)?
             }
             Message::AddressRecords(records) => {
                 links.handle_records(now, connection, records, peers, state)?
@@ -285,50 +277,23 @@ impl Engine {
     fn handle_transactions(
         &mut self,
         connection: ConnectionId,
-        transactions: Vec<Transaction>,
+        transactions: &[Transaction],
     ) -> StoreResult<()> {
         // A node that is far behind cannot tell which transactions apply, and mines none.
         if self.state.get_certified_height() > self.state.get_checkpoint().height + 16 {
             return Ok(());
         }
-        // Rule S3. These would not be forwarded before the batch timer or another message anyway.
-        let can_wait =
-            self.peers.get_batch_deadline().is_some() && self.inbox.can_accept(&transactions);
-        if !can_wait {
-            self.admit_inbox()?;
-        }
-        self.inbox.push_message(connection, transactions);
-        if can_wait { Ok(()) } else { self.admit_inbox() }
-    }
-
-    /// Admits the waiting transactions of peers, and closes the links that sent an invalid one.
-    fn admit_inbox(&mut self) -> StoreResult<()> {
-        if self.inbox.messages.is_empty() {
-            return Ok(());
-        }
-        let inbox = mem::take(&mut self.inbox);
-        let transactions = inbox.list_transactions();
-        let results = self.admit_transactions(&transactions, Origin::Peer)?;
-        let invalid = BTreeMap::from_iter(transactions.iter().zip(results).filter_map(
-            |(transaction, result)| match result {
-                Err(error @ TransactionError::Invalid(_)) => Some((transaction.get_hash(), error)),
-                _ => None,
-            },
-        ));
-        for (connection, received) in inbox.messages {
-            self.peers.unqueue_transactions(connection, &received);
-            if let Some(error) = received.iter().find_map(|it| invalid.get(&it.get_hash()))
-                && self.peers.get(connection).is_some()
-            {
-                self.peers.disconnect(connection, error.to_string());
-            }
+        self.peers.unqueue_transactions(connection, transactions);
+        let results = self.admit_transactions(transactions, Origin::Peer, Some(connection))?;
+        let mut errors = results.into_iter().filter_map(Result::err);
+        if let Some(error) = errors.find(|error| matches!(error, TransactionError::Invalid(_))) {
+            self.peers.disconnect(connection, error.to_string());
         }
         Ok(())
     }
 
     fn handle_timer(&mut self) -> StoreResult<()> {
         let now = self.now;
-        self.admit_inbox()?;
         // Execution and its sync wait for a timer, so that the host first relays the certificate.
         if self.finalizer.finalize(now, &mut self.state, &mut self.peers)? {
             self.sync.note_new_data();
@@ -393,10 +358,6 @@ impl Engine {
 
     /// Lets each part react to what the input, or another part, has changed.
     fn propagate_changes(&mut self) -> StoreResult<()> {
-        // An offered block is rebuilt from the mempool.
-        if self.sync.get_deadline().is_some_and(|deadline| deadline <= self.now) {
-            self.admit_inbox()?;
-        }
         let Self { state, peers, sync, signing, finalizer, now, .. } = self;
         let context = &mut Context { now: *now, state, peers };
         sync.advance(context)?;
@@ -431,7 +392,7 @@ impl Engine {
         finalizer.observe_state(context.now, context.state, context.peers);
         let created = self.signing.as_mut().map(|signing| mem::take(&mut signing.transactions));
         if let Some(transactions) = created.filter(|transactions| !transactions.is_empty()) {
-            self.admit_transactions(&transactions, Origin::Client)?;
+            self.admit_transactions(&transactions, Origin::Client, None)?;
         }
         Ok(())
     }

@@ -8,7 +8,6 @@ mod durability;
 mod engine;
 mod event;
 mod finalizer;
-mod inbox;
 mod message;
 mod miner;
 mod peers;

@@ -176,12 +176,17 @@ impl Peers {
         }
     }
 
-    /// Queues `transactions` on every relay link, and starts the batch timer (rule S3).
-    pub fn relay_transactions(&mut self, transactions: &[Transaction], deadline: Duration) {
+    /// Queues `transactions` on every relay link but `source`, and starts the batch timer (rule S3).
+    pub fn relay_transactions(
+        &mut self,
+        transactions: &[Transaction],
+        source: Option<ConnectionId>,
+        deadline: Duration,
+    ) {
         if transactions.is_empty() {
             return;
         }
-        for connection in &self.relay_links {
+        for connection in self.relay_links.iter().filter(|link| Some(**link) != source) {
             let peer = self.links.get_mut(connection).expect("relay links are links");
             peer.transaction_queue.extend_from_slice(transactions);
         }
