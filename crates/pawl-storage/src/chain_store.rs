@@ -1,6 +1,7 @@
 //! The chain store: batches accumulate in one open transaction, which the host commits.
 
 use std::{
+    mem,
     ops::Range,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard},
@@ -21,13 +22,17 @@ const FORMAT_VERSION: u32 = 1;
 /// same data, so a fixed size would stall all signers, and all nodes on one disk, at one instant.
 const WAL_PAGE_LIMITS: Range<u32> = 256..1024;
 
-/// The page cache holds 4 MiB; a larger transaction spills to the write-ahead log.
-const SETTINGS: &str = "PRAGMA cache_size = -4096; PRAGMA journal_size_limit = 67108864;";
+/// The page cache follows the write rate, in whole MiB within this range: a syncing node needs the
+/// pages, and a quiet one the memory. A larger transaction spills to the write-ahead log.
+const MIN_CACHE_MIB: usize = 1;
+const MAX_CACHE_MIB: usize = 4;
 
 struct Database {
     tables: Tables,
     buffer: WriteBuffer,
     wal: Wal,
+    /// Zero until the first [`Self::resize_cache`].
+    cache_mib: usize,
     /// Set while a transaction is open.
     transaction_start: Option<Instant>,
     has_unsynced_writes: bool,
@@ -41,7 +46,7 @@ impl Database {
         let lock = lock_directory(directory, "chain.lock")?;
         let path = directory.join("chain.sqlite");
         let connection = open_database(&path)?;
-        connection.execute_batch(SETTINGS)?;
+        connection.pragma_update(None, "journal_size_limit", 64 << 20)?;
         connection.pragma_update(
             None,
             "wal_autocheckpoint",
@@ -54,15 +59,27 @@ impl Database {
         check_format_version(&connection, FORMAT_VERSION)?;
         let tables = Tables::open(connection)?;
         tables.connection.execute_batch("COMMIT")?;
-        Ok(Self {
+        let mut database = Self {
             buffer: WriteBuffer::open(&tables)?,
             wal: Wal::open(&tables.connection, directory, &path)?,
             tables,
+            cache_mib: 0,
             transaction_start: None,
             has_unsynced_writes: false,
             failure: None,
             _lock: lock,
-        })
+        };
+        database.resize_cache()?;
+        Ok(database)
+    }
+
+    fn resize_cache(&mut self) -> Result<()> {
+        let cache_mib =
+            (self.buffer.get_generation_bytes() >> 21).clamp(MIN_CACHE_MIB, MAX_CACHE_MIB);
+        if mem::replace(&mut self.cache_mib, cache_mib) != cache_mib {
+            self.tables.connection.pragma_update(None, "cache_size", -1024 * cache_mib as i64)?;
+        }
+        Ok(())
     }
 
     fn begin_transaction(&mut self) -> Result<()> {
@@ -152,7 +169,8 @@ impl Store for SqliteStore {
             }
             database.begin_transaction()?;
             database.has_unsynced_writes = true;
-            database.buffer.write_batch(&database.tables, batch)
+            database.buffer.write_batch(&database.tables, batch)?;
+            database.resize_cache()
         })
     }
 

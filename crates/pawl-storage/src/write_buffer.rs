@@ -111,6 +111,8 @@ pub(crate) struct WriteBuffer {
     /// The buffered part of `active_bytes`, by table.
     table_bytes: [usize; Table::ALL.len()],
     frozen: Vec<Map>,
+    /// What `active_bytes` was at the last freeze.
+    frozen_bytes: usize,
     /// The last log row of `frozen`, until that part of the log is deleted.
     frozen_sequence: Option<i64>,
     last_sequence: i64,
@@ -125,6 +127,7 @@ impl WriteBuffer {
             active_bytes: 0,
             table_bytes: [0; _],
             frozen: create_maps(),
+            frozen_bytes: 0,
             frozen_sequence: None,
             last_sequence: 0,
         };
@@ -186,6 +189,11 @@ impl WriteBuffer {
         Ok(())
     }
 
+    /// Returns the size of the larger of the last two generations, which measures the write rate.
+    pub fn get_generation_bytes(&self) -> usize {
+        self.active_bytes.max(self.frozen_bytes)
+    }
+
     pub fn has_entries_from(&self, table: Table, start: &[u8]) -> bool {
         let start = ShortKey::from_prefix(start);
         let has_entries = |maps: &[Map]| maps[table as usize].range(start..).next().is_some();
@@ -214,7 +222,8 @@ impl WriteBuffer {
     fn freeze_generation(&mut self) {
         mem::swap(&mut self.active, &mut self.frozen);
         self.frozen_sequence = Some(self.last_sequence);
-        (self.active_since, self.active_bytes) = (Instant::now(), 0);
+        (self.active_since, self.frozen_bytes) =
+            (Instant::now(), mem::take(&mut self.active_bytes));
         self.table_bytes.fill(0);
     }
 

@@ -4,6 +4,7 @@ mod addresses;
 mod bad_input;
 mod catch_up;
 mod claims;
+mod durability;
 mod forks;
 mod links;
 mod network;

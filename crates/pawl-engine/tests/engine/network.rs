@@ -74,6 +74,12 @@ pub fn derive_signing_key(index: usize) -> BlsSecretKey {
     BlsSecretKey::from_seed(&[7 + index as u8; 32])
 }
 
+pub fn create_signer(index: usize, genesis: &Genesis) -> Signer {
+    let key = Arc::new(derive_signing_key(index));
+    let guard = MemoryGuard(Signer::create_guard_record(&key.get_public_key()));
+    Signer::open(key, Box::new(guard), genesis.compute_chain_id()).unwrap()
+}
+
 pub fn create_block(parent: BlockId, references: &[Hash], transactions: Vec<Transaction>) -> Block {
     let mut header = Header {
         version: FORMAT_VERSION,
@@ -150,11 +156,7 @@ impl Network {
         config.bootstrap_addresses = vec![get_address(0)];
         config.hash_rate = if index == 0 { 2.0 * DIFFICULTY as f64 } else { 0.0 };
         configure(&mut config);
-        let signer = (index < self.signer_count).then(|| {
-            let key = Arc::new(derive_signing_key(index));
-            let guard = MemoryGuard(Signer::create_guard_record(&key.get_public_key()));
-            Signer::open(key, Box::new(guard), self.genesis.compute_chain_id()).unwrap()
-        });
+        let signer = (index < self.signer_count).then(|| create_signer(index, &self.genesis));
         let (store, scheme) = (Arc::new(store), Arc::new(Bls::default()));
         let resources = Resources { store: store.clone(), scheme, signer };
         self.engines.push(Engine::open(config, &self.genesis, resources, self.now)?);

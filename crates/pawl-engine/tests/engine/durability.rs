@@ -1,0 +1,74 @@
+//! A signer's blocks are durable before its Prepare, at the cost of a sync only for new ones (rule A6).
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use pawl_certificate::Bls;
+use pawl_engine::*;
+use pawl_finality::voter::VoteKind;
+use pawl_store::{Batch, Entry, MemoryStore, Store, StoreResult, Table};
+
+use crate::network::*;
+
+/// Keeps what a power loss would leave after each sync.
+#[derive(Default)]
+struct SnapshotStore {
+    current: MemoryStore,
+    snapshots: Mutex<Vec<MemoryStore>>,
+}
+
+impl Store for SnapshotStore {
+    fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        self.current.get(table, key)
+    }
+
+    fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
+        self.current.scan(table, start, limit)
+    }
+
+    fn write(&self, batch: Batch) -> StoreResult<()> {
+        self.current.write(batch)
+    }
+
+    fn sync(&self) -> StoreResult<()> {
+        self.snapshots.lock().unwrap().push(self.current.clone());
+        Ok(())
+    }
+}
+
+#[test]
+fn prepare_follows_a_sync_of_its_blocks_and_rarely_needs_its_own() {
+    let genesis = Network::new(0).genesis;
+    let mut config = EngineConfig::new(get_node_id(0), get_address(0), [0; 32]);
+    config.hash_rate = 2.0 * DIFFICULTY as f64;
+    let store = Arc::new(SnapshotStore::default());
+    let signer = Some(create_signer(0, &genesis));
+    let resources = Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer };
+    let mut engine = Engine::open(config, &genesis, resources, Duration::ZERO).unwrap();
+
+    let (mut durable_at_prepare, mut checkpoint_count) = (None, 0);
+    while checkpoint_count < 60 {
+        engine.handle_input(engine.get_deadline(), Input::Timer).unwrap();
+        while let Some(output) = engine.poll_output() {
+            match output {
+                Output::Event(Event::Signed { kind: VoteKind::Prepare, .. }) => {
+                    durable_at_prepare = store.snapshots.lock().unwrap().last().cloned();
+                }
+                Output::Event(Event::Finalized { certificate, .. }) => {
+                    let (durable, checkpoint) =
+                        (durable_at_prepare.take().unwrap(), &certificate.checkpoint);
+                    let has_row = |table, key: &[u8]| durable.get(table, key).unwrap().is_some();
+                    assert!(has_row(Table::BlockIndex, &checkpoint.pivot_hash.0));
+                    let parent_key = (checkpoint.height - 1).to_be_bytes();
+                    assert!(checkpoint.height == 1 || has_row(Table::Certificates, &parent_key));
+                    checkpoint_count += 1;
+                }
+                _ => {}
+            }
+        }
+    }
+    let sync_count = store.snapshots.lock().unwrap().len();
+    assert!(sync_count < 75, "{sync_count} syncs for 60 checkpoints");
+}
