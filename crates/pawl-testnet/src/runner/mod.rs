@@ -134,6 +134,15 @@ impl Run {
         }
         self.end_run().await?;
         clients.shutdown().await;
+        // The history has only the transfers that got an answer, so no checker would miss the others.
+        let (accepted_count, transfer_count) =
+            (shared.journal.get_progress(&shared.plan).submitted_count, shared.trace.len());
+        if host_index == CLIENT_HOST_INDEX && accepted_count < transfer_count as u64 {
+            let message = format!(
+                "nodes had accepted {accepted_count} of {transfer_count} transfers when the run ended"
+            );
+            shared.journal.record_measurement(Measurement::Failure { message })?;
+        }
         self.injector.record_disk_usage()?;
         shared.journal.record_measurement(Measurement::HostEnded { host_index })
     }

@@ -103,6 +103,17 @@ fn trace_replaces_the_traffic_and_funds_its_senders() {
 }
 
 #[test]
+fn transfers_that_no_node_answers_fail_the_run() {
+    let assignments = [
+        "duration = '16s'",
+        "traffic.entry_groups = ['relays']",
+        "faults.a = { start = '2s', target = { groups = ['relays'] }, action = { kind = 'kill' } }",
+    ];
+    let (_, text) = run_scenario("calm", &assignments, 1);
+    assert!(text.contains("transfers when the run ended"), "{text}");
+}
+
+#[test]
 fn invalid_scenario_is_refused_with_its_field() {
     for (assignment, expected) in [
         ("groups.relays.hash_share = 0.6", "hash_share sums to 1.1"),
