@@ -130,6 +130,7 @@ shares with the verifier. But `e(keys, H) = e(g, sum)` holds exactly when `e(key
 |---|---|
 | Trying the signers of the parent certificate first | The attacker of `signer-faults` draws its behavior per height, so a quarter of its seats are in that certificate and half of those send a bad share next. A real one would do the same on purpose. From reading; not built. |
 | Subtracting the 99 absent keys from a cached total | The sum takes 68 µs for 201 keys and 37 µs for 99: 3% of a verification, for a cache per committee. |
+| `Status` every 20 s on signer links, not 10 s | A signer sends and receives 60 of these a second, against 12 messages of agreement. But rule R5 would then notice a partition 10 s later, and one pair of runs on the overloaded machine showed no gain (10.4 and 10.2 ms/s without voting). |
 | Skipping a prepare quorum once a commit quorum is known | One collector sends both on one link, in order. Not built. |
 
 No share past the quorum was being decompressed, no subgroup was checked twice, and a collector verifies its own sum only once, in place of the shares.
@@ -146,6 +147,7 @@ shared cores: about 0.3 s of CPU time per returning signer beyond that of the ot
 | Option | Outcome |
 |---|---|
 | A stalled signer signed its timeout again for every new link and retransmission | Signed once: 0.4 ms for each of 150 links (computed). |
+| A lagging signer held an offer of each member's tip, and compared all with all at each input | Rule S4 limits them, and unused entries are dropped. With 300 signers, the scheduler's share of the CPU time after the restart fell from up to 6.2% to 0.2%. The first certificate did not measurably change: 4.0 s before and after, as the mean of 7 simultaneous pairs of runs with 150 signers (1.8 to 7.5 s; 1.3 to 6.7 s). Single runs with 300 took 2.1 and 5.8 s before, and 17.1, 6.1 and 12.3 s after; the two slowest got 7 cores and the others 11 to 13. |
 | Dial without the 1 s grace after a start | Not built. Two returning signers would both dial, which adds a third to the handshakes that are the bottleneck. |
 | Postpone the catch-up until the first certificate | Not built. It would meet the number on shared cores. On separate machines it gains 0.3 s for a few blocks, and delays every deposit of the outage by 1.3 s. |
 | Import a response in slices, between votes | Not built. It helps only with a strict priority for votes in the event loop. |

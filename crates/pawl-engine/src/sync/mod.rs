@@ -34,6 +34,8 @@ use crate::{ConnectionId, RequestId, peers::Peers, state::ChainState};
 const MAX_NEEDS: usize = 8;
 /// How long a needed block is sought after the voter last asked for it.
 const NEED_LIFETIME: Duration = Duration::from_secs(20);
+/// A peer that was not asked for this long is treated like one that was never asked.
+const FETCH_ORDER_RETENTION: Duration = Duration::from_secs(600);
 
 pub(crate) struct Context<'a> {
     pub now: Duration,
@@ -58,6 +60,20 @@ struct Source {
     last_fetch_at: Duration,
     /// Whether the peer has claimed certificates that it did not deliver.
     has_overclaimed: bool,
+}
+
+impl Source {
+    /// Returns whether the default would serve as well. Every scheduling pass visits every source,
+    /// and a signer has hundreds of peers.
+    fn is_unused(&self, now: Duration) -> bool {
+        self.offers.is_empty()
+            && self.refused_blocks.is_empty()
+            && self.disputed_height.is_none()
+            && self.fetch.is_none()
+            && !self.has_overclaimed
+            && now >= self.retry_at.max(self.quota_at)
+            && (self.last_fetch_at.is_zero() || now >= self.last_fetch_at + FETCH_ORDER_RETENTION)
+    }
 }
 
 /// A block that a proposal or a requirement names.

@@ -21,6 +21,10 @@ const MAX_REPORTED_FORKS: usize = 16;
 const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
 /// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
 const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
+/// While this many peers have open offers, a signer link's tip counts only in that link's turn.
+const MAX_OFFERING_PEERS: usize = 8;
+/// Each turn lasts one second. The count is prime, so periodic `Status` messages meet every turn.
+const SIGNER_TIP_TURN_COUNT: u64 = 17;
 
 #[derive(Clone)]
 pub(super) struct Offer {
@@ -68,6 +72,7 @@ impl Synchronizer {
     ) -> StoreResult<()> {
         let Some(peer) = context.peers.get_mut(connection) else { return Ok(()) };
         peer.address_digest = status.address_digest;
+        let is_relay = peer.is_relay;
         self.note_certified_height(context, connection, status.checkpoint_height);
         let (state, height) = (&context.state, status.checkpoint_height);
         let own_hash = match height == state.get_checkpoint().height {
@@ -85,8 +90,19 @@ impl Synchronizer {
             self.sources.entry(connection).or_default().disputed_height = disputed_height;
             self.wake();
         }
+        if !is_relay && !self.accepts_signer_tip(context.now, connection) {
+            return Ok(());
+        }
         let fetchable_at = context.now + STATUS_OFFER_DELAY;
         self.add_offer(context, connection, Offer::new(status.tip, None, fetchable_at))
+    }
+
+    /// Rule S4. A signer that lags would otherwise hold an offer of every member, and compare them
+    /// all at each input. The turns keep members with false tips from excluding the others.
+    fn accepts_signer_tip(&self, now: Duration, connection: ConnectionId) -> bool {
+        let offering = self.sources.values().filter(|source| !source.offers.is_empty());
+        connection.0 % SIGNER_TIP_TURN_COUNT == now.as_secs() % SIGNER_TIP_TURN_COUNT
+            || offering.count() < MAX_OFFERING_PEERS
     }
 
     pub fn handle_announcement(

@@ -45,7 +45,9 @@ impl Synchronizer {
     /// Starts the fetches that are possible now, and repeats or abandons late requests.
     pub fn advance(&mut self, context: &mut Context<'_>) -> StoreResult<()> {
         while self.deadline.take_if(|deadline| *deadline <= context.now).is_some() {
-            self.sources.retain(|connection, _| context.peers.get(*connection).is_some());
+            self.sources.retain(|connection, source| {
+                !source.is_unused(context.now) && context.peers.get(*connection).is_some()
+            });
             self.needs.retain(|need| need.expires_at > context.now);
             let is_busy = |source: &super::Source| source.fetch.is_some();
             let busy = self.sources.iter().filter(|(_, source)| is_busy(source));

@@ -10,5 +10,6 @@ mod links;
 mod network;
 mod partitions;
 mod request_cost;
+mod signer_tips;
 mod trust;
 mod wire_format;
