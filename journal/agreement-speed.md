@@ -119,7 +119,8 @@ A profile of 300 signer processes (`perf`, off peak) had about 42% of the time i
 | Find 10 | 179 to 283 ms | 86 to 137 ms | |
 | Find 99 | 726 to 1,708 ms | 282 to 453 ms | |
 
-Four verifications and three signatures add up to 5.4 ms instead of 6.3.
+Four verifications and three signatures add up to 5.4 ms instead of 6.3. On a quieter machine, three simultaneous runs of `pawl-bench` with 40 voters gave 6.9, 7.6 and 8.7 ms per round before,
+6.5, 6.6 and 9.7 ms with one Miller loop, and 6.3, 6.6 and 8.1 ms with the own vote as well.
 
 **The own vote as the hash.** A signer verifies a quorum for the message that it has just signed, and so hashed it twice. A cache of the point needs unsafe calls into blst and state that the secret key
 shares with the verifier. But `e(keys, H) = e(g, sum)` holds exactly when `e(keys, own vote) = e(own key, sum)` does, and that needs neither.
@@ -143,6 +144,9 @@ No share past the quorum was being decompressed, no subgroup was checked twice, 
 On processes (150 signers, 840 missed blocks, a loaded machine that gave the network 6.5 cores) it took 12.3 s. The cores were busy throughout, and each of the three votes took 2 to 3 s. Of the 66 s of CPU time,
 Ed25519 had 17%, TLS 11%, SQLite 9%, the DAG, ledger and sync 10%, the allocator and copies 15%, the kernel 19% and BLS 4%. The wait is thus the catch-up and the handshakes of many processes on
 shared cores: about 0.3 s of CPU time per returning signer beyond that of the others.
+
+With 300 signers on 20 shared cores and 30 s of absence, commit 0e34cfe took 7.8 and 2.9 s, and commit 3d9aba4 took 5.8 and 3.6 s. They used 116 and 107 s of CPU time in the 8 s around the restart,
+against 100 and 80 s. That compares all changes between the two commits, and does not show that the 5 s target is met.
 
 | Option | Outcome |
 |---|---|
