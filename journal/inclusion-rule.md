@@ -173,5 +173,7 @@ Two tests failed on the first version, and the code was changed: a checkpoint af
 - A miner can keep its own blocks stored behind a dead fork that honest miners may not reference, let their ages grow, and outscore the honest candidate once. By arithmetic, 10% of the hash rate needs about 800 s
   for that. The requirement then makes those blocks final. I have not built it.
 - A miner that staggers several reusable dead forks, with carriers on a chain that it published early, might still break the references between honest blocks. I have not built it.
+- A proposer whose failed time exceeds `D + G` proposes only under I8, which a signer with less failed time, such as one that has restarted, does not accept. That probably explains two of about 20,000 seeds (401268 and 401450 on commit 6bcfb1e), whose
+  healed phases took 145 and 90 s: rounds of 30 s failed until a repeated pivot was certified. Both were within their timeouts. Alternating with ordinary proposals should avoid it, and is not built.
 - Only `balance` and `rebalance` control the network, with one fixed delay and two groups. No malicious proposer in the simulator exploits I8.
 - `fill` measures the rules under full blocks (2.30 delays at most, as with empty ones), but the simulator charges nothing for their verification.
