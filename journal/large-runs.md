@@ -27,7 +27,4 @@ now does that, with the same limits, and gave 9.3 s in its one run. The review a
 - Syncing checkpoints lazily on every node made the simulator's P3 checker see finality during a quorum loss (seed 15), because no node reported on time. Signers now sync at once, and only nodes
   with no key and no client wait. Its gain was not measured alone.
 
-## What is left for 2,000 nodes on 32 cores
-
-At peak a node that does not sign needs about 14 ms/s, with a flat profile: Ed25519 21%, kernel 19%, BLS 18%, allocator 6%, SQLite 6%. Not tried: verifying all of a batch interval's
-transactions together, relaying blocks and certificates along a tree, and skipping the sync before Prepare when its blocks are already durable.
+`crowded-machine.md` continues with 2,000 nodes on 32 cores.

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::node::*;
 
-const NODE_COUNT: usize = 3;
+const LEDGER_COUNT: usize = 3;
 const SENDER_COUNT: u64 = 100;
 /// New transfers per block interval.
 const TRANSFER_RATE: usize = 50;
@@ -41,7 +41,7 @@ impl Network {
             node
         };
         Self {
-            nodes: (0..NODE_COUNT).map(create_node).collect(),
+            nodes: (0..LEDGER_COUNT).map(create_node).collect(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             nonces: vec![0; keys.len()],
             keys,
@@ -81,7 +81,7 @@ impl Network {
     }
 
     fn relay(&mut self, source: usize, batch: &[Transaction]) {
-        for index in (0..NODE_COUNT).filter(|&index| index != source && !batch.is_empty()) {
+        for index in (0..LEDGER_COUNT).filter(|&index| index != source && !batch.is_empty()) {
             self.submit(index, batch, Origin::Peer);
         }
     }
@@ -91,7 +91,7 @@ impl Network {
             Vec::from_iter(self.backlog.drain(..ATTEMPT_RATE.min(self.backlog.len())));
         attempts.shuffle(&mut self.rng);
         for batch in attempts.chunks(16) {
-            let index = self.rng.random_range(0..NODE_COUNT);
+            let index = self.rng.random_range(0..LEDGER_COUNT);
             let refused = self.submit(index, batch, Origin::Client);
             self.backlog.extend(refused);
         }
@@ -101,17 +101,17 @@ impl Network {
     fn mine_block(&mut self) -> usize {
         self.submit_backlog();
         self.interval_count += 1;
-        let miner = self.rng.random_range(0..NODE_COUNT);
+        let miner = self.rng.random_range(0..LEDGER_COUNT);
         let body = self.nodes[miner].mine();
         for (_, node) in self.nodes.iter_mut().enumerate().filter(|(index, _)| *index != miner) {
             node.extend(node.dag.get_tip().hash, 1, &body);
         }
-        for index in 0..NODE_COUNT {
+        for index in 0..LEDGER_COUNT {
             let restored = self.nodes[index].ledger.take_restored_transactions();
             self.relay(index, &restored);
             if self.interval_count.is_multiple_of(REBROADCAST_INTERVALS) {
                 let stale = self.nodes[index].ledger.collect_stale_transactions(REBROADCAST_LIMIT);
-                self.submit((index + 1) % NODE_COUNT, &stale, Origin::Peer);
+                self.submit((index + 1) % LEDGER_COUNT, &stale, Origin::Peer);
             }
         }
         body.len()
