@@ -35,6 +35,13 @@ behavior of SQLite, rustls and jsonrpsee. No panic or fatal error that a peer or
 
 The tests of 1 to 5, 11, 15 and 16 fail on the earlier code. `staleness.md` and `link-limits.md` have the options for 11 and 14 to 16.
 
+## Open
+
+| | Severity | Finding |
+|---|---|---|
+| 14 | Low | Members and up to 512 other staked keys can still fill the frame budget with partial frames after `Hello`; see `link-limits.md`. |
+| 16 | Low | A peer can make a node on a private network start a TLS handshake with any host there. `docs/security.md` says so. |
+
 ## Checkers that were changed after they failed
 
 | Change | As strict as before? | Now |
@@ -60,5 +67,5 @@ No source file exceeds 520 lines, and every rule that code or docs cite exists. 
 | `wanted_signers`, and an unnamed limit of 64 headers. | Renamed and named. |
 | The voter, the malicious proposer, the fuzz target and the history example each filled in a `Checkpoint`. | `HeightContext::create_checkpoint`, except in the example, which has the ledger's `Execution` type. |
 | The docs did not say where `.ci/run` finds the public test vectors. | `docs/testing.md` does. |
-| An in-memory `GuardStore` of ten lines is written three times. | Kept: in `pawl-signer` it would put a guard that is not durable within reach of the node. |
+| An in-memory `GuardStore` of ten lines is repeated in several tests, the fuzz target and the benchmark. | Kept: in `pawl-signer` it would put a guard that is not durable within reach of the node. |
 | `Bls::is_valid_key`, `Bls::is_valid_signature` and `Conflict::find_double_signers` are called only by tests. | Kept: integration tests need them to be public. |

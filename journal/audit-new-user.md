@@ -1,6 +1,6 @@
 # Audit: a new user's day, the interfaces and the packages
 
-The auditor wrote none of the product. The guides were followed as written, on a 32-core machine with a load average of 50 to 250.
+A model that wrote none of the product followed the guides as written, on a 32-core machine with a load average of 50 to 250.
 Source was read only for the three known gaps (findings 7 to 9) before the guides were run.
 
 ## What worked as documented

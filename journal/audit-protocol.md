@@ -1,6 +1,6 @@
 # Audit of the protocol code
 
-The code was read against `docs/protocol.md` by someone who wrote none of it, assuming at most 99 malicious seats and any hash power.
+The code was read against `docs/protocol.md` by a model that wrote none of it, assuming at most 99 malicious seats and any hash power.
 No way to break P1 to P5 was found. Findings 1, 2 and 5 break P6.
 
 Read: `pawl-signer`; the verification in `pawl-certificate`; the voter, election, sortition and certificate chain; the DAG's rules; the ledger's execution, admission
@@ -15,7 +15,7 @@ Each has a test. Those of 1 to 3 failed before the fix; for 5, `inclusion-rule.m
 |---|---|---|---|---|
 | 1 | Critical | Three seats could stop finality for good. The keys `k` and `-k` both have a valid proof of possession. An invalid share of a third key made the bisection (A9) accept their participation shares one at a time. The sum is the identity, which F4 refuses, so every member excluded the honest proposer for the rest of the term. This worked on each proposer in turn, and a term does not end without a quorum. | A proposer verifies its aggregate and omits an invalid one (A16). | `shares_whose_keys_cancel_do_not_invalidate_an_honest_proposal` |
 | 2 | High | Any peer could occupy a node's only engine thread. A valid `lock_stake` of an unfunded account cost two pairings before it was refused, and the peer kept its link. One frame holds 4,096 of them, and can be sent again. | BLS proofs are verified last (L14), and none after a peer's first invalid transaction in a message. | `tests/ledger/pairing_cost.rs` |
-| 3 | Medium | Four blocks of 13,000 transfers after a nonce gap, from an unfunded key, made each later empty block cost every node 65,541 written rows and 120 ms (test profile, in memory), until they expired after 7,200 blocks. | A tip requeues at most 1,024 blocked entries, unless a ready one follows (L15). The cost: an entry whose gap has closed can wait one block per 1,024 blocked entries before it. | `tests/ledger/overflow_cost.rs` |
+| 3 | Medium | Four blocks of 13,000 transfers after a nonce gap, from an unfunded key, made each later empty block cost every node 65,541 written rows and 120 ms (test profile, in memory), until they expired after 7,200 blocks. | A tip reads each sender's lowest row, and skips at most 256 senders (L15); see `mempool-eviction.md`. | `tests/ledger/overflow_cost.rs` |
 | 4 | Medium | The exclusion of A9 ended only with the term or a restart, so any way to make an honest member look faulty was a permanent stall, as 1 was. | An exclusion expires after 10 minutes (A9). | `exclusion_expires_within_one_height` |
 | 5 | High | A balancing miner paused finality; see below. | Failed rounds open a requirement (I8). | `every_deposit_becomes_final_under_a_balancing_miner` |
 | 6 | Medium | A conflicting certificate of any age halted a node durably, so a quorum of a retired committee's keys could halt every node. | One that is older than `evidence_terms` is logged and ignored (C11); see `trusted-checkpoint.md`. | `conflict_halts_a_node_only_while_the_stake_of_its_term_is_locked` |

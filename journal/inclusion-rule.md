@@ -85,7 +85,7 @@ that case now runs with the real 180 s.
 
 ## Review of the changed checks
 
-The rule changed two checkers and one test. Someone who wrote neither reviewed them.
+The rule changed two checkers and one test. A model that wrote none of the changes checked them.
 
 - **P2, a repeated pivot: needed, but too loose.** It skipped height 1, and it knew only *whether* a block was required. The history now records the block. From height 1, P2 checks that a repeated pivot
   opens a requirement and credits no deposit, that a required block was mined and strictly descends from the pivot, and that an open requirement is never replaced.
