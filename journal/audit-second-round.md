@@ -5,7 +5,7 @@ No way to break P1 to P5 was found. Not read: the new tests that replace no old 
 
 ## Fixed
 
-Each test failed before its fix.
+Each named test failed before its fix.
 
 | | Severity | Finding | Fix | Test |
 |---|---|---|---|---|
@@ -13,6 +13,7 @@ Each test failed before its fix.
 | 2 | High | Links that used their bursts in turn were each charged for fewer rivals than they had (S9). Four links got 42.8 s of estimated work in 42 s, against a quota of half. The excess raised the shared debt without limit, and a new link inherits that debt, so no new peer could sync from the node, even long after the attack. | A peer counts as busy for 30 s, and the shared debt is capped. A new link waits for at most 4 s. | `links_that_take_turns_get_half_of_the_time_and_delay_a_new_link_by_4_s_at_most` |
 | 3 | Medium | An acknowledged transfer that waited 7,200 pivot blocks in the overflow table left the client queue (L15). Once it had returned to the mempool, a restart lost it, unless a peer held it. | It stays in the client queue while the overflow table has it. | `client_transfers_that_return_from_an_hour_in_the_overflow_table_survive_a_restart` |
 | 4 | Low | R2 gave 4 s for an interval that is 6 s. R5 said that a node which reaches 100 seats knows that it is current, although they can withhold certificates. | The rules are corrected. | |
+| 9 | Low | The runner's check that every transfer was accepted also counted the pool's double spends, so 100 or 200 unanswered transfers could go unnoticed. | It counts only the trace's. | None with a pool |
 
 ## Open
 
@@ -24,7 +25,6 @@ None of these reverts or loses anything. `docs/security.md` states the first two
 | 6 | Inbound peers that are not members count in condition 3 of R5. During a stall, silent ones can make a non-member refuse empty pages, and responsive ones can hide a partition. | A bootstrap node has few other peers. The rule never applies within 4 s of a checkpoint. |
 | 7 | `/ready` answers 200 on a partitioned node, which answers 1001 to a poll. | A false positive of R5 would take every node out of a load balancer at once. |
 | 8 | The RPC budget closes the connection that holds the most. If 1,024 connections each hold 128 KiB, that is an honest client with a larger page. | The RPC has no authentication, and such a client can already take every connection. |
-| 9 | The runner's check that every transfer was accepted compares the trace's length with a count that includes the pool's double-spent transfers. As many unanswered transfers as a scenario has double spends, 100 or 200 at full size, go unnoticed. | Not fixed. The count must leave out submissions with `is_double_spent`. |
 | 10 | Under `rebalance`, a signer without an eligible block runs no round timer, so I8 applies up to a delay late. With 99 abstaining seats the p99 is 4.69 delays and the maximum 5.04. | The target is a p99 of 5. A running timer could make a healed partition trigger I8; see `inclusion-rule.md`. |
 
 ## Read without a finding
@@ -51,7 +51,7 @@ None of these reverts or loses anything. `docs/security.md` states the first two
 | Non-signers run at a lower priority above 16 nodes per core | It favors signers, the exchange and the adversary over honest relays and miners. A figure from such a run must say so, and is not comparable with one from commit 0e34cfe without that remark. |
 | The `rebalance` test's limit went from 4.0 to 4.6 delays after it measured 4.46 | Looser, and fitted to the result, but stricter than the target: a maximum of 4.6 against a p99 of 5. The 4.0 came from a wrong estimate, not from a promise. The failure did show a weakness, which is documented and not fixed (finding 10). Only the case without malicious seats detects a missing carry. One seed with one delay of deposits does not show the target; the runs of 3,600 s do, and their maximum exceeds this limit. |
 | A `Full` message is added to the fuzz samples (020ac2d) | As strict. The test depended on a seeded run producing that message. The limits and the assertion of 12 message types are unchanged, and the added message passes through the same checks. |
-| A run fails unless every transfer was accepted (c61247d) | Stricter, and exact without double spends; with them, see finding 9. It does not fail a correct run: validation ends the traffic a delay before the run, and after a power loss host 0 recounts its history and submits only what that lacks. |
+| A run fails unless every transfer was accepted (c61247d) | Stricter. It does not fail a correct run: validation ends the traffic a delay before the run, and after a power loss host 0 recounts its history and submits only what that lacks. |
 | The healed phase's timeout under a censor is no longer divided by the honest blocks per delay | Never longer than before. The old divisor hid the defect that I9 fixes. The remaining time of 10 honest blocks is statistical: it holds fewer than three in 0.3% of runs, before the constant part is added. |
 | `FaultBound` | A new way to fail. Restricting the malicious signer is justified, since it exceeded the 99 seats that every promise assumes. The check sees forged votes, not forged proposals; one condition suppresses both. |
 

@@ -23,6 +23,8 @@ pub struct Progress {
     /// `None` before the scenario's clock starts.
     pub elapsed: Option<Duration>,
     pub submitted_count: u64,
+    /// The part of `submitted_count` that is from the trace, and not from a fault.
+    pub traffic_count: u64,
     pub credited_count: u64,
     /// The newest checkpoint that the exchange has verified.
     pub checkpoint_height: u64,
@@ -87,6 +89,7 @@ impl State {
         match event {
             Event::Submitted(submission) if submission.is_accepted => {
                 self.progress.submitted_count += 1;
+                self.progress.traffic_count += u64::from(!submission.is_double_spent);
                 self.add_balance(submission.transaction, i32::from(!submission.is_double_spent));
             }
             &Event::Credited { transaction, checkpoint_height, .. } => {

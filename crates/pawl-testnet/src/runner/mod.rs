@@ -136,7 +136,7 @@ impl Run {
         clients.shutdown().await;
         // The history has only the transfers that got an answer, so no checker would miss the others.
         let (accepted_count, transfer_count) =
-            (shared.journal.get_progress(&shared.plan).submitted_count, shared.trace.len());
+            (shared.journal.get_progress(&shared.plan).traffic_count, shared.trace.len());
         if host_index == CLIENT_HOST_INDEX && accepted_count < transfer_count as u64 {
             let message = format!(
                 "nodes had accepted {accepted_count} of {transfer_count} transfers when the run ended"
