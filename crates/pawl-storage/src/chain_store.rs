@@ -20,7 +20,8 @@ use crate::{
 const FORMAT_VERSION: u32 = 1;
 /// The write-ahead log is copied to the database at a size drawn from this range. Nodes write the
 /// same data, so a fixed size would stall all signers, and all nodes on one disk, at one instant.
-const WAL_PAGE_LIMITS: Range<u32> = 256..1024;
+/// At 4 to 16 MiB, a page that is rewritten often is copied seldom.
+const WAL_PAGE_LIMITS: Range<u32> = 1024..4096;
 
 /// The page cache follows the write rate, in whole MiB within this range: a syncing node needs the
 /// pages, and a quiet one the memory. A larger transaction spills to the write-ahead log.
