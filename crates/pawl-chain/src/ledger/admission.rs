@@ -17,6 +17,8 @@ use crate::{Action, Transaction, TransactionBody, TransactionError};
 
 /// Upper bound on the transactions that cost pairings in one submission.
 const MAX_SUBMITTED_PAIRING_TRANSACTIONS: usize = 64;
+/// Beyond this many, a repeated submission of a mined transaction may be stored again.
+const MAX_STORED_MINED_HASHES: usize = 4096;
 
 type AdmissionResult = Result<Admission, TransactionError>;
 
@@ -72,7 +74,7 @@ impl Ledger {
                     Ok(Admission::Added)
                 }
                 Ok(None) => {
-                    self.store_client_transaction(transaction, origin, &mut batch);
+                    self.store_client_transaction(transaction, origin, &mut batch)?;
                     Ok(Admission::Known)
                 }
                 Err(error) => Err(error),
@@ -209,20 +211,30 @@ impl Ledger {
             placement.account,
             placement.priority,
         )?;
-        self.store_client_transaction(transaction, origin, batch);
+        self.store_client_transaction(transaction, origin, batch)?;
         Ok(Ok(Admission::Added))
     }
 
-    /// Adds a client's pending transaction to the client queue, unless that has it.
+    /// Adds a client's pending or mined transaction to the client queue, unless that is known to have
+    /// it. A mined one needs it too, because its block can be discarded (rule L15).
     fn store_client_transaction(
         &mut self,
         transaction: &Transaction,
         origin: Origin,
         batch: &mut Batch,
-    ) {
-        if origin == Origin::Client && self.mempool.mark_stored(transaction) {
+    ) -> StoreResult<()> {
+        let hash = transaction.get_hash();
+        if self.stored_mined_hashes.len() == MAX_STORED_MINED_HASHES {
+            self.stored_mined_hashes.clear();
+        }
+        if origin == Origin::Client
+            && (self.mempool.mark_stored(transaction)
+                || (self.latest_state.get_mining_block(&hash)?.is_some()
+                    && self.stored_mined_hashes.insert(hash)))
+        {
             self.client_queue.push_back(&self.start_waiting(transaction), batch);
         }
+        Ok(())
     }
 
     /// Returns the sender's pending transactions, if `body` follows all of them. A transaction that

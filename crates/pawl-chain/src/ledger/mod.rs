@@ -21,7 +21,7 @@ mod transaction_set;
 mod update;
 mod verification;
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epoch_quota::MAX_EPOCH_TRANSACTIONS;
@@ -143,6 +143,8 @@ pub struct Ledger {
     latest_state: LatestState,
     mempool: Mempool,
     client_queue: TransactionQueue,
+    /// Transactions that entered `client_queue` while they were mined, since the last checkpoint.
+    stored_mined_hashes: HashSet<Hash>,
     /// Entries of `client_queue` below this sequence number have not been reloaded since the start.
     reload_end: u64,
     overflow_table: OverflowTable,
@@ -189,6 +191,7 @@ impl Ledger {
             latest_state: LatestState::open(store.clone(), limits.latest_buffer_rows)?,
             mempool: Mempool::new(limits.mempool_bytes),
             reload_end: client_queue.get_range().end,
+            stored_mined_hashes: HashSet::new(),
             client_queue,
             overflow_table: OverflowTable::open(store.clone())?,
             overflow_cursor: Cursor::default(),

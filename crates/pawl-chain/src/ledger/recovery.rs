@@ -208,6 +208,7 @@ impl Ledger {
 
     /// Deletes final, failed and expired transactions from the front of the client queue.
     pub(super) fn prune_client_queue(&mut self) -> StoreResult<()> {
+        self.stored_mined_hashes.clear();
         let range = self.client_queue.get_range();
         if range.start < self.reload_end {
             return Ok(());

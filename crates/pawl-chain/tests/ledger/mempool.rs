@@ -234,6 +234,21 @@ fn client_transactions_survive_a_restart() {
 }
 
 #[test]
+fn client_transaction_that_is_already_mined_survives_its_block_and_a_restart() {
+    let mut node = create_node();
+    let transfers = [node.sign_transfer(1, 0, 2, 1)];
+    node.extend(node.chain_id, 1, &transfers);
+    for _ in 0..2 {
+        assert_eq!(node.submit(&transfers[0]), Ok(Admission::Known));
+    }
+    assert_eq!(node.count_rows(Table::ClientTransactions), 1);
+    node.extend(node.chain_id, 3, &[]);
+    node.finalize_tip();
+    node.restart();
+    assert_eq!(node.mine(), transfers);
+}
+
+#[test]
 fn side_branch_that_is_discarded_after_a_restart_is_mined_again() {
     let mut node = create_node();
     let transfers = [node.sign_transfer(1, 0, 2, 1)];
