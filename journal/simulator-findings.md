@@ -8,6 +8,7 @@ have changed what they do.
 | Where | Symptom | Cause | Fix |
 |---|---|---|---|
 | Seed 124 | Finality stopped for good at a handoff. | A member that once misbehaved was ignored for as long as it kept a seat. Its key was repaired, drew 35% of the next committee, and no quorum could form without it. | The exclusion ends with the term. |
+| Seed 152211 | Two acknowledged transfers were lost, and their senders' later ones stayed behind the gap. | Their first node lost its disk, and the client sent them again to nodes on which they were mined but not final. Those acknowledged them without storing them. Their blocks were discarded, and a power loss emptied the mempools. | A client's mined transaction enters the client queue too (L15). |
 | The test with 102 malicious seats | A node entered `conflict` with evidence that named nobody. | It met the rival chain at its next height, where only the parent differs. Only the rival certificate of its own height names the double signers, and a halted node fetched nothing. | A halted node disputes its own height until it has that certificate. |
 | Seeds 3212, 62442 and 97338 | A 90% withholding miner held deposits for hundreds of delays. | Honest blocks were 3 to 10 delays apart, so each was bypassed and deleted before the next could reference it. And with a delay of 1.5 to 1.9 s, a block was always eligible within the 2 s for which a proposer waits before it repeats the pivot. | Rule I9, and the wait is at most `D/4`; see [inclusion-rule.md](inclusion-rule.md#rare-honest-blocks). The healed phases took 351 s, 1,066 s and over 375 s, and now take 20, 15 and 17 s. |
 | Reading the code | Nobody would enter `conflict` once two certified chains had drawn different committees. | Each side took the other's certificates for invalid. | A binary search for the first differing height, which has a common committee (R3, d694bf5). `chains_that_diverged_many_terms_ago_still_end_in_conflict` covers 12 terms, also with one chain more than 10 terms longer. |
@@ -37,6 +38,12 @@ in the healed phase and at most one honest block per delay, the longest healed p
 | 1317 | P2, a signer that did not sign. | A crash dropped the `signed` event, while the certificate with that signature was on the disk. |
 | 2379 | 43 s for one seed. | An attacker that repeated a fork with premined blocks had an unbounded hash rate: 21,000 blocks in 3 minutes. Removing that took the mean cost of a seed from 0.64 to 0.29 CPU-seconds. |
 | 11366 | P3, by the whole delay. | Two corruptions of a header cancelled out, and the simulator took the original block, long public, for a new withheld one. |
+| 107018, 158292, 175034 | P3, finality without a quorum. | As 15907, but the key with a quorum of its own is listed as malicious, although it is honest in that term, so neither its Sign signatures nor its reports counted. A certificate now counts as made before the loss if all of its signers had signed by then. |
 | 15907 | P3, finality without a quorum. | A key with a quorum of its own signed three heights within 11 ms and then stopped, with two certificates still in flight. A Sign signature made before the loss now shows that its parent was certified by then. |
 | 221040, 221832 | `FaultBound`, a check added to look for the hole of seed 91879 in keys without a twin. 2 of 3,000 seeds failed it. | A key that had turned malicious forged votes for any proposal, also from nodes that were still in a term in which it counted as honest. It now forges nothing up to the last height of that term. Only 221040 is in `REGRESSION_SEEDS`. |
 | 10, with `--large` | 315 s for one seed, in a campaign of 28 with 120,000 blocks where miners account for a few thousand. | Corrupted headers were blamed first: at difficulty 1 each is a new block. They are now limited to two a second, and the seed has 180 blocks, but it still takes 111 CPU-seconds. The cause is its size: 377 nodes, 163 partitions and three restarts of all signers give 3.2 million frames, at 35 µs each and 0.3 CPU-seconds per node. The profile is flat: member lookup 10%, DAG cache 9%, link tick 9%, sync 8%, voter 7%. Nothing was changed. It is not in `REGRESSION_SEEDS`. |
+
+## Fresh seeds
+
+Seeds 0 to 100,007 passed on 9833047. The next 100,000, on the same simulator, had four failures: 152211 in the product, and three in the checker of P3. So a clean campaign of 100,000 seeds
+does not rule out a defect that one seed in 200,000 finds.

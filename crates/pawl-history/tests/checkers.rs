@@ -315,6 +315,18 @@ fn p3_takes_only_an_honest_signature_as_evidence_of_certificates_in_flight() {
 }
 
 #[test]
+fn p3_takes_malicious_signatures_as_evidence_only_if_they_complete_the_certificate() {
+    for (keys, expected) in [(&[Id(0), Id(1)][..], &[][..]), (&[Id(0)], &[P3])] {
+        assert_violations(expected, |history| {
+            history.header.malicious_keys = vec![Id(0), Id(1)];
+            keys.iter().for_each(|&key| history.add_sign(12, key, 4, get_checkpoint(4)));
+            history.add_event(12, Event::QuorumLost { max_block_gap_ms: 9000 });
+            history.add_event(15, Event::QuorumRestored);
+        });
+    }
+}
+
+#[test]
 fn p4_rejects_a_second_signature_unless_the_guard_was_rolled_back_before_it() {
     for (rollback_second, expected) in [(19, &[P1, P4][..]), (17, &[P1])] {
         assert_violations(expected, |history| {

@@ -15,6 +15,8 @@ pub(super) struct DelayChecker {
     restoration_times_us: Vec<u64>,
     /// The time of the first Sign signature of an honest key at each height.
     sign_times_us: HashMap<u64, u64>,
+    /// The time of the first Sign signature of a malicious key, by checkpoint and key.
+    malicious_sign_times_us: HashMap<(Id, Id), u64>,
     end_time_us: u64,
 }
 
@@ -40,6 +42,11 @@ impl PromiseChecker for DelayChecker {
                 if !facts.malicious_keys.contains(&key) =>
             {
                 let earliest = self.sign_times_us.entry(height).or_insert(time_us);
+                *earliest = time_us.min(*earliest);
+            }
+            Event::Signed { key, kind: VoteKind::Sign, checkpoint, .. } => {
+                let earliest =
+                    self.malicious_sign_times_us.entry((checkpoint, key)).or_insert(time_us);
                 *earliest = time_us.min(*earliest);
             }
             Event::QuorumRestored => self.restoration_times_us.push(time_us),
@@ -74,7 +81,9 @@ impl PromiseChecker for DelayChecker {
             let latest_start_us = start_us.saturating_add(facts.get_clock_error_us());
             let signed =
                 self.sign_times_us.iter().filter(|&(_, &time_us)| time_us <= latest_start_us);
-            let signed_height = signed.map(|(&height, _)| height).max().unwrap_or(0);
+            let certified_height = self.find_malicious_certificate(facts, latest_start_us);
+            let signed_height =
+                signed.map(|(&height, _)| height).chain(certified_height).max().unwrap_or(0);
             check_pause(facts, signed_height, start_us, end_us, report);
             self.check_mining(start_us, end_us, max_block_gap_ms, report);
         }
@@ -82,6 +91,25 @@ impl PromiseChecker for DelayChecker {
 }
 
 impl DelayChecker {
+    /// Returns the greatest height with a certificate whose signers are all listed as malicious, and
+    /// had all signed by `time_us`. No honest key's Sign signature dates such a certificate.
+    fn find_malicious_certificate(&self, facts: &Facts, time_us: u64) -> Option<u64> {
+        let mut certificates = facts.checkpoints.values().rev().flat_map(|it| &it.variants);
+        let certificate = certificates.find(|certificate| {
+            let Some(committee) = facts.committees.get(&certificate.committee) else {
+                return false;
+            };
+            let has_signed = |&index: &u16| {
+                let member = committee.members.get(usize::from(index));
+                let key = member.map(|&(key, _)| (certificate.checkpoint, key));
+                key.and_then(|key| self.malicious_sign_times_us.get(&key))
+                    .is_some_and(|&it| it <= time_us)
+            };
+            !certificate.signers.is_empty() && certificate.signers.iter().all(has_signed)
+        });
+        certificate.map(|certificate| certificate.height)
+    }
+
     fn check_mining(&self, start_us: u64, end_us: u64, max_gap_ms: u64, report: &mut Report) {
         let mining_times = self.mining_times_us.values().copied();
         let mut times: Vec<u64> =
