@@ -54,6 +54,7 @@ None of these reverts or loses anything. `docs/security.md` states the first two
 | A run fails unless every transfer was accepted (c61247d) | Stricter. It does not fail a correct run: validation ends the traffic a delay before the run, and after a power loss host 0 recounts its history and submits only what that lacks. |
 | The healed phase's timeout under a censor is no longer divided by the honest blocks per delay | Never longer than before. The old divisor hid the defect that I9 fixes. The remaining time of 10 honest blocks is statistical: it holds fewer than three in 0.3% of runs, before the constant part is added. |
 | `FaultBound` | A new way to fail. Restricting the malicious signer is justified, since it exceeded the 99 seats that every promise assumes. The check sees forged votes, not forged proposals; one condition suppresses both. |
+| The P3 checker dates a certificate of malicious keys by its Sign signatures (773902e) | The old checker was wrong, and the new one is as strict. In seeds 107018 (heights 132 to 136), 158292 (59 and 60) and 175034 (19 and 20), one key with more than two thirds of the seats signed each height before `quorum_lost`, and honest nodes reported it afterwards. Height 20 has the same timestamp as the loss, and precedes it in the history. The new rule admits heights only up to a certificate whose signers had all signed by the loss, with no additional height in flight, and P2 still checks that certificate's seats. |
 
 ## Rolling upgrade
 
