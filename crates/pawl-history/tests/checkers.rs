@@ -316,10 +316,11 @@ fn p3_takes_only_an_honest_signature_as_evidence_of_certificates_in_flight() {
 
 #[test]
 fn p3_takes_malicious_signatures_as_evidence_only_if_they_complete_the_certificate() {
-    for (keys, expected) in [(&[Id(0), Id(1)][..], &[][..]), (&[Id(0)], &[P3])] {
+    for (last_second, expected) in [(12, &[][..]), (13, &[P3])] {
         assert_violations(expected, |history| {
             history.header.malicious_keys = vec![Id(0), Id(1)];
-            keys.iter().for_each(|&key| history.add_sign(12, key, 4, get_checkpoint(4)));
+            history.add_sign(12, Id(0), 4, get_checkpoint(4));
+            history.add_sign(last_second, Id(1), 4, get_checkpoint(4));
             history.add_event(12, Event::QuorumLost { max_block_gap_ms: 9000 });
             history.add_event(15, Event::QuorumRestored);
         });

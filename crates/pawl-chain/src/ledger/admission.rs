@@ -17,7 +17,7 @@ use crate::{Action, Transaction, TransactionBody, TransactionError};
 
 /// Upper bound on the transactions that cost pairings in one submission.
 const MAX_SUBMITTED_PAIRING_TRANSACTIONS: usize = 64;
-/// Beyond this many, a repeated submission of a mined transaction may be stored again.
+/// Upper bound on the mined transactions that clients add to the client queue between two checkpoints.
 const MAX_STORED_MINED_HASHES: usize = 4096;
 
 type AdmissionResult = Result<Admission, TransactionError>;
@@ -148,6 +148,13 @@ impl Ledger {
             Executor::new(&view).compute_stake(body)
         };
         if let Err(reason) = outcome {
+            if origin == Origin::Client
+                && self.stored_mined_hashes.len() >= MAX_STORED_MINED_HASHES
+                && !self.stored_mined_hashes.contains(&hash)
+                && self.latest_state.get_mining_block(&hash)?.is_some()
+            {
+                return Ok(Err(TransactionError::MempoolFull));
+            }
             return if self.has_taken_effect(&hash)? { Ok(Ok(None)) } else { refuse(reason) };
         }
         let rival = self.mempool.get_rival(body).cloned();
@@ -224,9 +231,7 @@ impl Ledger {
         batch: &mut Batch,
     ) -> StoreResult<()> {
         let hash = transaction.get_hash();
-        if self.stored_mined_hashes.len() == MAX_STORED_MINED_HASHES {
-            self.stored_mined_hashes.clear();
-        }
+
         if origin == Origin::Client
             && (self.mempool.mark_stored(transaction)
                 || (self.latest_state.get_mining_block(&hash)?.is_some()

@@ -249,6 +249,22 @@ fn client_transaction_that_is_already_mined_survives_its_block_and_a_restart() {
 }
 
 #[test]
+fn repeated_mined_transactions_do_not_grow_the_client_queue_without_limit() {
+    let mut node = create_node();
+    let transfers = Vec::from_iter((0..4100).map(|nonce| node.sign_transfer(1, nonce, 2, 0)));
+    node.extend(node.chain_id, 1, &transfers);
+    for _ in 0..2 {
+        let results = node.ledger.submit_transactions(&transfers, Origin::Client).unwrap();
+        assert_eq!(results[4095], Ok(Admission::Known));
+        assert_eq!(results[4096], Err(TransactionError::MempoolFull));
+    }
+    assert_eq!(node.count_rows(Table::ClientTransactions), 4096);
+    node.finalize_tip();
+    assert_eq!(node.submit(&transfers[4096]), Ok(Admission::Known));
+    assert_eq!(node.count_rows(Table::ClientTransactions), 0);
+}
+
+#[test]
 fn side_branch_that_is_discarded_after_a_restart_is_mined_again() {
     let mut node = create_node();
     let transfers = [node.sign_transfer(1, 0, 2, 1)];
