@@ -31,6 +31,26 @@ The history has the time of every vote, so each height splits into eligible to P
 
 Priority changes no node's work. It stands in for the machine of its own that each signer has in a real network, so figures that use it say so.
 
+## At full size, the disk
+
+The scaled load hid it: 750 nodes wrote a third as much to the same disk. These are full-size runs with a 20 s delay and a 40 s peak, on an idle machine.
+
+| Commit and setting | Wait at peak, p99 | Notes |
+|---|---|---|
+| 0e34cfe | 10.2, 8.9, 10.3 s | Alternating with the next row, on another machine |
+| 169fb9e, logs of 1 to 4 MiB | 9.7, 9.1, 6.9 s | No gain beyond the range |
+| 9833047, logs of 1 to 4 MiB | 13.5 and 8.8 s | From 15 to 30 s into the peak: no idle CPU, 11 to 33% waiting for the disk, and 200 flushes a second instead of 1,200 |
+| The same on tmpfs | 5.2 s | So CPU alone nearly fits |
+| Logs of 8 to 32 MiB | 6.5 s | |
+| That, and relays sync every 50 to 60 s | 6.3 s | Not kept: no gain, and fewer status records for the checkers |
+| Logs of 4 to 16 MiB (a1f4c28) | 4.8 s; then 5.7, 5.8 and 5.2 s on the other machine | Kept |
+
+My first range for the log, 1 to 4 MiB, was a mistake: it spread the copies but made them more frequent than the fixed 4 MiB. In so short a run a large log also just postpones its copy, so the whole
+scenario was run too. With small logs it gave 11.1, 32.1 and 6.7 s, on a host whose other tenants took 145 to 1,122 CPU-seconds from the run, in the same order as the waits. With large logs it gave 5.2 s, on another machine.
+
+What is left: a node writes about 150 kB a second at peak, for about 45 kB of bodies, receipts and index. Concurrent blocks repeat bodies, index rows pass through two buffers, and everything passes through the log.
+Off peak, a certificate costs a node that does not sign about 2 ms with cold caches, and its frames as much again, so 6 ms/s needs fewer certificates or a relay tree. Neither was built: both lengthen the wait.
+
 ## CPU
 
 Each variant ran as its own network of 200 nodes, all at once on the same cores, so that noise hits them alike. CPU is that of the median node that does not sign, at 111 transfers a second.

@@ -11,7 +11,8 @@ What each round of runs showed, including the ones that were spoiled. The curren
 | `throughput`, 4 machines | Fell to 2,300 transfers a second after 125 s and stayed there | Mempools full of nonces behind gaps. The limit went from 32 to 256 MiB. |
 | `throughput`, 12 machines | p99 3.9 s, still with the 32 MiB limit | So the larger limit has no measured gain of its own. |
 | `machines`, first | Host 0 aborted after its power loss | The runner resubmitted stake transactions. Fixed, and the second run passed. |
-| `hour` | Disk full after 56 minutes | 250 nodes need more than 8 GiB. It also cost the 10,000-node run the output of the same eight machines. To repeat with at most 125 nodes per such disk. |
+| `hour` | Disk full after 56 minutes | 250 nodes need more than 8 GiB. It also cost the 10,000-node run the output of the same eight machines. A second run, on disks of 24 GiB, passed. |
+| `restart-then-malice`, first | 59.3 s, within its bound, and no equivocating proposal, so it exits 1 | The stall left two checkpoints in the window. The scenario was not changed or repeated. |
 
 ## The 60 s of `signer-faults`
 
