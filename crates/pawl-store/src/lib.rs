@@ -4,10 +4,12 @@
 //! the recovery logic that run in production are the ones that are simulated.
 
 mod memory;
+mod snapshot;
 mod table;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use memory::MemoryStore;
+pub use snapshot::SnapshotStore;
 pub use table::Table;
 
 /// A failed read or write, or a stored value that does not decode. Fatal to the node.

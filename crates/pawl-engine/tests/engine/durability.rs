@@ -1,42 +1,13 @@
 //! A signer's blocks are durable before its Prepare, at the cost of a sync only for new ones (rule A6).
 
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use pawl_certificate::Bls;
 use pawl_engine::*;
 use pawl_finality::voter::VoteKind;
-use pawl_store::{Batch, Entry, MemoryStore, Store, StoreResult, Table};
+use pawl_store::{SnapshotStore, Store, Table};
 
 use crate::network::*;
-
-/// Keeps what a power loss would leave after each sync.
-#[derive(Default)]
-struct SnapshotStore {
-    current: MemoryStore,
-    snapshots: Mutex<Vec<MemoryStore>>,
-}
-
-impl Store for SnapshotStore {
-    fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        self.current.get(table, key)
-    }
-
-    fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
-        self.current.scan(table, start, limit)
-    }
-
-    fn write(&self, batch: Batch) -> StoreResult<()> {
-        self.current.write(batch)
-    }
-
-    fn sync(&self) -> StoreResult<()> {
-        self.snapshots.lock().unwrap().push(self.current.clone());
-        Ok(())
-    }
-}
 
 #[test]
 fn prepare_follows_a_sync_of_its_blocks_and_rarely_needs_its_own() {
@@ -54,7 +25,7 @@ fn prepare_follows_a_sync_of_its_blocks_and_rarely_needs_its_own() {
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Event(Event::Signed { kind: VoteKind::Prepare, .. }) => {
-                    durable_at_prepare = store.snapshots.lock().unwrap().last().cloned();
+                    durable_at_prepare = Some(store.get_snapshot());
                 }
                 Output::Event(Event::Finalized { certificate, .. }) => {
                     let (durable, checkpoint) =
@@ -69,6 +40,6 @@ fn prepare_follows_a_sync_of_its_blocks_and_rarely_needs_its_own() {
             }
         }
     }
-    let sync_count = store.snapshots.lock().unwrap().len();
+    let sync_count = store.get_sync_count();
     assert!(sync_count < 75, "{sync_count} syncs for 60 checkpoints");
 }

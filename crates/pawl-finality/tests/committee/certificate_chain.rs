@@ -1,5 +1,5 @@
 use std::sync::{
-    Arc, Mutex,
+    Arc,
     atomic::{AtomicU32, Ordering},
 };
 
@@ -11,7 +11,7 @@ use pawl_finality::{
     certificate_chain::{CertificateChain, DoubleSigners, Outcome},
     election::elect_next_committee,
 };
-use pawl_store::{Batch, Entry, MemoryStore, Store, StoreResult, Table};
+use pawl_store::{SnapshotStore, Store};
 
 use crate::fixture::{
     PARAMETERS, certify_checkpoint, create_child, create_committee, create_table, get_key,
@@ -35,32 +35,6 @@ impl SignatureScheme for CountingScheme {
 
     fn verify_possession(&self, key: &PublicKey, proof: &Signature) -> bool {
         self.bls.verify_possession(key, proof)
-    }
-}
-
-/// Keeps what a power loss would leave.
-#[derive(Default)]
-struct SnapshotStore {
-    written: MemoryStore,
-    synced: Mutex<MemoryStore>,
-}
-
-impl Store for SnapshotStore {
-    fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        self.written.get(table, key)
-    }
-
-    fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
-        self.written.scan(table, start, limit)
-    }
-
-    fn write(&self, batch: Batch) -> StoreResult<()> {
-        self.written.write(batch)
-    }
-
-    fn sync(&self) -> StoreResult<()> {
-        *self.synced.lock().unwrap() = self.written.clone();
-        Ok(())
     }
 }
 
@@ -161,7 +135,7 @@ fn conflict_survives_power_loss_and_names_102_seats() {
 
     let rival = certify_checkpoint(&rival, &committee, 99..300);
     assert_eq!(harness.add_certificate(&rival), Outcome::Conflict);
-    let synced = harness.store.synced.lock().unwrap().clone();
+    let synced = harness.store.get_snapshot();
     harness.reopen_chain(Arc::new(synced));
     let guilty = harness.chain.get_conflict().unwrap().find_double_signers();
     let guilty_keys = Vec::from_iter(guilty.members.iter().map(|member| member.public_key));
