@@ -48,7 +48,7 @@ The scaled load hid it: 750 nodes wrote a third as much to the same disk. These 
 My first range for the log, 1 to 4 MiB, was a mistake: it spread the copies but made them more frequent than the fixed 4 MiB. In so short a run a large log also just postpones its copy, so the whole
 scenario was run too. With small logs it gave 11.1, 32.1 and 6.7 s, on a host whose other tenants took 145 to 1,122 CPU-seconds from the run, in the same order as the waits. With large logs it gave 5.2 s, on another machine.
 
-What is left: a node writes about 150 kB a second at peak, for about 45 kB of bodies, receipts and index. Concurrent blocks repeat bodies, index rows pass through two buffers, and everything passes through the log.
+What is left, by estimate: a node writes about 150 kB a second at peak, for about 45 kB of bodies, receipts and index. Concurrent blocks repeat bodies, index rows pass through two buffers, and everything passes through the log.
 Off peak, a certificate costs a node that does not sign about 2 ms with cold caches, and its frames as much again, so 6 ms/s needs fewer certificates or a relay tree. Neither was built: both lengthen the wait.
 
 ## CPU
@@ -68,7 +68,7 @@ SQLite's page cache was the largest part of the heap. It now follows the write r
 
 ## The start of a run
 
-The first 35 s of a run had waits of 30 s. About half of the CPU before then was BLS: every node verifies every signer's address record, at about 1.4 ms each in the small batches in which they arrive, which is
+The first 35 s of a run had waits of 30 s. About half of the CPU before then was BLS: every node verifies every signer's address record, at an estimated 1.4 ms each in the small batches in which they arrive, which is
 840 core-seconds at full size. The runner's estimate of the start-up left that out, so traffic began while the network was still starting. The estimate now includes it.
 Storing first records unverified would remove most of the cost, but honest nodes would then relay invalid records, and on a machine of its own a node pays 0.4 s once.
 

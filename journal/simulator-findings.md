@@ -47,3 +47,6 @@ in the healed phase and at most one honest block per delay, the longest healed p
 
 Seeds 0 to 100,007 passed on 9833047. The next 100,000, on the same simulator, had four failures: 152211 in the product, and three in the checker of P3. So a clean campaign of 100,000 seeds
 does not rule out a defect that one seed in 200,000 finds.
+
+The first fix for 152211 cleared its set of stored hashes when that was full, so a client could cycle through mined transactions and grow the client queue during a pause. The node now asks it to retry (1f45514).
+A campaign and a black-box run on the first fix were stopped for that, unfinished, and started again. Seeds 0 to 200,011 then passed.
