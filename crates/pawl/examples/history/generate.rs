@@ -12,10 +12,10 @@ use pawl_chain::{
     ledger::{Ledger, TermChange},
     *,
 };
+use pawl_disk::SqliteStore;
 use pawl_finality::certificate_chain::CertificateChain;
 use pawl_finality::election::{Election, ElectionParameters, create_genesis_committee};
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
-use pawl_storage::SqliteStore;
 use pawl_store::{Batch, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rayon::prelude::*;

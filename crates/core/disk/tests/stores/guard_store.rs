@@ -1,0 +1,102 @@
+//! A damaged guard is an error: never a missing guard, and never an older record.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+
+use pawl_disk::SqliteGuardStore;
+use pawl_signer::GuardStore;
+use pawl_store::StoreResult;
+use tempfile::{TempDir, tempdir};
+
+use crate::copy_directory;
+
+const NEWEST_RECORD: &[u8] = b"newest record";
+
+fn load_record(directory: &Path) -> StoreResult<Option<Vec<u8>>> {
+    SqliteGuardStore::open(directory)?.load_record()
+}
+
+/// Returns the directory of a guard that was closed, and that of one whose process was killed.
+fn create_guards() -> (TempDir, TempDir) {
+    let directory = tempdir().unwrap();
+    let mut store = SqliteGuardStore::open(directory.path()).unwrap();
+    for record in [b"first", &[2; 5000][..], NEWEST_RECORD] {
+        store.save_record(record).unwrap();
+    }
+    let killed = copy_directory(directory.path());
+    (directory, killed)
+}
+
+#[test]
+fn guard_is_missing_until_the_first_save_and_private() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("guard");
+    assert_eq!(load_record(&path), Ok(None));
+    assert_eq!(load_record(&path), Ok(None));
+    let mut store = SqliteGuardStore::open(&path).unwrap();
+    store.save_record(b"first").unwrap();
+    store.save_record(b"second").unwrap();
+    assert_eq!(store.load_record().unwrap().unwrap(), b"second");
+    let files = fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path());
+    for file in files.chain([path]) {
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0, "{file:?}");
+    }
+}
+
+#[test]
+fn newest_record_survives_a_close_and_a_kill() {
+    let (closed, killed) = create_guards();
+    assert_eq!(load_record(closed.path()).unwrap().unwrap(), NEWEST_RECORD);
+    assert_eq!(load_record(killed.path()).unwrap().unwrap(), NEWEST_RECORD);
+}
+
+#[test]
+fn second_store_on_one_guard_is_refused() {
+    let directory = tempdir().unwrap();
+    let _first = SqliteGuardStore::open(directory.path()).unwrap();
+    assert!(load_record(directory.path()).unwrap_err().0.contains("locked by another process"));
+}
+
+#[test]
+fn damage_yields_an_error_or_the_newest_record() {
+    let (closed, killed) = create_guards();
+    for (source, name) in [(closed, "guard.sqlite"), (killed, "guard.sqlite-wal")] {
+        let bytes = fs::read(source.path().join(name)).unwrap();
+        let record_offset = bytes.windows(13).rposition(|window| window == NEWEST_RECORD).unwrap();
+        let load_damaged = |damaged: &[u8]| {
+            let copy = copy_directory(source.path());
+            fs::write(copy.path().join(name), damaged).unwrap();
+            load_record(copy.path())
+        };
+        let flip_bit = |offset: usize| {
+            let mut damaged = bytes.clone();
+            damaged[offset] ^= 1;
+            damaged
+        };
+        assert!(load_damaged(&[]).is_err(), "empty {name}");
+        assert!(load_damaged(&flip_bit(record_offset)).is_err(), "changed record in {name}");
+        for offset in (0..bytes.len()).step_by(bytes.len() / 40) {
+            for result in [load_damaged(&flip_bit(offset)), load_damaged(&bytes[..offset])] {
+                let is_newest = |record: Option<_>| record == Some(NEWEST_RECORD.to_vec());
+                assert!(result.map_or(true, is_newest), "{name} at offset {offset}");
+            }
+        }
+    }
+}
+
+#[test]
+fn guard_recreated_after_deletion_ignores_the_old_log() {
+    let (_, killed) = create_guards();
+    fs::remove_file(killed.path().join("guard.sqlite")).unwrap();
+    assert_eq!(load_record(killed.path()), Ok(None));
+    SqliteGuardStore::open(killed.path()).unwrap().save_record(b"recovered").unwrap();
+    assert_eq!(load_record(killed.path()).unwrap().unwrap(), b"recovered");
+}
+
+#[test]
+fn reopened_guard_does_not_depend_on_the_log_of_the_killed_process() {
+    let (_, killed) = create_guards();
+    let _reopened = SqliteGuardStore::open(killed.path()).unwrap();
+    let without_log = copy_directory(killed.path());
+    fs::remove_file(without_log.path().join("guard.sqlite-wal")).unwrap();
+    assert_eq!(load_record(without_log.path()).unwrap().unwrap(), NEWEST_RECORD);
+}

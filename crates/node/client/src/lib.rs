@@ -1,0 +1,13 @@
+//! A typed client for a node's JSON-RPC, and a deposit stream that trusts no node.
+
+mod client;
+mod cursor;
+mod stream;
+
+pub use client::{Client, ClientError, Notifications};
+pub use cursor::StreamCursor;
+pub use stream::{DepositStream, NodeReport, StreamError, StreamHealth, VerifiedCheckpoint};
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../../docs/exchange.md")]
+struct ExchangeGuide;

@@ -1,0 +1,233 @@
+//! Feeds a protocol its inputs and performs its outputs, on one thread.
+
+use std::{
+    future::{pending, poll_fn},
+    io,
+    net::SocketAddr,
+    path::PathBuf,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use pawl_disk::SqliteStore;
+use pawl_engine::{ConnectionId, Input, NodeId, Output, Protocol, decode_frame, encode_frame};
+use pawl_network::{Network, NetworkEvent};
+use pawl_rpc::RpcServer;
+use pawl_store::Store;
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    time::sleep_until,
+};
+use tracing::{debug, error, info, warn};
+
+use crate::{
+    NodeConfig, NodeHooks, bootstrap::BootstrapResolver, logging::Logger, metrics::Metrics,
+};
+
+/// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
+const YIELD_INTERVAL: Duration = Duration::from_millis(1);
+/// The age at which writes are committed, which bounds what a killed process must fetch again. A
+/// signer would also lose that much pivot time.
+const COMMIT_DELAY: Duration = Duration::from_secs(6);
+const SIGNER_COMMIT_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+    hangup: Signal,
+}
+
+impl Signals {
+    pub fn install() -> io::Result<Self> {
+        Ok(Self {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+            hangup: signal(SignalKind::hangup())?,
+        })
+    }
+}
+
+enum Wakeup {
+    Timer,
+    Network(NetworkEvent),
+    Rpc,
+    Resolved(Vec<SocketAddr>),
+    Reload,
+    Stop,
+}
+
+pub(crate) struct EventLoop<H> {
+    pub config_path: PathBuf,
+    pub config: NodeConfig,
+    /// The instant at which the protocol's clock reads zero.
+    pub clock_origin: Instant,
+    pub protocol: Box<dyn Protocol>,
+    pub store: Arc<SqliteStore>,
+    pub network: Network,
+    pub rpc: Option<RpcServer>,
+    pub resolver: BootstrapResolver,
+    pub signals: Signals,
+    pub hooks: H,
+    pub logger: Logger,
+    pub metrics: Metrics,
+}
+
+async fn wait_for_requests(rpc: &mut Option<RpcServer>) {
+    match rpc {
+        Some(rpc) => rpc.wait_for_requests().await,
+        None => pending().await,
+    }
+}
+
+impl<H: NodeHooks> EventLoop<H> {
+    /// Returns `Ok` after SIGTERM or SIGINT, with all writes durable.
+    pub async fn run_until_stopped(mut self) -> Result<()> {
+        let mut timer = pin!(sleep_until(self.clock_origin.into()));
+        let mut busy_duration = Duration::ZERO;
+        let mut deadline = self.finish_turn()?;
+        loop {
+            if timer.deadline() != deadline.into() {
+                timer.as_mut().reset(deadline.into());
+            }
+            // Tokio rounds timers up to a millisecond, which work that is already due skips.
+            let is_due = deadline <= Instant::now();
+            // `select!` starts at a random branch, so no source starves another.
+            let wakeup = tokio::select! {
+                () = async {}, if is_due => Wakeup::Timer,
+                () = &mut timer, if !is_due => Wakeup::Timer,
+                event = poll_fn(|context| self.network.poll_event(context)) => Wakeup::Network(event),
+                () = wait_for_requests(&mut self.rpc) => Wakeup::Rpc,
+                addresses = self.resolver.wait_for_addresses() => Wakeup::Resolved(addresses),
+                _ = self.signals.hangup.recv() => Wakeup::Reload,
+                _ = self.signals.terminate.recv() => Wakeup::Stop,
+                _ = self.signals.interrupt.recv() => Wakeup::Stop,
+            };
+            let now = self.clock_origin.elapsed();
+            match wakeup {
+                Wakeup::Timer => self.protocol.handle_input(now, Input::Timer)?,
+                Wakeup::Network(event) => {
+                    let input = self.convert_event(event);
+                    self.protocol.handle_input(now, input)?;
+                }
+                Wakeup::Rpc => self.serve_requests(now)?,
+                Wakeup::Resolved(addresses) => self.protocol.get_engine().add_addresses(&addresses),
+                Wakeup::Reload => self.reload_config(now),
+                Wakeup::Stop => break,
+            }
+            deadline = self.finish_turn()?;
+            let turn_duration = self.clock_origin.elapsed() - now;
+            self.metrics.record_input_duration(turn_duration);
+            busy_duration += turn_duration;
+            if busy_duration >= YIELD_INTERVAL {
+                busy_duration = Duration::ZERO;
+                tokio::task::yield_now().await;
+            }
+        }
+        self.store.sync()?;
+        info!("node stopped");
+        Ok(())
+    }
+
+    /// Performs the outputs and the periodic work. Returns the protocol's deadline.
+    fn finish_turn(&mut self) -> Result<Instant> {
+        self.perform_outputs()?;
+        let now = self.clock_origin.elapsed();
+        let engine = self.protocol.get_engine();
+        // The log waits for the next sync, so that it causes none.
+        if self.logger.is_status_due(now) && !engine.has_unreported_checkpoints() {
+            self.logger.log_status(now, &engine.report_status(now)?);
+        }
+        let deadline = self.clock_origin + self.protocol.get_deadline();
+        // Committing early, if the loop might sleep past the commit's deadline, saves a wakeup.
+        let next_turn = deadline.max(self.clock_origin + now);
+        let delay = if self.config.signer.is_some() { SIGNER_COMMIT_DELAY } else { COMMIT_DELAY };
+        if self.store.get_oldest_write_time().is_some_and(|time| time + delay <= next_turn) {
+            self.store.commit_writes()?;
+        }
+        Ok(deadline)
+    }
+
+    fn perform_outputs(&mut self) -> Result<()> {
+        while let Some(output) = self.protocol.poll_output() {
+            match output {
+                Output::Send { connection, messages } => {
+                    self.network.send_frame(connection.0, &encode_frame(&messages));
+                }
+                Output::Dial { address } => self.network.dial_address(address),
+                Output::Disconnect { connection, reason } => {
+                    debug!(connection = connection.0, reason, "closing a peer connection");
+                    self.network.close_link(connection.0);
+                }
+                Output::Event(event) => {
+                    self.hooks.observe_event(&event).context("the event observer failed")?;
+                    self.logger.log_event(&event);
+                    self.metrics.record_event(&event);
+                    if let Some(rpc) = &self.rpc {
+                        rpc.handle_event(&event);
+                    }
+                }
+            }
+        }
+        self.network.flush_links();
+        Ok(())
+    }
+
+    fn convert_event(&mut self, event: NetworkEvent) -> Input {
+        match event {
+            NetworkEvent::Connected { link, peer_key, address, is_outbound } => {
+                debug!(connection = link, %address, is_outbound, "peer connected");
+                let (connection, node_id) = (ConnectionId(link), NodeId(peer_key));
+                Input::Connected { connection, node_id, address, is_outbound }
+            }
+            NetworkEvent::DialFailed { address, error } => {
+                debug!(%address, error = error.to_string(), "dial failed");
+                if self.network.get_link_count() == 0 {
+                    self.resolver.request_lookup(self.clock_origin.elapsed());
+                }
+                Input::DialFailed { address }
+            }
+            NetworkEvent::Received { link, frame } => match decode_frame(&frame) {
+                Ok(messages) => Input::Received { connection: ConnectionId(link), messages },
+                Err(error) => {
+                    self.network.close_link(link);
+                    let error = io::Error::new(io::ErrorKind::InvalidData, error);
+                    self.convert_event(NetworkEvent::Disconnected { link, error })
+                }
+            },
+            NetworkEvent::Disconnected { link, error } => {
+                debug!(connection = link, error = error.to_string(), "peer disconnected");
+                if error.kind() == io::ErrorKind::InvalidData {
+                    self.metrics.malformed_frame_count += 1;
+                }
+                Input::Disconnected { connection: ConnectionId(link) }
+            }
+        }
+    }
+
+    fn serve_requests(&mut self, now: Duration) -> Result<()> {
+        let Self { rpc, protocol, metrics, network, .. } = self;
+        if let Some(rpc) = rpc {
+            let engine = protocol.get_engine();
+            rpc.serve_requests(engine, now, |status| metrics.render_text(status, network))?;
+        }
+        Ok(())
+    }
+
+    /// Applies the file's hash rate. An invalid file changes nothing.
+    fn reload_config(&mut self, now: Duration) {
+        match NodeConfig::load(&self.config_path) {
+            Ok(config) => {
+                let hash_rate = config.get_hash_rate();
+                self.protocol.get_engine().set_hash_rate(now, hash_rate);
+                self.config.miner = config.miner.clone();
+                info!(hash_rate, "hash rate reloaded");
+                if config != self.config {
+                    warn!("changes to settings other than miner.hash_rate need a restart");
+                }
+            }
+            Err(error) => error!(error = format!("{error:#}"), "config not reloaded"),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A signer's files: keystore, password and guard.
+
+use std::{
+    io::Write,
+    path::{self, Path},
+};
+
+use anyhow::{Context, Result, ensure};
+use pawl_certificate::PublicKey;
+use pawl_disk::{SqliteGuardStore, create_private_directory, sync_directory};
+use pawl_signer::{BlsSecretKey, GuardRecord, GuardStore, SecretKey, Signer};
+use zeroize::Zeroizing;
+
+use crate::{
+    json_file::read_text_file,
+    keystore::{KdfCost, Keystore, normalize_password},
+    read_json_file,
+};
+
+/// Durably and atomically creates a file that only its owner can access. Never overwrites.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
+    let write = || {
+        let path = path::absolute(path)?;
+        let directory = path.parent().context("the path has no parent directory")?;
+        create_private_directory(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path).map_err(|error| error.error)?;
+        anyhow::Ok(sync_directory(directory)?)
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
+}
+
+pub fn write_keystore(path: &Path, keystore: &Keystore) -> Result<()> {
+    write_private_file(path, &serde_json::to_vec_pretty(keystore)?)
+}
+
+fn check_absent(path: &Path) -> Result<()> {
+    ensure!(!path.try_exists()?, "{} already exists", path.display());
+    Ok(())
+}
+
+/// Creates the guard and the keystore of `key`, which must never have signed. Never overwrites.
+pub fn create_signer_files(
+    key: &BlsSecretKey,
+    password: &str,
+    cost: KdfCost,
+    keystore_file: &Path,
+    guard_directory: &Path,
+) -> Result<()> {
+    check_absent(keystore_file)?;
+    let keystore = Keystore::encrypt_key(key, password, cost);
+    let mut store = SqliteGuardStore::open(guard_directory)?;
+    ensure!(store.load_record()?.is_none(), "{} already holds a guard", guard_directory.display());
+    store.save_record(&Signer::create_guard_record(&key.get_public_key()))?;
+    write_keystore(keystore_file, &keystore)
+}
+
+/// Reads `password_file`, or prompts on the terminal without one.
+pub fn read_password(password_file: Option<&Path>) -> Result<Zeroizing<String>> {
+    let password = match password_file {
+        Some(path) => read_text_file(path)
+            .with_context(|| format!("cannot read password_file {}", path.display())),
+        None => rpassword::prompt_password("Keystore password: ")
+            .context("no password_file is given, and the terminal cannot prompt for a password"),
+    };
+    password.map(Zeroizing::new)
+}
+
+/// Reads `keystore_file` and decrypts it with the password of [`read_password`].
+pub fn unlock_keystore(
+    keystore_file: &Path,
+    password_file: Option<&Path>,
+) -> Result<(Keystore, BlsSecretKey)> {
+    let keystore: Keystore = read_json_file(keystore_file)?;
+    let key = keystore.decrypt_key(&read_password(password_file)?);
+    Ok((keystore, key.with_context(|| format!("cannot decrypt {}", keystore_file.display()))?))
+}
+
+/// Like [`read_password`], but a prompt asks twice and the password must not be empty.
+pub fn read_new_password(password_file: Option<&Path>) -> Result<Zeroizing<String>> {
+    let password = read_password(password_file)?;
+    ensure!(!normalize_password(&password).is_empty(), "the password is empty");
+    if password_file.is_none() {
+        let repetition = Zeroizing::new(rpassword::prompt_password("Repeat the password: ")?);
+        ensure!(repetition == password, "the passwords differ");
+    }
+    Ok(password)
+}
+
+/// Returns the guard of a signer that is not running, or `None` if it is missing.
+pub fn read_guard(public_key: &PublicKey, guard_directory: &Path) -> Result<Option<GuardRecord>> {
+    if !guard_directory.try_exists()? {
+        return Ok(None);
+    }
+    let bytes = SqliteGuardStore::open(guard_directory)?.load_record()?;
+    Ok(bytes.map(|bytes| GuardRecord::from_bytes(&bytes, public_key)).transpose()?)
+}
+
+/// Bars `guard_directory` from signing, and only then writes its guard to `output_file`.
+pub fn export_guard(
+    public_key: &PublicKey,
+    guard_directory: &Path,
+    output_file: &Path,
+) -> Result<()> {
+    check_absent(output_file)?;
+    ensure!(guard_directory.is_dir(), "{} is not a directory", guard_directory.display());
+    let json =
+        pawl_signer::export_guard(&mut SqliteGuardStore::open(guard_directory)?, public_key)?;
+    write_private_file(output_file, json.as_bytes())
+        .context("the guard no longer signs here; repeat the export with another output file")
+}
+
+/// Installs a file of [`export_guard`], unless `guard_directory` holds a newer guard.
+pub fn import_guard(
+    public_key: &PublicKey,
+    input_file: &Path,
+    guard_directory: &Path,
+) -> Result<()> {
+    let json = read_text_file(input_file)
+        .with_context(|| format!("cannot read {}", input_file.display()))?;
+    Ok(pawl_signer::import_guard(&mut SqliteGuardStore::open(guard_directory)?, public_key, &json)?)
+}
