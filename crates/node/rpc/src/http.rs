@@ -1,4 +1,4 @@
-//! Connections, and the routes that are not JSON-RPC.
+//! HTTP connections.
 
 use std::{
     collections::HashMap,
@@ -6,16 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use http::{Method, StatusCode, Version, header};
+use http::{Method, StatusCode, Version};
 use jsonrpsee::{
     core::{BoxError, middleware::RpcServiceBuilder},
     server::{
-        BatchRequestConfig, HttpRequest, HttpResponse, PingConfig, Server, ServerConfig, serve,
-        stop_channel, ws::is_upgrade_request,
+        BatchRequestConfig, HttpRequest, PingConfig, Server, ServerConfig, serve, stop_channel,
+        ws::is_upgrade_request,
     },
 };
-use pawl_api::{FinalityState, RpcError, Status, limits::*};
-use serde_json::json;
+use pawl_api::limits::*;
 use tokio::{
     net::TcpListener,
     task::{self, JoinSet},
@@ -23,8 +22,13 @@ use tokio::{
 use tower::Service;
 
 use crate::{
-    RpcConfig, budget::ResponseBudget, dispatch::DispatchService, engine_handle::EngineHandle,
-    methods::create_methods, page, unsubscribe::UnsubscribeService,
+    RpcConfig,
+    budget::ResponseBudget,
+    dispatch::DispatchService,
+    engine_handle::EngineHandle,
+    methods::create_methods,
+    routes::{create_response, serve_path},
+    unsubscribe::UnsubscribeService,
 };
 
 /// Unsent messages, and running calls, per WebSocket connection.
@@ -33,7 +37,6 @@ const MAX_BUFFERED_MESSAGES: u32 = 32;
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const NO_PANIC: &str = "no code panics while it holds a request time";
-const METRICS_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub(crate) async fn accept_connections(
     listener: TcpListener,
@@ -152,51 +155,4 @@ impl Connections {
         let task = self.tasks.spawn(async move { drop(connection.await) });
         self.last_request_times.insert(task.id(), (last_request_time, task));
     }
-}
-
-async fn serve_path(path: &str, handle: &EngineHandle) -> Result<HttpResponse, RpcError> {
-    Ok(match path {
-        "/metrics" => create_response(StatusCode::OK, METRICS_TYPE, handle.render_metrics().await?),
-        "/healthy" => {
-            let status = handle.get_status().await?;
-            report_check(status.peer_count > 0, &status)
-        }
-        // A pause affects every node at once, so it must not take them out of a load balancer.
-        "/ready" => {
-            let status = handle.get_status().await?;
-            let is_ready =
-                !matches!(status.finality, FinalityState::Syncing | FinalityState::Conflict);
-            report_check(is_ready, &status)
-        }
-        _ => match page::find_asset(path) {
-            Some((content_type, text)) => {
-                create_response(StatusCode::OK, content_type, text.into())
-            }
-            None => create_response(StatusCode::NOT_FOUND, "text/plain", "not found\n".into()),
-        },
-    })
-}
-
-fn report_check(has_passed: bool, status: &Status) -> HttpResponse {
-    let body = json!({
-        "ok": has_passed,
-        "finality": status.finality,
-        "reason": status.reason,
-        "checkpoint_height": status.checkpoint_height,
-        "checkpoint_age_ms": status.checkpoint_age_ms,
-        "peer_count": status.peer_count,
-    });
-    let code = if has_passed { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    create_response(code, "application/json", format!("{body}\n"))
-}
-
-fn create_response(code: StatusCode, content_type: &'static str, body: String) -> HttpResponse {
-    HttpResponse::builder()
-        .status(code)
-        .header(header::CONTENT_TYPE, content_type)
-        .header(header::CACHE_CONTROL, "no-store")
-        .header(header::CONTENT_SECURITY_POLICY, page::CONTENT_SECURITY_POLICY)
-        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
-        .body(body.into())
-        .expect("the headers are constants")
 }

@@ -24,6 +24,7 @@ mod http;
 mod methods;
 mod openrpc;
 mod page;
+mod routes;
 mod server;
 mod unsubscribe;
 
