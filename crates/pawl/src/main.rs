@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use pawl_client::SecretUrl;
 
 mod account;
 mod commands;
@@ -41,8 +42,30 @@ enum Command {
     Simulate(commands::simulate::Arguments),
 }
 
+/// Redacts each URL of the command line that `message` quotes, as after a misplaced argument.
+fn redact_url_arguments(mut message: String) -> String {
+    for argument in std::env::args_os() {
+        let argument = argument.to_string_lossy();
+        let option = argument.strip_prefix("--").and_then(|option| option.split_once('='));
+        let value = option.map_or(&*argument, |(_name, value)| value);
+        if value.contains("://") {
+            let url = SecretUrl::new(value);
+            message = message.replace(value, &url.to_string());
+        }
+    }
+    message
+}
+
 fn main() -> ExitCode {
-    let result = match Arguments::parse().command {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() => {
+            eprint!("{}", redact_url_arguments(error.to_string()));
+            return ExitCode::from(2);
+        }
+        Err(help) => help.exit(),
+    };
+    let result = match arguments.command {
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Node(arguments) => commands::node::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
@@ -56,7 +79,7 @@ fn main() -> ExitCode {
         Command::Simulate(arguments) => commands::simulate::run(arguments),
     };
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", redact_url_arguments(format!("{error:#}")));
         ExitCode::FAILURE
     })
 }

@@ -17,6 +17,8 @@ use pawl_certificate::{
 };
 use serde_json::value::{RawValue, to_raw_value};
 
+use crate::SecretUrl;
+
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -26,7 +28,7 @@ pub enum ClientError {
     Rpc(#[from] RpcError),
     /// A bad URL, no connection, a timeout or a malformed response.
     #[error("cannot call {url}: {reason}")]
-    Transport { url: String, reason: String },
+    Transport { url: SecretUrl, reason: String },
 }
 
 impl ClientError {
@@ -36,16 +38,16 @@ impl ClientError {
     }
 }
 
-fn convert_error(url: &str, error: Error) -> ClientError {
+fn convert_error(url: &SecretUrl, error: Error) -> ClientError {
     match error {
         Error::Call(error) => ClientError::Rpc(RpcError {
             code: error.code(),
-            message: error.message().into(),
+            message: url.redact_text(error.message()),
             data: error.data().and_then(|data| serde_json::from_str(data.get()).ok()),
         }),
         error => {
-            let reason = format!("{:#}", anyhow::Error::new(error));
-            ClientError::Transport { url: url.into(), reason }
+            let reason = url.redact_text(&format!("{:#}", anyhow::Error::new(error)));
+            ClientError::Transport { url: url.clone(), reason }
         }
     }
 }
@@ -61,7 +63,7 @@ impl<M: Method> ToRpcParams for NamedParameters<M> {
 /// Calls one node over HTTP. Connects on demand, reconnects by itself, and is cheap to clone.
 #[derive(Clone)]
 pub struct Client {
-    url: Arc<str>,
+    url: SecretUrl,
     transport: Arc<HttpClient>,
 }
 
@@ -76,14 +78,15 @@ impl Client {
         let builder =
             HttpClient::builder().max_response_size(MAX_RESPONSE_BYTES).request_timeout(timeout);
         let transport = builder.build(url).map_err(|error| ClientError::Transport {
-            url: url.into(),
+            url: SecretUrl::new(url),
             reason: format!("expected a URL such as http://127.0.0.1:7401: {error}"),
         })?;
-        Ok(Self { url: url.into(), transport: Arc::new(transport) })
+        Ok(Self { url: SecretUrl::new(url), transport: Arc::new(transport) })
     }
 
+    /// Returns the complete URL, which may hold a secret.
     pub fn get_url(&self) -> &str {
-        &self.url
+        self.url.expose_secret()
     }
 
     /// Calls any method of [`pawl_api::methods`].
@@ -100,7 +103,7 @@ impl Client {
         let convert = |error| convert_error(&self.url, error);
         let builder = WsClientBuilder::new().max_response_size(MAX_RESPONSE_BYTES);
         let connection =
-            builder.build(self.url.replacen("http", "ws", 1)).await.map_err(convert)?;
+            builder.build(self.get_url().replacen("http", "ws", 1)).await.map_err(convert)?;
         let request =
             connection.subscribe(M::NAME, NamedParameters(parameters), M::UNSUBSCRIBE_NAME);
         let items = request.await.map_err(convert)?;
@@ -180,7 +183,7 @@ fn encode_transaction(transaction: &impl BorshSerialize) -> String {
 
 /// The items of one subscription.
 pub struct Notifications<T> {
-    url: Arc<str>,
+    url: SecretUrl,
     items: jsonrpsee::core::client::Subscription<T>,
     _connection: WsClient,
 }

@@ -2,10 +2,12 @@
 
 mod client;
 mod cursor;
+mod secret_url;
 mod stream;
 
 pub use client::{Client, ClientError, Notifications};
 pub use cursor::StreamCursor;
+pub use secret_url::SecretUrl;
 pub use stream::{DepositStream, NodeReport, StreamError, StreamHealth, VerifiedCheckpoint};
 
 #[cfg(doctest)]

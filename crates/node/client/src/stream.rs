@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Client, ClientError, StreamCursor};
+use crate::{Client, ClientError, SecretUrl, StreamCursor};
 
 /// The number of nodes that are polled at once. The first valid answer is used.
 const CONCURRENT_POLL_COUNT: usize = 2;
@@ -73,7 +73,7 @@ pub enum StreamError {
 /// The outcome of the last poll of one node. Its claims are not verified.
 #[derive(Clone, Debug)]
 pub struct NodeReport {
-    pub url: String,
+    pub url: SecretUrl,
     /// The node's finality state and checkpoint height, or why it failed. `None` before any answer.
     pub outcome: Option<Result<(FinalityState, u64), String>>,
 }
@@ -136,7 +136,7 @@ impl DepositStream {
         let now = Instant::now();
         let create_node = |url: &str| {
             let client = Client::new(url).map_err(StreamError::InvalidUrl)?;
-            let report = NodeReport { url: url.into(), outcome: None };
+            let report = NodeReport { url: SecretUrl::new(url), outcome: None };
             Ok(Node { client, state: PollState::Idle { next_poll_time: now }, report })
         };
         if urls.is_empty() {
@@ -230,7 +230,7 @@ impl DepositStream {
 
     fn penalize_node(&mut self, node_index: usize, reason: String) {
         let node = &mut self.nodes[node_index];
-        tracing::warn!(url = node.report.url, reason, "a node sent invalid data");
+        tracing::warn!(url = %node.report.url, reason, "a node sent invalid data");
         node.state = PollState::Idle { next_poll_time: Instant::now() + INVALID_DATA_PENALTY };
         node.report.outcome = Some(Err(format!("invalid data: {reason}")));
         self.entries.clear();

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use pawl_api::{ErrorCode, StateSelector, TransactionInfo, TransactionStatus};
 use pawl_certificate::Hash;
 use pawl_chain::{AccountKey, Action};
-use pawl_client::{Client, ClientError};
+use pawl_client::{Client, ClientError, SecretUrl};
 use pawl_node::{config::DEFAULT_RPC_ADDRESS, format_state};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -14,9 +14,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(clap::Args)]
 pub struct NodeOptions {
     /// The node's RPC URL
-    #[arg(long, global = true, value_name = "URL", env = "PAWL_RPC_URL")]
-    #[arg(default_value_t = format!("http://{DEFAULT_RPC_ADDRESS}"))]
-    rpc_url: String,
+    #[arg(long, global = true, value_name = "URL", env = "PAWL_RPC_URL", hide_env_values = true)]
+    #[arg(default_value_t = SecretUrl::new(&format!("http://{DEFAULT_RPC_ADDRESS}")))]
+    rpc_url: SecretUrl,
     /// Print the result as JSON
     #[arg(long, global = true)]
     pub json: bool,
@@ -24,7 +24,7 @@ pub struct NodeOptions {
 
 impl NodeOptions {
     pub fn create_client(&self) -> Result<Client> {
-        Ok(Client::new(&self.rpc_url)?)
+        Ok(Client::new(self.rpc_url.expose_secret())?)
     }
 
     /// Prints `value` as JSON or `text`, as the options ask.

@@ -7,15 +7,15 @@ use std::{
 };
 
 use pawl_api::Status;
-use pawl_client::Client;
+use pawl_client::{Client, SecretUrl};
 use pawl_node::{config::DEFAULT_RPC_ADDRESS, format_state};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's RPC URL
-    #[arg(long, value_name = "URL", env = "PAWL_RPC_URL")]
-    #[arg(default_value_t = format!("http://{DEFAULT_RPC_ADDRESS}"))]
-    rpc_url: String,
+    #[arg(long, value_name = "URL", env = "PAWL_RPC_URL", hide_env_values = true)]
+    #[arg(default_value_t = SecretUrl::new(&format!("http://{DEFAULT_RPC_ADDRESS}")))]
+    rpc_url: SecretUrl,
     /// Print the result of pawl_getStatus as JSON
     #[arg(long)]
     json: bool,
@@ -23,7 +23,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let status = runtime.block_on(async { Client::new(&arguments.rpc_url)?.get_status().await })?;
+    let status = runtime
+        .block_on(async { Client::new(arguments.rpc_url.expose_secret())?.get_status().await })?;
     let mut output = io::stdout().lock();
     if arguments.json {
         writeln!(output, "{}", serde_json::to_string_pretty(&status)?)?;
