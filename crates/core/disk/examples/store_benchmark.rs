@@ -11,7 +11,7 @@ use std::{
 
 use pawl_certificate::hash_value;
 use pawl_disk::SqliteStore;
-use pawl_store::{Batch, Store, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreReader, StoreResult, Table};
 
 const ACCOUNT_COUNT: u64 = 10_000;
 const FILL_BATCH_ROW_COUNT: u64 = 10_000;

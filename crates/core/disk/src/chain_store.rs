@@ -1,14 +1,15 @@
 //! The chain store: batches accumulate in one open transaction, which the host commits.
 
 use std::{
+    collections::BTreeMap,
     mem,
     ops::Range,
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
     time::Instant,
 };
 
-use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table};
+use pawl_store::{Batch, Entry, Snapshot, Store, StoreError, StoreReader, StoreResult, Table};
 
 use crate::{
     database::{Result, Wal, check_format_version, open_database, read_format_version},
@@ -39,6 +40,7 @@ struct Database {
     has_unsynced_writes: bool,
     /// The first error. It may have interrupted a batch, so nothing is read or committed after it.
     failure: Option<StoreError>,
+    snapshots: Vec<Weak<SqliteSnapshot>>,
     _lock: DirectoryLock,
 }
 
@@ -68,6 +70,7 @@ impl Database {
             transaction_start: None,
             has_unsynced_writes: false,
             failure: None,
+            snapshots: Vec::new(),
             _lock: lock,
         };
         database.resize_cache()?;
@@ -100,13 +103,14 @@ impl Database {
 }
 
 /// A [`Store`] in a data directory that it locks. Dropping it discards uncommitted batches.
+#[derive(Clone)]
 pub struct SqliteStore {
     directory: PathBuf,
-    database: Mutex<Database>,
+    database: Arc<Mutex<Database>>,
 }
 
 fn describe_error(directory: &Path, error: &dyn std::error::Error) -> StoreError {
-    StoreError(format!("data_directory {}: {error}", directory.display()))
+    StoreError::io(format_args!("data_directory {}", directory.display()), error)
 }
 
 impl SqliteStore {
@@ -114,7 +118,7 @@ impl SqliteStore {
     pub fn open(directory: &Path) -> StoreResult<Self> {
         let database =
             Database::open(directory).map_err(|error| describe_error(directory, &*error))?;
-        Ok(Self { directory: directory.to_owned(), database: Mutex::new(database) })
+        Ok(Self { directory: directory.to_owned(), database: Arc::new(Mutex::new(database)) })
     }
 
     /// Returns the time of the oldest write that [`Self::commit_writes`] would commit.
@@ -145,7 +149,7 @@ impl SqliteStore {
     }
 }
 
-impl Store for SqliteStore {
+impl StoreReader for SqliteStore {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         self.use_database(|database| match database.buffer.get_value(table, key) {
             Some(value) => Ok(value.map(Vec::from)),
@@ -162,8 +166,22 @@ impl Store for SqliteStore {
             database.tables.scan_entries(table, start, limit)
         })
     }
+}
 
+impl Store for SqliteStore {
     fn write(&self, batch: Batch) -> StoreResult<()> {
+        self.lock_database().snapshots.retain(|snapshot| snapshot.strong_count() > 0);
+        let snapshots =
+            Vec::from_iter(self.lock_database().snapshots.iter().filter_map(Weak::upgrade));
+        for write in batch.writes.iter().filter(|_| !snapshots.is_empty()) {
+            let value = self.get(write.table, &write.key)?;
+            for snapshot in &snapshots {
+                snapshot
+                    .lock_overwritten()
+                    .entry((write.table, write.key.clone()))
+                    .or_insert_with(|| value.clone());
+            }
+        }
         self.use_database(|database| {
             if batch.writes.is_empty() {
                 return Ok(());
@@ -184,5 +202,50 @@ impl Store for SqliteStore {
             }
             Ok(())
         })
+    }
+
+    fn create_snapshot(&self) -> Snapshot {
+        let snapshot =
+            Arc::new(SqliteSnapshot { store: self.clone(), overwritten: Mutex::default() });
+        self.lock_database().snapshots.push(Arc::downgrade(&snapshot));
+        snapshot
+    }
+}
+
+type OverwrittenRows = BTreeMap<(Table, Vec<u8>), Option<Vec<u8>>>;
+
+/// Must be created by the thread that writes.
+struct SqliteSnapshot {
+    store: SqliteStore,
+    overwritten: Mutex<OverwrittenRows>,
+}
+
+impl SqliteSnapshot {
+    fn lock_overwritten(&self) -> MutexGuard<'_, OverwrittenRows> {
+        self.overwritten.lock().expect("no code panics while it holds the rows")
+    }
+}
+
+impl StoreReader for SqliteSnapshot {
+    fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        match self.lock_overwritten().get(&(table, key.to_vec())) {
+            Some(value) => Ok(value.clone()),
+            None => self.store.get(table, key),
+        }
+    }
+
+    fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
+        let overwritten = self.lock_overwritten();
+        let old_rows =
+            overwritten.range((table, start.to_vec())..).take_while(|(key, _)| key.0 == table);
+        let scan_limit = limit.saturating_add(old_rows.clone().count());
+        let mut rows = BTreeMap::from_iter(self.store.scan(table, start, scan_limit)?);
+        for ((_, key), value) in old_rows {
+            match value {
+                Some(value) => rows.insert(key.clone(), value.clone()),
+                None => rows.remove(key),
+            };
+        }
+        Ok(rows.into_iter().take(limit).collect())
     }
 }

@@ -34,7 +34,7 @@ pub struct SqliteGuardStore {
 }
 
 fn describe_error(directory: &Path, error: &dyn std::error::Error) -> StoreError {
-    StoreError(format!("guard_directory {}: {error}", directory.display()))
+    StoreError::io(format_args!("guard_directory {}", directory.display()), error)
 }
 
 fn compute_checksum(sequence: i64, record: &[u8]) -> [u8; 32] {

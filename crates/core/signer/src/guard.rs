@@ -80,8 +80,11 @@ impl Signer {
         if let Some(actual) = record.as_ref().and_then(|record| record.chain_id)
             && actual != chain_id
         {
-            let reason = format!("the guard record is for chain {actual}, not {chain_id}");
-            return Err(StoreError(reason));
+            return Err(StoreError::mismatch(
+                "the guard record",
+                format!("for chain {actual}"),
+                chain_id,
+            ));
         }
         let is_exported = |record: &&GuardRecord| record.status == GuardStatus::Exported;
         let failure = record.as_ref().filter(is_exported).map(|_| {

@@ -123,7 +123,8 @@ impl GuardRecord {
 
     /// Decodes the bytes of a `GuardStore` and checks that they belong to `public_key`.
     pub fn from_bytes(bytes: &[u8], public_key: &PublicKey) -> StoreResult<Self> {
-        let refuse = |reason: String| StoreError(format!("the guard record {reason}"));
+        let refuse =
+            |reason: String| StoreError::corrupt("the guard", format!("the guard record {reason}"));
         let (content, _) = bytes
             .split_last_chunk()
             .filter(|(content, checksum)| compute_checksum(content) == **checksum)

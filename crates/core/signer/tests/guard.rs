@@ -27,7 +27,7 @@ impl GuardStore for Disk {
 
     fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {
         if std::mem::take(&mut self.is_full) {
-            return Err(StoreError("disk full".into()));
+            return Err(StoreError::io("the guard", "disk full"));
         }
         *self.record.lock().unwrap() = Some(record.to_vec());
         Ok(())

@@ -3,52 +3,67 @@
 //! The node backs it with SQLite and the simulator with a seeded model of a disk, so the schema and
 //! the recovery logic that run in production are the ones that are simulated.
 
+mod error;
 mod memory;
-mod snapshot;
+mod power_loss;
 mod table;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use memory::MemoryStore;
-pub use snapshot::SnapshotStore;
+pub use error::{StoreError, StoreResult};
+pub use memory::{MemoryStore, MemoryTables};
+pub use power_loss::PowerLossStore;
 pub use table::Table;
-
-/// A failed read or write, or a stored value that does not decode. Fatal to the node.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("storage failure: {0}")]
-pub struct StoreError(pub String);
-
-pub type StoreResult<T> = Result<T, StoreError>;
 
 /// A key and its value.
 pub type Entry = (Vec<u8>, Vec<u8>);
 
-/// Ordered tables of byte strings.
-///
-/// Batches are atomic and ordered: after a crash the store holds a prefix of the batches that were
-/// written, including all that preceded the last successful [`Store::sync`]. Reads see every write.
-pub trait Store: Send + Sync {
+/// The tables of a [`Store`] as they were between two batches.
+pub type Snapshot = Arc<dyn StoreReader>;
+
+/// Read access to ordered tables of byte strings.
+pub trait StoreReader: Send + Sync {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>>;
 
     /// Returns up to `limit` entries whose keys are at least `start`, in ascending order.
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>>;
+}
 
+/// Tables that change in batches.
+///
+/// Batches are atomic and ordered: after a crash the store holds a prefix of the batches that were
+/// written, including all that preceded the last successful [`Store::sync`]. Reads see every write.
+pub trait Store: StoreReader {
+    /// Applies `batch` without waiting for it to become durable.
     fn write(&self, batch: Batch) -> StoreResult<()>;
 
-    /// Makes all earlier writes durable. Costs nothing if they already are.
+    /// Makes the batches that were written before the call durable. Costs nothing if they already
+    /// are. Other threads may read and write meanwhile.
     fn sync(&self) -> StoreResult<()>;
+
+    /// Returns a view of all batches written so far, durable or not, which later batches do not
+    /// change. It retains overwritten rows until it is dropped.
+    fn create_snapshot(&self) -> Snapshot;
+}
+
+impl dyn StoreReader + '_ {
+    /// Reads and decodes a value written by [`Batch::put`].
+    pub fn load<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> StoreResult<Option<T>> {
+        self.get(table, key)?.map(|bytes| decode_value(table, key, &bytes)).transpose()
+    }
 }
 
 impl dyn Store + '_ {
     /// Reads and decodes a value written by [`Batch::put`].
     pub fn load<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> StoreResult<Option<T>> {
-        self.get(table, key)?.map(|bytes| decode_value(table, &bytes)).transpose()
+        <dyn StoreReader>::load(self, table, key)
     }
 }
 
-/// Decodes a value that was read from `table`.
-pub fn decode_value<T: BorshDeserialize>(table: Table, bytes: &[u8]) -> StoreResult<T> {
-    borsh::from_slice(bytes)
-        .map_err(|error| StoreError(format!("corrupt value in table {table:?}: {error}")))
+/// Decodes the value `bytes` that `table` has for `key`.
+pub fn decode_value<T: BorshDeserialize>(table: Table, key: &[u8], bytes: &[u8]) -> StoreResult<T> {
+    borsh::from_slice(bytes).map_err(|error| StoreError::corrupt_row(table, key, error))
 }
 
 /// One change to a table. A `value` of `None` deletes the key.

@@ -129,7 +129,11 @@ impl CertificateChain {
             genesis_committee,
         };
         if chain.get_newest().height != height {
-            return Err(StoreError(format!("the certificate at height {height} is missing")));
+            return Err(StoreError::corrupt_row(
+                Table::Certificates,
+                &height.to_be_bytes(),
+                "it is missing",
+            ));
         }
         for height in [height, height + 1] {
             if let Some(committee) = chain.load_committee(chain.compute_term(height))? {
@@ -309,7 +313,7 @@ impl CertificateChain {
     /// Returns up to `limit` consecutive certificates from `height`, which is at least 1.
     pub fn scan_certificates(&self, height: u64, limit: usize) -> StoreResult<Vec<Certificate>> {
         let entries = self.store.scan(Table::Certificates, &height.to_be_bytes(), limit)?;
-        entries.iter().map(|(_, bytes)| decode_value(Table::Certificates, bytes)).collect()
+        entries.iter().map(|(key, bytes)| decode_value(Table::Certificates, key, bytes)).collect()
     }
 
     /// Returns the committee for any checkpoint height in a term whose record is held. Height 0 is in term 0.

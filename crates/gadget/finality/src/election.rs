@@ -92,7 +92,8 @@ fn create_committee(
 
 /// Checks a committee record that was read from the store.
 pub(crate) fn restore_committee(record: CommitteeRecord) -> StoreResult<Arc<Committee>> {
-    let committee = Committee::new(record).map_err(|error| StoreError(error.to_string()))?;
+    let committee = Committee::new(record)
+        .map_err(|error| StoreError::corrupt("a stored committee record", error))?;
     Ok(Arc::new(committee))
 }
 
@@ -257,7 +258,12 @@ impl Election {
         let record = self.context.committee.get_record();
         let (term, last_height) = (record.term, record.last_height);
         let seed_height = record.first_height - 1 + self.parameters.term_length / 2;
-        let report_missing = |name| StoreError(format!("no {name} at checkpoint height {height}"));
+        let report_missing = |name| {
+            StoreError::corrupt(
+                "the election state",
+                format!("no {name} at checkpoint height {height}"),
+            )
+        };
 
         let mut credited_members = self.credit_participation(checkpoint);
         if height == seed_height {
@@ -301,10 +307,11 @@ impl Election {
         ];
         match hashes.iter().find(|(_, actual, expected)| actual != expected) {
             None => Ok(()),
-            Some((field, actual, expected)) => Err(StoreError(format!(
-                "{field} of checkpoint {} is {actual}, but the executed chain gives {expected}",
-                checkpoint.height
-            ))),
+            Some((field, actual, expected)) => Err(StoreError::mismatch(
+                format!("{field} of checkpoint {}", checkpoint.height),
+                actual,
+                format!("{expected} from the executed chain"),
+            )),
         }
     }
 

@@ -132,7 +132,10 @@ impl TrustedHistory {
             return Ok(Ok(()));
         }
         let ancestor = self.load_ancestor(height)?.ok_or_else(|| {
-            StoreError(format!("the trusted checkpoint's ancestor at height {height} is missing"))
+            StoreError::corrupt(
+                "the trusted history",
+                format!("the ancestor at height {height} is missing"),
+            )
         })?;
         Ok(ancestor.require_hash(checkpoint.compute_hash()))
     }

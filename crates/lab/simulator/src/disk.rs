@@ -1,13 +1,14 @@
 //! One machine's disk: a store and a guard that lose, and refuse, what real ones may.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Bound,
+    collections::VecDeque,
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use pawl_signer::GuardStore;
-use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table, Write};
+use pawl_store::{
+    Batch, Entry, MemoryTables, Snapshot, Store, StoreError, StoreReader, StoreResult, Table, Write,
+};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -17,18 +18,16 @@ use crate::{DiskFault, DiskFaultKind, Trigger};
 const MAX_UNSYNCED_BATCHES: usize = 1024;
 const INJECTED_ERROR: &str = "injected disk error";
 
-type Tables = Vec<BTreeMap<Vec<u8>, Vec<u8>>>;
-
 /// Both the node's `Store` and its `GuardStore`.
 #[derive(Clone)]
 pub(crate) struct Disk(Arc<Mutex<DiskState>>);
 
 pub(crate) struct DiskState {
-    tables: Tables,
+    tables: MemoryTables,
     /// For each unsynced batch, oldest first, the writes that undo it when applied in reverse.
     undo_log: VecDeque<Vec<Write>>,
     pub guard: Option<Vec<u8>>,
-    backup_tables: Tables,
+    backup_tables: MemoryTables,
     pub backup_guard: Option<Vec<u8>>,
     pub armed_fault: Option<DiskFault>,
     /// The fault that has struck the running process.
@@ -47,16 +46,12 @@ pub(crate) fn is_injected(error: &str) -> bool {
     error.contains(INJECTED_ERROR)
 }
 
-fn create_tables() -> Tables {
-    vec![BTreeMap::new(); Table::ALL.len()]
-}
-
 impl Disk {
     pub fn new(guard: Option<Vec<u8>>, rng: ChaCha8Rng) -> Self {
         Self(Arc::new(Mutex::new(DiskState {
-            tables: create_tables(),
+            tables: MemoryTables::default(),
             undo_log: VecDeque::new(),
-            backup_tables: create_tables(),
+            backup_tables: MemoryTables::default(),
             backup_guard: guard.clone(),
             guard,
             armed_fault: None,
@@ -93,19 +88,11 @@ impl DiskState {
             Some(fault) if fault.kind == DiskFaultKind::PowerLoss => {
                 Ok(!was_struck && self.rng.random())
             }
-            Some(fault) if fault.trigger == trigger => Err(StoreError(INJECTED_ERROR.into())),
+            Some(fault) if fault.trigger == trigger => {
+                Err(StoreError::io("the disk", INJECTED_ERROR))
+            }
             _ => Ok(true),
         }
-    }
-
-    /// Applies `write` and returns its inverse.
-    fn apply_write(&mut self, Write { table, key, value }: Write) -> Write {
-        let entries = &mut self.tables[table as usize];
-        let value = match value {
-            Some(value) => entries.insert(key.clone(), value),
-            None => entries.remove(&key),
-        };
-        Write { table, key, value }
     }
 
     /// Undoes a random suffix of the unsynced batches, often all, and returns their number.
@@ -114,7 +101,7 @@ impl DiskState {
         let is_total = self.rng.random::<bool>() | std::mem::take(&mut self.is_loss_total);
         let kept_count = if is_total { 0 } else { self.rng.random_range(0..=real_count) };
         for write in self.undo_log.split_off(kept_count).into_iter().flatten().rev() {
-            self.apply_write(write);
+            self.tables.apply_write(write);
         }
         self.undo_log.clear();
         real_count - kept_count
@@ -135,38 +122,40 @@ impl DiskState {
 
     /// Replaces the store by its backup, or by an empty one.
     pub fn replace_tables(&mut self, uses_backup: bool) {
-        self.tables = if uses_backup { self.backup_tables.clone() } else { create_tables() };
+        self.tables =
+            if uses_backup { self.backup_tables.clone() } else { MemoryTables::default() };
         self.undo_log.clear();
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.tables.iter().flatten().map(|(key, value)| key.len() + value.len()).sum()
+        self.tables.count_bytes()
     }
 }
 
-impl Store for Disk {
+impl StoreReader for Disk {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         let mut state = self.lock_state();
         state.start_operation(Trigger::Read)?;
         state.operation_count += 1;
-        Ok(state.tables[table as usize].get(key).cloned())
+        state.tables.get(table, key)
     }
 
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
         let mut state = self.lock_state();
         state.start_operation(Trigger::Read)?;
-        let bounds = (Bound::Included(start), Bound::Unbounded);
-        let entries = state.tables[table as usize].range::<[u8], _>(bounds).take(limit);
-        let entries = Vec::from_iter(entries.map(|(key, value)| (key.clone(), value.clone())));
+        let entries = state.tables.scan(table, start, limit)?;
         state.operation_count += 1 + entries.len() as u64;
         Ok(entries)
     }
+}
 
+impl Store for Disk {
     fn write(&self, batch: Batch) -> StoreResult<()> {
         let mut state = self.lock_state();
         let is_real = state.start_operation(Trigger::Write)?;
         state.operation_count += batch.writes.len() as u64;
-        let inverse = batch.writes.into_iter().map(|write| state.apply_write(write)).collect();
+        let inverse =
+            batch.writes.into_iter().map(|write| state.tables.apply_write(write)).collect();
         state.undo_log.push_back(inverse);
         state.phantom_batch_count += usize::from(!is_real);
         if is_real && state.undo_log.len() > MAX_UNSYNCED_BATCHES {
@@ -182,6 +171,10 @@ impl Store for Disk {
             state.undo_log.clear();
         }
         Ok(())
+    }
+
+    fn create_snapshot(&self) -> Snapshot {
+        Arc::new(self.lock_state().tables.clone())
     }
 }
 

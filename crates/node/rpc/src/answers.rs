@@ -54,7 +54,7 @@ pub(crate) fn report_absence(status: &Status, code: ErrorCode, message: String) 
 
 /// Returns the error for final data that the store must hold and does not.
 fn report_corruption(subject: String) -> QueryError {
-    StoreError(format!("{subject} is final but not in the store")).into()
+    StoreError::corrupt("the store", format!("{subject} is final but missing")).into()
 }
 
 pub(crate) fn resolve_limit(limit: Option<usize>, maximum: usize) -> Result<usize, RpcError> {

@@ -101,7 +101,8 @@ impl<K: Key, V: Clone + BorshSerialize + BorshDeserialize> CachedTable<K, V> {
         let Some(bytes) = self.store.get(self.table, key.encode().as_ref())? else {
             return Ok(None);
         };
-        let value = Arc::new(pawl_store::decode_value::<V>(self.table, &bytes)?);
+        let value =
+            Arc::new(pawl_store::decode_value::<V>(self.table, key.encode().as_ref(), &bytes)?);
         clean.insert(key, value.clone(), bytes.len());
         Ok(Some(value))
     }

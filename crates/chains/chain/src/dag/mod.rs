@@ -226,7 +226,7 @@ impl Dag {
         let Some(pivot) = self.find_extendable_record(pivot)? else {
             let message =
                 format!("pivot {pivot} of checkpoint {checkpoint_height} is not a live block");
-            return Err(StoreError(message));
+            return Err(StoreError::corrupt("the block DAG", message));
         };
         let checkpoint = pivot.get_id();
         // Fork choice can write batches of its own, so it precedes every change that is final.
@@ -290,7 +290,7 @@ impl Dag {
 
     pub fn get_transactions(&self, hash: &Hash) -> StoreResult<Option<Vec<Transaction>>> {
         let bytes = self.get_encoded_transactions(hash)?;
-        bytes.map(|bytes| pawl_store::decode_value(Table::Bodies, &bytes)).transpose()
+        bytes.map(|bytes| pawl_store::decode_value(Table::Bodies, &hash.0, &bytes)).transpose()
     }
 
     /// Returns the Borsh encoding of [`Self::get_transactions`].

@@ -33,7 +33,7 @@ impl Default for Limits {
 }
 
 fn create_missing_error(name: &str, key: u64) -> StoreError {
-    StoreError(format!("the block DAG is corrupt: {name} {key} is missing"))
+    StoreError::corrupt("the block DAG", format!("{name} {key} is missing"))
 }
 
 impl Dag {
@@ -48,9 +48,11 @@ impl Dag {
         let is_new = stored_state.is_none();
         let state = stored_state.unwrap_or_else(|| State::create_genesis(chain_id));
         if state.version != STORAGE_VERSION {
-            let version = state.version;
-            let message = format!("block DAG has version {version}, expected {STORAGE_VERSION}");
-            return Err(StoreError(message));
+            return Err(StoreError::mismatch(
+                "the version of the block DAG",
+                state.version,
+                STORAGE_VERSION,
+            ));
         }
         let cache_bytes = limits.record_cache_bytes;
         let mut dag = Self {
@@ -80,8 +82,11 @@ impl Dag {
         }
         let genesis_hash = dag.get_record(0)?.hash;
         if genesis_hash != chain_id {
-            let message = format!("block DAG has chain id {genesis_hash}, expected {chain_id}");
-            return Err(StoreError(message));
+            return Err(StoreError::mismatch(
+                "the chain id of the block DAG",
+                genesis_hash,
+                chain_id,
+            ));
         }
         if dag.state.is_fork_choice_stale {
             dag.refresh_fork_choice()?;
@@ -120,8 +125,8 @@ impl Dag {
     pub(super) fn scan_unmerged(&self, start: Index, limit: usize) -> StoreResult<Vec<Index>> {
         let entries = self.store.scan(Table::UnmergedBlocks, &start.to_be_bytes(), limit)?;
         let decode_key = |key: Vec<u8>| {
-            let bytes = key.try_into().map_err(|key| {
-                StoreError(format!("corrupt key {key:?} in table {:?}", Table::UnmergedBlocks))
+            let bytes = key.try_into().map_err(|key: Vec<u8>| {
+                StoreError::corrupt_row(Table::UnmergedBlocks, &key, "the key is not an index")
             });
             bytes.map(Index::from_be_bytes)
         };

@@ -79,11 +79,11 @@ impl FinalState {
         };
         if metadata.version != STORE_VERSION {
             let version = metadata.version;
-            return Err(StoreError(format!("ledger version is {version}, not {STORE_VERSION}")));
+            return Err(StoreError::mismatch("the version of the ledger", version, STORE_VERSION));
         }
         let mut stakes = BTreeMap::new();
-        for (_, value) in store.scan(Table::Stakes, &[], u32::MAX as usize)? {
-            let stake: Stake = decode_value(Table::Stakes, &value)?;
+        for (key, value) in store.scan(Table::Stakes, &[], u32::MAX as usize)? {
+            let stake: Stake = decode_value(Table::Stakes, &key, &value)?;
             stakes.insert(stake.public_key, stake);
         }
         let mut state = Self {
@@ -277,8 +277,8 @@ impl FinalState {
     ) -> StoreResult<Vec<(u64, Vec<Receipt>)>> {
         let entries = self.store.scan(Table::Receipts, &height.to_be_bytes(), limit)?;
         let decode = |(key, value): (Vec<u8>, Vec<u8>)| {
-            let height = u64::from_be_bytes(decode_value(Table::Receipts, &key)?);
-            Ok((height, decode_value(Table::Receipts, &value)?))
+            let height = u64::from_be_bytes(decode_value(Table::Receipts, &key, &key)?);
+            Ok((height, decode_value(Table::Receipts, &key, &value)?))
         };
         entries.into_iter().map(decode).collect()
     }

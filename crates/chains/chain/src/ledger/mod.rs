@@ -247,7 +247,7 @@ impl Ledger {
 
 /// Turns the absence of something that the ledger's invariants guarantee into a storage failure.
 fn require_stored<T>(value: Option<T>, name: &str, key: impl std::fmt::Display) -> StoreResult<T> {
-    value.ok_or_else(|| StoreError(format!("the ledger needs {name} {key}, which is missing")))
+    value.ok_or_else(|| StoreError::corrupt("the ledger", format!("{name} {key} is missing")))
 }
 
 fn load_epoch(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Hash>> {

@@ -89,7 +89,7 @@ impl OverflowTable {
         let row = if self.row_count > 0 { self.store.scan(TABLE, &start, 1)?.pop() } else { None };
         let Some((key, value)) = row else { return Ok(None) };
         cursor.0 = [&key[..], &[0]].concat();
-        decode_value(TABLE, &value).map(Some)
+        decode_value(TABLE, &key, &value).map(Some)
     }
 
     fn contains_nonce(&self, sender: &Address, nonce: u64) -> StoreResult<bool> {
@@ -127,7 +127,7 @@ fn migrate_rows(store: &dyn Store) -> StoreResult<u64> {
         {
             let mut batch = Batch::default();
             for (key, value) in rows.iter().filter(|(key, _)| key.len() == size_of::<u64>()) {
-                let waiting: WaitingTransaction = decode_value(TABLE, value)?;
+                let waiting: WaitingTransaction = decode_value(TABLE, key, value)?;
                 batch.delete(TABLE, key);
                 batch.put(TABLE, &encode_key(&waiting.transaction), &waiting);
             }

@@ -28,7 +28,7 @@ impl Iterator for StoredBody {
         let mut bytes = self.bytes.get(self.offset..).filter(|bytes| !bytes.is_empty())?;
         let result = Transaction::deserialize(&mut bytes);
         self.offset = self.bytes.len() - bytes.len();
-        Some(result.map_err(|error| StoreError(format!("corrupt value in table Bodies: {error}"))))
+        Some(result.map_err(|error| StoreError::corrupt("a stored block body", error)))
     }
 }
 

@@ -27,7 +27,7 @@ impl TransactionQueue {
     pub fn open(store: Arc<dyn Store>, table: Table) -> StoreResult<Self> {
         let mut range = 0..0;
         if let Some((key, _)) = store.scan(table, &[], 1)?.pop() {
-            let start = u64::from_be_bytes(decode_value(table, &key)?);
+            let start = u64::from_be_bytes(decode_value(table, &key, &key)?);
             // A binary search for the end spares each push the write of a counter.
             let (mut present, mut absent) = (start, u64::MAX);
             while absent - present > 1 {

@@ -11,7 +11,9 @@ use std::{
 use pawl_certificate::*;
 use pawl_chain::{dag::Dag, ledger::*, *};
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
-use pawl_store::{Batch, Entry, MemoryStore, Store, StoreError, StoreResult, Table};
+use pawl_store::{
+    Batch, Entry, MemoryStore, Snapshot, Store, StoreError, StoreReader, StoreResult, Table,
+};
 
 pub const ACCOUNT_COUNT: u64 = 6;
 pub const BALANCE: u64 = 1000;
@@ -28,7 +30,7 @@ pub struct CrashingStore {
     pub written_rows: AtomicUsize,
 }
 
-impl Store for CrashingStore {
+impl StoreReader for CrashingStore {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         self.inner.get(table, key)
     }
@@ -36,16 +38,23 @@ impl Store for CrashingStore {
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
         self.inner.scan(table, start, limit)
     }
+}
 
+impl Store for CrashingStore {
     fn write(&self, batch: Batch) -> StoreResult<()> {
         let remaining = self.remaining_batches.load(Relaxed).checked_sub(1);
-        self.remaining_batches.store(remaining.ok_or(StoreError("crash".into()))?, Relaxed);
+        self.remaining_batches
+            .store(remaining.ok_or(StoreError::io("the store", "crash"))?, Relaxed);
         self.written_rows.fetch_add(batch.writes.len(), Relaxed);
         self.inner.write(batch)
     }
 
     fn sync(&self) -> StoreResult<()> {
         Ok(())
+    }
+
+    fn create_snapshot(&self) -> Snapshot {
+        self.inner.create_snapshot()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use pawl_disk::SqliteStore;
-use pawl_store::{Batch, MemoryStore, Store, Table, Write};
+use pawl_store::{Batch, MemoryStore, Store, StoreReader, Table, Write};
 use proptest::{collection::vec, option, prelude::*, sample::select};
 use tempfile::tempdir;
 
@@ -105,7 +105,7 @@ fn second_store_on_one_directory_is_refused() {
     let path = directory.path().join("missing/data");
     let first = SqliteStore::open(&path).unwrap();
     let error = SqliteStore::open(&path).err().unwrap();
-    assert!(error.0.contains("locked by another process"), "{error}");
+    assert!(error.to_string().contains("locked by another process"), "{error}");
     drop(first);
     SqliteStore::open(&path).unwrap();
 }
@@ -118,7 +118,7 @@ fn other_format_version_is_refused() {
     connection.pragma_update(None, "user_version", 99).unwrap();
     drop(connection);
     let error = SqliteStore::open(directory.path()).err().unwrap();
-    assert!(error.0.contains("format version is 99"), "{error}");
+    assert!(error.to_string().contains("format version is 99"), "{error}");
 }
 
 #[test]

@@ -53,7 +53,12 @@ fn newest_record_survives_a_close_and_a_kill() {
 fn second_store_on_one_guard_is_refused() {
     let directory = tempdir().unwrap();
     let _first = SqliteGuardStore::open(directory.path()).unwrap();
-    assert!(load_record(directory.path()).unwrap_err().0.contains("locked by another process"));
+    assert!(
+        load_record(directory.path())
+            .unwrap_err()
+            .to_string()
+            .contains("locked by another process")
+    );
 }
 
 #[test]

@@ -11,7 +11,7 @@ use pawl_finality::{
     certificate_chain::{CertificateChain, DoubleSigners, Outcome},
     election::elect_next_committee,
 };
-use pawl_store::{SnapshotStore, Store};
+use pawl_store::{PowerLossStore, Store};
 
 use crate::fixture::{
     PARAMETERS, certify_checkpoint, create_child, create_committee, create_table, get_key,
@@ -39,7 +39,7 @@ impl SignatureScheme for CountingScheme {
 }
 
 struct Harness {
-    store: Arc<SnapshotStore>,
+    store: Arc<PowerLossStore>,
     scheme: Arc<CountingScheme>,
     committee: Arc<Committee>,
     chain: CertificateChain,
@@ -47,7 +47,7 @@ struct Harness {
 
 impl Harness {
     fn new(amounts: &[u64]) -> Self {
-        let (store, scheme) = (Arc::<SnapshotStore>::default(), Arc::<CountingScheme>::default());
+        let (store, scheme) = (Arc::<PowerLossStore>::default(), Arc::<CountingScheme>::default());
         let committee = create_committee(amounts);
         let chain = CertificateChain::open(store.clone(), scheme.clone(), committee.clone());
         Self { store, scheme, committee, chain: chain.unwrap() }
@@ -135,7 +135,7 @@ fn conflict_survives_power_loss_and_names_102_seats() {
 
     let rival = certify_checkpoint(&rival, &committee, 99..300);
     assert_eq!(harness.add_certificate(&rival), Outcome::Conflict);
-    let synced = harness.store.get_snapshot();
+    let synced = harness.store.get_synced_store();
     harness.reopen_chain(Arc::new(synced));
     let guilty = harness.chain.get_conflict().unwrap().find_double_signers();
     let guilty_keys = Vec::from_iter(guilty.members.iter().map(|member| member.public_key));

@@ -162,7 +162,7 @@ fn checkpoint_that_contradicts_the_election_changes_nothing() {
     {
         let mut batch = Batch::default();
         let error = harness.election.apply_checkpoint(&checkpoint, None, &mut batch).unwrap_err();
-        assert!(error.0.starts_with(field), "{error}");
+        assert!(error.to_string().starts_with(field), "{error}");
         assert!(batch.writes.is_empty());
         assert_eq!(*harness.election.get_context(), context);
     }

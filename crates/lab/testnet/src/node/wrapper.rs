@@ -54,7 +54,7 @@ pub struct ScenarioNode {
 }
 
 fn convert_error(error: std::io::Error) -> EngineError {
-    StoreError(format!("cannot record the history: {error}")).into()
+    StoreError::from_io("cannot record the history", &error).into()
 }
 
 fn measure_frame(messages: &[Message]) -> u64 {

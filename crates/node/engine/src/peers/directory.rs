@@ -48,8 +48,8 @@ impl Directory {
         chain_id: Hash,
     ) -> StoreResult<Self> {
         let (mut entries, mut digest) = (BTreeMap::new(), 0);
-        for (_, value) in store.scan(Table::AddressRecords, &[], MAX_RECORDS)? {
-            let signed: SignedAddressRecord = decode_value(Table::AddressRecords, &value)?;
+        for (key, value) in store.scan(Table::AddressRecords, &[], MAX_RECORDS)? {
+            let signed: SignedAddressRecord = decode_value(Table::AddressRecords, &key, &value)?;
             digest ^= compute_digest(&signed.record);
             entries
                 .insert(signed.record.public_key, Entry { signed, updatable_at: Duration::ZERO });

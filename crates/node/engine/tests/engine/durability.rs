@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pawl_certificate::Bls;
 use pawl_engine::*;
 use pawl_finality::voter::VoteKind;
-use pawl_store::{SnapshotStore, Store, Table};
+use pawl_store::{PowerLossStore, StoreReader, Table};
 
 use crate::network::*;
 
@@ -14,7 +14,7 @@ fn prepare_follows_a_sync_of_its_blocks_and_rarely_needs_its_own() {
     let genesis = Network::new(0).genesis;
     let mut config = EngineConfig::new(get_node_id(0), get_address(0), [0; 32]);
     config.hash_rate = 2.0 * DIFFICULTY as f64;
-    let store = Arc::new(SnapshotStore::default());
+    let store = Arc::new(PowerLossStore::default());
     let signer = Some(create_signer(0, &genesis));
     let resources = Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer };
     let mut engine = Engine::open(config, &genesis, resources, Duration::ZERO).unwrap();
@@ -25,7 +25,7 @@ fn prepare_follows_a_sync_of_its_blocks_and_rarely_needs_its_own() {
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Event(Event::Signed { kind: VoteKind::Prepare, .. }) => {
-                    durable_at_prepare = Some(store.get_snapshot());
+                    durable_at_prepare = Some(store.get_synced_store());
                 }
                 Output::Event(Event::Finalized { certificate, .. }) => {
                     let (durable, checkpoint) =

@@ -15,7 +15,7 @@ use pawl_client::Client;
 use pawl_engine::*;
 use pawl_rpc::{RpcConfig, RpcServer};
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
-use pawl_store::{Batch, Entry, MemoryStore, Store, StoreResult, Table};
+use pawl_store::{Batch, Entry, MemoryStore, Snapshot, Store, StoreReader, StoreResult, Table};
 use tokio::{sync::Notify, task::JoinSet};
 
 pub const TERM_LENGTH: u64 = 4;
@@ -30,7 +30,7 @@ pub struct StoreCounters {
 
 struct CountingStore(Box<dyn Store>, Arc<StoreCounters>);
 
-impl Store for CountingStore {
+impl StoreReader for CountingStore {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         self.0.get(table, key)
     }
@@ -39,7 +39,9 @@ impl Store for CountingStore {
         self.1.receipt_scans.fetch_add(usize::from(table == Table::Receipts), Ordering::Relaxed);
         self.0.scan(table, start, limit)
     }
+}
 
+impl Store for CountingStore {
     fn write(&self, batch: Batch) -> StoreResult<()> {
         self.0.write(batch)
     }
@@ -47,6 +49,10 @@ impl Store for CountingStore {
     fn sync(&self) -> StoreResult<()> {
         self.1.syncs.fetch_add(1, Ordering::Relaxed);
         self.0.sync()
+    }
+
+    fn create_snapshot(&self) -> Snapshot {
+        self.0.create_snapshot()
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use pawl_certificate::{FORMAT_VERSION, Hash, Header};
-use pawl_store::{Batch, Entry, MemoryStore, Store, StoreResult, Table};
+use pawl_store::{Batch, Entry, MemoryStore, Snapshot, Store, StoreReader, StoreResult, Table};
 
 use crate::{
     Block, Parameters,
@@ -51,7 +51,7 @@ impl RecordingStore {
     }
 }
 
-impl Store for RecordingStore {
+impl StoreReader for RecordingStore {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
         self.tables.get(table, key)
@@ -62,7 +62,9 @@ impl Store for RecordingStore {
         self.read_count.fetch_add(1 + entries.len(), Ordering::Relaxed);
         Ok(entries)
     }
+}
 
+impl Store for RecordingStore {
     fn write(&self, batch: Batch) -> StoreResult<()> {
         self.batches.lock().unwrap().push(batch.clone());
         self.tables.write(batch)
@@ -70,6 +72,10 @@ impl Store for RecordingStore {
 
     fn sync(&self) -> StoreResult<()> {
         Ok(())
+    }
+
+    fn create_snapshot(&self) -> Snapshot {
+        self.tables.create_snapshot()
     }
 }
 

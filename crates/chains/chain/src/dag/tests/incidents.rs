@@ -53,7 +53,7 @@ fn withheld_fork_is_never_eligible_or_finalized() {
     assert_eq!(fixture.dag.limit_checkpoint(&withheld).unwrap(), None);
     let mut batch = Batch::default();
     let error = fixture.dag.finalize(2, &withheld, None, &mut batch).unwrap_err();
-    assert!(error.0.contains("is not a live block"), "{error}");
+    assert!(error.to_string().contains("is not a live block"), "{error}");
     assert!(batch.writes.is_empty());
     assert_eq!(fixture.dag.get_tip().hash, checkpoint);
 }

@@ -56,5 +56,5 @@ fn refused_and_repeated_blocks_write_nothing() {
 fn store_of_another_chain_is_refused() {
     let store = Fixture::default().store;
     let result = Dag::open(store, Hash::ZERO, &Parameters::default(), Duration::ZERO);
-    assert!(result.is_err_and(|error| error.0.contains("has chain id")));
+    assert!(result.is_err_and(|error| error.to_string().contains("the chain id of the block DAG")));
 }

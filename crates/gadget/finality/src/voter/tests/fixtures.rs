@@ -202,7 +202,7 @@ impl GuardStore for SharedGuard {
         if fault.is_none_or(|fault| fault.is_persisted) {
             disk.record = Some(record.to_vec());
         }
-        fault.map_or(Ok(()), |_| Err(StoreError("no space left on device".into())))
+        fault.map_or(Ok(()), |_| Err(StoreError::io("the guard", "no space left on device")))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use crate::{Batch, Entry, MemoryStore, Store, StoreResult, Table};
+use crate::{Batch, Entry, MemoryStore, Snapshot, Store, StoreReader, StoreResult, Table};
 
 #[derive(Default)]
 struct Synced {
@@ -12,14 +12,14 @@ struct Synced {
 
 /// Copies all tables at each sync.
 #[derive(Default)]
-pub struct SnapshotStore {
+pub struct PowerLossStore {
     written: MemoryStore,
     synced: Mutex<Synced>,
 }
 
-impl SnapshotStore {
+impl PowerLossStore {
     /// Returns the tables as they were at the last sync.
-    pub fn get_snapshot(&self) -> MemoryStore {
+    pub fn get_synced_store(&self) -> MemoryStore {
         self.lock_synced().snapshot.clone()
     }
 
@@ -32,7 +32,7 @@ impl SnapshotStore {
     }
 }
 
-impl Store for SnapshotStore {
+impl StoreReader for PowerLossStore {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         self.written.get(table, key)
     }
@@ -40,7 +40,9 @@ impl Store for SnapshotStore {
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
         self.written.scan(table, start, limit)
     }
+}
 
+impl Store for PowerLossStore {
     fn write(&self, batch: Batch) -> StoreResult<()> {
         self.written.write(batch)
     }
@@ -50,5 +52,9 @@ impl Store for SnapshotStore {
         synced.snapshot = self.written.clone();
         synced.sync_count += 1;
         Ok(())
+    }
+
+    fn create_snapshot(&self) -> Snapshot {
+        self.written.create_snapshot()
     }
 }
