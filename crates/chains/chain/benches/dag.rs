@@ -54,7 +54,7 @@ impl Node {
 
     fn add_block(&mut self, parent: BlockId, references: &[Hash]) -> BlockId {
         self.block_count += 1;
-        self.dag.advance_clock(BLOCK_INTERVAL * self.block_count);
+        self.dag.advance_clock(BLOCK_INTERVAL * self.block_count).unwrap();
         let header = Header {
             version: FORMAT_VERSION,
             parent_hash: parent.hash,

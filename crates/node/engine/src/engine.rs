@@ -106,7 +106,7 @@ impl Engine {
         now: Duration,
         transactions: &[Transaction],
     ) -> Result<Vec<Result<(), TransactionError>>, EngineError> {
-        self.set_time(now);
+        self.set_time(now)?;
         let results = self.admit_transactions(transactions, Origin::Client, None)?;
         self.state.store.sync()?;
         self.flush_links();
@@ -116,7 +116,7 @@ impl Engine {
     /// Stores and announces an external miner's block. Ignores it unless it is valid, its past is
     /// stored and its parent is live or the checkpoint.
     pub fn submit_block(&mut self, now: Duration, block: &Block) -> Result<(), EngineError> {
-        self.set_time(now);
+        self.set_time(now)?;
         let header = &block.header;
         if check_header(header, &header.compute_hash(), self.state.parameters.difficulty).is_ok()
             && compute_transactions_root(&block.transactions) == header.transactions_root
@@ -151,7 +151,7 @@ impl Engine {
 
     /// Returns the status, after a sync if a checkpoint is not yet durable (rule R2).
     pub fn report_status(&mut self, now: Duration) -> Result<Status, EngineError> {
-        self.set_time(now);
+        self.set_time(now)?;
         self.finalizer.report_checkpoints(self.now, &mut self.state, &mut self.peers)?;
         self.update_latest()?;
         Ok(self.create_status(self.now)?)
@@ -187,9 +187,13 @@ impl Engine {
         &self.state.election
     }
 
-    fn set_time(&mut self, now: Duration) {
-        self.now = self.now.max(now);
-        self.state.dag.advance_clock(self.now);
+    /// A repeated reading may predate the last call's changes, so it starts no timer (rule T1).
+    fn set_time(&mut self, now: Duration) -> StoreResult<()> {
+        if now > self.now {
+            self.now = now;
+            self.state.dag.advance_clock(now)?;
+        }
+        Ok(())
     }
 
     fn update_latest(&mut self) -> StoreResult<()> {
@@ -294,6 +298,7 @@ impl Engine {
 
     fn handle_timer(&mut self) -> StoreResult<()> {
         let now = self.now;
+        self.state.dag.advance_clock(now)?;
         // Execution and its sync wait for a timer, so that the host first relays the certificate.
         if self.finalizer.finalize(now, &mut self.state, &mut self.peers)? {
             self.sync.note_new_data();
@@ -405,7 +410,7 @@ impl Engine {
 
 impl Protocol for Engine {
     fn handle_input(&mut self, now: Duration, input: Input) -> Result<(), EngineError> {
-        self.set_time(now);
+        self.set_time(now)?;
         let Self { links, peers, state, now, .. } = self;
         match input {
             Input::Connected { connection, node_id, address, is_outbound } => {
@@ -440,6 +445,7 @@ impl Protocol for Engine {
     fn get_deadline(&self) -> Duration {
         let deadlines = [
             self.finalizer.is_due.then_some(self.now),
+            self.state.dag.has_unstarted_timers().then_some(self.now),
             self.miner.get_deadline(&self.state),
             self.sync.get_deadline(),
             self.peers.get_batch_deadline(),

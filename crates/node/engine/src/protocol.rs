@@ -39,7 +39,7 @@ pub enum Input {
         connection: ConnectionId,
         messages: Vec<Message>,
     },
-    /// The deadline has passed.
+    /// The deadline has passed. Its `now` was read after the previous call returned (rule T1).
     Timer,
 }
 

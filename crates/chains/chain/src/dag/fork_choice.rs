@@ -245,7 +245,9 @@ impl Dag {
             }
         }
         self.get_record_mut(block.index)?.pivot_since = self.state.clock;
-        self.pivot_chain.put(block.header.height, block.index);
+        let height = block.header.height;
+        self.first_untimed_height = Some(self.first_untimed_height.unwrap_or(height).min(height));
+        self.pivot_chain.put(height, block.index);
         self.state.tip = block.get_id();
         Ok(())
     }

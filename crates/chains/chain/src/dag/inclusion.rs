@@ -136,7 +136,7 @@ impl Dag {
     }
 
     pub(super) fn compute_age(&self, block: &Record) -> u64 {
-        self.state.clock - block.first_seen
+        self.state.clock.saturating_sub(block.first_seen)
     }
 
     fn is_overdue(&self, block: &Record, ages: OverdueAges) -> bool {

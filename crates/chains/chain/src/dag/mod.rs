@@ -120,6 +120,10 @@ pub struct Dag {
     pending: Batch,
     /// The host time that corresponds to `state.clock`.
     now: Duration,
+    /// The pivot blocks from this height on joined the pivot chain after `now` was read.
+    first_untimed_height: Option<u64>,
+    /// The blocks from this index on arrived after `now` was read.
+    first_untimed_index: Option<Index>,
     next_deep_reorg: Clock,
     discard: DiscardProgress,
     /// Rule I9. The dead blocks that are kept with their past. Empty after a restart.
@@ -205,6 +209,7 @@ impl Dag {
             record.next_sibling =
                 self.get_record_mut(record.parent)?.first_child.replace(record.index);
         }
+        self.first_untimed_index.get_or_insert(record.index);
         self.state.next_index += 1;
         self.state.unfinalized_count += 1;
         self.indices.put(record.hash, record.index);

@@ -12,11 +12,35 @@ pub fn convert_to_nanoseconds(duration: Duration) -> u64 {
 }
 
 impl Dag {
-    /// Credits the time since the last call to the blocks on the pivot chain. Called before any
-    /// other method whenever `now` has changed, so it is O(1) and does no IO.
-    pub fn advance_clock(&mut self, now: Duration) {
-        self.state.clock += convert_to_nanoseconds(now.saturating_sub(self.now));
-        self.now = self.now.max(now);
+    /// Credits the time since the last call to the blocks that were on the pivot chain throughout it,
+    /// and starts the timers of the blocks that have arrived or joined that chain since (rule T1).
+    /// `now` must have been read after every earlier call of any method returned.
+    pub fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
+        let clock = self.state.clock + convert_to_nanoseconds(now.saturating_sub(self.now));
+        // The clock advances last, and heights descend, so each spilled batch holds lower bounds that
+        // do not increase with height.
+        if let Some(first_height) = self.first_untimed_height.take() {
+            let first_height = first_height.max(self.state.checkpoint.height + 1);
+            for height in (first_height..=self.state.tip.height).rev() {
+                let index = self.get_pivot_record(height)?.index;
+                self.get_record_mut(index)?.pivot_since = clock;
+                self.spill_changes()?;
+            }
+        }
+        let index_end = self.state.next_index;
+        for index in self.first_untimed_index.take().unwrap_or(index_end)..index_end {
+            if let Some(record) = self.records.get_mut(index)? {
+                record.first_seen = clock;
+            }
+            self.spill_changes()?;
+        }
+        (self.state.clock, self.now) = (clock, self.now.max(now));
+        Ok(())
+    }
+
+    /// Returns whether a timer waits for the next [`Self::advance_clock`] to start.
+    pub fn has_unstarted_timers(&self) -> bool {
+        self.first_untimed_height.is_some() || self.first_untimed_index.is_some()
     }
 
     /// Writes the pivot times as lower bounds, without a sync. A signer calls it every second.
@@ -69,7 +93,7 @@ impl Dag {
     /// Rule T1. Returns nanoseconds.
     pub(super) fn compute_pivot_time(&self, block: &Record) -> u64 {
         let current_period =
-            if block.is_pivot() { self.state.clock - block.pivot_since } else { 0 };
+            if block.is_pivot() { self.state.clock.saturating_sub(block.pivot_since) } else { 0 };
         block.completed_pivot_time + current_period
     }
 

@@ -70,6 +70,8 @@ impl Dag {
             limits,
             state,
             now,
+            first_untimed_height: None,
+            first_untimed_index: None,
             next_deep_reorg: 0,
             discard: DiscardProgress::default(),
             retained_tips: BTreeSet::new(),

@@ -4,6 +4,7 @@ mod addresses;
 mod bad_input;
 mod catch_up;
 mod claims;
+mod confirmation_delay;
 mod durability;
 mod forks;
 mod links;

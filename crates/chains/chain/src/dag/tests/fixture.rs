@@ -116,8 +116,14 @@ impl Fixture {
     }
 
     pub fn advance_seconds(&mut self, seconds: u64) {
+        self.dag.advance_clock(self.now).unwrap();
+        self.end_turn_after(seconds);
+    }
+
+    /// Takes the first clock reading since the last changes, `seconds` after the one before them.
+    pub fn end_turn_after(&mut self, seconds: u64) {
         self.now += Duration::from_secs(seconds);
-        self.dag.advance_clock(self.now);
+        self.dag.advance_clock(self.now).unwrap();
     }
 
     pub fn create_block(&mut self, parent: Hash, references: &[Hash]) -> Block {

@@ -2,6 +2,7 @@ mod fixture;
 mod fork_choice;
 mod incidents;
 mod inclusion;
+mod pivot_time;
 mod property;
 mod reference;
 mod retention;
