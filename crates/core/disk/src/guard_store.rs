@@ -10,22 +10,65 @@ use std::{
 use pawl_certificate::hash_value;
 use pawl_signer::GuardStore;
 use pawl_store::{StoreError, StoreResult};
-use rusqlite::Connection;
+use rusqlite::{Connection, ErrorCode};
 
 use crate::{
-    database::{Result, Wal, check_format_version, get_wal_path, open_database},
     directory::{DirectoryLock, lock_directory},
     sync_directory,
 };
 
 const FORMAT_VERSION: u32 = 1;
 const DATABASE_NAME: &str = "guard.sqlite";
+const WAL_NAME: &str = "guard.sqlite-wal";
+
+/// Operators delete a corrupt guard, so only wrong contents of readable files are `Corrupt`.
+#[derive(Debug, thiserror::Error)]
+enum GuardFileError {
+    #[error(
+        "cannot access the guard: {0}. Keep its files; check the disk's free space, health and \
+         permissions, and that no other process uses them"
+    )]
+    Inaccessible(#[from] io::Error),
+    #[error("of format version {0}")]
+    UnsupportedVersion(u32),
+    #[error(transparent)]
+    Corrupt(#[from] Corruption),
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Corruption {
+    #[error(transparent)]
+    Database(rusqlite::Error),
+    #[error("it has no format version")]
+    MissingVersion,
+    #[error("the record of save {sequence} does not match its checksum")]
+    Checksum { sequence: i64 },
+    #[error("it holds save {sequence}, expected at least {bound}")]
+    RolledBack { sequence: i64, bound: i64 },
+}
+
+impl From<rusqlite::Error> for GuardFileError {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            // `None` is a missing row or a wrong column type, and `Unknown` a missing table.
+            None
+            | Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown) => {
+                Corruption::Database(error).into()
+            }
+            Some(_) => io::Error::other(error).into(),
+        }
+    }
+}
+
+type Result<T> = std::result::Result<T, GuardFileError>;
 
 /// A [`GuardStore`] in a guard directory that it locks.
 pub struct SqliteGuardStore {
     directory: PathBuf,
-    /// `None` while the guard is missing.
-    database: Option<(Connection, Wal)>,
+    /// The connection and a second handle on its write-ahead log. `None` while the guard is missing.
+    database: Option<(Connection, File)>,
+    /// The newest durable record.
+    record: Option<Vec<u8>>,
     /// The number of saves since the guard was created.
     sequence: i64,
     /// Also holds a lower bound on the durable `sequence`. SQLite ignores a damaged or deleted
@@ -33,27 +76,38 @@ pub struct SqliteGuardStore {
     lock: DirectoryLock,
 }
 
-fn describe_error(directory: &Path, error: &dyn std::error::Error) -> StoreError {
-    StoreError::io(format_args!("guard_directory {}", directory.display()), error)
+fn describe_error(directory: &Path, error: &GuardFileError) -> StoreError {
+    let subject = format!("guard_directory {}", directory.display());
+    let database = format!("{subject}: {DATABASE_NAME}");
+    match error {
+        GuardFileError::Inaccessible(_) => StoreError::io(subject, error),
+        GuardFileError::UnsupportedVersion(_) => {
+            StoreError::mismatch(database, error, FORMAT_VERSION)
+        }
+        GuardFileError::Corrupt(_) => StoreError::corrupt(database, error),
+    }
 }
 
 fn compute_checksum(sequence: i64, record: &[u8]) -> [u8; 32] {
     hash_value("pawl/guard-row", &(sequence, record)).0
 }
 
-fn write_row(connection: &Connection, sequence: i64, record: &[u8]) -> Result<()> {
+fn write_row(connection: &Connection, sequence: i64, record: &[u8]) -> rusqlite::Result<()> {
     let mut statement = connection.prepare_cached("REPLACE INTO guard VALUES (1, ?, ?, ?)")?;
-    statement.execute((sequence, compute_checksum(sequence, record), record))?;
-    Ok(())
+    statement.execute((sequence, compute_checksum(sequence, record), record)).map(drop)
 }
 
 fn read_row(connection: &Connection) -> Result<(i64, Vec<u8>)> {
-    check_format_version(connection, FORMAT_VERSION)?;
+    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        FORMAT_VERSION => {}
+        0 => return Err(Corruption::MissingVersion.into()),
+        version => return Err(GuardFileError::UnsupportedVersion(version)),
+    }
     let (sequence, checksum, record): (i64, [u8; 32], Vec<u8>) =
         connection
             .query_row("SELECT sequence, checksum, record FROM guard", [], |row| row.try_into())?;
     if checksum != compute_checksum(sequence, &record) {
-        return Err("the record does not match its checksum".into());
+        return Err(Corruption::Checksum { sequence }.into());
     }
     Ok((sequence, record))
 }
@@ -63,15 +117,29 @@ fn remove_file_if_present(path: &Path) -> io::Result<()> {
 }
 
 impl SqliteGuardStore {
-    /// Locks `directory`, which is created if it is missing, and verifies the guard in it, if any.
+    /// Locks `directory`, which is created if it is missing. Verifies the guard in it, if any, and
+    /// makes its record durable.
     pub fn open(directory: &Path) -> StoreResult<Self> {
-        let lock = lock_directory(directory, "guard.lock")
-            .map_err(|error| describe_error(directory, &error))?;
-        let mut store = Self { directory: directory.into(), database: None, sequence: 0, lock };
-        store.connect_database().map_err(|error| {
-            let reason = format!("{DATABASE_NAME} is unreadable or corrupt: {error}");
-            describe_error(directory, &io::Error::other(reason))
-        })?;
+        Self::open_files(directory).map_err(|error| describe_error(directory, &error))
+    }
+
+    fn open_files(directory: &Path) -> Result<Self> {
+        let lock = lock_directory(directory, "guard.lock")?;
+        let mut store =
+            Self { directory: directory.into(), database: None, record: None, sequence: 0, lock };
+        match store.connect_database() {
+            Err(GuardFileError::Corrupt(_)) => {
+                // SQLite reports a read that fails with EIO as corruption. The diagnosis holds only
+                // if both files are readable and a second attempt repeats it.
+                for path in [DATABASE_NAME, WAL_NAME].map(|name| directory.join(name)) {
+                    if path.try_exists()? {
+                        io::copy(&mut File::open(path)?, &mut io::sink())?;
+                    }
+                }
+                store.connect_database()?;
+            }
+            result => result?,
+        }
         Ok(store)
     }
 
@@ -80,17 +148,30 @@ impl SqliteGuardStore {
         if !path.try_exists()? {
             return Ok(());
         }
-        let connection = open_database(&path)?;
-        connection.execute_batch("PRAGMA wal_autocheckpoint = 256")?;
-        (self.sequence, _) = read_row(&connection)?;
+        let connection = Connection::open(&path)?;
+        // Exclusive locking avoids the shared-memory index. A commit does not sync the log.
+        connection.execute_batch(
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
+             PRAGMA synchronous = NORMAL; PRAGMA wal_autocheckpoint = 256;",
+        )?;
+        let (sequence, record) = read_row(&connection)?;
         let mut bound_bytes = [0; 8];
         self.lock.0.read_at(&mut bound_bytes, 0)?;
-        let (sequence, bound) = (self.sequence, i64::from_le_bytes(bound_bytes));
+        let bound = i64::from_le_bytes(bound_bytes);
         if sequence < bound {
-            return Err(format!("it holds save {sequence}, expected at least {bound}").into());
+            return Err(Corruption::RolledBack { sequence, bound }.into());
         }
-        let wal = Wal::open(&connection, &self.directory, &path)?;
-        self.database = Some((connection, wal));
+        // After a failed sync, Linux keeps the log's newest pages in its cache and never writes
+        // them. So the record is copied to the database file, and the log is durably emptied: after
+        // a power loss, SQLite would replay the older part of the log over that copy.
+        if connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))? {
+            return Err(io::Error::from(io::ErrorKind::ResourceBusy).into());
+        }
+        let wal = File::open(self.directory.join(WAL_NAME))?;
+        wal.sync_all()?;
+        sync_directory(&self.directory)?;
+        (self.database, self.record, self.sequence) =
+            (Some((connection, wal)), Some(record), sequence);
         Ok(())
     }
 
@@ -99,9 +180,11 @@ impl SqliteGuardStore {
         let path = self.directory.join(DATABASE_NAME);
         let temporary_path = path.with_extension("new");
         remove_file_if_present(&temporary_path)?;
-        remove_file_if_present(&get_wal_path(&path))?;
+        remove_file_if_present(&self.directory.join(WAL_NAME))?;
         self.lock.0.set_len(0)?;
         self.lock.0.sync_all()?;
+        // The deleted guard's log must not reappear beside the new database.
+        sync_directory(&self.directory)?;
         let connection = Connection::open(&temporary_path)?;
         fs::set_permissions(&temporary_path, fs::Permissions::from_mode(0o600))?;
         connection.execute_batch(&format!(
@@ -122,19 +205,20 @@ impl SqliteGuardStore {
             return self.create_database(record);
         };
         self.sequence += 1;
-        write_row(connection, self.sequence, record)?;
-        wal.sync_commits()?;
+        // Only the next start can tell whether a failed write has damaged the files.
+        write_row(connection, self.sequence, record).map_err(io::Error::other)?;
+        wal.sync_data()?;
+        self.record = Some(record.to_vec());
         Ok(self.lock.0.write_all_at(&self.sequence.to_le_bytes(), 0)?)
     }
 }
 
 impl GuardStore for SqliteGuardStore {
     fn load_record(&mut self) -> StoreResult<Option<Vec<u8>>> {
-        let row = self.database.as_ref().map(|(connection, _)| read_row(connection)).transpose();
-        Ok(row.map_err(|error| describe_error(&self.directory, &*error))?.map(|(_, record)| record))
+        Ok(self.record.clone())
     }
 
     fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {
-        self.replace_record(record).map_err(|error| describe_error(&self.directory, &*error))
+        self.replace_record(record).map_err(|error| describe_error(&self.directory, &error))
     }
 }

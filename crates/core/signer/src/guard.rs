@@ -52,13 +52,15 @@ pub enum GuardError {
 
 /// A secret key behind its guard.
 ///
-/// A request that repeats a recorded vote returns the same signature and writes nothing. The
-/// parameter `parent` is the certificate before the checkpoint, or `None` at height 1.
+/// A request that repeats a recorded vote returns the same signature. It writes nothing, except as the
+/// first recorded vote of this process. The parameter `parent` is the certificate before the checkpoint, or `None` at height 1.
 pub struct Signer {
     key: Arc<dyn SecretKey>,
     store: Box<dyn GuardStore>,
     chain_id: Hash,
     record: Option<GuardRecord>,
+    /// Whether this process has saved `record`. A loaded one may stem from a save whose sync failed.
+    is_record_durable: bool,
     failure: Option<String>,
 }
 
@@ -90,7 +92,7 @@ impl Signer {
         let failure = record.as_ref().filter(is_exported).map(|_| {
             "the guard was exported; run the signer where it was imported, or import it here".into()
         });
-        Ok(Self { key, store, chain_id, record, failure })
+        Ok(Self { key, store, chain_id, record, is_record_durable: false, failure })
     }
 
     pub fn get_public_key(&self) -> PublicKey {
@@ -169,8 +171,8 @@ impl Signer {
                 timeout_quorum: timeout_quorum.map(VerifiedQuorum::to_quorum),
                 prepare_quorum: prepare_quorum.map(VerifiedQuorum::to_quorum),
             });
-            self.save_record(record)?;
         }
+        self.save_record(record)?;
         Ok(self.sign_statement(Statement::for_checkpoint(Phase::Prepare, round, checkpoint)))
     }
 
@@ -198,8 +200,8 @@ impl Signer {
             }
             let quorum = prepare_quorum.to_quorum();
             record.lock = Some(Evidence { checkpoint: checkpoint.clone(), quorum });
-            self.save_record(record)?;
         }
+        self.save_record(record)?;
         Ok(self.sign_statement(Statement::for_checkpoint(Phase::Commit, round, checkpoint)))
     }
 
@@ -223,8 +225,8 @@ impl Signer {
             if commit_quorum.is_first_of_term() {
                 record.term_signature = Some(signature);
             }
-            self.save_record(record)?;
         }
+        self.save_record(record)?;
         Ok(self.key.sign_message(&checkpoint_hash.0))
     }
 
@@ -246,9 +248,8 @@ impl Signer {
         let checkpoint_hash = certificate.checkpoint_hash;
         let signature = TermSignature { height: checkpoint.height, checkpoint_hash };
         require_no_conflict(&record, signature)?;
-        if record.term_signature.replace(signature) != Some(signature) {
-            self.save_record(record)?;
-        }
+        record.term_signature = Some(signature);
+        self.save_record(record)?;
         Ok(self.key.sign_message(&checkpoint_hash.0))
     }
 
@@ -320,15 +321,19 @@ impl Signer {
         Ok(record)
     }
 
+    /// Makes `record` durable, unless it already is.
     fn save_record(&mut self, record: GuardRecord) -> Result<(), GuardError> {
         let record = GuardRecord { chain_id: Some(self.chain_id), ..record };
+        if self.is_record_durable && self.record.as_ref() == Some(&record) {
+            return Ok(());
+        }
         if let Err(error) = self.store.save_record(&record.to_bytes()) {
             // The store now holds either record, so only a reload can tell what is allowed.
             let reason = format!("cannot write the guard ({error}); repair its disk and restart");
             self.failure = Some(reason.clone());
             return Err(GuardError::Failed(reason));
         }
-        self.record = Some(record);
+        (self.record, self.is_record_durable) = (Some(record), true);
         Ok(())
     }
 }

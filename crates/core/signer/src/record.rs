@@ -123,20 +123,24 @@ impl GuardRecord {
 
     /// Decodes the bytes of a `GuardStore` and checks that they belong to `public_key`.
     pub fn from_bytes(bytes: &[u8], public_key: &PublicKey) -> StoreResult<Self> {
-        let refuse =
-            |reason: String| StoreError::corrupt("the guard", format!("the guard record {reason}"));
+        const SUBJECT: &str = "the guard record";
         let (content, _) = bytes
             .split_last_chunk()
             .filter(|(content, checksum)| compute_checksum(content) == **checksum)
-            .ok_or_else(|| refuse("is corrupt: its checksum does not match".into()))?;
+            .ok_or_else(|| StoreError::corrupt(SUBJECT, "its checksum does not match"))?;
         let version = content.first_chunk().map_or(0, |bytes| u16::from_le_bytes(*bytes));
         if version != GUARD_VERSION {
-            return Err(refuse(format!("has version {version}, expected {GUARD_VERSION}")));
+            return Err(StoreError::mismatch(
+                SUBJECT,
+                format!("of version {version}"),
+                GUARD_VERSION,
+            ));
         }
         let record: Self =
-            borsh::from_slice(content).map_err(|error| refuse(format!("is corrupt: {error}")))?;
+            borsh::from_slice(content).map_err(|error| StoreError::corrupt(SUBJECT, error))?;
         if record.public_key != *public_key {
-            return Err(refuse(format!("is for key {}, not {public_key}", record.public_key)));
+            let actual = format!("for key {}", record.public_key);
+            return Err(StoreError::mismatch(SUBJECT, actual, public_key));
         }
         Ok(record)
     }

@@ -283,7 +283,8 @@ fn corrupt_or_foreign_record_is_an_error() {
         let disk = Disk { record: Arc::new(Mutex::new(Some(bytes.to_vec()))), is_full: false };
         Signer::open(Arc::new(key.clone()), Box::new(disk), chain_id).err().unwrap().to_string()
     };
-    assert!(open_record(&fixture.keys[0], &record, CHAIN_ID).contains("is for key"));
+    let message = open_record(&fixture.keys[0], &record, CHAIN_ID);
+    assert!(message.contains("is for key") && !message.contains("corrupt"), "{message}");
     assert!(open_record(&fixture.keys[2], &record, Hash::ZERO).contains("is for chain"));
     for index in 0..record.len() {
         let mut flipped = record.clone();
@@ -348,5 +349,22 @@ fn invalid_export_is_refused_with_its_cause() {
         let error = import_guard(&mut disk, &key, &text).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
         assert_eq!(disk.load_record(), Ok(None));
+    }
+}
+
+/// The loaded record may be readable and not durable.
+#[test]
+fn first_repeated_vote_after_a_start_is_saved_again() {
+    let requests: [fn(&Fixture) -> Option<GuardError>; 4] = [
+        |fixture| fixture.sign_prepare(1, 0, 0, None).err(),
+        |fixture| fixture.sign_commit(1, 0, 0).err(),
+        |fixture| fixture.sign_checkpoint(1, 0).err(),
+        |fixture| fixture.sign_participation(1, 0).err(),
+    ];
+    for request in requests {
+        let mut fixture = Fixture::new();
+        assert_eq!(request(&fixture), None);
+        fixture.disk.is_full = true;
+        assert!(matches!(request(&fixture), Some(GuardError::Failed(_))));
     }
 }

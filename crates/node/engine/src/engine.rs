@@ -270,7 +270,13 @@ impl Engine {
             }
             Message::Voter(message) => {
                 if let (Some(signing), Some(sender)) = (signing, sender) {
-                    signing.handle_message(context, sync, sender, Arc::unwrap_or_clone(message))?;
+                    signing.handle_message(
+                        context,
+                        sync,
+                        connection,
+                        sender,
+                        Arc::unwrap_or_clone(message),
+                    )?;
                 }
             }
             Message::Addresses(_) | Message::Full(_) => {}

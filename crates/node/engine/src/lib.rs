@@ -17,6 +17,7 @@ mod signing;
 mod state;
 mod status;
 mod sync;
+mod vote_quota;
 mod work_chain;
 
 pub use address_record::{AddressRecord, SignedAddressRecord};

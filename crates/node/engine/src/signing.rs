@@ -10,14 +10,16 @@ use pawl_certificate::{Certificate, DoubleSignEvidence, PublicKey, hash_value};
 use pawl_chain::{AccountKey, Action, Transaction, ledger::StateView};
 use pawl_finality::{
     certificate_chain::Outcome,
-    voter::{Environment, Voter, VoterMessage, VoterOutput, VoterState},
+    voter::{Answer, Environment, Voter, VoterMessage, VoterOutput, VoterState},
 };
 use pawl_store::StoreResult;
 
 use crate::{
-    Event, Message,
+    ConnectionId, Event, Message,
+    peers::Peers,
     state::ChainState,
     sync::{Context, Synchronizer, relay_certificate},
+    vote_quota::{MemberQuota, estimate_cost},
 };
 
 /// Time between attempts to end a suspension.
@@ -35,6 +37,7 @@ pub(crate) struct Signing {
     /// Transactions that this signer has created, for the node to submit.
     pub transactions: Vec<Transaction>,
     resume_at: Duration,
+    member_quota: MemberQuota,
     /// Whether the voter has been waiting for the trusted checkpoint.
     is_start_deferred: bool,
     /// Unverified evidence per member, with the time at which the first valid one is submitted.
@@ -48,6 +51,7 @@ impl Signing {
             is_stale: true,
             transactions: Vec::new(),
             resume_at: Duration::ZERO,
+            member_quota: MemberQuota::default(),
             is_start_deferred: false,
             pending_evidence: BTreeMap::new(),
         }
@@ -64,13 +68,24 @@ impl Signing {
         members.map(|member| member.public_key).collect()
     }
 
+    /// Passes `message` to the voter, unless `sender` has used both its reserved time and the share
+    /// of `connection` in the time for all peers.
     pub fn handle_message(
         &mut self,
         context: &mut Context<'_>,
         sync: &mut Synchronizer,
+        connection: ConnectionId,
         sender: PublicKey,
         message: VoterMessage,
     ) -> StoreResult<()> {
+        let (now, cost) = (context.now, estimate_cost(&message));
+        let mut committees = context.state.iter_committees();
+        let is_reserved = committees
+            .any(|committee| self.member_quota.charge_member(now, committee, &sender, cost));
+        drop(committees);
+        if !is_reserved && !context.peers.charge_peer(now, connection, cost) {
+            return Ok(());
+        }
         self.run_voter(context, sync, |voter, environment| {
             voter.handle_message(environment, sender, message)
         })
@@ -138,6 +153,11 @@ impl Signing {
             member.and_then(|member| context.peers.get_signer_links(&member).last().copied())
         };
         match output {
+            VoterOutput::Send { recipients, message: VoterMessage::Answer(answer) } => {
+                for recipient in &recipients {
+                    send_answer(context.now, context.peers, recipient, &answer);
+                }
+            }
             VoterOutput::Send { recipients, message } => {
                 let message = Message::Voter(Arc::new(message));
                 for recipient in &recipients {
@@ -230,6 +250,22 @@ impl Signing {
     fn queue_transaction(&mut self, state: &ChainState, action: Action) {
         let sender = AccountKey::from_seed(hash_value("pawl/throwaway-account", &action).0);
         self.transactions.push(sender.sign_transaction(&state.chain_id, 0, action));
+    }
+}
+
+/// Sends `answer` on each link of `recipient`, and adds what this node knows of other processes with
+/// that key. Rule G7.
+fn send_answer(now: Duration, peers: &mut Peers, recipient: &PublicKey, answer: &Answer) {
+    let links = peers.get_signer_links(recipient).iter().filter_map(|&connection| {
+        peers.get(connection).map(|peer| (connection, peer.instance_id, peer.last_received_at))
+    });
+    let links = Vec::from_iter(links);
+    for &(connection, instance_id, _) in &links {
+        let other_links = links.iter().filter(|(_, other_id, _)| *other_id != instance_id);
+        let idle_times = other_links.map(|&(_, _, received_at)| now.saturating_sub(received_at));
+        let other_process_idle_ms = idle_times.min().map(|time| time.as_millis() as u64);
+        let answer = Box::new(Answer { other_process_idle_ms, ..answer.clone() });
+        peers.send(connection, Message::Voter(Arc::new(VoterMessage::Answer(answer))));
     }
 }
 

@@ -105,7 +105,8 @@ pub fn export_guard(
     output_file: &Path,
 ) -> Result<()> {
     check_absent(output_file)?;
-    ensure!(guard_directory.is_dir(), "{} is not a directory", guard_directory.display());
+    let metadata = guard_directory.metadata();
+    metadata.with_context(|| format!("guard_directory {}", guard_directory.display()))?;
     let json =
         pawl_signer::export_guard(&mut SqliteGuardStore::open(guard_directory)?, public_key)?;
     write_private_file(output_file, json.as_bytes())

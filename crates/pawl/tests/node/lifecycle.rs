@@ -96,7 +96,23 @@ fn failed_write_stops_the_node_and_a_restart_resumes() {
 fn corrupt_guard_stops_the_node() {
     let fixture = Fixture::new();
     fixture.write_file("guard/guard.sqlite", "");
-    fixture.expect_failure(START_NODE, "guard.sqlite is unreadable or corrupt");
+    fixture.expect_failure(START_NODE, "guard.sqlite is corrupt");
+}
+
+#[test]
+fn full_disk_is_not_reported_as_a_corrupt_guard() {
+    let fixture = Fixture::new();
+    let height = fixture.start_node().wait_for_checkpoint(1).checkpoint_height;
+    for arguments in [START_NODE, "key export-guard export.json"] {
+        let script = format!("trap '' XFSZ; ulimit -f 0; exec timeout 60 \"$0\" {arguments}");
+        let mut command = Command::new("bash");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_pawl")]).current_dir(fixture.get_path(""));
+        let output = command.output().unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "{log}");
+        assert!(log.contains("Keep its files") && !log.contains("corrupt"), "{log}");
+    }
+    fixture.start_node().wait_for_checkpoint(height + 1);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use pawl_disk::SqliteGuardStore;
-use pawl_signer::GuardStore;
+use pawl_signer::{GuardRecord, GuardStore};
 use pawl_store::StoreResult;
 use tempfile::{TempDir, tempdir};
 
@@ -104,4 +104,66 @@ fn reopened_guard_does_not_depend_on_the_log_of_the_killed_process() {
     let without_log = copy_directory(killed.path());
     fs::remove_file(without_log.path().join("guard.sqlite-wal")).unwrap();
     assert_eq!(load_record(without_log.path()).unwrap().unwrap(), NEWEST_RECORD);
+}
+
+/// After a failed sync, the disk holds a prefix of the log that the next process reads. If that
+/// process kept the log, a power loss would replay the prefix over the newest record.
+#[test]
+fn power_loss_after_a_failed_sync_and_a_restart_keeps_the_loaded_record() {
+    let directory = tempdir().unwrap();
+    let get_wal_length = |path: &Path| path.join("guard.sqlite-wal").metadata().unwrap().len();
+    let mut store = SqliteGuardStore::open(directory.path()).unwrap();
+    store.save_record(b"first").unwrap();
+    store.save_record(b"second").unwrap();
+    let synced = copy_directory(directory.path());
+    store.save_record(NEWEST_RECORD).unwrap();
+    let killed = copy_directory(directory.path());
+    fs::copy(synced.path().join("guard.lock"), killed.path().join("guard.lock")).unwrap();
+
+    let mut reopened = SqliteGuardStore::open(killed.path()).unwrap();
+    assert_eq!(reopened.load_record().unwrap().unwrap(), NEWEST_RECORD);
+    let durable = copy_directory(killed.path());
+    let wal = fs::File::options().write(true).open(durable.path().join("guard.sqlite-wal"));
+    wal.unwrap().set_len(get_wal_length(killed.path()).min(get_wal_length(synced.path()))).unwrap();
+    assert_eq!(load_record(durable.path()).unwrap().unwrap(), NEWEST_RECORD);
+}
+
+#[track_caller]
+fn assert_inaccessible(directory: &Path) {
+    let message = load_record(directory).unwrap_err().to_string();
+    assert!(message.contains("Keep its files") && !message.contains("corrupt"), "{message}");
+}
+
+#[test]
+fn database_that_another_program_locks_is_not_corrupt() {
+    let (closed, _) = create_guards();
+    let connection = rusqlite::Connection::open(closed.path().join("guard.sqlite")).unwrap();
+    connection.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    assert_inaccessible(closed.path());
+    drop(connection);
+    assert_eq!(load_record(closed.path()).unwrap().unwrap(), NEWEST_RECORD);
+}
+
+#[test]
+fn file_that_cannot_be_opened_is_not_corrupt() {
+    for name in ["guard.sqlite", "guard.sqlite-wal", "guard.lock"] {
+        let (_, killed) = create_guards();
+        let (path, moved_path) = (killed.path().join(name), killed.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        fs::create_dir(&path).unwrap();
+        assert_inaccessible(killed.path());
+        fs::remove_dir(&path).unwrap();
+        fs::rename(&moved_path, &path).unwrap();
+        assert_eq!(load_record(killed.path()).unwrap().unwrap(), NEWEST_RECORD);
+    }
+}
+
+/// The fixture is the guard of a killed signer, so its newest record is in the write-ahead log.
+#[test]
+fn guard_written_by_626f18d_opens() {
+    const PUBLIC_KEY: &str = "0x9732be2240c707e329db0e4c6a7aa2235b83186eee9a4f9fcafc6ac16b6fca3b35e5159b6634015f2024d8a5fbf5709b";
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/guard-626f18d");
+    let bytes = load_record(copy_directory(&fixture).path()).unwrap().unwrap();
+    let record = GuardRecord::from_bytes(&bytes, &PUBLIC_KEY.parse().unwrap()).unwrap();
+    assert_eq!(record.get_last_signed_height(), 2);
 }

@@ -82,6 +82,9 @@ pub struct Answer {
     pub vote: Option<Vote>,
     /// The newest Sign signature that the sender has from the recipient.
     pub sign_vote: Option<SignVote>,
+    /// If the sender has a link to another process with the recipient's key, the time since that
+    /// process's last message. The sender's node sets it for each link.
+    pub other_process_idle_ms: Option<u64>,
 }
 
 impl VoterMessage {

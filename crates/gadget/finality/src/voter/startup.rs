@@ -16,6 +16,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// For this long after a start, each new link is queried: its answer may show a stale guard.
 const LATE_QUERY_DURATION: Duration = Duration::from_secs(10);
+/// Another process with this key counts as running for this long after a member has last heard it.
+/// This exceeds the heartbeat interval of a link (rule S1) plus the duration of a restart.
+const OTHER_PROCESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The parts of an answer that decide whether it counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -23,6 +26,15 @@ struct AnswerSummary {
     has_guard: bool,
     certified_height: u64,
     last_signed_height: u64,
+    /// Until this time, the member's answers show another process with this key.
+    other_process_until: Duration,
+    received_at: Duration,
+}
+
+impl AnswerSummary {
+    fn shows_other_process(&self) -> bool {
+        self.received_at < self.other_process_until
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -34,6 +46,10 @@ pub(super) struct Startup {
     next_query_time: Duration,
     /// The seats whose answers count, and the quorum.
     progress: (Seats, Seats),
+    /// The seats whose answers show another process with this key.
+    other_process_seats: Seats,
+    /// Whether the guard was recovered and has cast no Prepare or Commit since.
+    is_provisional: bool,
     /// The newest certificate that was compared with the guard.
     checked_height: Option<u64>,
 }
@@ -46,6 +62,8 @@ impl Startup {
             answers: BTreeMap::new(),
             next_query_time: now,
             progress: (0, 0),
+            other_process_seats: 0,
+            is_provisional: false,
             checked_height: None,
         }
     }
@@ -71,6 +89,11 @@ impl Startup {
             VoterState::Active => None,
             VoterState::Failed => signer.get_failure().map(String::from),
             VoterState::Starting => Some("asking the members for their newest certificate".into()),
+            VoterState::Recovering if self.other_process_seats > 0 => Some(format!(
+                "the guard is missing or stale, and members with {} seats have heard another process \
+                 with this key within {OTHER_PROCESS_TIMEOUT:?}; stop one of the two processes",
+                self.other_process_seats
+            )),
             VoterState::Recovering => Some(format!(
                 "the guard is missing or stale, and recovery has answers from {seats} of the {quorum} \
                  seats that it needs from other members; stop any other process with this key, and \
@@ -88,35 +111,57 @@ impl Startup {
 impl Step<'_> {
     pub fn run_startup(&mut self) -> StoreResult<()> {
         self.compare_certificates_with_guard()?;
-        let state = self.get_state();
-        if !matches!(state, VoterState::Starting | VoterState::Recovering) {
+        let has_voted = self.signer.get_record().is_some_and(|record| {
+            record.height > record.sign_only_height && record.get_position().is_some()
+        });
+        self.startup.is_provisional &= !has_voted;
+        if self.get_state() == VoterState::Failed
+            || self.startup.has_resumed && !self.startup.is_provisional
+        {
+            self.startup.answers.clear();
             return Ok(());
         }
-        let (counted_members, quorum) =
-            (self.list_counted_members(state), self.committee.get_quorum());
+        let quorum = self.committee.get_quorum();
+        let answers =
+            self.startup.answers.iter().filter(|(_, answer)| answer.shows_other_process());
+        self.startup.other_process_seats = count_seats(self.committee, answers.map(|(key, _)| key));
+        if self.startup.is_provisional
+            && self.startup.other_process_seats > self.committee.get_total_seats() - quorum
+        {
+            self.discard_stale_guard();
+        }
+        let state = self.get_state();
+        let counted_members = self.list_counted_members(state);
         let seats = count_seats(self.committee, counted_members.iter());
         self.startup.progress = (seats, quorum);
         let start_deadline = self.startup.started_at + START_TIMEOUT;
         if state == VoterState::Starting {
             self.startup.has_resumed = seats >= quorum || self.now >= start_deadline;
-        } else if seats >= quorum && self.certificates.get_newest().height < self.instance.height {
+        } else if state == VoterState::Recovering
+            && seats >= quorum
+            && self.certificates.get_newest().height < self.instance.height
+        {
             let newest = self.instance.parent_certificate.as_ref();
             self.startup.has_resumed = self.signer.recover_guard(newest).is_ok();
         }
-        if self.startup.has_resumed {
+        self.startup.is_provisional |= self.get_state() == VoterState::SignOnly;
+        if self.startup.has_resumed && !self.startup.is_provisional {
             self.startup.answers.clear();
             return Ok(());
         }
         if self.now >= self.startup.next_query_time {
             self.startup.next_query_time = self.now + QUERY_INTERVAL;
             let mut members = self.list_members();
+            // Recovery renews every answer, because another process can connect at any time.
             members.retain(|&member| {
-                self.is_reachable(member) && !counted_members.contains(&self.get_key(member))
+                self.is_reachable(member)
+                    && !(state == VoterState::Starting
+                        && counted_members.contains(&self.get_key(member)))
             });
             self.send_to_others(&members, VoterMessage::Query { nonce: self.startup.get_nonce() });
         }
         self.schedule_wakeup(self.startup.next_query_time);
-        if state == VoterState::Starting {
+        if !self.startup.has_resumed && state == VoterState::Starting {
             self.schedule_wakeup(start_deadline);
         }
         Ok(())
@@ -131,7 +176,8 @@ impl Step<'_> {
         let is_counted = |answer: &AnswerSummary| {
             let may_have_handed_off = is_last_of_term && answer.last_signed_height >= height;
             answer.certified_height < height
-                && (is_starting || answer.has_guard && !may_have_handed_off)
+                && (is_starting
+                    || answer.has_guard && !may_have_handed_off && !answer.shows_other_process())
         };
         let answers = self.startup.answers.iter().filter(|(_, answer)| is_counted(answer));
         let own_key = is_starting.then(|| self.signer.get_public_key());
@@ -170,6 +216,7 @@ impl Step<'_> {
                 .newest_signs
                 .get(&sender)
                 .and_then(|votes| votes.first().cloned()),
+            other_process_idle_ms: None,
         };
         let message = VoterMessage::Answer(Box::new(answer));
         self.outputs.push_back(VoterOutput::Send { recipients: vec![sender], message });
@@ -189,8 +236,20 @@ impl Step<'_> {
         }
         let Answer { has_guard, last_signed_height, certificate, .. } = answer;
         let certified_height = certificate.as_ref().map_or(0, |value| value.checkpoint.height);
-        if !self.startup.has_resumed {
-            let summary = AnswerSummary { has_guard, certified_height, last_signed_height };
+        if !self.startup.has_resumed || self.startup.is_provisional {
+            let idle_time =
+                answer.other_process_idle_ms.map_or(Duration::MAX, Duration::from_millis);
+            let previous = self.startup.answers.get(&sender);
+            let other_process_until = (self.now + OTHER_PROCESS_TIMEOUT)
+                .saturating_sub(idle_time)
+                .max(previous.map_or(Duration::ZERO, |previous| previous.other_process_until));
+            let summary = AnswerSummary {
+                has_guard,
+                certified_height,
+                last_signed_height,
+                other_process_until,
+                received_at: self.now,
+            };
             self.startup.answers.retain(|key, _| self.committee.find_member(key).is_some());
             self.startup.answers.insert(sender, summary);
         }

@@ -72,9 +72,10 @@ impl Harness {
 fn weight_of_200_seats_fails_and_201_passes() {
     for (amounts, member_count) in [(&[1; 300][..], 200), (&[200, 1, 99], 1)] {
         let mut harness = Harness::new(amounts);
-        let [own, rival] = [0, 1].map(|variant| create_child(harness.chain.get_newest(), variant));
+        let [own, conflicting] =
+            [0, 1].map(|variant| create_child(harness.chain.get_newest(), variant));
         // Neither an append nor a conflict takes less than a quorum.
-        for (checkpoint, expected) in [(own, Outcome::Appended), (rival, Outcome::Conflict)] {
+        for (checkpoint, expected) in [(own, Outcome::Appended), (conflicting, Outcome::Conflict)] {
             let light = certify_checkpoint(&checkpoint, &harness.committee, 0..member_count);
             let error = VerifyError::BelowQuorum { actual: 200, quorum: 201 };
             assert_eq!(harness.add_certificate(&light), Outcome::Invalid(error));
@@ -124,22 +125,27 @@ fn certificate_of_another_committee_or_genesis_is_invalid() {
 fn conflict_survives_power_loss_and_names_102_seats() {
     let mut harness = Harness::new(&[1; 300]);
     let committee = harness.committee.clone();
-    let [own, rival] = [0, 1].map(|variant| create_child(harness.chain.get_newest(), variant));
+    let [own, conflicting] =
+        [0, 1].map(|variant| create_child(harness.chain.get_newest(), variant));
     harness.add_certificate(&certify_checkpoint(&own, &committee, 0..201));
 
-    // The child of the rival proves a conflict, but not who caused it.
-    let rival_child = certify_checkpoint(&create_child(&rival, 0), &committee, 99..300);
-    assert_eq!(harness.add_certificate(&rival_child), Outcome::Conflict);
+    // The child of the conflicting checkpoint proves a conflict, but not who caused it.
+    let conflicting_child = certify_checkpoint(&create_child(&conflicting, 0), &committee, 99..300);
+    assert_eq!(harness.add_certificate(&conflicting_child), Outcome::Conflict);
     let conflict = harness.chain.get_conflict().unwrap();
     assert_eq!(conflict.find_double_signers(), DoubleSigners::default());
 
-    let rival = certify_checkpoint(&rival, &committee, 99..300);
-    assert_eq!(harness.add_certificate(&rival), Outcome::Conflict);
+    let conflicting = certify_checkpoint(&conflicting, &committee, 99..300);
+    assert_eq!(harness.add_certificate(&conflicting), Outcome::Conflict);
     let synced = harness.store.get_synced_store();
     harness.reopen_chain(Arc::new(synced));
-    let guilty = harness.chain.get_conflict().unwrap().find_double_signers();
-    let guilty_keys = Vec::from_iter(guilty.members.iter().map(|member| member.public_key));
-    assert_eq!((guilty.seats, guilty_keys), (102, Vec::from_iter((99..201).map(get_key))));
+    let double_signers = harness.chain.get_conflict().unwrap().find_double_signers();
+    let double_signer_keys =
+        Vec::from_iter(double_signers.members.iter().map(|member| member.public_key));
+    assert_eq!(
+        (double_signers.seats, double_signer_keys),
+        (102, Vec::from_iter((99..201).map(get_key)))
+    );
 
     let own_child = certify_checkpoint(&create_child(&own, 0), &committee, 0..201);
     assert_eq!(harness.add_certificate(&own_child), Outcome::Conflict);
@@ -183,8 +189,8 @@ fn handoff_accepts_only_the_named_committee() {
     assert_eq!(Vec::from_iter(certificates.iter().map(|each| each.checkpoint.height)), [4, 5]);
 
     // A conflict in a past term is checked against that term's committee.
-    let old_rival = Checkpoint { round: 1, ..certificates[0].checkpoint.clone() };
-    assert_eq!(harness.add_checkpoint(&old_rival), Outcome::Conflict);
+    let old_conflicting = Checkpoint { round: 1, ..certificates[0].checkpoint.clone() };
+    assert_eq!(harness.add_checkpoint(&old_conflicting), Outcome::Conflict);
 }
 
 /// Returns the certificates of heights 1 to `count`, by member 0.
@@ -207,10 +213,10 @@ fn append_certificates(
 fn batch_is_dropped_if_the_chain_has_grown_since_its_creation() {
     let mut harness = Harness::new(&[299, 1]);
     let batch = harness.chain.create_batch(&certify_chain(&harness, 3));
-    let rival = create_child(harness.chain.get_newest(), 1);
-    assert_eq!(harness.add_checkpoint(&rival), Outcome::Appended);
+    let conflicting = create_child(harness.chain.get_newest(), 1);
+    assert_eq!(harness.add_checkpoint(&conflicting), Outcome::Appended);
     assert_eq!(harness.chain.append_batch(batch), Ok(Ok(None)));
-    assert_eq!(harness.chain.get_newest(), &rival);
+    assert_eq!(harness.chain.get_newest(), &conflicting);
 }
 
 #[test]

@@ -274,6 +274,7 @@ impl Session {
                     .then(|| self.certify_checkpoint(checkpoint.clone(), choices)),
                 vote: choices.is_rare().then(|| create_vote(answered_key, phase, choices)),
                 sign_vote: choices.is_rare().then(|| create_sign_vote(answered_key, choices)),
+                other_process_idle_ms: choices.is_rare().then(|| choices.vary_u64(0)),
             })),
         }
     }

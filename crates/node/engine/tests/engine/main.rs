@@ -13,4 +13,5 @@ mod partitions;
 mod request_cost;
 mod signer_tips;
 mod trust;
+mod voter_messages;
 mod wire_format;

@@ -133,6 +133,7 @@ impl Generator<'_> {
                 }),
                 vote: self.draw_option(0.5, |_| vote),
                 sign_vote: self.draw_option(0.5, |_| sign_vote),
+                other_process_idle_ms: self.draw_option(0.5, |source| source.draw_near(0)),
             })),
             _ => {
                 let statement =

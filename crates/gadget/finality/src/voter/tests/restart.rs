@@ -144,6 +144,7 @@ pub fn create_answer(change: impl FnOnce(&mut Answer)) -> VoterMessage {
         certificate: None,
         vote: None,
         sign_vote: None,
+        other_process_idle_ms: None,
     };
     change(&mut answer);
     VoterMessage::Answer(Box::new(answer))
@@ -207,4 +208,51 @@ fn recovery_ignores_old_answers_and_waits_for_a_possible_handoff() {
     assert_eq!(deliver_answers(&mut node, 0, 2), VoterState::Recovering, "term 1 may have started");
     assert_eq!(deliver_answers(&mut node, 1, 1), VoterState::Recovering, "the nonce is wrong");
     assert_eq!(deliver_answers(&mut node, 0, 1), VoterState::SignOnly);
+}
+
+/// Makes the members below `sender_end` tell node 0 that another process with its key is running.
+fn report_other_process(network: &mut Network, sender_end: usize) {
+    network.rewrite = Some(Box::new(move |_, sender, recipient, mut message| {
+        if let VoterMessage::Answer(answer) = &mut message {
+            answer.other_process_idle_ms = (recipient == 0 && sender < sender_end).then_some(0);
+        }
+        Some(message)
+    }));
+}
+
+/// Returns a network of four in which node 0 has just started without a guard.
+fn create_network_with_missing_guard() -> Network {
+    let mut network = Network::with_equal_seats(4, 1);
+    network.expect_checkpoints(2, to_seconds(10));
+    network.nodes[0].guard.lock_disk().record = None;
+    network.start_nodes([0]);
+    network
+}
+
+fn wait_for_state(network: &mut Network, timeout_s: u64, expected: VoterState) -> bool {
+    network.run_until(to_seconds(timeout_s), |network| network.get_state(0) == expected)
+}
+
+#[test]
+fn recovery_waits_while_another_process_runs_or_restarts() {
+    let mut network = create_network_with_missing_guard();
+    report_other_process(&mut network, 4);
+    assert!(!wait_for_state(&mut network, 100, VoterState::SignOnly));
+    let reason = network.nodes[0].voter.get_status().reason.unwrap();
+    assert!(reason.contains("3 seats have heard another process"), "{reason}");
+    network.rewrite = None;
+    assert!(!wait_for_state(&mut network, 25, VoterState::SignOnly));
+    assert!(wait_for_state(&mut network, 15, VoterState::Active));
+}
+
+#[test]
+fn recovered_signer_stops_if_more_than_a_third_report_another_process_before_its_first_vote() {
+    for (sender_end, expected) in [(2, VoterState::SignOnly), (3, VoterState::Recovering)] {
+        let mut network = create_network_with_missing_guard();
+        assert!(wait_for_state(&mut network, 5, VoterState::SignOnly));
+        network.stop_nodes([3]);
+        report_other_process(&mut network, sender_end);
+        network.run_for(to_seconds(5));
+        assert_eq!(network.get_state(0), expected);
+    }
 }

@@ -1,0 +1,111 @@
+//! What a signer's node adds to the voter: quotas (rule S9) and knowledge of processes (rule G7).
+
+use std::{sync::Arc, time::Duration};
+
+use pawl_engine::*;
+use pawl_finality::voter::VoterMessage;
+
+use crate::network::*;
+
+const MEMBER_KEY_INDEX: usize = 1;
+const UNSTAKED_KEY_INDEX: usize = 50;
+
+/// Returns a network whose only node is one of four members.
+fn create_network() -> Network {
+    let mut network = Network::new(0);
+    network.stake_keys(4);
+    network.add_node(|_| {});
+    network.run_for(2.0);
+    network
+}
+
+fn create_signer_hello(network: &Network, key_index: usize, peer_index: usize) -> Hello {
+    let (node_id, address) = (get_node_id(peer_index), get_address(peer_index));
+    Hello {
+        advertised_address: address,
+        address_record: Some(network.create_address_record(key_index, node_id, address)),
+        instance_id: peer_index as u64,
+        ..network.create_hello()
+    }
+}
+
+fn attach_signer(network: &mut Network, key_index: usize) {
+    network.detach_peer(0);
+    network.attach_peer(0, create_signer_hello(network, key_index, 200));
+}
+
+/// Sends `message` `count` times at one instant, and returns the answers and pongs.
+fn collect_replies(
+    network: &mut Network,
+    message: VoterMessage,
+    count: usize,
+) -> Vec<VoterMessage> {
+    let message = Message::Voter(Arc::new(message));
+    (0..count).for_each(|_| network.send_message(0, message.clone()));
+    let messages = network.scripted_inbox.drain(..).filter_map(|message| match message {
+        Message::Voter(message) => Some(Arc::unwrap_or_clone(message)),
+        _ => None,
+    });
+    let is_reply =
+        |message: &_| matches!(message, VoterMessage::Answer(_) | VoterMessage::Pong { .. });
+    messages.filter(is_reply).collect()
+}
+
+#[test]
+fn queries_and_pings_are_metered_and_reconnecting_gains_nothing() {
+    for key_index in [UNSTAKED_KEY_INDEX, MEMBER_KEY_INDEX] {
+        for (message, count) in [
+            (VoterMessage::Query { nonce: 0 }, 4000),
+            (VoterMessage::Ping { sent_at_ns: 0 }, 40_000),
+        ] {
+            let mut network = create_network();
+            attach_signer(&mut network, key_index);
+            let reply_count = collect_replies(&mut network, message.clone(), count).len();
+            assert!((1..count).contains(&reply_count), "{reply_count} replies to {message:?}");
+            attach_signer(&mut network, key_index);
+            assert_eq!(collect_replies(&mut network, message.clone(), 10), []);
+            network.run_for(1.0);
+            assert_eq!(collect_replies(&mut network, message, 10).len(), 10);
+        }
+    }
+}
+
+#[test]
+fn member_is_served_while_other_peers_exhaust_the_shared_quota() {
+    let mut network = create_network();
+    attach_signer(&mut network, UNSTAKED_KEY_INDEX);
+    assert!(collect_replies(&mut network, VoterMessage::Query { nonce: 0 }, 2000).len() < 2000);
+    attach_signer(&mut network, MEMBER_KEY_INDEX);
+    assert_eq!(collect_replies(&mut network, VoterMessage::Ping { sent_at_ns: 0 }, 100).len(), 100);
+}
+
+#[test]
+fn answer_reports_another_process_with_the_key_of_the_asker() {
+    let query_idle_time = |network: &mut Network| match &collect_replies(
+        network,
+        VoterMessage::Query { nonce: 0 },
+        1,
+    )[..]
+    {
+        [VoterMessage::Answer(answer)] => answer.other_process_idle_ms,
+        replies => panic!("expected one answer, got {replies:?}"),
+    };
+    let mut network = create_network();
+    attach_signer(&mut network, MEMBER_KEY_INDEX);
+    assert_eq!(query_idle_time(&mut network), None);
+
+    let (connection, node_id, address) = (ConnectionId(1000), get_node_id(201), get_address(201));
+    let messages =
+        vec![Message::Hello(Box::new(create_signer_hello(&network, MEMBER_KEY_INDEX, 201)))];
+    for input in [
+        Input::Connected { connection, node_id, address, is_outbound: false },
+        Input::Received { connection, messages },
+    ] {
+        network.engines[0].handle_input(network.now, input).unwrap();
+    }
+    network.now += Duration::from_secs(3);
+    assert_eq!(query_idle_time(&mut network), Some(3000));
+
+    network.engines[0].handle_input(network.now, Input::Disconnected { connection }).unwrap();
+    assert_eq!(query_idle_time(&mut network), None);
+}
