@@ -1,4 +1,4 @@
-//! The finality gadget: certificate chain, committee election and agreement.
+//! The finality gadget: certificate chain and committee election.
 //!
 //! The gadget sees the work chain only through [`WorkChain`]. It has no sockets, disk or clock.
 
@@ -6,7 +6,6 @@ pub mod certificate_chain;
 pub mod election;
 pub mod sortition;
 pub mod trusted_history;
-pub mod voter;
 mod work_chain;
 
 pub use work_chain::{BlockState, Execution, WorkChain};

@@ -10,7 +10,7 @@ use std::{num::NonZeroUsize, time::Duration};
 use anyhow::{Context, Result};
 use clap::Parser;
 use grandpa::Timers;
-use pawl_finality::voter::VoterConfig;
+use pawl_agreement::VoterConfig;
 use rayon::prelude::*;
 use workload::{Measurement, Workload};
 

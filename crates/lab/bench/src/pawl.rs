@@ -4,13 +4,13 @@
 use std::{collections::HashMap, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
+use pawl_agreement::{Environment, Voter, VoterConfig, VoterMessage, VoterOutput};
 use pawl_certificate::{
     Amount, Bls, Certificate, Committee, Hash, PublicKey, StakeEntry, StakeTable, hash_value,
 };
 use pawl_finality::{
     certificate_chain::{CertificateChain, Outcome},
     election::{Election, ElectionParameters, create_genesis_committee},
-    voter::{Environment, Voter, VoterConfig, VoterMessage, VoterOutput},
 };
 use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer};
 use pawl_store::{Batch, MemoryStore, StoreResult};

@@ -4,15 +4,13 @@ use std::{fmt::Debug, sync::LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_adversary::FakeScheme;
+use pawl_agreement::ProposerSchedule;
 use pawl_audit::{Evidence, verify_evidence};
 use pawl_certificate::{Certificate, Committee, CommitteeRecord, encode, hash_value};
 use pawl_chain::{Block, Genesis, Transaction};
 use pawl_client::StreamCursor;
 use pawl_engine::{decode_frame, encode_frame};
-use pawl_finality::{
-    election::{ElectionParameters, create_genesis_committee},
-    voter::ProposerSchedule,
-};
+use pawl_finality::election::{ElectionParameters, create_genesis_committee};
 use pawl_history::{Checker, read_history};
 use pawl_node::{NodeConfig, keystore::Keystore};
 use pawl_signer::{GuardRecord, SecretKey, export_guard, import_guard};

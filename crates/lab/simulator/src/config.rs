@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use pawl_adversary::{MinerConfig, SignerConfig};
+use pawl_agreement::VoterConfig;
 use pawl_chain::Parameters;
-use pawl_finality::voter::VoterConfig;
 
 use crate::Conditions;
 

@@ -7,8 +7,8 @@ use std::{
     time::Duration,
 };
 
+use pawl_agreement::VoteKind;
 use pawl_certificate::{Certificate, Committee, Hash, Signature, SignatureScheme};
-use pawl_finality::voter::VoteKind;
 use pawl_history::{
     CertificateFacts, Checker, CommitteeFacts, Event, Id, Record, RunHeader, write_header,
     write_record,

@@ -1,8 +1,8 @@
 //! A network that attacks agreement: it hides single steps of single rounds from single signers.
 
+use pawl_agreement::VoterMessage;
 use pawl_certificate::hash_value;
 use pawl_engine::Message;
-use pawl_finality::voter::VoterMessage;
 use pawl_signer::Phase;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,8 +2,8 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+use pawl_agreement::VoterConfig;
 use pawl_certificate::SignatureScheme;
-use pawl_finality::voter::VoterConfig;
 use pawl_signer::Signer;
 use pawl_store::Store;
 

@@ -2,15 +2,14 @@
 
 use std::{mem, net::SocketAddr, sync::Arc, time::Duration};
 
+use pawl_agreement::Voter;
 use pawl_api::Status;
 use pawl_chain::{
     Block, Genesis, Transaction, TransactionError, compute_transactions_root,
     dag::{Dag, check_header},
     ledger::{Admission, Ledger, Origin},
 };
-use pawl_finality::{
-    WorkChain, certificate_chain::CertificateChain, election::Election, voter::Voter,
-};
+use pawl_finality::{WorkChain, certificate_chain::CertificateChain, election::Election};
 use pawl_store::StoreResult;
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;

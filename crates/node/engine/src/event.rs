@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use pawl_agreement::VoteKind;
 use pawl_api::RefusedFork;
 use pawl_certificate::{Certificate, Committee, Hash, Header, PublicKey};
-use pawl_finality::voter::VoteKind;
 
 #[derive(Clone, Debug)]
 pub enum Event {

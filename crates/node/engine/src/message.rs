@@ -3,9 +3,9 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_agreement::VoterMessage;
 use pawl_certificate::{BlockId, Certificate, CommitteeRecord, Hash, Header, PublicKey, encode};
 use pawl_chain::Transaction;
-use pawl_finality::voter::VoterMessage;
 
 use crate::SignedAddressRecord;
 

@@ -6,12 +6,10 @@ use std::{
     time::Duration,
 };
 
+use pawl_agreement::{Answer, Environment, Voter, VoterMessage, VoterOutput, VoterState};
 use pawl_certificate::{Certificate, DoubleSignEvidence, PublicKey, hash_value};
 use pawl_chain::{AccountKey, Action, Transaction, ledger::StateView};
-use pawl_finality::{
-    certificate_chain::Outcome,
-    voter::{Answer, Environment, Voter, VoterMessage, VoterOutput, VoterState},
-};
+use pawl_finality::certificate_chain::Outcome;
 use pawl_store::StoreResult;
 
 use crate::{

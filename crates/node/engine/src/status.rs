@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use pawl_agreement::{Voter, VoterState};
 use pawl_api::{FinalityState, SignerState, SignerStatus, Status};
-use pawl_finality::voter::{Voter, VoterState};
 use pawl_store::StoreResult;
 
 use crate::{

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use pawl_agreement::VoterMessage;
 use pawl_certificate::{Committee, MAX_SEATS, PublicKey};
-use pawl_finality::voter::VoterMessage;
 
 /// The members together have one part in this many of the node's time reserved, divided by seats.
 const RESERVED_SHARE_DIVISOR: u32 = 4;

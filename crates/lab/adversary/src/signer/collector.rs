@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use pawl_agreement::VoterMessage;
 use pawl_engine::{ConnectionId, Message};
-use pawl_finality::voter::VoterMessage;
 
 use super::{Behavior, MaliciousSigner};
 

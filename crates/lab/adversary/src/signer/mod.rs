@@ -12,12 +12,12 @@ use std::{
 };
 
 pub use config::{Behavior, SignerConfig};
+use pawl_agreement::{Proposal, VoterMessage};
 use pawl_certificate::{Hash, PublicKey, hash_value};
 use pawl_chain::Genesis;
 use pawl_engine::{
     ConnectionId, Engine, EngineError, Input, MAX_FRAME_MESSAGES, Message, Output, Protocol,
 };
-use pawl_finality::voter::{Proposal, VoterMessage};
 use pawl_signer::SecretKey;
 
 use crate::{Activity, Adversary, Report, Setup};

@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
+use pawl_agreement::{Phase, Proposal, ProposerSchedule, Statement, VoterMessage};
 use pawl_certificate::{BlockId, Checkpoint, Hash};
 use pawl_engine::{ConnectionId, Message};
-use pawl_finality::{
-    WorkChain,
-    voter::{Phase, Proposal, ProposerSchedule, Statement, VoterMessage},
-};
+use pawl_finality::WorkChain;
 
 use super::{Behavior, MaliciousSigner, Position, SignerResult};
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use pawl_agreement::{Phase, SignVote, Statement, Vote, VoterMessage};
 use pawl_certificate::{BlockId, Checkpoint};
 use pawl_engine::{ConnectionId, Message};
-use pawl_finality::voter::{Phase, SignVote, Statement, Vote, VoterMessage};
 
 use super::{Behavior, MaliciousSigner, Position};
 use crate::Activity;

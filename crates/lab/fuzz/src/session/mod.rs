@@ -18,12 +18,12 @@ use std::{
 
 use choices::Choices;
 use pawl_adversary::{FakeScheme, FakeSecretKey};
+use pawl_agreement::VoterMessage;
 use pawl_certificate::{Amount, Checkpoint, FORMAT_VERSION, Hash};
 use pawl_chain::{
     AccountKey, Block, Genesis, GenesisAccount, GenesisStake, Parameters, Transaction,
 };
 use pawl_engine::*;
-use pawl_finality::voter::VoterMessage;
 use pawl_signer::{GuardStore, SecretKey, Signer, create_registration};
 use pawl_store::{MemoryStore, StoreResult};
 

@@ -1,16 +1,14 @@
 //! The members' checkpoints, votes, quorums and certificates.
 
 use pawl_adversary::FakeScheme;
+use pawl_agreement::{
+    Answer, Evidence, Phase, Proposal, ProposerSchedule, Quorum, SignVote, Statement, Vote,
+    VoterMessage,
+};
 use pawl_certificate::{
     Certificate, Checkpoint, Hash, Participation, Signature, SignatureScheme, SignerSet,
 };
-use pawl_finality::{
-    BlockState, WorkChain,
-    voter::{
-        Answer, Evidence, Phase, Proposal, ProposerSchedule, Quorum, SignVote, Statement, Vote,
-        VoterMessage,
-    },
-};
+use pawl_finality::{BlockState, WorkChain};
 use pawl_signer::SecretKey;
 
 use super::{Choices, KEY_COUNT, Session, get_key, remember_value};

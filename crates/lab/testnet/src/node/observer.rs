@@ -10,7 +10,6 @@ use pawl_adversary::{Activity, Release};
 use pawl_api::Status;
 use pawl_certificate::{BlockId, Hash};
 use pawl_engine::{Engine, Event, Message};
-use pawl_finality::voter;
 use pawl_history::{Event as HistoryEvent, Id, NodeIndex, VoteKind};
 use pawl_store::StoreResult;
 use rustix::time::{ClockId, clock_gettime};
@@ -45,12 +44,12 @@ pub struct Observer {
     tip: Option<(Hash, u64)>,
 }
 
-fn convert_vote_kind(kind: voter::VoteKind) -> VoteKind {
+fn convert_vote_kind(kind: pawl_agreement::VoteKind) -> VoteKind {
     match kind {
-        voter::VoteKind::Propose => VoteKind::Propose,
-        voter::VoteKind::Prepare => VoteKind::Prepare,
-        voter::VoteKind::Commit => VoteKind::Commit,
-        voter::VoteKind::Sign => VoteKind::Sign,
+        pawl_agreement::VoteKind::Propose => VoteKind::Propose,
+        pawl_agreement::VoteKind::Prepare => VoteKind::Prepare,
+        pawl_agreement::VoteKind::Commit => VoteKind::Commit,
+        pawl_agreement::VoteKind::Sign => VoteKind::Sign,
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pawl_agreement::VoteKind;
 use pawl_certificate::Bls;
 use pawl_engine::*;
-use pawl_finality::voter::VoteKind;
 use pawl_store::{PowerLossStore, StoreReader, Table};
 
 use crate::network::*;

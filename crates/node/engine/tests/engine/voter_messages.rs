@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pawl_agreement::VoterMessage;
 use pawl_engine::*;
-use pawl_finality::voter::VoterMessage;
 
 use crate::network::*;
 

@@ -10,7 +10,7 @@ use super::{
     FutureMessages, Instance, LatencyEstimate, Peers, Startup, Term, VoterMessage, VoterOutput,
     VoterState,
 };
-use crate::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
+use pawl_finality::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
 
 /// The least distance of a deadline from the current time.
 pub(super) const TIMER_RESOLUTION: Duration = Duration::from_millis(1);

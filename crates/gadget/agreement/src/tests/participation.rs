@@ -6,7 +6,7 @@ use pawl_certificate::{Bls, Hash, Signature};
 use pawl_signer::{BlsSecretKey, SecretKey};
 
 use super::{fixtures::*, network::Network};
-use crate::voter::*;
+use crate::*;
 
 /// The order of the BLS12-381 groups minus 1, whose public key is the negation of that of 1.
 const MINUS_ONE: &str = "0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000000";

@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::{fixtures::*, network::Network};
-use crate::voter::*;
+use crate::*;
 
 /// Incidents 1 and 2. With a fourth member stopped, every vote is needed.
 #[test]

@@ -13,7 +13,7 @@
 //!   Inputs stay available and other signers see only signatures, so no order is lost.
 //!
 //! The larger bound:
-//! `cargo test --release -p pawl-finality --lib three_rounds -- --ignored --nocapture`.
+//! `cargo test --release -p pawl-agreement --lib three_rounds -- --ignored --nocapture`.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -26,7 +26,7 @@ use pawl_certificate::Checkpoint;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::fixtures::*;
-use crate::voter::*;
+use crate::*;
 
 const SIGNER_COUNT: usize = 4;
 const QUORUM: usize = 3;

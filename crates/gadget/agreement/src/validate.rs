@@ -6,7 +6,7 @@ use pawl_certificate::{BlockId, Checkpoint, FORMAT_VERSION, Hash, MemberIndex};
 use pawl_store::StoreResult;
 
 use super::{Step, VoterOutput, instance::Verdict};
-use crate::{BlockState, Execution};
+use pawl_finality::{BlockState, Execution};
 
 /// How often a missing block is requested again.
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_certificate::{Certificate, DoubleSignEvidence, Hash, PublicKey, VerifiedCertificate};
 
 use super::VoterMessage;
-use crate::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
+use pawl_finality::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
 
 /// Local timing. No setting affects safety.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

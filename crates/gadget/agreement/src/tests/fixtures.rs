@@ -14,11 +14,11 @@ use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer};
 use pawl_store::{Batch, MemoryStore, StoreError, StoreResult};
 
 use super::toy_chain::{ToyChain, create_block};
-use crate::{
+use crate::*;
+use pawl_finality::{
     WorkChain,
     certificate_chain::{CertificateChain, Outcome},
     election::{Election, ElectionParameters, create_genesis_committee},
-    voter::*,
 };
 
 /// The hash of the toy chain's block at height 0.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{fixtures::*, network::Network};
-use crate::voter::*;
+use crate::*;
 
 #[test]
 fn isolated_block_is_final_six_network_delays_after_it_is_eligible() {

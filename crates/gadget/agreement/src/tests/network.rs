@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{fixtures::*, toy_chain::ToyChain};
-use crate::voter::*;
+use crate::*;
 
 /// Replaces or drops a message from a sender to a recipient.
 pub type Rewrite = Box<dyn Fn(&Signers, usize, usize, VoterMessage) -> Option<VoterMessage>>;

@@ -10,7 +10,7 @@ use super::{
     network::Network,
     toy_chain::{UNKNOWN_BRANCH, create_block},
 };
-use crate::voter::*;
+use crate::*;
 
 /// Lets `rewrite` change all that the nodes in `malicious` send, given the sender and the recipient.
 fn corrupt_nodes(

@@ -12,7 +12,7 @@ use pawl_certificate::{
 use pawl_signer::{Evidence, GuardRecord, Phase, Quorum, Statement, VerifiedQuorum, Vote};
 
 use super::{ProposerSchedule, pacemaker::Pacemaker, shares::Shares};
-use crate::election::HeightContext;
+use pawl_finality::election::HeightContext;
 
 /// Votes are kept for this many rounds before the current one.
 const MAX_ROUNDS_BEHIND: u32 = 4;

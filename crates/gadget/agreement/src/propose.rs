@@ -9,7 +9,7 @@ use super::{
     Step, VoterMessage,
     instance::{Candidate, Verdict},
 };
-use crate::BlockState;
+use pawl_finality::BlockState;
 
 /// After more round changes at one height, a proposer risks no disagreement: it opens no requirement
 /// unless it has nothing else to propose (rule A12), and no block is reported before it is eligible.

@@ -1,10 +1,10 @@
 //! Measurements with 300 voters, in simulated time:
-//! `cargo test --release -p pawl-finality --lib measure_ -- --ignored --nocapture`.
+//! `cargo test --release -p pawl-agreement --lib measure_ -- --ignored --nocapture`.
 
 use std::time::Duration;
 
 use super::{agreement::corrupt_third, fixtures::*, network::Network};
-use crate::voter::shares::{Shares, Verifier};
+use crate::shares::{Shares, Verifier};
 
 /// Returns this thread's CPU time, on Linux. It includes the simulated network and certificate checks.
 fn read_cpu_time() -> Duration {

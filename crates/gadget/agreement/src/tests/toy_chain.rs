@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_certificate::{BlockId, Checkpoint, Hash, hash_value};
 use pawl_store::StoreResult;
 
-use crate::{BlockState, Execution, WorkChain};
+use pawl_finality::{BlockState, Execution, WorkChain};
 
 /// The branch of blocks that no node holds.
 pub const UNKNOWN_BRANCH: u8 = u8::MAX;

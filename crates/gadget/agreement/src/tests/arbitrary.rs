@@ -10,7 +10,7 @@ use super::{
     network::Network,
     toy_chain::{UNKNOWN_BRANCH, create_block},
 };
-use crate::voter::*;
+use crate::*;
 
 const MALICIOUS_INDEX: usize = 1;
 

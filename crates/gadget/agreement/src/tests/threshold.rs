@@ -6,7 +6,7 @@ use super::{
     fixtures::*,
     restart::{create_answer, create_recovering_node},
 };
-use crate::voter::*;
+use crate::*;
 
 const MEMBER_COUNT: usize = 300;
 

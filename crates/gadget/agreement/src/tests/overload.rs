@@ -9,7 +9,7 @@ use pawl_adversary::{FakeScheme, FakeSecretKey};
 use pawl_certificate::{PublicKey, Signature, SignatureScheme};
 
 use super::{agreement::corrupt_third, fixtures::*, network::Network};
-use crate::voter::latency::LatencyEstimate;
+use crate::latency::LatencyEstimate;
 
 const MEMBER_COUNT: usize = 300;
 
