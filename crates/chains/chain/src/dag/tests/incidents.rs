@@ -89,6 +89,7 @@ fn store_operations_do_not_grow_with_a_pause() {
         let chain = fixture.add_chain(GENESIS, length);
         let mut side_tip = fixture.add_chain(chain[0], length / 2)[length / 2 - 1];
         let mut tip = chain[length - 1];
+        fixture.end_turn_after(0);
         fixture.count_operations(|fixture| {
             for &old_block in &chain[..100] {
                 tip = fixture.add_block(tip, &[old_block]);

@@ -177,6 +177,8 @@ impl History {
                 self.insert_block(&block);
             }
             Step::Advance { seconds } => {
+                self.fixture.end_turn_after(0);
+                self.record_snapshots();
                 self.fixture.advance_seconds(seconds);
                 self.reference.advance_seconds(seconds);
             }
