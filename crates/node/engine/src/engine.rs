@@ -210,6 +210,10 @@ impl Engine {
         source: Option<ConnectionId>,
     ) -> StoreResult<Vec<Result<(), TransactionError>>> {
         self.update_latest()?;
+        if let Some(connection) = source {
+            let cost = self.state.ledger.estimate_admission_cost(transactions);
+            self.peers.charge_admission(self.now, connection, cost);
+        }
         let results = self.state.ledger.submit_transactions(transactions, origin)?;
         let added = transactions
             .iter()
@@ -229,6 +233,9 @@ impl Engine {
     fn handle_message(&mut self, connection: ConnectionId, message: Message) -> StoreResult<()> {
         let Self { state, peers, sync, links, signing, now, .. } = self;
         let now = *now;
+        if !peers.charge_message(now, connection, &message) {
+            return Ok(());
+        }
         match &message {
             Message::Hello(hello) => links.handle_hello(now, connection, hello, peers, state)?,
             Message::Full(addresses) => links.handle_full(now, connection, addresses, peers),

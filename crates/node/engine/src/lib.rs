@@ -9,6 +9,7 @@ mod engine;
 mod event;
 mod finalizer;
 mod message;
+mod message_cost;
 mod miner;
 mod peers;
 mod protocol;

@@ -1,6 +1,6 @@
 //! Which transactions from clients and peers enter the mempool. Rule L14.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use pawl_certificate::{Address, Amount, Hash};
 use pawl_store::{Batch, StoreResult};
@@ -42,6 +42,16 @@ struct Placement {
 }
 
 impl Ledger {
+    /// Returns an upper estimate of the time that [`Self::submit_transactions`] takes.
+    pub fn estimate_admission_cost(&self, transactions: &[Transaction]) -> Duration {
+        let is_unknown = |it: &&Transaction| self.mempool.get_verified(&it.get_hash()).is_none();
+        let get_cost = |it: &Transaction| match it.get_body().action.needs_pairing() {
+            true => Duration::from_millis(2),
+            false => Duration::from_micros(20),
+        };
+        transactions.iter().filter(is_unknown).map(get_cost).sum()
+    }
+
     /// Verifies the admissible transactions, in one batch, and admits them. One result per transaction.
     pub fn submit_transactions(
         &mut self,

@@ -75,15 +75,18 @@ impl Ledger {
     }
 
     fn collect_for_relay(&mut self, end_sequence: u64, limit: usize) -> Vec<Transaction> {
-        let mut count = 0;
-        let is_accepted = |_: &Entry| {
-            count += 1;
-            count <= limit
-        };
-        // A failed read only postpones the relay; the next update reports the failure.
-        let mut selected = self
-            .collect_applicable(Executor::new(&self.get_latest_view()), end_sequence, is_accepted)
-            .unwrap_or_default();
+        // Nothing is executed here: a node that is behind has no current latest state.
+        let nonceless = self.mempool.iter_nonceless().map(|entry| (0, entry));
+        let ready = self.mempool.iter_queues().flat_map(|(_, queue)| {
+            queue
+                .iter_ready_entries()
+                .map(|entry| (compute_rank(queue.account, entry.nonce), entry))
+        });
+        let mut ranked =
+            Vec::from_iter(nonceless.chain(ready).filter(|(_, it)| it.sequence < end_sequence));
+        ranked.sort_unstable_by_key(|(rank, entry)| (*rank, entry.sequence));
+        let mut selected =
+            Vec::from_iter(ranked.iter().take(limit).map(|(_, entry)| entry.transaction.clone()));
         // A transaction after a nonce gap is relayed too. If one sender's nonces are spread over
         // several nodes, each would otherwise move only after its predecessor has been mined.
         let hashes = HashSet::<Hash>::from_iter(selected.iter().map(Transaction::get_hash));

@@ -72,6 +72,11 @@ impl SenderQueue {
         self.entries.iter()
     }
 
+    /// Yields the entries that are certain to take effect one after the other.
+    pub fn iter_ready_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.range(..self.entries.len() - self.count_blocked_entries())
+    }
+
     pub fn get_last_entry(&self) -> Option<&Entry> {
         self.entries.back()
     }

@@ -4,7 +4,7 @@ mod directory;
 mod discovery;
 mod handshake;
 mod manager;
-mod quota;
+pub(crate) mod quota;
 mod scope;
 mod silence;
 
@@ -24,7 +24,7 @@ pub(crate) use silence::STALL_THRESHOLD;
 use crate::{ConnectionId, Event, MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, Message, NodeId, Output};
 
 /// At most 1.7 KiB each, so one `Transactions` message stays below half a frame.
-const MAX_BATCH_TRANSACTIONS: usize = 1024;
+pub(crate) const MAX_BATCH_TRANSACTIONS: usize = 1024;
 
 /// A link whose handshake is complete.
 pub(crate) struct Peer {
@@ -48,7 +48,7 @@ pub(crate) struct Peer {
     /// When the peer's next `Addresses` message is accepted.
     pub addresses_due_at: Duration,
     /// The peer has used its share of this node's time until then. See `charge_peer`.
-    busy_until: Duration,
+    busy_until: quota::Debts,
     outbox: Vec<Message>,
     /// Transactions that wait for the batch timer or for another message to share a frame with.
     transaction_queue: Vec<Transaction>,
@@ -75,7 +75,7 @@ pub(crate) struct Peers {
     /// When the longest transaction queues are sent.
     batch_deadline: Option<Duration>,
     /// All peers together have used their share of this node's time until then. See `charge_peer`.
-    busy_until: Duration,
+    busy_until: quota::Debts,
     changes: VecDeque<LinkChange>,
     outputs: VecDeque<Output>,
 }

@@ -1,0 +1,52 @@
+//! Every message is charged to its sender in time (rule S9).
+
+use pawl_chain::AccountKey;
+use pawl_engine::*;
+
+use crate::network::*;
+
+/// Returns a network whose only node does not mine, with the scripted peer attached.
+fn create_network() -> Network {
+    let mut network = Network::new(0);
+    network.add_node(|config| config.hash_rate = 0.0);
+    network.attach_peer(0, network.create_hello());
+    network
+}
+
+/// Sends the transfer with `nonce`, and returns whether the node admits it.
+fn is_admitted(network: &mut Network, nonce: u64) -> bool {
+    network.send_message(0, Message::Transactions(vec![network.create_transfer(nonce, 1)]));
+    let sender = AccountKey::derive_test_key(0).get_address();
+    network.engines[0].get_ledger().get_next_nonce(&sender) == Ok(nonce + 1)
+}
+
+#[test]
+fn oversized_transaction_message_closes_the_link() {
+    let mut network = create_network();
+    network.send_message(0, Message::Transactions(vec![network.create_transfer(0, 1); 1025]));
+    assert!(network.disconnect_reason.unwrap().contains("1025 transactions"));
+}
+
+#[test]
+fn repeated_transactions_exhaust_only_the_transaction_quota() {
+    let mut network = create_network();
+    assert!(is_admitted(&mut network, 0));
+    let message = Message::Transactions(vec![network.create_transfer(0, 1); 1024]);
+    (0..200).for_each(|_| network.send_message(0, message.clone()));
+    assert!(!is_admitted(&mut network, 1));
+
+    let request = Request::Certificates { height: 1 };
+    network.send_message(0, Message::Request { id: 7, request });
+    assert!(network.scripted_inbox.iter().any(|it| matches!(it, Message::Response { id: 7, .. })));
+    network.run_for(0.5);
+    assert!(is_admitted(&mut network, 1));
+}
+
+#[test]
+fn repeated_hello_is_answered_within_the_quota() {
+    let mut network = create_network();
+    let hello = Message::Hello(Box::new(network.create_hello()));
+    (0..6000).for_each(|_| network.send_message(0, hello.clone()));
+    let answers = network.scripted_inbox.iter().filter(|it| matches!(it, Message::Hello(_)));
+    assert!((1..=4000).contains(&answers.count()));
+}
