@@ -58,9 +58,6 @@ pub struct RunHeader {
     pub malicious_keys: Vec<Id>,
     /// Upper bound on the error of a difference between two timestamps.
     pub clock_error_ms: u64,
-    /// Whether a crash can omit events. If so, a check that lacks an event counts in
-    /// `Report::unverified_count`; if not, the missing event is a violation.
-    pub may_omit_events: bool,
 }
 
 /// One line of a history. Each node's and each consumer's records are in order; records of
@@ -138,6 +135,12 @@ pub enum Event {
     /// A node entered the `conflict` state.
     Conflict {
         node: NodeIndex,
+    },
+    /// A process started that records its events after it has stored their effects. So each start
+    /// after a node's first may explain one unrecorded block, and one unrecorded Sign of `key`.
+    ProcessStarted {
+        node: NodeIndex,
+        key: Option<Id>,
     },
     /// A node's data directory was replaced by an old or empty one, so its finality may regress.
     DiskReplaced {

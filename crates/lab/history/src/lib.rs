@@ -13,4 +13,4 @@ mod report;
 pub use checker::Checker;
 pub use event::*;
 pub use json_lines::{HISTORY_VERSION, HistoryError, read_history, write_header, write_record};
-pub use report::{Percentiles, Promise, Report, Violation};
+pub use report::{Omission, Percentiles, Promise, Report, Violation};

@@ -1,6 +1,6 @@
 //! The checkers' verdict.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +41,15 @@ impl fmt::Display for Violation {
     }
 }
 
-/// Nearest-rank percentiles. JSON renders an infinite value as `null`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+/// An event that a crash can prevent a node from recording.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Omission {
+    Block(Id),
+    Signature { key: Id, checkpoint: Id },
+}
+
+/// Nearest-rank percentiles. JSON renders NaN and an infinite value as `null`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Percentiles {
     pub p50: f64,
     pub p99: f64,
@@ -50,13 +57,13 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
-    /// All zero for no samples.
+    /// All NaN for no samples, so that they meet no bound.
     pub fn from_samples(samples: impl IntoIterator<Item = f64>) -> Self {
         let mut sorted: Vec<f64> = samples.into_iter().collect();
         sorted.sort_by(f64::total_cmp);
         let get_percentile = |percent: usize| {
             let rank = (sorted.len() * percent).div_ceil(100);
-            rank.checked_sub(1).map_or(0.0, |index| sorted[index])
+            rank.checked_sub(1).map_or(f64::NAN, |index| sorted[index])
         };
         Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
     }
@@ -65,13 +72,13 @@ impl Percentiles {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Report {
     pub violations: Vec<Violation>,
-    /// Checks that were skipped because a crash omitted an event.
-    pub unverified_count: u64,
+    /// The unrecorded events that restarts explain; see [`crate::Event::ProcessStarted`].
+    pub omissions: BTreeSet<Omission>,
     pub record_count: u64,
     pub block_count: u64,
     pub checkpoint_height: u64,
     pub handoff_count: u64,
-    /// Accepted deposits that were not double-spent.
+    /// Submitted deposits that were not double-spent, also those that no node accepted.
     pub deposit_count: u64,
     /// Those of `deposit_count` that every consumer credited.
     pub credited_count: u64,
@@ -80,7 +87,7 @@ pub struct Report {
     /// its first credit minus the confirmation delay, which are infinite without a credit.
     pub excess_waits: Vec<(u64, f64)>,
     /// The keys, with their seats, that signed both of the lowest pair of conflicting certificates.
-    pub guilty_members: Vec<(Id, u32)>,
+    pub double_signers: Vec<(Id, u32)>,
 }
 
 impl Report {

@@ -111,6 +111,13 @@ impl History {
         block
     }
 
+    /// Node `i` has key `i`.
+    fn add_restarts(&mut self, node: NodeIndex, restart_count: usize) {
+        for _ in 0..=restart_count {
+            self.add_event(0, Event::ProcessStarted { node, key: Some(Id(node.into())) });
+        }
+    }
+
     fn add_status(&mut self, checkpoint_height: u64, tip: Id) {
         let checkpoint = get_checkpoint(checkpoint_height);
         self.add_event(19, Event::Status { node: 1, checkpoint_height, checkpoint, tip });
@@ -161,16 +168,16 @@ fn p1_rejects_two_checkpoints_and_names_their_common_signers() {
     let report = assert_violations(&[P1], |history| {
         history.header.malicious_keys.push(Id(0));
         let pivot = history.add_fork(9, 3);
-        let rival = CertificateFacts {
+        let conflicting = CertificateFacts {
             checkpoint: Id(998),
             pivot,
             signers: vec![0, 2],
             ..create_certificate(4)
         };
-        history.add_sign(14, Id(2), 4, rival.checkpoint);
-        history.add_event(14, Event::Certificate(rival));
+        history.add_sign(14, Id(2), 4, conflicting.checkpoint);
+        history.add_event(14, Event::Certificate(conflicting));
     });
-    assert_eq!(report.guilty_members, [(Id(0), 200)]);
+    assert_eq!(report.double_signers, [(Id(0), 200)]);
 }
 
 #[test]
@@ -364,17 +371,80 @@ fn p5_rejects_a_tip_or_a_mined_block_that_bypasses_the_checkpoint() {
 }
 
 #[test]
-fn omitted_events_are_violations_unless_a_crash_may_explain_them() {
-    let remove_block = |history: &mut History| {
-        history.remove_events(|event| matches!(event, Event::BlockMined { height: 3, .. }))
+fn each_restart_explains_one_unrecorded_block() {
+    for (restart_count, expected) in [(0, &[P1, P5][..]), (1, &[P1, P5]), (2, &[])] {
+        let report = assert_violations(expected, |history| {
+            history.add_restarts(0, restart_count);
+            history.remove_events(|event| matches!(event, Event::BlockMined { height: 1 | 3, .. }));
+        });
+        assert_eq!(report.omissions.len(), restart_count);
+    }
+}
+
+#[test]
+fn each_restart_explains_one_unrecorded_signature_of_its_own_key() {
+    for (node, restart_count, expected) in [(0, 1, &[P2][..]), (1, 2, &[P2]), (0, 2, &[])] {
+        assert_violations(expected, |history| {
+            history.add_restarts(node, restart_count);
+            history
+                .remove_events(|it| matches!(it, Event::Signed { key: Id(0), height: 1 | 2, .. }));
+        });
+    }
+}
+
+#[test]
+fn restarts_explain_no_missing_certificate_committee_or_submission() {
+    let assert_rejected = |expected: Promise, is_removed: fn(&Event) -> bool| {
+        assert_violations(&[expected], |history| {
+            history.add_restarts(0, 100);
+            history.remove_events(is_removed);
+        })
     };
-    assert_violations(&[P1, P5], remove_block);
-    let report = assert_violations(&[], |history| {
-        history.header.may_omit_events = true;
-        remove_block(history);
-        history.remove_events(|event| matches!(event, Event::Signed { height: 1, .. }));
+    assert_rejected(P2, |event| matches!(event, Event::Certificate(facts) if facts.height == 5));
+    assert_rejected(P2, |event| matches!(event, Event::Committee(facts) if facts.term == 1));
+    assert_rejected(ExactlyOnce, |event| matches!(event, Event::Submitted(_)));
+}
+
+#[test]
+fn unrecorded_block_below_the_checkpoint_does_not_hide_a_fork() {
+    assert_violations(&[P5], |history| {
+        history.add_restarts(0, 100);
+        history.add_event(
+            3,
+            Event::BlockMined { node: 9, block: Id(999), parent: Id(998), height: 6 },
+        );
+        history.add_status(5, Id(999));
     });
-    assert_eq!(report.unverified_count, 4);
+}
+
+#[test]
+fn one_id_with_two_contents_is_rejected() {
+    assert_violations(&[P2], |history| {
+        let pivot = history.add_fork(9, 1);
+        history
+            .add_event(19, Event::Certificate(CertificateFacts { pivot, ..create_certificate(5) }));
+    });
+    assert_violations(&[CommitteeAgreement], |history| {
+        let facts =
+            CommitteeFacts { committee: COMMITTEES[0], term: 0, members: vec![(Id(9), 300)] };
+        history.add_event(19, Event::Committee(facts));
+    });
+}
+
+#[test]
+fn empty_sample_has_no_percentiles() {
+    let Percentiles { p50, p99, max } = assert_violations(&[], |_| {}).compute_excess_wait(..1);
+    assert!([p50, p99, max].iter().all(|value| value.is_nan()));
+}
+
+#[test]
+fn p6_counts_a_deposit_that_no_node_accepted_with_an_infinite_wait() {
+    let report = assert_violations(&[P6], |history| {
+        let refused =
+            Submission { transaction: Id(998), is_accepted: false, ..create_submission() };
+        history.add_event(1, Event::Submitted(refused));
+    });
+    assert_eq!((report.deposit_count, report.compute_excess_wait(..).max), (2, f64::INFINITY));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::{
 
 use pawl_adversary::Participant;
 use pawl_engine::{Engine, Input, NodeId};
+use pawl_observer::NodeObserver;
 use pawl_signer::{GuardRecord, SecretKey};
 
 use crate::disk::Disk;
@@ -60,6 +61,7 @@ pub(crate) struct Node {
     pub is_honest: bool,
     pub node_id: NodeId,
     pub key: Option<Arc<dyn SecretKey>>,
+    pub observer: NodeObserver,
     pub disk: Disk,
     pub clock: Clock,
     pub process: Option<Participant>,

@@ -1,31 +1,10 @@
-//! Translates what nodes report into history records, and feeds those to the checkers.
+//! Feeds history records to the checkers.
 
-use std::{
-    collections::{HashMap, HashSet},
-    io::Write,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashSet, io::Write, sync::Arc, time::Duration};
 
-use pawl_agreement::VoteKind;
-use pawl_certificate::{Certificate, Committee, Hash, Signature, SignatureScheme};
-use pawl_history::{
-    CertificateFacts, Checker, CommitteeFacts, Event, Id, Record, RunHeader, write_header,
-    write_record,
-};
-
-pub(crate) fn to_id(hash: &Hash) -> Id {
-    Id::from_bytes(&hash.0)
-}
-
-pub(crate) fn convert_vote_kind(kind: VoteKind) -> pawl_history::VoteKind {
-    match kind {
-        VoteKind::Propose => pawl_history::VoteKind::Propose,
-        VoteKind::Prepare => pawl_history::VoteKind::Prepare,
-        VoteKind::Commit => pawl_history::VoteKind::Commit,
-        VoteKind::Sign => pawl_history::VoteKind::Sign,
-    }
-}
+use pawl_certificate::{Certificate, Committee, Hash, SignatureScheme};
+use pawl_history::{Checker, Event, Record, RunHeader, write_header, write_record};
+use pawl_observer::{describe_certificate, describe_committee, to_id};
 
 pub(crate) struct Recorder {
     pub checker: Checker,
@@ -33,9 +12,8 @@ pub(crate) struct Recorder {
     header: RunHeader,
     scheme: Arc<dyn SignatureScheme>,
     output: Option<Box<dyn Write>>,
-    known_certificates: HashSet<Signature>,
+    known_certificates: HashSet<Certificate>,
     known_committees: HashSet<Hash>,
-    adopted_committees: HashMap<usize, Hash>,
     /// Malicious miners' blocks that no other kind of node has received.
     withheld_blocks: HashSet<Hash>,
 }
@@ -50,7 +28,6 @@ impl Recorder {
             output: None,
             known_certificates: HashSet::new(),
             known_committees: HashSet::new(),
-            adopted_committees: HashMap::new(),
             withheld_blocks: HashSet::new(),
         }
     }
@@ -87,60 +64,18 @@ impl Recorder {
         }
     }
 
-    pub fn record_finality(
-        &mut self,
-        time: Duration,
-        node: usize,
-        certificate: &Certificate,
-        committee: &Committee,
-    ) {
-        self.record_certificate(time, certificate, committee);
-        if self.adopted_committees.insert(node, committee.get_hash()) != Some(committee.get_hash())
-        {
-            let (term, committee) = (committee.get_record().term, to_id(&committee.get_hash()));
-            self.record_event(time, Event::CommitteeAdopted { node: node as u32, term, committee });
-        }
-        let (height, checkpoint) =
-            (certificate.checkpoint.height, to_id(&certificate.checkpoint_hash));
-        self.record_event(time, Event::Finalized { node: node as u32, height, checkpoint });
-    }
-
     pub fn record_certificate(
         &mut self,
         time: Duration,
         certificate: &Certificate,
         committee: &Committee,
     ) {
-        let record = committee.get_record();
         if self.known_committees.insert(committee.get_hash()) {
-            let members = record.members.iter();
-            let members = members.map(|it| (Id::from_bytes(&it.public_key.0), it.seats)).collect();
-            let committee = to_id(&committee.get_hash());
-            let facts = CommitteeFacts { committee, term: record.term, members };
-            self.record_event(time, Event::Committee(facts));
+            self.record_event(time, Event::Committee(describe_committee(committee)));
         }
-        if !self.known_certificates.insert(certificate.signature) {
-            return;
+        if self.known_certificates.insert(certificate.clone()) {
+            let facts = describe_certificate(&*self.scheme, certificate, committee);
+            self.record_event(time, Event::Certificate(facts));
         }
-        let (checkpoint, signers) = (&certificate.checkpoint, &certificate.signers);
-        let members = signers.iter().filter_map(|index| record.members.get(usize::from(index)));
-        let keys = Vec::from_iter(members.map(|member| &member.public_key));
-        let message = checkpoint.compute_hash().0;
-        let facts = CertificateFacts {
-            height: checkpoint.height,
-            checkpoint: to_id(&certificate.checkpoint_hash),
-            parent: to_id(&checkpoint.parent_hash),
-            pivot: to_id(&checkpoint.pivot_hash),
-            committee: to_id(&checkpoint.committee_hash),
-            next_committee: to_id(&checkpoint.next_committee_hash),
-            required_block: checkpoint.required_block.as_ref().map(to_id),
-            signers: signers.iter().collect(),
-            is_signature_valid: self.scheme.verify_aggregate(
-                &keys,
-                &message,
-                &certificate.signature,
-            ),
-        };
-        self.record_event(time, Event::Certificate(facts));
     }
 }

@@ -55,18 +55,21 @@ fn with_102_malicious_seats_two_certificates_name_them_and_nodes_stop_in_conflic
     simulation.run_for(Duration::from_secs(30));
     assert_eq!(get_final_heights(&mut simulation), heights);
 
-    let mut guilty_keys = [2, 3].map(|node| simulation.get_public_key(node).unwrap());
-    guilty_keys.sort();
+    let mut double_signer_keys = [2, 3].map(|node| simulation.get_public_key(node).unwrap());
+    double_signer_keys.sort();
     for node in 0..2 {
         let conflict =
             simulation.get_engine(node).unwrap().get_certificates().get_conflict().unwrap();
         let double_signers = conflict.find_double_signers();
         let named_keys = double_signers.members.iter().map(|member| member.public_key);
-        assert_eq!((Vec::from_iter(named_keys), double_signers.seats), (guilty_keys.to_vec(), 102));
+        assert_eq!(
+            (Vec::from_iter(named_keys), double_signers.seats),
+            (double_signer_keys.to_vec(), 102)
+        );
     }
     let report = simulation.create_outcome().report;
     assert_eq!(report.violations[0].promise, Promise::P1);
-    assert_eq!(report.guilty_members, guilty_keys.map(|key| (Id::from_bytes(&key.0), 51)));
+    assert_eq!(report.double_signers, double_signer_keys.map(|key| (Id::from_bytes(&key.0), 51)));
 }
 
 #[test]

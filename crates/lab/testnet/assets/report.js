@@ -1,4 +1,4 @@
-// Draws report.json and series.json, in which null stands for an infinite number. Strings only become text nodes.
+// Draws report.json and series.json, in which null is an infinite or undefined number. Strings only become text nodes.
 const { report, series, seed } = JSON.parse(document.getElementById("data").textContent);
 
 const [WIDTH, PLOT_LEFT, PLOT_RIGHT, PLOT_TOP, PLOT_BOTTOM] = [1200, 56, 1185, 32, 156];
@@ -21,6 +21,8 @@ function formatNumber(value, unit = "") {
   return value.toLocaleString("en-US", { maximumFractionDigits: Math.abs(value) < 10 ? 2 : 1 }) + (unit && ` ${unit}`);
 }
 
+/** Formats a number that cannot be infinite. */
+const formatSample = (value, unit) => (value === null ? "no sample" : formatNumber(value, unit));
 const createSection = (id, title, children) =>
   createNode("section", { id }, [createNode("h2", {}, [title]), ...children]);
 const createList = (lines) =>
@@ -70,12 +72,12 @@ function createVerdict() {
 function createFigures() {
   const figures = {
     "Deposits credited": `${formatNumber(report.credited_count)} of ${formatNumber(report.deposit_count)}`,
-    "p50 excess wait": formatNumber(report.excess_wait_s.p50, "s"),
-    "p99 excess wait": formatNumber(report.excess_wait_s.p99, "s"),
+    "p50 excess wait": formatWait(report, "p50"),
+    "p99 excess wait": formatWait(report, "p99"),
     Checkpoints: formatNumber(report.checkpoint_count),
     Handoffs: formatNumber(report.handoff_count),
-    "Deepest reorg": formatNumber(report.max_reorg_depth),
-    "Peak node memory": formatNumber(report.node_peak_rss_mib.max, "MiB"),
+    "Deepest reorg": formatSample(report.max_reorg_depth),
+    "Peak node memory": formatSample(report.node_peak_rss_mib.max, "MiB"),
   };
   const items = Object.entries(figures).map(([name, value]) =>
     createNode("div", {}, [createNode("dt", {}, [name]), createNode("dd", {}, [value])]),
@@ -233,9 +235,9 @@ document.body.append(
     "p50 wait": ([, interval]) => formatWait(interval, "p50"),
     "p99 wait": ([, interval]) => formatWait(interval, "p99"),
     "Longest wait": ([, interval]) => formatWait(interval, "max"),
-    "Longest checkpoint gap": ([, interval]) => formatNumber(interval.max_checkpoint_gap_s, "s"),
-    "Median CPU": ([, interval]) => formatNumber(interval.node_cpu_ms_per_s.p50, "ms/s"),
-    "Peak memory": ([, interval]) => formatNumber(interval.node_peak_rss_mib.max, "MiB"),
+    "Longest checkpoint gap": ([, interval]) => formatSample(interval.max_checkpoint_gap_s, "s"),
+    "Median CPU": ([, interval]) => formatSample(interval.node_cpu_ms_per_s.p50, "ms/s"),
+    "Peak memory": ([, interval]) => formatSample(interval.node_peak_rss_mib.max, "MiB"),
   }),
   ...(report.notes.length ? [createSection("notes", "Notes", [createList(report.notes)])] : []),
 );

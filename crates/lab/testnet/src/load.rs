@@ -124,7 +124,7 @@ impl Wallet {
 }
 
 /// Returns the recipient and amount of a transfer.
-pub fn get_transfer_fields(transaction: &Transaction) -> Option<(Address, Amount)> {
+fn get_transfer_fields(transaction: &Transaction) -> Option<(Address, Amount)> {
     match transaction.get_body().action {
         Action::Transfer { recipient, amount, .. } => Some((recipient, amount)),
         _ => None,

@@ -8,15 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use pawl_certificate::Hash;
-use pawl_chain::Transaction;
-use pawl_history::{Event, Id, NodeIndex, Record, Submission};
+use pawl_history::{Event, Record};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{
-    load::get_transfer_fields,
-    measurement::{Measurement, MeasurementRecord},
-};
+use crate::measurement::{Measurement, MeasurementRecord};
 
 pub const HISTORY_FILE: &str = "history.jsonl";
 pub const MEASUREMENTS_FILE: &str = "measurements.jsonl";
@@ -53,26 +48,6 @@ pub fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let bytes = read_complete_lines(path)?;
     let records: Result<_, _> = serde_json::Deserializer::from_slice(&bytes).into_iter().collect();
     records.with_context(|| format!("invalid {}", path.display()))
-}
-
-pub fn to_id(hash: &Hash) -> Id {
-    Id::from_bytes(&hash.0)
-}
-
-/// Describes a transfer that `node` has accepted as no deposit; `None` for any other transaction.
-pub fn describe_transfer(node: usize, transaction: &Transaction) -> Option<Submission> {
-    let (recipient, amount) = get_transfer_fields(transaction)?;
-    Some(Submission {
-        node: node as NodeIndex,
-        transaction: Id::from_bytes(&transaction.get_hash().0),
-        sender: Id::from_bytes(&transaction.get_body().sender.0),
-        nonce: transaction.get_body().nonce,
-        recipient: Id::from_bytes(&recipient.0),
-        amount: amount.0,
-        is_deposit: false,
-        is_accepted: true,
-        is_double_spent: false,
-    })
 }
 
 impl AppendFile {

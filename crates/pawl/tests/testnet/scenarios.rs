@@ -20,14 +20,19 @@ fn run_scenario(name: &str, overrides: &[&str], expected_code: i32) -> (TempDir,
     (directory, text)
 }
 
+fn assert_scenario_passes(name: &str) -> TempDir {
+    let (directory, _) = run_scenario(name, &[], 0);
+    let report = read_json(&directory.path().join("output/report.json"));
+    assert!(report["deposit_count"].as_u64() > Some(100), "{report}");
+    assert_eq!(report["credited_count"], report["deposit_count"]);
+    directory
+}
+
 macro_rules! define_scenario_tests {
     ($($name:ident),*) => {$(
         #[test]
         fn $name() {
-            let (directory, _) = run_scenario(stringify!($name), &[], 0);
-            let report = read_json(&directory.path().join("output/report.json"));
-            assert!(report["deposit_count"].as_u64() > Some(100), "{report}");
-            assert_eq!(report["credited_count"], report["deposit_count"]);
+            assert_scenario_passes(stringify!($name));
         }
     )*};
 }
@@ -39,13 +44,21 @@ define_scenario_tests!(
     shallow_fork,
     censor,
     signer_faults,
-    quorum_loss,
-    mixed_faults
+    quorum_loss
 );
 
 /// Asserts that the check fails with `expected` once `edit` has changed the history's lines.
 fn assert_rejected(directory: &Path, expected: &str, edit: impl Fn(&mut Vec<String>)) {
-    let path = directory.join("output/history.jsonl");
+    assert_file_rejected(directory, "history.jsonl", expected, edit);
+}
+
+fn assert_file_rejected(
+    directory: &Path,
+    file_name: &str,
+    expected: &str,
+    edit: impl Fn(&mut Vec<String>),
+) {
+    let path = directory.join("output").join(file_name);
     let original = fs::read_to_string(&path).unwrap();
     let mut lines = original.lines().map(String::from).collect();
     edit(&mut lines);
@@ -77,10 +90,44 @@ fn calm_passes_and_its_edited_history_fails() {
 }
 
 #[test]
+fn mixed_faults_passes_and_its_kills_do_not_excuse_an_edited_history() {
+    let directory = assert_scenario_passes("mixed_faults");
+    let directory = directory.path();
+    for (pattern, expected) in [
+        (r#""event":"certificate","height":2,"#, "is final without a certificate"),
+        (r#""event":"certificate""#, "the exchange verified no certificate"),
+        (r#""event":"committee""#, "names an unknown committee"),
+        (r#""event":"submitted""#, "was credited and never submitted"),
+        (r#""event":"signed""#, "which did not sign it"),
+        (r#""event":"block_mined""#, "no miner produced pivot"),
+    ] {
+        assert_rejected(directory, expected, |lines| lines.retain(|line| !line.contains(pattern)));
+    }
+    assert_rejected(directory, "an outsider cannot verify", |lines| {
+        let line = lines.iter_mut().find(|line| line.contains("is_signature_valid")).unwrap();
+        *line = line.replace("true", "false");
+    });
+    assert_file_rejected(directory, "measurements.jsonl", "node 1 recorded no sample", |lines| {
+        lines.retain(|line| !line.contains(r#""kind":"sample","node":1,"#));
+    });
+    assert_file_rejected(directory, "run.json", "no proof was verified", |lines| {
+        lines[0] = lines[0].replace(r#""samples_proofs":false"#, r#""samples_proofs":true"#);
+    });
+}
+
+#[test]
 fn fault_without_effect_and_missed_expectation_fail_the_run() {
     // The exchange's nodes have no hash rate, so as a pool they release nothing.
     let fault = r#"faults.idle = { start = "1s", duration = "1s", target = { groups = ["exchange"] }, action = { kind = "mine", strategy = { kind = "censor" } } }"#;
-    let (_, text) = run_scenario("calm", &[fault, "expectations.handoff_count.min = 1000"], 1);
+    let paths = ["excess_wait_s.p99", "max_checkpoint_gap_s", "pivot_wait_s.max"];
+    let bounds = paths.map(|path| format!("expectations.'windows.empty.{path}'.max = 1000"));
+    let window = "windows.empty = { start = '500us', end = '501us' }";
+    let mut assignments = vec![fault, window, "expectations.handoff_count.min = 1000"];
+    assignments.extend(bounds.iter().map(String::as_str));
+    let (_, text) = run_scenario("calm", &assignments, 1);
+    for path in paths {
+        assert!(text.contains(&format!("expectation: windows.empty.{path} is")), "{text}");
+    }
     assert!(text.contains("fault idle at 1s was not injected"), "{text}");
     assert!(text.contains("expectation: handoff_count is"), "{text}");
 }
@@ -119,6 +166,7 @@ fn invalid_scenario_is_refused_with_its_field() {
         ("groups.relays.hash_share = 0.6", "hash_share sums to 1.1"),
         ("groups.relays.cuont = 1", "unknown field `cuont`"),
         ("consumer.group = 'bank'", "consumer.group: there is no group \"bank\""),
+        ("expectations.block_count.max = inf", "the bound inf is not finite"),
         ("traffic.duration = '44s'", "cannot be final within the duration"),
         (
             "faults.a = { start = '1s', target = { seats = 7 }, action = { kind = 'kill' } }",

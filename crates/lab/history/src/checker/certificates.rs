@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::{Facts, PromiseChecker};
-use crate::{CertificateFacts, Id, Promise::P2, Report};
+use crate::{CertificateFacts, Id, Omission, Promise::P2, Report};
 
 pub(super) struct CertificateChecker;
 
@@ -13,9 +13,16 @@ impl PromiseChecker for CertificateChecker {
         for (&(height, checkpoint), certified) in &facts.checkpoints {
             let name = format!("checkpoint {checkpoint} at height {height}");
             if certified.variants.is_empty() {
-                facts.report_gap(report, P2, format!("{name} is final without a certificate"));
+                report.add_violation(P2, format!("{name} is final without a certificate"));
             }
             for certificate in &certified.variants {
+                // The other checkers read only the first variant.
+                let first = &certified.variants[0];
+                let (signers, is_signature_valid) =
+                    (first.signers.clone(), first.is_signature_valid);
+                if *first != (CertificateFacts { signers, is_signature_valid, ..*certificate }) {
+                    report.add_violation(P2, format!("{name} has two different contents"));
+                }
                 check_signers(facts, certificate, &name, report);
                 check_parent(facts, certificate, &name, report);
             }
@@ -28,7 +35,7 @@ fn check_signers(facts: &Facts, certificate: &CertificateFacts, name: &str, repo
         report.add_violation(P2, format!("an outsider cannot verify the certificate of {name}"));
     }
     let Some(committee) = facts.committees.get(&certificate.committee) else {
-        return facts.report_gap(report, P2, format!("{name} names an unknown committee"));
+        return report.add_violation(P2, format!("{name} names an unknown committee"));
     };
     if certificate.height.saturating_sub(1).checked_div(facts.header.term_length)
         != Some(committee.term)
@@ -42,7 +49,9 @@ fn check_signers(facts: &Facts, certificate: &CertificateFacts, name: &str, repo
         };
         signed_seats += u64::from(seats);
         if !facts.malicious_keys.contains(&key) && !facts.has_signed(key, certificate.checkpoint) {
-            facts.report_gap(report, P2, format!("{name} lists key {key}, which did not sign it"));
+            let omission = Omission::Signature { key, checkpoint: certificate.checkpoint };
+            let message = format!("{name} lists key {key}, which did not sign it");
+            facts.report_omission(report, P2, omission, message);
         }
     }
     let total_seats = u64::from(facts.header.seat_count);
@@ -59,7 +68,7 @@ fn check_parent(facts: &Facts, certificate: &CertificateFacts, name: &str, repor
     let candidates = facts.iter_at_height(certificate.height - 1).flat_map(|it| &it.variants);
     let mut candidates = candidates.peekable();
     if candidates.peek().is_none() {
-        return facts.report_gap(report, P2, format!("{name} follows no certificate"));
+        return report.add_violation(P2, format!("{name} follows no certificate"));
     }
     let is_parent = |parent: &&CertificateFacts| {
         parent.checkpoint == certificate.parent && parent.next_committee == certificate.committee

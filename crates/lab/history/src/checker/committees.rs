@@ -14,13 +14,18 @@ pub(super) struct CommitteeChecker {
 }
 
 impl PromiseChecker for CommitteeChecker {
-    fn observe_record(&mut self, facts: &Facts, record: &Record, _: &mut Report) {
+    fn observe_record(&mut self, facts: &Facts, record: &Record, report: &mut Report) {
         match record.event {
             Event::CommitteeAdopted { node, term, committee } if facts.is_honest(node) => {
                 self.committees_by_term.entry(term).or_default().insert(committee);
             }
             Event::Committee(ref content) => {
                 self.committees_by_term.entry(content.term).or_default().insert(content.committee);
+                if facts.committees[&content.committee] != *content {
+                    let message =
+                        format!("committee {} has two different records", content.committee);
+                    report.add_violation(CommitteeAgreement, message);
+                }
             }
             Event::StakeLocked { key, checkpoint_height } => {
                 let lowest = self.lock_heights.entry(key).or_insert(checkpoint_height);

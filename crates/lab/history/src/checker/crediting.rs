@@ -43,19 +43,16 @@ impl PromiseChecker for CreditChecker {
                     );
                 }
                 let nonce = (submission.sender, submission.nonce);
-                if let Some(rival) = spent_nonces.insert(nonce, transaction) {
+                if let Some(conflicting) = spent_nonces.insert(nonce, transaction) {
                     reject(format!(
-                        "was credited, and so was {rival} with the same sender and nonce"
+                        "was credited, and so was {conflicting} with the same sender and nonce"
                     ));
                 }
             } else {
-                let message = format!("deposit {transaction} was credited and never submitted");
-                facts.report_gap(report, ExactlyOnce, message);
+                reject("was credited and never submitted".into());
             }
             if facts.iter_at_height(height).next().is_none() {
-                let message =
-                    format!("deposit {transaction} names height {height}, which is not final");
-                facts.report_gap(report, ExactlyOnce, message);
+                reject(format!("names height {height}, which is not final"));
             }
         }
     }

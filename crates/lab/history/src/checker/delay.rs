@@ -135,8 +135,7 @@ fn check_pause(facts: &Facts, signed_height: u64, start_us: u64, end_us: u64, re
     let before = find_height_at(start_us.saturating_add(facts.get_clock_error_us()))
         .max(signed_height.saturating_sub(1));
     let after = find_height_at(end_us.saturating_sub(facts.get_clock_error_us().saturating_add(1)));
-    // A crash may have omitted the reports of one more height.
-    if after.saturating_sub(before) > 1 + u64::from(facts.header.may_omit_events) {
+    if after.saturating_sub(before) > 1 {
         let message = format!("finality advanced from height {before} to {after} without a quorum");
         report.add_violation(P3, message);
     }

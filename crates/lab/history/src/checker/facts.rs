@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use crate::{
-    CertificateFacts, CommitteeFacts, Event, Id, NodeIndex, Promise, Record, Report, RunHeader,
-    Submission, VoteKind, ancestry::Ancestry,
+    CertificateFacts, CommitteeFacts, Event, Id, NodeIndex, Omission, Promise, Record, Report,
+    RunHeader, Submission, VoteKind, ancestry::Ancestry,
 };
 
 /// The certificates of one checkpoint.
@@ -33,7 +33,8 @@ pub(super) struct Facts {
     pub header: RunHeader,
     malicious_nodes: HashSet<NodeIndex>,
     pub malicious_keys: HashSet<Id>,
-    pub parents: BTreeMap<Id, Id>,
+    /// Each block's parent and own height.
+    pub parents: BTreeMap<Id, (Id, u64)>,
     pub ancestry: Ancestry,
     /// By height and checkpoint.
     pub checkpoints: BTreeMap<(u64, Id), Certified>,
@@ -45,6 +46,9 @@ pub(super) struct Facts {
     /// The time of the first attempt, with all attempts merged.
     pub submissions: BTreeMap<Id, (u64, Submission)>,
     pub credits: BTreeMap<Id, Vec<Credit>>,
+    started_nodes: HashSet<NodeIndex>,
+    /// By the signing key of the node that restarted.
+    restart_counts: HashMap<Option<Id>, usize>,
     /// `live_nodes` and `consumer_count`.
     pub ending: Option<(BTreeSet<NodeIndex>, u32)>,
 }
@@ -80,6 +84,8 @@ impl Facts {
             key_indexes: HashMap::new(),
             submissions: BTreeMap::new(),
             credits: BTreeMap::new(),
+            started_nodes: HashSet::new(),
+            restart_counts: HashMap::new(),
             ending: None,
             header,
         }
@@ -87,7 +93,12 @@ impl Facts {
 
     pub fn observe_record(&mut self, &Record { time_us, ref event }: &Record) {
         match *event {
-            Event::BlockMined { block, parent, .. } => drop(self.parents.insert(block, parent)),
+            Event::BlockMined { block, parent, height, .. } => {
+                self.parents.insert(block, (parent, height));
+            }
+            Event::ProcessStarted { node, key } if !self.started_nodes.insert(node) => {
+                *self.restart_counts.entry(key).or_default() += 1;
+            }
             Event::Finalized { node, height, checkpoint }
             | Event::Status { node, checkpoint_height: height, checkpoint, .. }
                 if self.is_honest(node) && height > 0 =>
@@ -167,11 +178,27 @@ impl Facts {
         self.checkpoints.range(range).map(|(_, certified)| certified)
     }
 
-    /// Records a check that lacks an event: a violation, unless a crash may have omitted it.
-    pub fn report_gap(&self, report: &mut Report, promise: Promise, message: String) {
-        if self.header.may_omit_events {
-            report.unverified_count += 1;
-        } else {
+    /// Reports a violation, unless a restart that explains no other omission of its kind explains
+    /// `omission`.
+    pub fn report_omission(
+        &self,
+        report: &mut Report,
+        promise: Promise,
+        omission: Omission,
+        message: String,
+    ) {
+        let (restart_count, kind) = match omission {
+            Omission::Block(_) => {
+                (self.restart_counts.values().sum(), [0, u64::MAX].map(Id).map(Omission::Block))
+            }
+            Omission::Signature { key, .. } => (
+                self.restart_counts.get(&Some(key)).copied().unwrap_or(0),
+                [0, u64::MAX].map(|id| Omission::Signature { key, checkpoint: Id(id) }),
+            ),
+        };
+        if report.omissions.range(kind[0]..=kind[1]).count() < restart_count {
+            report.omissions.insert(omission);
+        } else if !report.omissions.contains(&omission) {
             report.add_violation(promise, message);
         }
     }
@@ -186,9 +213,12 @@ impl Facts {
     ) {
         let describe = |verb| format!("{} {block} {verb} final block {ancestor}", describe_block());
         match self.ancestry.is_descendant(block, ancestor) {
-            Some(true) => {}
-            Some(false) => report.add_violation(promise, describe("does not descend from")),
-            None => self.report_gap(report, promise, describe("has no recorded path to")),
+            Ok(true) => {}
+            Ok(false) => report.add_violation(promise, describe("does not descend from")),
+            Err(unrecorded) => {
+                let message = describe("has no recorded path to");
+                self.report_omission(report, promise, Omission::Block(unrecorded), message);
+            }
         }
     }
 }

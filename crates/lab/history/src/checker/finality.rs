@@ -38,17 +38,18 @@ impl PromiseChecker for FinalityChecker {
         let mut final_block = facts.header.genesis_block;
         for (&(height, checkpoint), certified) in &facts.checkpoints {
             let certificate = certified.variants.first();
-            if let Some((_, rival, rival_certificate)) = previous.filter(|it| it.0 == height) {
-                let guilty = certificate.zip(rival_certificate);
-                let guilty = guilty.map(|pair| find_guilty(facts, pair)).unwrap_or_default();
-                let seats: u64 = guilty.iter().map(|&(_, seats)| u64::from(seats)).sum();
+            if let Some((_, other, other_certificate)) = previous.filter(|it| it.0 == height) {
+                let signers = certificate.zip(other_certificate);
+                let signers =
+                    signers.map(|pair| find_double_signers(facts, pair)).unwrap_or_default();
+                let seats: u64 = signers.iter().map(|&(_, seats)| u64::from(seats)).sum();
                 let message = format!(
-                    "checkpoints {rival} and {checkpoint} are both final at height {height}; \
+                    "checkpoints {other} and {checkpoint} are both final at height {height}; \
                      {seats} seats signed both"
                 );
                 // Listed first, because all other violations of P1 follow from it.
                 report.violations.insert(0, Violation { promise: P1, message });
-                report.guilty_members = guilty;
+                report.double_signers = signers;
                 return;
             }
             if let Some(&CertificateFacts { pivot, .. }) = certificate {
@@ -63,7 +64,7 @@ impl PromiseChecker for FinalityChecker {
 }
 
 /// Returns the members that signed both certificates.
-fn find_guilty(
+fn find_double_signers(
     facts: &Facts,
     (left, right): (&CertificateFacts, &CertificateFacts),
 ) -> Vec<(Id, u32)> {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::{Facts, PromiseChecker};
-use crate::{Event, Id, NodeIndex, Promise::P5, Record, Report};
+use crate::{Event, Id, NodeIndex, Omission, Promise::P5, Record, Report};
 
 #[derive(Default)]
 pub(super) struct ForkChoiceChecker {
@@ -30,7 +30,7 @@ impl PromiseChecker for ForkChoiceChecker {
                 && !facts.parents.contains_key(&pivot)
             {
                 let message = format!("no miner produced pivot {pivot} of height {height}");
-                facts.report_gap(report, P5, message);
+                facts.report_omission(report, P5, Omission::Block(pivot), message);
             }
         }
         for (&(height, checkpoint, tip), node) in &self.tips {

@@ -14,11 +14,11 @@ impl PromiseChecker for LivenessChecker {
         let delay_s = facts.header.confirmation_delay_ms as f64 / 1e3;
         let mut required_height = 0;
         for (transaction, &(time_us, ref submission)) in &facts.submissions {
-            if !submission.is_deposit || !submission.is_accepted {
+            if !submission.is_deposit {
                 continue;
             }
             if submission.is_double_spent {
-                report.double_spent_count += 1;
+                report.double_spent_count += u64::from(submission.is_accepted);
                 continue;
             }
             report.deposit_count += 1;
@@ -30,15 +30,22 @@ impl PromiseChecker for LivenessChecker {
             });
             report.excess_waits.push((time_us, wait_s));
             let is_missing = |consumer: &u32| credits.iter().all(|it| it.consumer != *consumer);
-            if let Some(consumer) = (0..consumer_count.max(1)).find(is_missing) {
-                let message = format!(
-                    "consumer {consumer} never credited deposit {transaction}, submitted to node \
-                     {} at {time_us} us",
-                    submission.node
-                );
-                report.add_violation(P6, message);
-            } else {
-                report.credited_count += 1;
+            match (0..consumer_count.max(1)).find(is_missing) {
+                None => report.credited_count += 1,
+                Some(consumer) if submission.is_accepted || first_credit.is_some() => {
+                    let message = format!(
+                        "consumer {consumer} never credited deposit {transaction}, submitted to \
+                         node {} at {time_us} us",
+                        submission.node
+                    );
+                    report.add_violation(P6, message);
+                }
+                Some(_) => {
+                    let message = format!(
+                        "no node accepted deposit {transaction}, submitted at {time_us} us"
+                    );
+                    report.add_violation(P6, message);
+                }
             }
         }
         report.excess_waits.sort_by_key(|&(time_us, _)| time_us);

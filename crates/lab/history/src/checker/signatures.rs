@@ -12,11 +12,12 @@ use crate::{
     Record, Report, VoteKind,
 };
 
-type Step = (u64, Option<u32>, VoteKind);
+/// The height, round and kind of a vote.
+type VoteSlot = (u64, Option<u32>, VoteKind);
 
 #[derive(Default)]
 pub(super) struct SignatureChecker {
-    votes: HashMap<Step, Vec<(Id, KeySet)>>,
+    votes: HashMap<VoteSlot, Vec<(Id, KeySet)>>,
     /// Each conflict's time, key and description.
     conflicts: Vec<(u64, Id, String)>,
     conflicting_keys: HashSet<Id>,
@@ -34,12 +35,13 @@ impl PromiseChecker for SignatureChecker {
             {
                 let index = facts.get_key_index(key).expect("facts saw this record first");
                 let values = self.votes.entry((height, round, kind)).or_default();
-                let rival = values.iter().find(|it| it.0 != checkpoint && it.1.contains(index));
-                if let Some((rival, _)) = rival
+                let conflicting =
+                    values.iter().find(|it| it.0 != checkpoint && it.1.contains(index));
+                if let Some((conflicting, _)) = conflicting
                     && self.conflicting_keys.insert(key)
                 {
                     let message = format!(
-                        "key {key} released {kind:?} for {rival} and for {checkpoint} at height \
+                        "key {key} released {kind:?} for {conflicting} and for {checkpoint} at height \
                          {height}, round {round:?}"
                     );
                     self.conflicts.push((record.time_us, key, message));

@@ -8,12 +8,13 @@ use pawl_chain::{
     ledger::{StateView, TransactionState},
 };
 use pawl_history::{Event, Id, Submission};
+use pawl_observer::describe_transfer;
 use pawl_signer::create_registration;
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Simulation, Task, setup::get_stake_account};
-use crate::{Role, recorder::to_id};
+use crate::Role;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -148,7 +149,7 @@ impl Simulation {
     /// Sends the request to a random node, and retries until one accepts it or its nonce is final.
     pub(super) fn submit_request(&mut self, index: usize) {
         let transaction = self.clients.get_transaction(index);
-        let (hash, body) = (transaction.get_hash(), transaction.get_body());
+        let body = transaction.get_body();
         let node = self.draw_responsive_node();
         let answer = node.and_then(|node| {
             self.call_process(node, |process, reading| {
@@ -165,18 +166,10 @@ impl Simulation {
         if !is_accepted && !is_nonce_final && !request.is_rival {
             self.queue.push(self.now + RETRY_INTERVAL, Task::Submit { request: index });
         }
-        if let Action::Transfer { recipient, amount, .. } = body.action {
-            let submission = Submission {
-                node: node.unwrap_or_default() as u32,
-                transaction: to_id(&hash),
-                sender: Id::from_bytes(&body.sender.0),
-                nonce: body.nonce,
-                recipient: Id::from_bytes(&recipient.0),
-                amount: amount.0,
-                is_deposit: true,
-                is_accepted,
-                is_double_spent: request.is_double_spent,
-            };
+        if let Some(transfer) = describe_transfer(node.unwrap_or_default(), &transaction) {
+            let is_double_spent = request.is_double_spent;
+            let submission =
+                Submission { is_deposit: true, is_accepted, is_double_spent, ..transfer };
             self.recorder.record_event(self.now, Event::Submitted(submission));
         }
     }

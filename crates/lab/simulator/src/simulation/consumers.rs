@@ -4,10 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use pawl_certificate::{Address, Hash};
 use pawl_chain::ledger::{StateView, TransactionState};
-use pawl_history::{Event, Id};
+use pawl_observer::describe_credit;
 
 use super::Simulation;
-use crate::recorder::to_id;
 
 /// A consumer leaves a node that has been behind the network for this long.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,13 +56,7 @@ impl Simulation {
                 for receipt in receipts.iter().filter(|it| it.recipient != it.sender) {
                     consumer.credited.insert(receipt.transaction_hash, checkpoint_height);
                     *consumer.balances.entry(receipt.recipient).or_default() += receipt.amount.0;
-                    let event = Event::Credited {
-                        consumer: index as u32,
-                        transaction: to_id(&receipt.transaction_hash),
-                        recipient: Id::from_bytes(&receipt.recipient.0),
-                        amount: receipt.amount.0,
-                        checkpoint_height,
-                    };
+                    let event = describe_credit(index as u32, receipt, checkpoint_height);
                     self.recorder.record_event(self.now, event);
                 }
             }

@@ -65,7 +65,10 @@ impl Simulation {
             self.network.next_header_corruption_at = self.now + HEADER_CORRUPTION_INTERVAL;
         }
         for header in new_headers {
-            self.record_block(sender, header.compute_hash(), header.parent_hash, header.height);
+            let observer = &self.nodes[sender].observer;
+            let event =
+                observer.describe_block(&header.compute_hash(), &header.parent_hash, header.height);
+            self.recorder.record_event(self.now, event);
         }
         self.outcome.faults.increment("corrupted_frame");
         *messages = corrupted;

@@ -2,15 +2,12 @@
 
 use pawl_adversary::Activity;
 use pawl_api::Status;
-use pawl_certificate::{Certificate, Hash};
+use pawl_certificate::Certificate;
 use pawl_engine::{ConnectionId, Event};
-use pawl_history::{Event as HistoryEvent, Id, VoteKind};
+use pawl_history::Event as HistoryEvent;
 
 use super::Simulation;
-use crate::{
-    Role, Trigger,
-    recorder::{convert_vote_kind, to_id},
-};
+use crate::{Role, Trigger};
 
 /// The starts of the reasons for which one honest node may disconnect another.
 const BLAMELESS_REASONS: &[&str] = &[
@@ -27,10 +24,10 @@ const BLAMELESS_REASONS: &[&str] = &[
 impl Simulation {
     pub(super) fn observe_event(&mut self, node: usize, event: Event) {
         let is_honest = self.nodes[node].is_honest;
+        for event in self.nodes[node].observer.describe_event(&event) {
+            self.recorder.record_event(self.now, event);
+        }
         match event {
-            Event::BlockMined { hash, header, .. } => {
-                self.record_block(node, hash, header.parent_hash, header.height)
-            }
             Event::BlockReceived { hash, .. } if !self.is_malicious_miner(node) => {
                 self.recorder.record_receipt(self.now, &hash)
             }
@@ -46,21 +43,14 @@ impl Simulation {
                 self.nodes[node].final_height = certificate.checkpoint.height;
                 self.nodes[node].disk.lock_state().count_trigger(Trigger::FinalityReport);
                 if is_honest {
-                    self.recorder.record_finality(self.now, node, &certificate, &committee);
+                    self.recorder.record_certificate(self.now, &certificate, &committee);
                 }
                 if certificate.checkpoint.height > self.final_height {
                     self.observe_new_checkpoint(node, &certificate);
                 }
             }
-            Event::Signed { kind, height, round, checkpoint_hash } => {
+            Event::Signed { .. } => {
                 self.nodes[node].disk.lock_state().count_trigger(Trigger::Signature);
-                self.record_signature(
-                    node,
-                    convert_vote_kind(kind),
-                    height,
-                    round,
-                    checkpoint_hash,
-                );
             }
             Event::MemberIgnored { member, reason } => {
                 let is_malicious = (0..self.nodes.len()).any(|other| {
@@ -75,7 +65,8 @@ impl Simulation {
             }
             Event::Conflict { reason } if is_honest => {
                 self.outcome.coverage.increment("conflicts");
-                self.record_conflict(node, reason);
+                let (description, nodes) = (reason.to_string(), vec![node as u32]);
+                self.recorder.record_event(self.now, HistoryEvent::Fault { description, nodes });
             }
             _ => {}
         }
@@ -83,31 +74,6 @@ impl Simulation {
 
     pub(super) fn is_malicious_miner(&self, node: usize) -> bool {
         matches!(self.config.nodes[node].role, Role::MaliciousMiner(_))
-    }
-
-    pub(super) fn record_block(&mut self, node: usize, hash: Hash, parent: Hash, height: u64) {
-        let (node, block, parent) = (node as u32, to_id(&hash), to_id(&parent));
-        self.recorder
-            .record_event(self.now, HistoryEvent::BlockMined { node, block, parent, height });
-    }
-
-    fn record_signature(
-        &mut self,
-        node: usize,
-        kind: VoteKind,
-        height: u64,
-        round: Option<u32>,
-        hash: Hash,
-    ) {
-        let key = Id::from_bytes(&self.get_public_key(node).expect("only a key signs").0);
-        let event = HistoryEvent::Signed { key, kind, height, round, checkpoint: to_id(&hash) };
-        self.recorder.record_event(self.now, event);
-    }
-
-    fn record_conflict(&mut self, node: usize, description: String) {
-        let nodes = vec![node as u32];
-        self.recorder.record_event(self.now, HistoryEvent::Fault { description, nodes });
-        self.recorder.record_event(self.now, HistoryEvent::Conflict { node: node as u32 });
     }
 
     fn observe_new_checkpoint(&mut self, node: usize, certificate: &Certificate) {
@@ -163,22 +129,23 @@ impl Simulation {
     pub(super) fn collect_adversary_reports(&mut self, node: usize) {
         while let Some(report) = self.nodes[node].process.as_mut().and_then(|it| it.poll_report()) {
             self.print_trace(node, &report);
+            if let Some(event) = self.nodes[node].observer.describe_activity(&report.activity) {
+                self.recorder.record_event(self.now, event);
+            }
             let name = match report.activity {
-                Activity::BlockMined { block, parent_hash, .. } => {
+                Activity::BlockMined { block, .. } => {
                     // A signer may be honest in a later term, so its own blocks count as public.
                     if self.is_malicious_miner(node) {
                         self.recorder.withhold_block(block.hash);
                     }
-                    self.record_block(node, block.hash, parent_hash, block.height);
                     continue;
                 }
-                Activity::CheckpointSigned { height, checkpoint_hash } => {
+                Activity::CheckpointSigned { height, .. } => {
                     if self.budget.is_honest_at(node, height) {
                         let message =
                             format!("forged votes at height {height}, outside the budget");
                         self.report_error("FaultBound", node, message);
                     }
-                    self.record_signature(node, VoteKind::Sign, height, None, checkpoint_hash);
                     continue;
                 }
                 Activity::DoubleSpent(_) => "double_spend_on_fork",
@@ -206,12 +173,7 @@ impl Simulation {
             self.update_budget(node);
         }
         if self.nodes[node].is_honest {
-            let event = HistoryEvent::Status {
-                node: node as u32,
-                checkpoint_height: status.checkpoint_height,
-                checkpoint: to_id(&status.checkpoint_hash),
-                tip: to_id(&status.tip_hash),
-            };
+            let event = self.nodes[node].observer.describe_status(&status);
             self.recorder.record_event(self.now, event);
         }
         Some(status)

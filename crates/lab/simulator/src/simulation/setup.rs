@@ -6,7 +6,8 @@ use pawl_adversary::{FakeScheme, FakeSecretKey};
 use pawl_certificate::{Amount, FORMAT_VERSION, SignatureScheme, hash_value};
 use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake};
 use pawl_engine::NodeId;
-use pawl_history::{Id, RunHeader};
+use pawl_history::RunHeader;
+use pawl_observer::{NodeObserver, create_run_header};
 use pawl_signer::{BlsSecretKey, SecretKey, Signer, create_registration};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -18,7 +19,7 @@ use crate::{
     network::Network,
     node::{Clock, Node},
     queue::Queue,
-    recorder::{Recorder, to_id},
+    recorder::Recorder,
     shared_bls::SharedBls,
 };
 
@@ -42,6 +43,7 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
     Node {
         is_honest: config.is_honest(index),
         node_id: NodeId(key.as_ref().map_or(seed, |key| key.derive_transport_seed())),
+        observer: NodeObserver::new(index, key.as_ref().map(|key| key.get_public_key())),
         key,
         disk: Disk::new(guard, ChaCha8Rng::from_rng(rng)),
         clock: Clock { origin: Duration::ZERO, drift_ppm: config.nodes[index].clock_drift_ppm },
@@ -76,24 +78,14 @@ fn create_genesis(config: &Config, nodes: &[Node], accounts: &[AccountKey]) -> G
 }
 
 fn create_header(config: &Config, nodes: &[Node], genesis: &Genesis) -> RunHeader {
-    let parameters = &config.parameters;
-    let malicious_nodes = || nodes.iter().enumerate().filter(|(_, node)| !node.is_honest);
-    let malicious_keys = malicious_nodes().filter_map(|(_, node)| node.key.as_ref());
-    let genesis_keys = genesis.stakes.iter().map(|stake| stake.registration.public_key);
+    let malicious_nodes = nodes.iter().enumerate().filter(|(_, node)| !node.is_honest);
+    let malicious_nodes = malicious_nodes
+        .map(|(index, node)| (index, node.key.as_ref().map(|key| key.get_public_key())));
+    // A signer with a fast clock measures the delay too short, and P3 trusts that clock.
     let max_drift_ppm = config.nodes.iter().map(|node| node.clock_drift_ppm).fold(0, i64::max);
-    RunHeader {
-        genesis_block: to_id(&genesis.compute_chain_id()),
-        confirmation_delay_ms: parameters.confirmation_delay_ms,
-        seat_count: parameters.seat_count,
-        term_length: parameters.term_length,
-        genesis_keys: genesis_keys.map(|key| Id::from_bytes(&key.0)).collect(),
-        malicious_nodes: malicious_nodes().map(|(index, _)| index as u32).collect(),
-        malicious_keys: malicious_keys.map(|key| Id::from_bytes(&key.get_public_key().0)).collect(),
-        // A signer with a fast clock measures the delay too short, and P3 trusts that clock.
-        clock_error_ms: (parameters.confirmation_delay_ms * max_drift_ppm as u64)
-            .div_ceil(1_000_000),
-        may_omit_events: false,
-    }
+    let clock_error_ms =
+        (config.parameters.confirmation_delay_ms * max_drift_ppm as u64).div_ceil(1_000_000);
+    create_run_header(genesis, &Vec::from_iter(malicious_nodes), clock_error_ms)
 }
 
 impl Simulation {

@@ -41,9 +41,7 @@ impl NodeHooks for ScenarioHooks {
         let plan: Plan = read_json(&self.network_directory.join(PLAN_FILE))?;
         ensure!(node_index < plan.nodes.len(), "the plan has no node {node_index}");
         let directory = self.network_directory.join(get_node_directory(node_index));
-        // No promise rests on an adversary's records, and a sync would delay its attack.
-        let is_durable = plan.is_distributed() && !plan.is_malicious(node_index);
-        let recorder = Recorder::open(&directory, is_durable)?;
+        let recorder = Recorder::open(&directory, plan.is_distributed())?;
         Ok(Box::new(wrapper::ScenarioNode::new(engine, &context, &plan, node_index, recorder)?))
     }
 }

@@ -8,15 +8,17 @@ use std::{
 
 use pawl_adversary::{Activity, Release};
 use pawl_api::Status;
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{Hash, PublicKey};
 use pawl_engine::{Engine, Event, Message};
-use pawl_history::{Event as HistoryEvent, Id, NodeIndex, VoteKind};
+use pawl_history::{Event as HistoryEvent, NodeIndex};
+use pawl_observer::{NodeObserver, to_id};
 use pawl_store::StoreResult;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
+    clock::get_unix_time,
     measurement::{Measurement, Sample, View, counter},
-    recorder::{Recorder, to_id},
+    recorder::Recorder,
 };
 
 /// A block whose timestamp is further than this from the true time shows a clock skew.
@@ -33,8 +35,7 @@ pub struct Observer {
     /// The clock skew that this node started last.
     pub skew_index: Option<usize>,
     node: NodeIndex,
-    key: Option<Id>,
-    term: Option<u64>,
+    history: NodeObserver,
     /// The parent of each own block that is not released. Grows with the attack's length.
     withheld_parents: HashMap<Hash, Hash>,
     /// The newest blocks that peers have announced.
@@ -44,17 +45,10 @@ pub struct Observer {
     tip: Option<(Hash, u64)>,
 }
 
-fn convert_vote_kind(kind: pawl_agreement::VoteKind) -> VoteKind {
-    match kind {
-        pawl_agreement::VoteKind::Propose => VoteKind::Propose,
-        pawl_agreement::VoteKind::Prepare => VoteKind::Prepare,
-        pawl_agreement::VoteKind::Commit => VoteKind::Commit,
-        pawl_agreement::VoteKind::Sign => VoteKind::Sign,
-    }
-}
-
 impl Observer {
-    pub fn new(recorder: Recorder, node_index: usize, key: Option<Id>) -> Self {
+    pub fn new(mut recorder: Recorder, node_index: usize, key: Option<PublicKey>) -> Self {
+        let history = NodeObserver::new(node_index, key);
+        recorder.record_event(get_unix_time(), history.describe_start());
         let node = node_index as NodeIndex;
         Self {
             recorder,
@@ -62,8 +56,7 @@ impl Observer {
             attack_index: None,
             skew_index: None,
             node,
-            key,
-            term: None,
+            history,
             withheld_parents: HashMap::new(),
             announced_blocks: VecDeque::new(),
             refused_tips: HashSet::new(),
@@ -85,13 +78,11 @@ impl Observer {
 
     pub fn observe_event(&mut self, time: Duration, event: &Event) {
         let node = self.node;
+        for event in self.history.describe_event(event) {
+            self.recorder.record_event(time, event);
+        }
         match *event {
-            Event::BlockMined { hash, ref header, .. } => {
-                self.record_block(
-                    time,
-                    BlockId { height: header.height, hash },
-                    &header.parent_hash,
-                );
+            Event::BlockMined { ref header, .. } => {
                 let skew = Duration::from_millis(header.timestamp_ms).abs_diff(time);
                 if let Some(fault) = self.skew_index.filter(|_| skew > SKEW_THRESHOLD) {
                     self.recorder.record_effect(time, fault, counter::SKEWED_BLOCKS, 1);
@@ -106,40 +97,18 @@ impl Observer {
                 let tip = to_id(&fork.tip_hash);
                 self.recorder.record_measurement(time, Measurement::ForkRefused { node, tip });
             }
-            Event::Finalized { ref certificate, ref committee } => {
-                let term = committee.get_record().term;
-                if self.term.replace(term) != Some(term) {
-                    let committee = to_id(&committee.get_hash());
-                    let event = HistoryEvent::CommitteeAdopted { node, term, committee };
-                    self.recorder.record_event(time, event);
-                }
-                let (height, checkpoint) =
-                    (certificate.checkpoint.height, to_id(&certificate.checkpoint_hash));
-                self.recorder
-                    .record_event(time, HistoryEvent::Finalized { node, height, checkpoint });
-            }
-            Event::Signed { kind, height, round, checkpoint_hash } => {
-                self.record_signature(
-                    time,
-                    convert_vote_kind(kind),
-                    height,
-                    round,
-                    &checkpoint_hash,
-                );
-            }
-            Event::Conflict { .. } => {
-                self.recorder.record_event(time, HistoryEvent::Conflict { node })
-            }
             _ => {}
         }
     }
 
     pub fn observe_activity(&mut self, time: Duration, activity: Activity) {
+        if let Some(event) = self.history.describe_activity(&activity) {
+            self.recorder.record_event(time, event);
+        }
         let Some(fault) = self.attack_index else { return };
         match activity {
             Activity::BlockMined { block, parent_hash, .. } => {
                 self.withheld_parents.insert(block.hash, parent_hash);
-                self.record_block(time, block, &parent_hash);
             }
             Activity::Released(release) => self.record_release(time, fault, release),
             Activity::Replayed { tip, .. } => {
@@ -158,22 +127,13 @@ impl Observer {
             Activity::Misbehaved { behavior, .. } => {
                 self.recorder.record_effect(time, fault, &counter::format_behavior(behavior), 1);
             }
-            Activity::CheckpointSigned { height, checkpoint_hash } => {
-                self.record_signature(time, VoteKind::Sign, height, None, &checkpoint_hash);
-            }
             _ => {}
         }
     }
 
     /// Records the node's status and its resource usage.
     pub fn record_sample(&mut self, time: Duration, status: &Status) -> io::Result<()> {
-        let event = HistoryEvent::Status {
-            node: self.node,
-            checkpoint_height: status.checkpoint_height,
-            checkpoint: to_id(&status.checkpoint_hash),
-            tip: to_id(&status.tip_hash),
-        };
-        self.recorder.record_event(time, event);
+        self.recorder.record_event(time, self.history.describe_status(status));
         let process_status = fs::read_to_string("/proc/self/status")?;
         let parse_kib = |name: &str| {
             let value = process_status.lines().find_map(|line| line.strip_prefix(name));
@@ -225,26 +185,6 @@ impl Observer {
                 Measurement::TipChanged { node, tip, certified_pivot_height, processing_us };
             self.recorder.record_measurement(time, change);
         }
-    }
-
-    fn record_block(&mut self, time: Duration, block: BlockId, parent_hash: &Hash) {
-        let (node, parent, height) = (self.node, to_id(parent_hash), block.height);
-        let event = HistoryEvent::BlockMined { node, block: to_id(&block.hash), parent, height };
-        self.recorder.record_event(time, event);
-    }
-
-    fn record_signature(
-        &mut self,
-        time: Duration,
-        kind: VoteKind,
-        height: u64,
-        round: Option<u32>,
-        checkpoint_hash: &Hash,
-    ) {
-        let (key, checkpoint) =
-            (self.key.expect("only a node with a key signs"), to_id(checkpoint_hash));
-        self.recorder
-            .record_event(time, HistoryEvent::Signed { key, kind, height, round, checkpoint });
     }
 
     fn record_release(&mut self, time: Duration, fault: usize, release: Release) {

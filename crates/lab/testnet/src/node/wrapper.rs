@@ -8,8 +8,9 @@ use std::{
 
 use pawl_adversary::Participant;
 use pawl_engine::{Engine, EngineError, Input, Message, Output, Protocol};
-use pawl_history::{Event, Id};
+use pawl_history::Event;
 use pawl_node::StartContext;
+use pawl_observer::describe_transfer;
 use pawl_store::StoreError;
 
 use super::{
@@ -20,7 +21,7 @@ use super::{
 use crate::{
     clock::get_unix_time,
     measurement::counter,
-    recorder::{Recorder, describe_transfer},
+    recorder::Recorder,
     scenario::{Action, Plan, Storage},
 };
 
@@ -71,7 +72,7 @@ impl ScenarioNode {
     ) -> anyhow::Result<Self> {
         let (participant, changes) =
             Builder { context, plan, node_index }.build_participant(engine)?;
-        let key = context.key.as_ref().map(|key| Id::from_bytes(&key.get_public_key().0));
+        let key = context.key.as_ref().map(|key| key.get_public_key());
         let scenario = plan.get_scenario();
         let lags = plan.faults.iter().filter(|it| matches!(plan.get_action(it), Action::Lag(_)));
         let view_intervals = lags.filter(|_| key.is_some()).map(|fault| {

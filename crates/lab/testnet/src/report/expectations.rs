@@ -10,7 +10,7 @@ pub struct Expectation {
     pub path: String,
     #[serde(flatten)]
     pub bounds: Bounds,
-    /// `None` if the report has no number at `path`; an infinite wait is none either.
+    /// `None` if the report has no number at `path`; an infinite wait and NaN are none either.
     pub actual: Option<f64>,
     pub is_met: bool,
 }
@@ -29,7 +29,11 @@ impl std::fmt::Display for Expectation {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self.actual {
             Some(actual) => write!(formatter, "{} is {}", self.path, (actual * 1e3).round() / 1e3)?,
-            None => write!(formatter, "{} is infinite or not in the report", self.path)?,
+            None => write!(
+                formatter,
+                "{} is infinite, has no sample or is not in the report",
+                self.path
+            )?,
         }
         let bounds = [("at least", self.bounds.min), ("at most", self.bounds.max)];
         let bounds =

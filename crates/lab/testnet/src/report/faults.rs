@@ -134,7 +134,7 @@ impl Analysis<'_> {
         }
         let find_worst = |measure: fn(&Self, u64) -> f64| {
             let ends = occurrences.iter().map(|(_, fault)| self.get_fault_range(fault).end);
-            ends.map(|end_us| measure(self, end_us)).fold(0.0, f64::max)
+            ends.map(|end_us| measure(self, end_us)).fold(f64::NAN, f64::max)
         };
         let nodes = first.nodes.iter().map(|&index| &self.network.manifest.nodes[index]);
         let keys: BTreeSet<_> =
@@ -181,8 +181,8 @@ impl Analysis<'_> {
         let backlog = self.observations.promises.excess_waits.iter().filter(|it| it.0 < end_us);
         let delay_s = to_seconds(self.get_delay_us());
         backlog
-            .map(|&(time_us, wait_s)| delay_s + wait_s - to_seconds(end_us - time_us))
-            .fold(0.0, f64::max)
+            .map(|&(time_us, wait_s)| (delay_s + wait_s - to_seconds(end_us - time_us)).max(0.0))
+            .fold(f64::NAN, f64::max)
     }
 
     fn measure_stake(&self, occurrences: &Occurrences<'_>, keys: &BTreeSet<Id>) -> StakeReport {

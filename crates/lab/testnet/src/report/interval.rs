@@ -21,10 +21,10 @@ pub struct IntervalReport {
     pub block_count: usize,
     pub checkpoint_count: usize,
     pub handoff_count: usize,
-    /// The longest time without a new checkpoint, from the first delay onward.
+    /// The longest time without a new checkpoint, from the first delay onward; NaN before it.
     pub max_checkpoint_gap_s: f64,
-    /// On honest nodes that are not restored from an old disk.
-    pub max_reorg_depth: u64,
+    /// On honest nodes that are not restored from an old disk. `None` without a sample.
+    pub max_reorg_depth: Option<u64>,
     pub node_cpu_ms_per_s: Percentiles,
     pub node_peak_rss_mib: Percentiles,
     pub node_memory_growth_mib: Percentiles,
@@ -128,7 +128,10 @@ impl Analysis<'_> {
     }
 
     fn measure_checkpoint_gap(&self, range: &Range<u64>) -> f64 {
-        let start_us = range.start.max(self.start_us + self.get_delay_us()).min(range.end);
+        let start_us = range.start.max(self.start_us + self.get_delay_us());
+        if start_us >= range.end {
+            return f64::NAN;
+        }
         let times = self.observations.finality_times_us.values().copied();
         let mut times: Vec<_> = times.filter(|it| (start_us..range.end).contains(it)).collect();
         times.extend([start_us, range.end]);
@@ -193,7 +196,7 @@ impl Analysis<'_> {
                 .count(),
             handoff_count: self.iter_handoff_times().filter(|it| range.contains(it)).count(),
             max_checkpoint_gap_s: self.measure_checkpoint_gap(&range),
-            max_reorg_depth: usages.iter().map(|(_, usage)| usage.reorg_depth).max().unwrap_or(0),
+            max_reorg_depth: usages.iter().map(|(_, usage)| usage.reorg_depth).max(),
             node_cpu_ms_per_s: all_nodes.cpu_ms_per_s,
             node_peak_rss_mib: all_nodes.peak_rss_mib,
             node_memory_growth_mib: all_nodes.memory_growth_mib,

@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_history::{Id, Percentiles, RunHeader};
+use pawl_history::{Percentiles, RunHeader};
 use serde::Serialize;
 
 use self::{
@@ -42,7 +42,7 @@ const HOST_CLOCK_ERROR_MS: u64 = 250;
 /// At most this many failures of nodes, clients and injections are listed.
 const MAX_LISTED_FAILURES: usize = 20;
 
-/// The content of `report.json`, in which an infinite number is `null`.
+/// The content of `report.json`, in which an infinite or undefined number is `null`.
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub version: u32,
@@ -58,8 +58,8 @@ pub struct Report {
     pub resume_count: usize,
     pub credited_count: u64,
     pub double_spent_count: u64,
-    /// Checks that lack an event, which a kill or power loss kept from being recorded.
-    pub unverified_count: u64,
+    /// Unrecorded blocks and signatures, of which each restart explains at most one.
+    pub unverified_count: usize,
     /// The sampled proofs that verified, and the latency of the calls that returned them.
     pub proof_count: usize,
     pub proof_latency_ms: Percentiles,
@@ -106,27 +106,12 @@ impl Extent {
 
 /// Returns what the promise checkers are told about a run.
 pub(crate) fn create_run_header(plan: &Plan, network: &Network) -> RunHeader {
-    let parameters = &network.genesis.parameters;
     let malicious_nodes = (0..plan.nodes.len()).filter(|&index| plan.is_malicious(index));
-    let malicious_keys =
-        malicious_nodes.clone().filter_map(|it| network.manifest.nodes[it].public_key);
-    let genesis_keys = network.genesis.stakes.iter().map(|stake| stake.registration.public_key);
-    let has_kills = plan.faults.iter().any(|fault| plan.get_action(fault).get_restart().is_some());
-    RunHeader {
-        genesis_block: Id::from_bytes(&network.manifest.chain_id.0),
-        confirmation_delay_ms: parameters.confirmation_delay_ms,
-        seat_count: parameters.seat_count,
-        term_length: parameters.term_length,
-        genesis_keys: genesis_keys.map(|key| Id::from_bytes(&key.0)).collect(),
-        malicious_keys: malicious_keys.map(|key| Id::from_bytes(&key.0)).collect(),
-        malicious_nodes: malicious_nodes.map(|index| index as u32).collect(),
-        clock_error_ms: if plan.is_distributed() {
-            HOST_CLOCK_ERROR_MS
-        } else {
-            PROCESS_CLOCK_ERROR_MS
-        },
-        may_omit_events: has_kills || plan.is_distributed(),
-    }
+    let malicious_nodes: Vec<_> =
+        malicious_nodes.map(|index| (index, network.manifest.nodes[index].public_key)).collect();
+    let clock_error_ms =
+        if plan.is_distributed() { HOST_CLOCK_ERROR_MS } else { PROCESS_CLOCK_ERROR_MS };
+    pawl_observer::create_run_header(&network.genesis, &malicious_nodes, clock_error_ms)
 }
 
 impl Analysis<'_> {
@@ -143,6 +128,26 @@ impl Analysis<'_> {
         to_microseconds(interval.start)..to_microseconds(interval.end)
     }
 
+    /// Returns the missing observations without which the promises would hold vacuously.
+    fn list_missing_observations(&self) -> Vec<String> {
+        let (plan, observations) = (self.plan, self.observations);
+        let unsampled_nodes = (0..plan.nodes.len()).filter(|&index| {
+            observations.ended_hosts.contains(&plan.settings.hosts.get_host_index(index))
+                && !plan.is_malicious(index)
+                && !observations.samples.contains_key(&(index as u32))
+        });
+        let mut failures: Vec<_> =
+            unsampled_nodes.map(|index| format!("node {index} recorded no sample")).collect();
+        if observations.certificates.is_empty() {
+            failures.push("the exchange verified no certificate".into());
+        }
+        if plan.get_scenario().consumer.samples_proofs && observations.proof_latencies_ms.is_empty()
+        {
+            failures.push("consumer.samples_proofs is true, and no proof was verified".into());
+        }
+        failures
+    }
+
     fn list_violations(&self) -> Vec<String> {
         let (plan, observations) = (self.plan, self.observations);
         let mut failures = observations.failures.clone();
@@ -150,6 +155,7 @@ impl Analysis<'_> {
         let missing_hosts = hosts.filter(|index| !observations.ended_hosts.contains(index));
         failures
             .extend(missing_hosts.map(|index| format!("the output of host {index} is missing")));
+        failures.extend(self.list_missing_observations());
         for (fault_index, PlannedFault { name, start, .. }) in plan.faults.iter().enumerate() {
             let reason = self.find_missing_evidence(fault_index);
             failures.extend(
@@ -206,7 +212,7 @@ impl Analysis<'_> {
             resume_count: observations.resume_count,
             credited_count: observations.promises.credited_count,
             double_spent_count: observations.promises.double_spent_count,
-            unverified_count: observations.promises.unverified_count,
+            unverified_count: observations.promises.omissions.len(),
             proof_count: observations.proof_latencies_ms.len(),
             proof_latency_ms: Percentiles::from_samples(
                 observations.proof_latencies_ms.iter().copied(),

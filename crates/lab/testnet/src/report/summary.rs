@@ -51,7 +51,7 @@ impl fmt::Display for Report {
             run.block_count,
             run.checkpoint_count,
             run.handoff_count,
-            run.max_reorg_depth
+            run.max_reorg_depth.map_or("unknown".into(), |depth| depth.to_string())
         )?;
         for expectation in self.expectations.iter().filter(|expectation| expectation.is_met) {
             writeln!(formatter, "met: {expectation}")?;

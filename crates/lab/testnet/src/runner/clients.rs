@@ -7,13 +7,13 @@ use itertools::Itertools;
 use pawl_api::TransactionStatus;
 use pawl_client::Client;
 use pawl_history::{Event, Id};
+use pawl_observer::describe_transfer;
 
 use super::{STATUS_TIMEOUT, Shared};
 use crate::{
     clock::sleep_until,
     load::Wallet,
     measurement::Measurement,
-    recorder::describe_transfer,
     scenario::Action,
     submitter::{Outcome, Submission, Submitter},
 };

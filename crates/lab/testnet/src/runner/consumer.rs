@@ -3,9 +3,10 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use pawl_certificate::{Committee, Hash, Receipt};
+use pawl_certificate::{Bls, Committee, Hash, Receipt};
 use pawl_client::{DepositStream, StreamCursor, VerifiedCheckpoint};
-use pawl_history::{CertificateFacts, CommitteeFacts, Event, Id};
+use pawl_history::{Event, Id};
+use pawl_observer::{describe_certificate, describe_committee, describe_credit, to_id};
 use tokio::sync::mpsc;
 
 use super::{PROOF_COMMITTEE_FILE, PROOF_FILE, Shared, proof_sampler::sample_proofs};
@@ -13,7 +14,6 @@ use crate::{
     clock::{get_unix_time, sleep_until},
     files::write_json,
     measurement::{Measurement, counter},
-    recorder::to_id,
     scenario::Action,
 };
 
@@ -22,6 +22,7 @@ const MAX_NODE_COUNT: usize = 8;
 
 struct Consumer<'a> {
     shared: &'a Shared,
+    scheme: Bls,
     /// The checkpoints that are credited, by height. A replay must repeat them exactly.
     checkpoints: HashMap<u64, Id>,
     /// Every cursor since this process started, with the time at which it was reached.
@@ -31,29 +32,6 @@ struct Consumer<'a> {
     proof_samples: mpsc::Sender<(Receipt, Arc<Committee>)>,
     /// The restart that causes the current replay.
     restart_index: Option<usize>,
-}
-
-fn describe_certificate(verified: &VerifiedCheckpoint) -> Event {
-    let (certificate, checkpoint) = (&verified.certificate, &verified.certificate.checkpoint);
-    Event::Certificate(CertificateFacts {
-        height: checkpoint.height,
-        checkpoint: to_id(&certificate.checkpoint_hash),
-        parent: to_id(&checkpoint.parent_hash),
-        pivot: to_id(&checkpoint.pivot_hash),
-        committee: to_id(&checkpoint.committee_hash),
-        next_committee: to_id(&checkpoint.next_committee_hash),
-        required_block: checkpoint.required_block.as_ref().map(to_id),
-        signers: certificate.signers.iter().collect(),
-        // The stream delivers no other.
-        is_signature_valid: true,
-    })
-}
-
-fn describe_committee(verified: &VerifiedCheckpoint) -> Event {
-    let record = verified.committee.get_record();
-    let members = record.members.iter().map(|it| (Id::from_bytes(&it.public_key.0), it.seats));
-    let committee = to_id(&verified.committee.get_hash());
-    Event::Committee(CommitteeFacts { committee, term: record.term, members: members.collect() })
 }
 
 impl Consumer<'_> {
@@ -75,23 +53,17 @@ impl Consumer<'_> {
         let mut events = Vec::new();
         let committee_hash = Some(verified.committee.get_hash());
         if std::mem::replace(&mut self.committee_hash, committee_hash) != committee_hash {
-            events.push(describe_committee(verified));
+            events.push(Event::Committee(describe_committee(&verified.committee)));
         }
         for receipt in &verified.receipts {
             let transaction = to_id(&receipt.transaction_hash);
             if !journal.get_past().incomplete_credits.contains(&transaction) {
-                let (recipient, amount) = (Id::from_bytes(&receipt.recipient.0), receipt.amount.0);
-                events.push(Event::Credited {
-                    consumer: 0,
-                    transaction,
-                    recipient,
-                    amount,
-                    checkpoint_height: height,
-                });
+                events.push(describe_credit(0, receipt, height));
             }
         }
         // Last, because it tells a resumed run that the checkpoint's credits are complete.
-        events.push(describe_certificate(verified));
+        let facts = describe_certificate(&self.scheme, &verified.certificate, &verified.committee);
+        events.push(Event::Certificate(facts));
         journal.record_events(events.into_iter().map(|event| (time, event)))?;
         if self.shared.plan.get_scenario().consumer.samples_proofs
             && let Some(receipt) = verified.receipts.iter().min_by_key(|it| it.transaction_hash)
@@ -148,6 +120,7 @@ async fn credit_deposits(
     let genesis_cursor = StreamCursor::from_committee(&network.committee);
     let mut consumer = Consumer {
         shared,
+        scheme: Bls::default(),
         proof_samples,
         checkpoints: journal.get_past().checkpoints.clone(),
         cursors: Vec::new(),

@@ -50,6 +50,9 @@ impl Scenario {
         }
         for (path, bounds) in &self.expectations {
             ensure!(bounds.min.or(bounds.max).is_some(), "expectations.{path}: needs min or max");
+            for bound in bounds.min.into_iter().chain(bounds.max) {
+                ensure!(bound.is_finite(), "expectations.{path}: the bound {bound} is not finite");
+            }
         }
         Ok(())
     }
