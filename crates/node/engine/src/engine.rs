@@ -1,6 +1,6 @@
 //! Dispatches inputs to the parts of a node.
 
-use std::{mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_agreement::Voter;
 use pawl_api::Status;
@@ -10,6 +10,7 @@ use pawl_chain::{
     ledger::{Admission, Ledger, Origin},
 };
 use pawl_finality::{WorkChain, certificate_chain::CertificateChain, election::Election};
+use pawl_gadget::{Completion, Job, SyncTicket};
 use pawl_store::StoreResult;
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -33,6 +34,10 @@ const MAX_REBROADCAST_TRANSACTIONS: usize = 512;
 /// Upper bound on the pending transactions that are sent on a newly dialed relay link.
 const MAX_GREETING_TRANSACTIONS: usize = 8192;
 
+/// Identifies one call of [`Engine::submit_transactions`].
+pub type SubmissionId = u64;
+type SubmissionResults = Vec<Result<(), TransactionError>>;
+
 /// One node.
 pub struct Engine {
     pub(crate) state: ChainState,
@@ -52,6 +57,8 @@ pub struct Engine {
     rebroadcast_at: Duration,
     /// From this time on, a client's transaction is sent at once (rule S3).
     first_hop_at: Duration,
+    submission_count: u64,
+    submissions: VecDeque<(SyncTicket, SubmissionId, SubmissionResults)>,
 }
 
 impl Engine {
@@ -63,7 +70,7 @@ impl Engine {
         now: Duration,
     ) -> Result<Self, EngineError> {
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
-        let mut state = ChainState::open(
+        let state = ChainState::open(
             genesis,
             store,
             scheme.clone(),
@@ -71,15 +78,13 @@ impl Engine {
             &mut rng,
             now,
         )?;
-        // A killed process can leave writes that are readable and not yet durable.
-        state.sync_store()?;
         let mut miner = Miner::new(state.parameters.difficulty, config.unix_time_origin, &mut rng);
         miner.set_hash_rate(now, config.hash_rate);
         let create_voter = |signer| Voter::new(config.voter.clone(), signer, scheme, now);
         let mut engine = Self {
             peers: Peers::default(),
             sync: Synchronizer::default(),
-            finalizer: Finalizer::new(signer.is_some()),
+            finalizer: Finalizer::new(signer.is_some(), &state),
             signing: signer.map(create_voter).map(Signing::new),
             started_at: now,
             transaction_batch_delay: config.transaction_batch_delay,
@@ -92,24 +97,33 @@ impl Engine {
             tick_at: now,
             rebroadcast_at: now,
             first_hop_at: now,
+            submission_count: 0,
+            submissions: VecDeque::new(),
         };
         // Signs the address record, which the first `Hello` needs.
         engine.handle_tick()?;
         Ok(engine)
     }
 
-    /// Admits and relays clients' transactions. The accepted ones are durable on return, at the cost
-    /// of one sync per call. A transaction that the node already has is accepted again.
+    /// Admits and relays clients' transactions. A transaction that the node already has is accepted again.
     pub fn submit_transactions(
         &mut self,
         now: Duration,
         transactions: &[Transaction],
-    ) -> Result<Vec<Result<(), TransactionError>>, EngineError> {
+    ) -> Result<SubmissionId, EngineError> {
         self.set_time(now)?;
         let results = self.admit_transactions(transactions, Origin::Client, None)?;
-        self.state.store.sync()?;
+        self.submission_count += 1;
+        let ticket = self.state.persistence.request_sync();
+        self.submissions.push_back((ticket, self.submission_count, results));
         self.flush_links();
-        Ok(results)
+        Ok(self.submission_count)
+    }
+
+    /// Returns the oldest submission's results, once its accepted transactions are durable.
+    pub fn poll_submission(&mut self) -> Option<(SubmissionId, SubmissionResults)> {
+        let entry = self.submissions.pop_front_if(|it| self.state.persistence.is_durable(it.0));
+        entry.map(|(_, id, results)| (id, results))
     }
 
     /// Stores and announces an external miner's block. Ignores it unless it is valid, its past is
@@ -148,26 +162,31 @@ impl Engine {
         self.miner.set_hash_rate(now, hash_rate);
     }
 
-    /// Returns the status, after a sync if a checkpoint is not yet durable (rule R2).
+    /// Returns the status, which names the newest durable checkpoint (rule R2).
     pub fn report_status(&mut self, now: Duration) -> Result<Status, EngineError> {
         self.set_time(now)?;
-        self.finalizer.report_checkpoints(self.now, &mut self.state, &mut self.peers)?;
         self.update_latest()?;
-        Ok(self.create_status(self.now)?)
+        let (checkpoint, checkpoint_hash) = self.finalizer.get_reported();
+        let mut status = self.create_status(self.now)?;
+        if checkpoint.height < status.checkpoint_height {
+            (status.checkpoint_height, status.checkpoint_hash) =
+                (checkpoint.height, *checkpoint_hash);
+            (status.finalized_height, status.finalized_hash) =
+                (checkpoint.pivot_height, checkpoint.pivot_hash);
+        }
+        Ok(status)
     }
 
-    /// Returns whether [`Self::report_status`] would sync.
-    pub fn has_unreported_checkpoints(&self) -> bool {
-        self.finalizer.has_unreported_checkpoints()
-    }
-
-    /// Returns a read-only view for answering clients.
-    pub fn query(&mut self, now: Duration) -> Result<Queries<'_>, EngineError> {
+    /// Returns a read-only view for answering clients, or `None` while an executed checkpoint is not
+    /// durable. The host then repeats the call directly after each `Completion::Persisted`.
+    pub fn query(&mut self, now: Duration) -> Result<Option<Queries<'_>>, EngineError> {
+        if !self.finalizer.prepare_query(now, &mut self.state) {
+            return Ok(None);
+        }
         let status = self.report_status(now)?;
-        self.finalizer.expedite_report(self.now);
         let ChainState { dag, ledger, certificates, election, .. } = &self.state;
         let refused_forks = self.sync.get_refused_forks();
-        Ok(Queries { status, dag, ledger, certificates, election, refused_forks })
+        Ok(Some(Queries { status, dag, ledger, certificates, election, refused_forks }))
     }
 
     pub fn get_dag(&self) -> &Dag {
@@ -443,6 +462,14 @@ impl Protocol for Engine {
                 }
             }
             Input::Timer => self.handle_timer()?,
+            Input::Completed(Completion::Persisted(result)) => {
+                result?;
+                state.persistence.complete_sync();
+                self.finalizer.report_checkpoints(state, peers);
+            }
+            Input::Completed(Completion::Verified(verdict)) => {
+                panic!("{verdict:?} answers no Job::Verify")
+            }
         }
         self.state.check_trusted_history()?;
         self.propagate_changes()?;
@@ -451,12 +478,15 @@ impl Protocol for Engine {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.peers.poll_output()
+        self.peers.poll_output().or_else(|| {
+            let position = self.state.get_write_position();
+            self.state.persistence.start_sync(position).then_some(Output::Job(Job::Persist))
+        })
     }
 
     fn get_deadline(&self) -> Duration {
         let deadlines = [
-            self.finalizer.is_due.then_some(self.now),
+            self.finalizer.can_execute().then_some(self.now),
             self.state.dag.has_unstarted_timers().then_some(self.now),
             self.miner.get_deadline(&self.state),
             self.sync.get_deadline(),

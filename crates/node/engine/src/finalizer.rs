@@ -1,7 +1,9 @@
 //! Executes certificates, makes the result durable, and only then reports it (rules R1 and R2).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use pawl_certificate::{Checkpoint, Hash};
+use pawl_gadget::WritePosition;
 use pawl_store::StoreResult;
 
 use crate::{
@@ -26,7 +28,11 @@ pub(crate) struct Finalizer {
     pub behind_since: Option<Duration>,
     has_reported_halt: bool,
     /// Executed, and not yet durable.
-    unreported: Vec<Finalization>,
+    unreported: VecDeque<Finalization>,
+    /// The newest durable checkpoint and its hash.
+    reported: (Checkpoint, Hash),
+    /// Whether a query waits for `unreported` to become empty. Execution then waits too.
+    has_waiting_query: bool,
     /// The time from which the next checkpoint is reported at once.
     report_at: Duration,
     report_interval: Duration,
@@ -34,14 +40,17 @@ pub(crate) struct Finalizer {
 
 impl Finalizer {
     /// A signer syncs at once, since its next vote would otherwise wait for that.
-    pub fn new(is_signer: bool) -> Self {
+    pub fn new(is_signer: bool, state: &ChainState) -> Self {
+        let context = state.election.get_context();
         Self {
             report_interval: if is_signer { Duration::ZERO } else { REPORT_INTERVAL },
             is_due: true,
             finalized_at: None,
             behind_since: None,
             has_reported_halt: false,
-            unreported: Vec::new(),
+            unreported: VecDeque::new(),
+            reported: (context.parent.clone(), context.parent_hash),
+            has_waiting_query: false,
             report_at: Duration::ZERO,
         }
     }
@@ -65,10 +74,7 @@ impl Finalizer {
         peers: &mut Peers,
     ) -> StoreResult<bool> {
         let (mut checkpoint_count, mut block_count) = (0, 0);
-        while self.is_due
-            && checkpoint_count < MAX_CHECKPOINTS_PER_STEP
-            && block_count < MAX_BLOCKS_PER_STEP
-        {
+        while self.can_execute() && block_count < MAX_BLOCKS_PER_STEP {
             let Some(finalization) = state.finalize_next()? else {
                 self.is_due = false;
                 break;
@@ -80,40 +86,52 @@ impl Finalizer {
             checkpoint_count += 1;
             block_count += finalization.certificate.checkpoint.block_count;
             self.finalized_at = Some(now);
-            self.unreported.push(finalization);
+            self.unreported.push_back(finalization);
             if depth > u64::from(MAX_BLOCKS_PER_STEP) {
-                // The host serves its links before the next step syncs what the reorg wrote.
-                return Ok(true);
+                break;
             }
         }
         if now >= self.report_at || self.unreported.len() >= MAX_UNREPORTED_CHECKPOINTS {
-            self.report_checkpoints(now, state, peers)?;
+            self.request_report(now, state);
         }
         Ok(checkpoint_count > 0)
     }
 
-    pub fn has_unreported_checkpoints(&self) -> bool {
-        !self.unreported.is_empty()
+    /// Returns whether [`Self::finalize`] may execute a certificate.
+    pub fn can_execute(&self) -> bool {
+        self.is_due && !self.has_waiting_query && self.unreported.len() < MAX_CHECKPOINTS_PER_STEP
     }
 
-    /// Makes the next checkpoint durable without delay, for a client that may be waiting for it.
-    pub fn expedite_report(&mut self, now: Duration) {
-        self.report_at = now;
+    /// Returns the newest durable checkpoint and its hash.
+    pub fn get_reported(&self) -> &(Checkpoint, Hash) {
+        &self.reported
     }
 
-    pub fn report_checkpoints(
-        &mut self,
-        now: Duration,
-        state: &mut ChainState,
-        peers: &mut Peers,
-    ) -> StoreResult<()> {
+    /// Returns whether every executed checkpoint is durable, and otherwise suspends execution until
+    /// that holds. The next checkpoint is made durable without delay.
+    pub fn prepare_query(&mut self, now: Duration, state: &mut ChainState) -> bool {
+        self.request_report(now, state);
+        (self.report_at, self.has_waiting_query) = (now, !self.unreported.is_empty());
+        self.unreported.is_empty()
+    }
+
+    fn request_report(&mut self, now: Duration, state: &mut ChainState) {
         if !self.unreported.is_empty() {
-            state.sync_store()?;
+            let position = WritePosition { arrival_index_end: 0, ..state.get_write_position() };
+            state.persistence.request_position(position);
             self.report_at = now + self.report_interval;
         }
-        for Finalization { certificate, committee, .. } in self.unreported.drain(..) {
+    }
+
+    /// Reports the checkpoints that have become durable.
+    pub fn report_checkpoints(&mut self, state: &ChainState, peers: &mut Peers) {
+        let durable_height = state.persistence.get_durable_position().checkpoint_height;
+        while let Some(Finalization { certificate, committee, .. }) =
+            self.unreported.pop_front_if(|it| it.certificate.checkpoint.height <= durable_height)
+        {
+            self.reported = (certificate.checkpoint.clone(), certificate.checkpoint_hash);
             peers.emit(Event::Finalized { certificate: Arc::new(certificate), committee });
         }
-        Ok(())
+        self.has_waiting_query &= !self.unreported.is_empty();
     }
 }

@@ -4,7 +4,6 @@
 
 mod address_record;
 mod config;
-mod durability;
 mod engine;
 mod event;
 mod finalizer;
@@ -23,9 +22,10 @@ mod work_chain;
 
 pub use address_record::{AddressRecord, SignedAddressRecord};
 pub use config::{EngineConfig, Resources};
-pub use engine::Engine;
+pub use engine::{Engine, SubmissionId};
 pub use event::Event;
 pub use message::*;
 pub use pawl_finality::trusted_history::CheckpointId;
+pub use pawl_gadget::{Completion, Job, JobRunner, Priority, Verdict, Verification};
 pub use protocol::{ConnectionId, EngineError, Input, NodeId, Output, Protocol};
 pub use query::Queries;

@@ -4,6 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_chain::GenesisError;
+use pawl_gadget::{Completion, Job};
 use pawl_store::StoreError;
 
 use crate::{Engine, Event, Message};
@@ -18,7 +19,7 @@ pub struct ConnectionId(pub u64);
 )]
 pub struct NodeId(pub [u8; 32]);
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Input {
     /// For an outbound connection, `address` is the one given to `Output::Dial`.
     Connected {
@@ -41,9 +42,11 @@ pub enum Input {
     },
     /// The deadline has passed. Its `now` was read after the previous call returned (rule T1).
     Timer,
+    /// Answers an `Output::Job`.
+    Completed(Completion),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Output {
     /// One frame, within `MAX_FRAME_BYTES`. The host ignores it if the connection is closed.
     Send {
@@ -60,6 +63,7 @@ pub enum Output {
         reason: String,
     },
     Event(Event),
+    Job(Job),
 }
 
 /// A fatal error. The host performs no further output and stops the node.

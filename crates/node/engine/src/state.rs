@@ -12,10 +12,11 @@ use pawl_finality::{
     certificate_chain::CertificateChain,
     election::{Election, ElectionParameters, HeightContext, create_genesis_committee},
 };
+use pawl_gadget::{Persistence, WritePosition};
 use pawl_store::{Batch, Store, StoreResult, Table};
 use rand::RngExt;
 
-use crate::{CheckpointId, EngineError, durability::DurablePrefix, work_chain::ChainAdapter};
+use crate::{CheckpointId, EngineError, work_chain::ChainAdapter};
 
 /// Version of the keys and values of all tables.
 const SCHEMA_VERSION: u16 = 1;
@@ -30,7 +31,7 @@ pub(crate) struct ChainState {
     pub ledger: Ledger,
     pub certificates: CertificateChain,
     pub election: Election,
-    durable_prefix: DurablePrefix,
+    pub persistence: Persistence,
     /// Why a valid certificate could not be reproduced. The node then finalizes nothing more.
     divergence: Option<String>,
 }
@@ -74,8 +75,7 @@ impl ChainState {
             )?,
             certificates: CertificateChain::open(store.clone(), scheme.clone(), committee.clone())?,
             election: Election::open(store.clone(), election_parameters, committee, &stake)?,
-
-            durable_prefix: DurablePrefix::default(),
+            persistence: Persistence::new(WritePosition::default()),
             divergence: None,
             store,
             scheme,
@@ -88,6 +88,9 @@ impl ChainState {
             state.certificates.set_trusted_checkpoint(checkpoint)?;
         }
         state.check_trusted_history()?;
+        // A killed process can leave writes that are readable and not yet durable.
+        state.store.sync()?;
+        state.persistence = Persistence::new(state.get_write_position());
         Ok(state)
     }
 
@@ -112,22 +115,19 @@ impl ChainState {
 
     /// Borrows the parts that a voter reads.
     pub fn split_for_voter(&mut self) -> (ChainAdapter<'_>, &HeightContext, &CertificateChain) {
-        let durable_prefix = self.durable_prefix;
+        let durable_position = self.persistence.get_durable_position();
         let Self { dag, ledger, store, parameters, election, certificates, .. } = self;
         let confirmation_delay = parameters.get_confirmation_delay();
         let chain =
-            ChainAdapter { dag, ledger, store: &**store, durable_prefix, confirmation_delay };
+            ChainAdapter { dag, ledger, store: &**store, durable_position, confirmation_delay };
         (chain, election.get_context(), certificates)
     }
 
-    /// Makes all writes durable.
-    pub fn sync_store(&mut self) -> StoreResult<()> {
-        self.store.sync()?;
-        self.durable_prefix = DurablePrefix {
+    pub fn get_write_position(&self) -> WritePosition {
+        WritePosition {
             checkpoint_height: self.get_checkpoint().height,
             arrival_index_end: self.dag.get_next_arrival_index(),
-        };
-        Ok(())
+        }
     }
 
     /// Returns the newest executed checkpoint.

@@ -8,15 +8,14 @@ use pawl_chain::{
     ledger::{self, Ledger},
 };
 use pawl_finality::{BlockState, Execution, WorkChain};
+use pawl_gadget::WritePosition;
 use pawl_store::{Store, StoreResult};
-
-use crate::durability::DurablePrefix;
 
 pub(crate) struct ChainAdapter<'a> {
     pub dag: &'a Dag,
     pub ledger: &'a mut Ledger,
     pub store: &'a dyn Store,
-    pub durable_prefix: DurablePrefix,
+    pub durable_position: WritePosition,
     pub confirmation_delay: Duration,
 }
 
@@ -91,6 +90,12 @@ impl WorkChain for ChainAdapter<'_> {
     }
 
     fn make_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()> {
-        if self.durable_prefix.covers(self.dag, checkpoint)? { Ok(()) } else { self.store.sync() }
+        let WritePosition { checkpoint_height, arrival_index_end } = self.durable_position;
+        let mut is_durable = checkpoint.height <= checkpoint_height + 1;
+        for hash in [checkpoint.pivot_hash].iter().chain(&checkpoint.required_block) {
+            is_durable &=
+                self.dag.get_arrival_index(hash)?.is_some_and(|it| it < arrival_index_end);
+        }
+        if is_durable { Ok(()) } else { self.store.sync() }
     }
 }

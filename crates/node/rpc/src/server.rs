@@ -1,10 +1,10 @@
 //! The side of the server that the node's event loop drives.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_api::{ErrorCode, FinalityState, RpcError, Status};
 use pawl_chain::TransactionError;
-use pawl_engine::{Engine, EngineError, Event};
+use pawl_engine::{Engine, EngineError, Event, SubmissionId};
 use tokio::{
     net::TcpListener,
     sync::{mpsc, watch},
@@ -23,6 +23,8 @@ const QUEUE_CAPACITY: usize = 1024;
 const MAX_READS_PER_TURN: usize = 8;
 /// No submission joins a group that has this many transactions: about 30 ms of verification.
 const MAX_GROUP_TRANSACTIONS: usize = 1024;
+/// Groups that the engine has not answered. Further submissions wait in their queue.
+const MAX_OUTSTANDING_GROUPS: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct RpcConfig {
@@ -46,6 +48,9 @@ pub struct RpcServer {
     submission_queue: mpsc::Receiver<Submission>,
     reads: Vec<Read>,
     submissions: Vec<Submission>,
+    outstanding_groups: BTreeMap<SubmissionId, Vec<Submission>>,
+    /// Whether `reads` wait for a checkpoint to become durable.
+    are_reads_deferred: bool,
     finality_changes: watch::Sender<()>,
     _listener_task: JoinSet<()>,
 }
@@ -67,6 +72,8 @@ impl RpcServer {
             submission_queue,
             reads: Vec::new(),
             submissions: Vec::new(),
+            outstanding_groups: BTreeMap::new(),
+            are_reads_deferred: false,
             finality_changes,
             _listener_task: listener_task,
         })
@@ -78,10 +85,11 @@ impl RpcServer {
 
     /// Completes when [`Self::serve_requests`] has work. Cancel-safe.
     pub async fn wait_for_requests(&mut self) {
-        if self.reads.is_empty() && self.submissions.is_empty() {
+        if (self.reads.is_empty() || self.are_reads_deferred) && self.submissions.is_empty() {
+            let accepts_group = self.outstanding_groups.len() < MAX_OUTSTANDING_GROUPS;
             tokio::select! {
-                Some(read) = self.read_queue.recv() => self.reads.push(read),
-                Some(submission) = self.submission_queue.recv() => self.submissions.push(submission),
+                Some(read) = self.read_queue.recv(), if !self.are_reads_deferred => self.reads.push(read),
+                Some(submission) = self.submission_queue.recv(), if accepts_group => self.submissions.push(submission),
                 else => std::future::pending().await,
             }
             if !self.submissions.is_empty() {
@@ -93,6 +101,7 @@ impl RpcServer {
 
     /// Answers a bounded number of waiting requests. All waiting transactions share one sync.
     /// `render_metrics` returns Prometheus text and is called only for `GET /metrics`.
+    /// Also called after each `Completion::Persisted`, which requests may be waiting for.
     /// The caller then performs the engine's outputs. An error is fatal to the node.
     pub fn serve_requests(
         &mut self,
@@ -100,13 +109,16 @@ impl RpcServer {
         now: Duration,
         mut render_metrics: impl FnMut(&Status) -> String,
     ) -> Result<(), EngineError> {
-        self.serve_submissions(engine, now)?;
+        self.answer_submissions(engine, now)?;
+        self.submit_group(engine, now)?;
         let waiting_reads = std::iter::from_fn(|| self.read_queue.try_recv().ok());
-        self.reads.extend(waiting_reads.take(MAX_READS_PER_TURN));
+        self.reads.extend(waiting_reads.take(MAX_READS_PER_TURN.saturating_sub(self.reads.len())));
         if self.reads.is_empty() {
             return Ok(());
         }
         let queries = engine.query(now)?;
+        self.are_reads_deferred = queries.is_none();
+        let Some(queries) = queries else { return Ok(()) };
         for read in self.reads.drain(..) {
             match read {
                 Read::Query(answer) => answer(&queries)?,
@@ -123,7 +135,10 @@ impl RpcServer {
         }
     }
 
-    fn serve_submissions(&mut self, engine: &mut Engine, now: Duration) -> Result<(), EngineError> {
+    fn submit_group(&mut self, engine: &mut Engine, now: Duration) -> Result<(), EngineError> {
+        if self.outstanding_groups.len() >= MAX_OUTSTANDING_GROUPS {
+            return Ok(());
+        }
         let mut transactions: Vec<_> =
             self.submissions.iter().flat_map(|entry| entry.transactions.clone()).collect();
         while transactions.len() < MAX_GROUP_TRANSACTIONS
@@ -135,9 +150,35 @@ impl RpcServer {
         if self.submissions.is_empty() {
             return Ok(());
         }
-        let results = engine.submit_transactions(now, &transactions)?;
-        let status =
-            if results.iter().any(Result::is_err) { Some(engine.query(now)?.status) } else { None };
+        let id = engine.submit_transactions(now, &transactions)?;
+        self.outstanding_groups.insert(id, std::mem::take(&mut self.submissions));
+        Ok(())
+    }
+
+    /// Replies to the submissions whose transactions are durable.
+    pub fn answer_submissions(
+        &mut self,
+        engine: &mut Engine,
+        now: Duration,
+    ) -> Result<(), EngineError> {
+        while let Some((id, results)) = engine.poll_submission() {
+            let group = self.outstanding_groups.remove(&id).unwrap_or_default();
+            Self::answer_group(engine, now, group, results)?;
+        }
+        Ok(())
+    }
+
+    fn answer_group(
+        engine: &mut Engine,
+        now: Duration,
+        group: Vec<Submission>,
+        results: Vec<Result<(), TransactionError>>,
+    ) -> Result<(), EngineError> {
+        let status = if results.iter().any(Result::is_err) {
+            Some(engine.report_status(now)?)
+        } else {
+            None
+        };
         let convert_error = |error: TransactionError| match (&error, &status) {
             // A stale state may refuse a transaction that the current one accepts.
             (TransactionError::Inapplicable(_), Some(status))
@@ -156,7 +197,7 @@ impl RpcServer {
             }
         };
         let mut results = results.into_iter().map(|result| result.map_err(convert_error));
-        for Submission { transactions, reply } in self.submissions.drain(..) {
+        for Submission { transactions, reply } in group {
             drop(reply.send(results.by_ref().take(transactions.len()).collect()));
         }
         Ok(())

@@ -12,7 +12,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use pawl_disk::SqliteStore;
-use pawl_engine::{ConnectionId, Input, NodeId, Output, Protocol, decode_frame, encode_frame};
+use pawl_engine::{
+    Completion, ConnectionId, Input, NodeId, Output, Protocol, decode_frame, encode_frame,
+};
 use pawl_network::{Network, NetworkEvent};
 use pawl_rpc::RpcServer;
 use pawl_store::Store;
@@ -23,7 +25,8 @@ use tokio::{
 use tracing::{debug, error, info, warn};
 
 use crate::{
-    NodeConfig, NodeHooks, bootstrap::BootstrapResolver, logging::Logger, metrics::Metrics,
+    NodeConfig, NodeHooks, bootstrap::BootstrapResolver, job_pool::JobPool, logging::Logger,
+    metrics::Metrics,
 };
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
@@ -52,6 +55,7 @@ impl Signals {
 enum Wakeup {
     Timer,
     Network(NetworkEvent),
+    Completed(Completion),
     Rpc,
     Resolved(Vec<SocketAddr>),
     Reload,
@@ -65,6 +69,7 @@ pub(crate) struct EventLoop<H> {
     pub clock_origin: Instant,
     pub protocol: Box<dyn Protocol>,
     pub store: Arc<SqliteStore>,
+    pub jobs: JobPool,
     pub network: Network,
     pub rpc: Option<RpcServer>,
     pub resolver: BootstrapResolver,
@@ -98,6 +103,7 @@ impl<H: NodeHooks> EventLoop<H> {
                 () = async {}, if is_due => Wakeup::Timer,
                 () = &mut timer, if !is_due => Wakeup::Timer,
                 event = poll_fn(|context| self.network.poll_event(context)) => Wakeup::Network(event),
+                completion = self.jobs.wait_for_completion() => Wakeup::Completed(completion),
                 () = wait_for_requests(&mut self.rpc) => Wakeup::Rpc,
                 addresses = self.resolver.wait_for_addresses() => Wakeup::Resolved(addresses),
                 _ = self.signals.hangup.recv() => Wakeup::Reload,
@@ -110,6 +116,13 @@ impl<H: NodeHooks> EventLoop<H> {
                 Wakeup::Network(event) => {
                     let input = self.convert_event(event);
                     self.protocol.handle_input(now, input)?;
+                }
+                Wakeup::Completed(completion) => {
+                    let is_sync = matches!(completion, Completion::Persisted(_));
+                    self.protocol.handle_input(now, Input::Completed(completion))?;
+                    if is_sync {
+                        self.serve_requests(now)?;
+                    }
                 }
                 Wakeup::Rpc => self.serve_requests(now)?,
                 Wakeup::Resolved(addresses) => self.protocol.get_engine().add_addresses(&addresses),
@@ -135,8 +148,7 @@ impl<H: NodeHooks> EventLoop<H> {
         self.perform_outputs()?;
         let now = self.clock_origin.elapsed();
         let engine = self.protocol.get_engine();
-        // The log waits for the next sync, so that it causes none.
-        if self.logger.is_status_due(now) && !engine.has_unreported_checkpoints() {
+        if self.logger.is_status_due(now) {
             self.logger.log_status(now, &engine.report_status(now)?);
         }
         let deadline = self.clock_origin + self.protocol.get_deadline();
@@ -160,6 +172,7 @@ impl<H: NodeHooks> EventLoop<H> {
                     debug!(connection = connection.0, reason, "closing a peer connection");
                     self.network.close_link(connection.0);
                 }
+                Output::Job(job) => self.jobs.submit_job(job),
                 Output::Event(event) => {
                     self.hooks.observe_event(&event).context("the event observer failed")?;
                     self.logger.log_event(&event);

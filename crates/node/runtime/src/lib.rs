@@ -5,6 +5,7 @@ pub mod config;
 mod event_loop;
 mod genesis_check;
 mod hooks;
+mod job_pool;
 mod json_file;
 pub mod keystore;
 mod logging;

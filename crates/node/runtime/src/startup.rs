@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use pawl_certificate::{Bls, Hash};
 use pawl_chain::Genesis;
 use pawl_disk::{SqliteGuardStore, SqliteStore};
-use pawl_engine::{Engine, EngineConfig, MAX_FRAME_BYTES, NodeId, Resources};
+use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Resources};
 use pawl_network::{Limits, Network};
 use pawl_rpc::RpcServer;
 use pawl_signer::{SecretKey, Signer};
@@ -22,6 +22,7 @@ use crate::{
     config::{RpcConfig, SignerConfig},
     event_loop::{EventLoop, Signals},
     genesis_check::{require_chain_id, verify_genesis_once},
+    job_pool::JobPool,
     logging::{Logger, initialize_logging},
     metrics::Metrics,
     read_json_file,
@@ -116,6 +117,7 @@ async fn start_node<H: NodeHooks>(
         config,
         clock_origin,
         protocol,
+        jobs: JobPool::new(JobRunner::new(store.clone())),
         store,
         network,
         rpc,

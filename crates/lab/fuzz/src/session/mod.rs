@@ -24,6 +24,7 @@ use pawl_chain::{
     AccountKey, Block, Genesis, GenesisAccount, GenesisStake, Parameters, Transaction,
 };
 use pawl_engine::*;
+use pawl_inline_host::InlineEngine;
 use pawl_signer::{GuardStore, SecretKey, Signer, create_registration};
 use pawl_store::{MemoryStore, StoreResult};
 
@@ -71,7 +72,7 @@ pub struct Session {
     chain_id: Hash,
     store: Arc<MemoryStore>,
     pub(crate) guard: MemoryGuard,
-    engine: Engine,
+    engine: InlineEngine,
     connections: [Option<ConnectionId>; KEY_COUNT],
     connection_count: u64,
     /// The engine's newest request to each peer.
@@ -149,12 +150,12 @@ fn open_engine(
     store: Arc<MemoryStore>,
     guard: MemoryGuard,
     now: Duration,
-) -> Engine {
+) -> InlineEngine {
     let signer = Signer::open(Arc::new(get_key(0)), Box::new(guard), genesis.compute_chain_id());
     let resources =
         Resources { store, scheme: Arc::new(FakeScheme), signer: Some(signer.unwrap()) };
     let config = EngineConfig::new(NodeId([u8::MAX; 32]), get_address(KEY_COUNT), [0; 32]);
-    Engine::open(config, genesis, resources, now).expect("the engine reopens its own store")
+    InlineEngine::open(config, genesis, resources, now).expect("the engine reopens its own store")
 }
 
 impl Session {
@@ -303,6 +304,7 @@ impl Session {
                     self.connections =
                         self.connections.map(|own| own.filter(|own| *own != connection));
                 }
+                Output::Job(_) => unreachable!("InlineEngine runs its jobs"),
                 Output::Dial { address } => failed_dials.push(Input::DialFailed { address }),
                 Output::Event(event) => self.observe_event(event),
             }

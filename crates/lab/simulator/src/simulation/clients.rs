@@ -153,9 +153,13 @@ impl Simulation {
         let node = self.draw_responsive_node();
         let answer = node.and_then(|node| {
             self.call_process(node, |process, reading| {
+                process
+                    .get_engine()
+                    .submit_transactions(reading, std::slice::from_ref(&transaction))
+            })?;
+            self.call_process(node, |process, _| {
                 let engine = process.get_engine();
-                let results =
-                    engine.submit_transactions(reading, std::slice::from_ref(&transaction))?;
+                let (_, results) = engine.poll_submission().expect("jobs take no time");
                 let account = engine.get_ledger().get_account(&body.sender, StateView::Final)?;
                 Ok((results[0].is_ok(), account.nonce > body.nonce))
             })

@@ -163,9 +163,9 @@ impl Simulation {
     /// Asks a node for its status, as a client would. `None` if it is stopped or paused.
     pub fn query_status(&mut self, node: usize) -> Option<Status> {
         self.nodes[node].is_responsive().then_some(())?;
-        let status = self.call_process(node, |process, reading| {
-            Ok(process.get_engine().query(reading)?.status)
-        })?;
+        self.call_process(node, |process, reading| process.get_engine().query(reading).map(drop))?;
+        let status = self
+            .call_process(node, |process, reading| process.get_engine().report_status(reading))?;
         self.nodes[node].final_height = status.checkpoint_height;
         if status.checkpoint_height > self.final_height {
             // A crash omitted the event.

@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use pawl_adversary::{MaliciousMiner, MaliciousSigner, Participant, Setup};
-use pawl_engine::{Engine, EngineConfig, EngineError, Event, Input, Output, Protocol, Resources};
+use pawl_engine::{
+    Engine, EngineConfig, EngineError, Event, Input, JobRunner, Output, Protocol, Resources,
+};
 use pawl_signer::Signer;
 use rand::RngExt;
 
@@ -202,6 +204,7 @@ impl Simulation {
         let new_syncs = sync_count - std::mem::replace(&mut machine.settled_sync_count, sync_count);
         let send_time = self.now + self.config.sync_latency * new_syncs as u32;
         let (final_height, mut has_event) = (machine.final_height, false);
+        let mut jobs = Vec::new();
         self.collect_adversary_reports(node);
         while let Some(output) = self.nodes[node]
             .process
@@ -218,6 +221,7 @@ impl Simulation {
                     self.observe_disconnect(node, connection, &reason);
                     self.close_connection(connection);
                 }
+                Output::Job(job) => jobs.push(job),
                 Output::Event(event) => {
                     has_event = true;
                     self.observe_event(node, event);
@@ -232,6 +236,14 @@ impl Simulation {
             return false;
         }
         self.set_timer(node);
+        let incarnation = self.nodes[node].incarnation;
+        for job in jobs {
+            let completion = JobRunner::new(Arc::new(self.nodes[node].disk.clone())).run_job(job);
+            self.deliver_input(node, Input::Completed(completion));
+            if self.nodes[node].incarnation != incarnation {
+                return false;
+            }
+        }
         if self.nodes[node].final_height > final_height {
             self.handle_new_finality(node);
         }

@@ -170,7 +170,7 @@ impl Shaper {
                 self.links.insert(connection, Link { peer_index, ..Link::default() });
             }
             Input::Disconnected { connection } => drop(self.links.remove(&connection)),
-            Input::DialFailed { .. } | Input::Timer => {}
+            Input::DialFailed { .. } | Input::Timer | Input::Completed(_) => {}
         }
         self.schedule_delivery(now, Delivery::Input(input));
     }
@@ -198,7 +198,7 @@ impl Shaper {
                 let link = self.links.remove(connection);
                 self.get_latency(link.and_then(|link| link.peer_index))
             }
-            Output::Event(_) => Duration::ZERO,
+            Output::Event(_) | Output::Job(_) => Duration::ZERO,
         };
         self.schedule_delivery(now + latency, Delivery::Output(output));
     }

@@ -152,7 +152,7 @@ impl ScenarioNode {
                 Output::Send { messages, .. } => {
                     self.observer.sample.sent_bytes += measure_frame(messages)
                 }
-                Output::Dial { .. } | Output::Disconnect { .. } => {}
+                Output::Dial { .. } | Output::Disconnect { .. } | Output::Job(_) => {}
             }
             self.shaper.push_output(time, output);
         }

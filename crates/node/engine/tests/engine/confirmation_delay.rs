@@ -4,6 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use pawl_certificate::Bls;
 use pawl_engine::*;
+use pawl_inline_host::InlineEngine;
 use pawl_store::MemoryStore;
 
 use crate::network::*;
@@ -19,7 +20,7 @@ fn duration_of_the_mining_turn_does_not_count_toward_the_delay() {
         let (store, scheme) = (Arc::new(MemoryStore::default()), Arc::new(Bls::default()));
         let resources = Resources { store, scheme, signer: Some(create_signer(0, &genesis)) };
         let mut now = Duration::ZERO;
-        let mut engine = Engine::open(config, &genesis, resources, now).unwrap();
+        let mut engine = InlineEngine::open(config, &genesis, resources, now).unwrap();
 
         let (mut mining_times, mut checkpoint_count) = (HashMap::new(), 0);
         while checkpoint_count < 10 {

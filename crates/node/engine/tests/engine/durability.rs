@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pawl_agreement::VoteKind;
 use pawl_certificate::Bls;
 use pawl_engine::*;
+use pawl_inline_host::InlineEngine;
 use pawl_store::{PowerLossStore, StoreReader, Table};
 
 use crate::network::*;
@@ -17,7 +18,7 @@ fn prepare_follows_a_sync_of_its_blocks_and_rarely_needs_its_own() {
     let store = Arc::new(PowerLossStore::default());
     let signer = Some(create_signer(0, &genesis));
     let resources = Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer };
-    let mut engine = Engine::open(config, &genesis, resources, Duration::ZERO).unwrap();
+    let mut engine = InlineEngine::open(config, &genesis, resources, Duration::ZERO).unwrap();
 
     let (mut durable_at_prepare, mut checkpoint_count) = (None, 0);
     while checkpoint_count < 60 {

@@ -14,6 +14,7 @@ use pawl_chain::{
     compute_transactions_root, solve_work,
 };
 use pawl_engine::*;
+use pawl_inline_host::InlineEngine;
 use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer, create_registration};
 use pawl_store::{MemoryStore, StoreResult};
 
@@ -37,7 +38,7 @@ impl GuardStore for MemoryGuard {
 pub struct Network {
     pub now: Duration,
     pub genesis: Genesis,
-    pub engines: Vec<Engine>,
+    pub engines: Vec<InlineEngine>,
     pub stores: Vec<Arc<MemoryStore>>,
     /// Nodes below this index cannot exchange frames with the others.
     pub partition_index: usize,
@@ -159,7 +160,7 @@ impl Network {
         let signer = (index < self.signer_count).then(|| create_signer(index, &self.genesis));
         let (store, scheme) = (Arc::new(store), Arc::new(Bls::default()));
         let resources = Resources { store: store.clone(), scheme, signer };
-        self.engines.push(Engine::open(config, &self.genesis, resources, self.now)?);
+        self.engines.push(InlineEngine::open(config, &self.genesis, resources, self.now)?);
         self.stores.push(store);
         Ok(())
     }
@@ -315,6 +316,7 @@ impl Network {
                         ));
                     }
                 }
+                Output::Job(_) => unreachable!("InlineEngine runs its jobs"),
                 Output::Dial { address } => self.dial_address(index, address),
             }
         }

@@ -13,6 +13,7 @@ use pawl_certificate::*;
 use pawl_chain::*;
 use pawl_client::Client;
 use pawl_engine::*;
+use pawl_inline_host::InlineEngine;
 use pawl_rpc::{RpcConfig, RpcServer};
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
 use pawl_store::{Batch, Entry, MemoryStore, Snapshot, Store, StoreReader, StoreResult, Table};
@@ -61,7 +62,7 @@ pub struct TestNode {
     pub address: SocketAddr,
     pub chain_id: Hash,
     pub counters: Arc<StoreCounters>,
-    engine: Arc<Mutex<Engine>>,
+    engine: Arc<Mutex<InlineEngine>>,
     has_outputs: Arc<Notify>,
     _event_loop: JoinSet<()>,
 }
@@ -112,7 +113,8 @@ impl TestNode {
         let store = Arc::new(CountingStore(store, counters.clone()));
         let resources = Resources { store, scheme: Arc::new(Bls::default()), signer: None };
         let config = EngineConfig::new(NodeId([0; 32]), listen_address, [0; 32]);
-        let engine = Arc::new(Mutex::new(Engine::open(config, &genesis, resources, NOW).unwrap()));
+        let engine =
+            Arc::new(Mutex::new(InlineEngine::open(config, &genesis, resources, NOW).unwrap()));
         let mut rpc_config = RpcConfig::new(listen_address);
         configure(&mut rpc_config);
         let server = RpcServer::start(&rpc_config).await.unwrap();
@@ -245,7 +247,7 @@ impl TestNode {
 
 async fn run_event_loop(
     mut server: RpcServer,
-    engine: Arc<Mutex<Engine>>,
+    engine: Arc<Mutex<InlineEngine>>,
     has_outputs: Arc<Notify>,
 ) {
     loop {
@@ -256,7 +258,12 @@ async fn run_event_loop(
         let mut engine = engine.lock().unwrap();
         let render_metrics =
             |status: &pawl_api::Status| format!("height {}\n", status.checkpoint_height);
-        server.serve_requests(&mut engine, NOW, render_metrics).unwrap();
+        // The second pass answers the requests that have waited for a job.
+        for _ in 0..2 {
+            server.serve_requests(&mut engine, NOW, render_metrics).unwrap();
+            engine.run_jobs(NOW).unwrap();
+        }
+        server.answer_submissions(&mut engine, NOW).unwrap();
         while let Some(output) = engine.poll_output() {
             if let Output::Event(event) = output {
                 server.handle_event(&event);

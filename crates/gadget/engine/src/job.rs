@@ -1,0 +1,85 @@
+//! Work that would block the engine, which it requests from its host.
+
+use std::{any::Any, fmt, sync::Arc, time::Duration};
+
+use pawl_store::{Store, StoreResult};
+
+/// The host answers each job with exactly one [`Completion`], after any delay.
+#[derive(Debug)]
+pub enum Job {
+    /// Makes durable every write that preceded this job. At most one is outstanding.
+    Persist,
+    /// Verifications may run concurrently and complete in any order.
+    Verify(Verification),
+}
+
+#[derive(Debug)]
+pub enum Completion {
+    Persisted(StoreResult<()>),
+    Verified(Verdict),
+}
+
+/// A verification must not wait for one of another priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Votes, and the certificate that starts the next height.
+    Vote,
+    /// Transactions, block bodies and batches of old certificates.
+    Chain,
+}
+
+/// A pure computation that owns its inputs.
+pub struct Verification {
+    pub priority: Priority,
+    /// The estimated CPU time.
+    pub cost: Duration,
+    function: Box<dyn FnOnce() -> Verdict + Send>,
+}
+
+impl Verification {
+    pub fn new<T: Any + Send>(
+        priority: Priority,
+        cost: Duration,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> Self {
+        Self { priority, cost, function: Box::new(|| Verdict(Box::new(function()))) }
+    }
+
+    pub fn run(self) -> Verdict {
+        (self.function)()
+    }
+}
+
+impl fmt::Debug for Verification {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Verification({:?}, {:?})", self.priority, self.cost)
+    }
+}
+
+/// The result of a [`Verification`]. Its type identifies the component that requested it.
+#[derive(Debug)]
+pub struct Verdict(Box<dyn Any + Send>);
+
+impl Verdict {
+    pub fn downcast<T: Any>(self) -> Result<T, Self> {
+        self.0.downcast().map(|value| *value).map_err(Self)
+    }
+}
+
+/// Runs jobs on the calling thread. The host decides which thread that is.
+pub struct JobRunner {
+    store: Arc<dyn Store>,
+}
+
+impl JobRunner {
+    pub fn new(store: Arc<dyn Store>) -> Self {
+        Self { store }
+    }
+
+    pub fn run_job(&self, job: Job) -> Completion {
+        match job {
+            Job::Persist => Completion::Persisted(self.store.sync()),
+            Job::Verify(verification) => Completion::Verified(verification.run()),
+        }
+    }
+}

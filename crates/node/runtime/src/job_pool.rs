@@ -1,0 +1,124 @@
+//! Runs the engine's jobs on threads that start on demand and end when idle.
+
+use std::{
+    collections::VecDeque, future::pending, num::NonZero, panic::resume_unwind, sync::Arc,
+    thread::available_parallelism, time::Duration,
+};
+
+use pawl_engine::{Completion, Job, JobRunner, Priority};
+use tokio::task::JoinSet;
+
+/// A verification up to this cost runs on the event loop, which saves two thread wakeups.
+const MAX_INLINE_COST: Duration = Duration::from_micros(500);
+/// Upper bound on the threads per priority. Eight verify more transfers than the engine can execute.
+const MAX_VERIFICATION_THREADS: usize = 8;
+
+/// Jobs of one class start in order, and never wait for those of another class.
+#[derive(Clone, Copy)]
+enum JobClass {
+    Persist,
+    VoteVerification,
+    ChainVerification,
+}
+
+struct JobQueue {
+    /// The engine bounds its outstanding jobs, and with them this queue.
+    waiting_jobs: VecDeque<Job>,
+    free_thread_count: usize,
+}
+
+pub(crate) struct JobPool {
+    runner: Arc<JobRunner>,
+    /// Indexed by [`JobClass`].
+    queues: [JobQueue; 3],
+    running_jobs: JoinSet<(JobClass, Completion)>,
+    inline_completions: VecDeque<Completion>,
+}
+
+impl JobPool {
+    pub fn new(runner: JobRunner) -> Self {
+        let thread_count =
+            available_parallelism().map_or(1, NonZero::get).min(MAX_VERIFICATION_THREADS);
+        let create_queue =
+            |free_thread_count| JobQueue { waiting_jobs: VecDeque::new(), free_thread_count };
+        Self {
+            runner: Arc::new(runner),
+            queues: [1, thread_count, thread_count].map(create_queue),
+            running_jobs: JoinSet::new(),
+            inline_completions: VecDeque::new(),
+        }
+    }
+
+    pub fn submit_job(&mut self, job: Job) {
+        let class = match &job {
+            Job::Persist => JobClass::Persist,
+            Job::Verify(verification) if verification.cost <= MAX_INLINE_COST => {
+                return self.inline_completions.push_back(self.runner.run_job(job));
+            }
+            Job::Verify(verification) => match verification.priority {
+                Priority::Vote => JobClass::VoteVerification,
+                Priority::Chain => JobClass::ChainVerification,
+            },
+        };
+        self.queues[class as usize].waiting_jobs.push_back(job);
+        self.start_next_job(class);
+    }
+
+    /// Cancel-safe.
+    pub async fn wait_for_completion(&mut self) -> Completion {
+        if let Some(completion) = self.inline_completions.pop_front() {
+            return completion;
+        }
+        let Some(result) = self.running_jobs.join_next().await else { return pending().await };
+        let (class, completion) = result.unwrap_or_else(|error| resume_unwind(error.into_panic()));
+        self.queues[class as usize].free_thread_count += 1;
+        self.start_next_job(class);
+        completion
+    }
+
+    fn start_next_job(&mut self, class: JobClass) {
+        let queue = &mut self.queues[class as usize];
+        if queue.free_thread_count > 0
+            && let Some(job) = queue.waiting_jobs.pop_front()
+        {
+            queue.free_thread_count -= 1;
+            let runner = self.runner.clone();
+            self.running_jobs.spawn_blocking(move || (class, runner.run_job(job)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::RwLock;
+
+    use pawl_engine::Verification;
+    use pawl_store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn votes_and_syncs_complete_while_chain_verification_is_saturated() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let lock = Arc::new(RwLock::new(()));
+        let _write_guard = lock.write().unwrap();
+        runtime.block_on(async {
+            let mut pool = JobPool::new(JobRunner::new(Arc::new(MemoryStore::default())));
+            let cost = 2 * MAX_INLINE_COST;
+            for _ in 0..2 * MAX_VERIFICATION_THREADS {
+                let lock = lock.clone();
+                let wait_for_lock = move || drop(lock.read());
+                pool.submit_job(Job::Verify(Verification::new(
+                    Priority::Chain,
+                    cost,
+                    wait_for_lock,
+                )));
+            }
+            pool.submit_job(Job::Verify(Verification::new(Priority::Vote, cost, || 7_u8)));
+            let Completion::Verified(verdict) = pool.wait_for_completion().await else { panic!() };
+            assert_eq!(verdict.downcast::<u8>().unwrap(), 7);
+            pool.submit_job(Job::Persist);
+            assert!(matches!(pool.wait_for_completion().await, Completion::Persisted(Ok(()))));
+        });
+    }
+}
