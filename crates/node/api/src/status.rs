@@ -22,9 +22,14 @@ pub enum FinalityState {
 pub struct Status {
     pub finality: FinalityState,
     pub reason: String,
-    /// Whether the node appears to be in a minority partition, so that newer checkpoints may exist.
+    /// Whether the node has no evidence either that it is current or that it is behind.
     #[serde(default)]
     pub is_partitioned: bool,
+    /// The node has every checkpoint that was final anywhere this long ago. Null if it cannot tell.
+    pub staleness_ms: Option<u64>,
+    /// By how much the oldest unfinalized pivot block has exceeded the confirmation delay.
+    #[serde(default)]
+    pub finality_lag_ms: u64,
     pub chain_id: Hash,
     /// The newest checkpoint that the node reports final; 0 is genesis.
     pub checkpoint_height: u64,
@@ -46,6 +51,14 @@ pub struct Status {
     pub unfinalized_block_count: u64,
     pub pending_transaction_count: usize,
     pub signer: Option<SignerStatus>,
+}
+
+impl Status {
+    /// Returns whether the node may give answers that a newer checkpoint would change (rule R5).
+    pub fn is_current(&self) -> bool {
+        !self.is_partitioned
+            && !matches!(self.finality, FinalityState::Syncing | FinalityState::Conflict)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]

@@ -11,6 +11,7 @@ use pawl_chain::{
 };
 use pawl_finality::{WorkChain, certificate_chain::CertificateChain, election::Election};
 use pawl_gadget::{Completion, Job, SyncTicket};
+use pawl_peers::lease::LeaseAuthority;
 use pawl_store::StoreResult;
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +23,7 @@ use crate::{
     peers::{LinkChange, LinkManager, Peers},
     signing::Signing,
     state::ChainState,
+    status::create_lease_context,
     sync::{Context, Provenance, Synchronizer, serve},
 };
 
@@ -53,6 +55,8 @@ pub struct Engine {
     transaction_push_count: usize,
     /// The time of the newest call.
     now: Duration,
+    /// By how much the clock of leases is ahead of `now`.
+    pub(crate) suspended_time: Duration,
     tick_at: Duration,
     rebroadcast_at: Duration,
     /// From this time on, a client's transaction is sent at once (rule S3).
@@ -94,6 +98,7 @@ impl Engine {
             miner,
             rng,
             now,
+            suspended_time: Duration::ZERO,
             tick_at: now,
             rebroadcast_at: now,
             first_hop_at: now,
@@ -153,9 +158,18 @@ impl Engine {
         self.state.split_for_voter().0
     }
 
-    /// Adds candidates for relay links, such as the new addresses of a bootstrap host name.
-    pub fn add_addresses(&mut self, addresses: &[SocketAddr]) {
-        self.links.add_addresses(addresses);
+    /// Replaces the bootstrap addresses, after their host names were resolved again.
+    pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
+        self.links.set_bootstrap_addresses(addresses);
+    }
+
+    /// Sets the total time for which the monotonic clock has stood still. Leases expire during it.
+    pub fn set_suspended_time(&mut self, suspended_time: Duration) {
+        self.suspended_time = self.suspended_time.max(suspended_time);
+    }
+
+    pub fn has_lease(&self, now: Duration) -> bool {
+        self.peers.leases.is_valid(now + self.suspended_time)
     }
 
     pub fn set_hash_rate(&mut self, now: Duration, hash_rate: f64) {
@@ -266,6 +280,11 @@ impl Engine {
         if let Message::Addresses(addresses) = &message {
             links.handle_addresses(now, peer, addresses);
         }
+        if let Message::Lease(message) = &message {
+            let member = sender.filter(|key| state.is_member(key));
+            let authority = LeaseAuthority { member, is_selected: links.is_selected(peer) };
+            peers.leases.handle_message(now + self.suspended_time, connection, authority, message);
+        }
         let context = &mut Context { now, state, peers };
         match message {
             Message::Hello(hello) => sync.handle_status(context, connection, &hello.status)?,
@@ -304,7 +323,7 @@ impl Engine {
                     )?;
                 }
             }
-            Message::Addresses(_) | Message::Full(_) => {}
+            Message::Addresses(_) | Message::Full(_) | Message::Lease(_) => {}
         }
         Ok(())
     }
@@ -383,6 +402,11 @@ impl Engine {
             signing.submit_evidence(now, &self.state);
         }
         let signing = self.signing.as_ref();
+        let lease_context = create_lease_context(now + self.suspended_time, &self.state, signing);
+        self.peers.leases.handle_tick(&lease_context, &mut self.rng);
+        if !self.state.is_behind() {
+            self.links.update_search(now, self.has_lease(now), &self.state);
+        }
         let required_signers =
             signing.map(|signing| signing.list_required_signers(&self.state)).unwrap_or_default();
         let signer = signing.map(|signing| signing.voter.get_signer());
@@ -434,8 +458,10 @@ impl Engine {
     }
 
     fn flush_links(&mut self) {
-        let Self { peers, links, state, now, .. } = self;
-        peers.flush(|peer| links.piggyback_status(*now, peer, state));
+        let Self { peers, links, state, signing, now, suspended_time, .. } = self;
+        let lease_time = *now + *suspended_time;
+        peers.leases.advance(&create_lease_context(lease_time, state, signing.as_ref()));
+        peers.flush(lease_time, |peer| links.piggyback_status(*now, peer, state));
     }
 }
 

@@ -27,5 +27,6 @@ pub use event::Event;
 pub use message::*;
 pub use pawl_finality::trusted_history::CheckpointId;
 pub use pawl_gadget::{Completion, Job, JobRunner, Priority, Verdict, Verification};
+pub use pawl_peers::lease::{Echo, LEASE_DURATION, LeaseMessage, RelayedLease};
 pub use protocol::{ConnectionId, EngineError, Input, NodeId, Output, Protocol};
 pub use query::Queries;

@@ -6,11 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_agreement::VoterMessage;
 use pawl_certificate::{BlockId, Certificate, CommitteeRecord, Hash, Header, PublicKey, encode};
 use pawl_chain::Transaction;
+use pawl_peers::lease::LeaseMessage;
 
 use crate::SignedAddressRecord;
 
 /// Version of the messages in this module.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 /// Upper bound on an encoded frame.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 /// Upper bound on the messages of a frame.
@@ -61,6 +62,7 @@ pub enum Message {
         response: Response,
     },
     Voter(Arc<VoterMessage>),
+    Lease(LeaseMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -5,13 +5,10 @@ use std::{net::SocketAddr, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_chain::GenesisError;
 use pawl_gadget::{Completion, Job};
+pub use pawl_peers::ConnectionId;
 use pawl_store::StoreError;
 
 use crate::{Engine, Event, Message};
-
-/// Names one connection. The host never reuses a value within a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
 
 /// A node's Ed25519 transport key, whose possession the host's handshake has proved.
 #[derive(

@@ -4,19 +4,17 @@ use std::time::Duration;
 
 use pawl_agreement::{Voter, VoterState};
 use pawl_api::{FinalityState, SignerState, SignerStatus, Status};
+use pawl_peers::lease::LeaseContext;
 use pawl_store::StoreResult;
 
-use crate::{
-    engine::Engine,
-    peers::{Peers, STALL_THRESHOLD},
-    state::ChainState,
-    sync::TOLERATED_LAG_HEIGHTS,
-};
+use crate::{engine::Engine, peers::Peers, signing::Signing, state::ChainState};
 
 /// Finality is paused once a block has been eligible, and no checkpoint executed, for this long.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
 /// A node is not syncing merely because a certificate has awaited execution for this long.
 const TOLERATED_LAG: Duration = Duration::from_secs(2);
+/// The same for this many certificates.
+const TOLERATED_LAG_HEIGHTS: u64 = 2;
 
 impl Engine {
     pub(crate) fn create_status(&self, now: Duration) -> StoreResult<Status> {
@@ -26,20 +24,32 @@ impl Engine {
             .as_ref()
             .map(|signing| create_signer_status(&signing.voter, state, &self.peers));
         let checkpoint_age = now - self.finalizer.finalized_at.unwrap_or(self.started_at);
-        let (finality, mut reason) = if let Some(reason) = state.get_halt_reason() {
+        let lease_time = now + self.suspended_time;
+        let staleness = self.peers.leases.get_age(lease_time);
+        let mut is_partitioned = false;
+        let (finality, reason) = if let Some(reason) = state.get_halt_reason() {
             (FinalityState::Conflict, reason)
-        } else if let Some(reason) = self.find_sync_reason(now, signer.as_ref()) {
+        } else if let Some(reason) = self.find_lag_reason(now) {
             (FinalityState::Syncing, reason)
         } else {
-            self.describe_progress(checkpoint_age, signer.as_ref())?
+            let progress = self.describe_progress(checkpoint_age, signer.as_ref())?;
+            is_partitioned = !self.has_lease(now);
+            if is_partitioned {
+                self.describe_missing_lease(lease_time, progress)
+            } else {
+                progress
+            }
         };
-        let partition_reason = self.find_partition_reason(now, checkpoint_age, signer.as_ref());
-        reason.extend(partition_reason.iter().map(|detail| format!("; {detail}")));
+        let oldest_pivot_time = self.get_oldest_pivot_time()?.unwrap_or_default();
+        let finality_lag =
+            oldest_pivot_time.saturating_sub(state.parameters.get_confirmation_delay());
         let tip = state.dag.get_tip();
         let mut status = Status {
             finality,
             reason,
-            is_partitioned: partition_reason.is_some(),
+            is_partitioned,
+            staleness_ms: staleness.map(|age| age.as_millis() as u64),
+            finality_lag_ms: finality_lag.as_millis() as u64,
             chain_id: state.chain_id,
             checkpoint_height: context.parent.height,
             checkpoint_hash: context.parent_hash,
@@ -67,8 +77,8 @@ impl Engine {
         Ok(status)
     }
 
-    /// Returns why the node may be behind the network, if it may be.
-    fn find_sync_reason(&self, now: Duration, signer: Option<&SignerStatus>) -> Option<String> {
+    /// Returns the proof that the node is behind the network, if it has one.
+    fn find_lag_reason(&self, now: Duration) -> Option<String> {
         let (height, certified_height) =
             (self.state.get_checkpoint().height, self.state.get_certified_height());
         if let Some(history) = self.state.certificates.get_trusted_history() {
@@ -89,49 +99,45 @@ impl Engine {
                 "at checkpoint {height}; fetching the blocks up to checkpoint {certified_height}"
             ));
         }
-        let quorum = self.state.election.get_context().committee.get_quorum();
-        if signer.is_none_or(|signer| signer.seats < quorum) {
-            if !self.peers.iter().any(|(_, peer)| peer.is_in_contact(now)) {
-                return Some("no peer is in contact, so newer checkpoints may exist".into());
-            }
-            // The first peer to answer may have restarted with an old disk too.
-            if self.links.has_pending_dial(now, self.started_at) {
-                return Some("a bootstrap address has not answered yet".into());
-            }
-        }
-        let claimed_height = self.sync.find_claimed_height(now, &self.peers, &self.state)?;
-        Some(format!("at checkpoint {height}; a peer is at checkpoint {claimed_height}"))
-    }
-
-    /// Returns why a quorum may be certifying checkpoints that do not reach this node (rule R5).
-    fn find_partition_reason(
-        &self,
-        now: Duration,
-        checkpoint_age: Duration,
-        signer: Option<&SignerStatus>,
-    ) -> Option<String> {
-        if checkpoint_age <= STALL_THRESHOLD {
-            return None;
-        }
-        let committee = &self.state.election.get_context().committee;
-        let (quorum, total) = (committee.get_quorum(), committee.get_total_seats());
-        let members = &committee.get_record().members;
-        let connectivity =
-            self.links.measure_connectivity(now, now - checkpoint_age, &self.peers, members);
-        let responsive_seats =
-            connectivity.responsive_seats + signer.map_or(0, |signer| signer.seats);
-        // Every quorum then includes a member that would have sent its certificate to this node.
-        if responsive_seats > total - quorum {
-            return None;
-        }
-        let (silent_count, responsive_count) =
-            (connectivity.silent_peer_count, connectivity.responsive_peer_count);
-        (connectivity.silent_seats >= quorum || silent_count > responsive_count).then(|| {
+        // A vote at one height follows the certificate of the height before.
+        let voted_height = self.signing.as_ref()?.voter.get_signer().get_record()?.height;
+        (voted_height > height + 1).then(|| {
             format!(
-                "this node may be in a minority partition: {silent_count} peers time out and \
-                 {responsive_count} answer, and it reaches {responsive_seats} of {total} seats"
+                "at checkpoint {height}; this signer has already voted at height {voted_height}"
             )
         })
+    }
+
+    /// Returns the state of a node without a lease, given the one that it would report with a lease.
+    fn describe_missing_lease(
+        &self,
+        lease_time: Duration,
+        (finality, progress): (FinalityState, String),
+    ) -> (FinalityState, String) {
+        let (leases, height) = (&self.peers.leases, self.state.get_checkpoint().height);
+        if !leases.has_contact(lease_time) {
+            let reason = "no peer is in contact, so newer checkpoints may exist";
+            return (FinalityState::Syncing, reason.into());
+        }
+        if let Some(pending_height) = leases.get_pending_height() {
+            let reason =
+                format!("at checkpoint {height}; a peer is at checkpoint {pending_height}");
+            return (FinalityState::Syncing, reason);
+        }
+        let reason = format!(
+            "this node may be in a minority partition: no third of the seats confirms that checkpoint {height} is the newest"
+        );
+        match finality {
+            FinalityState::Paused => (finality, format!("{progress}; {reason}")),
+            _ => (FinalityState::Syncing, reason),
+        }
+    }
+
+    /// Returns the pivot time of the first pivot block above the checkpoint.
+    fn get_oldest_pivot_time(&self) -> StoreResult<Option<Duration>> {
+        let dag = &self.state.dag;
+        let hash = dag.get_pivot_hash(dag.get_checkpoint().height + 1)?;
+        hash.map_or(Ok(None), |hash| dag.get_pivot_time(&hash))
     }
 
     fn describe_progress(
@@ -139,11 +145,8 @@ impl Engine {
         checkpoint_age: Duration,
         signer: Option<&SignerStatus>,
     ) -> StoreResult<(FinalityState, String)> {
-        let (dag, delay) = (&self.state.dag, self.state.parameters.get_confirmation_delay());
-        let oldest_pivot_time = match dag.get_pivot_hash(dag.get_checkpoint().height + 1)? {
-            Some(hash) => dag.get_pivot_time(&hash)?,
-            None => None,
-        };
+        let delay = self.state.parameters.get_confirmation_delay();
+        let oldest_pivot_time = self.get_oldest_pivot_time()?;
         let eligible_time = oldest_pivot_time.and_then(|time| time.checked_sub(delay));
         if let Some(stall) = eligible_time.map(|time| time.min(checkpoint_age))
             && stall > PAUSE_THRESHOLD
@@ -176,6 +179,29 @@ impl Engine {
             None => "no block has been mined above the checkpoint".into(),
         };
         Ok((FinalityState::Waiting, reason))
+    }
+}
+
+pub(crate) fn create_lease_context<'a>(
+    lease_time: Duration,
+    state: &'a ChainState,
+    signing: Option<&Signing>,
+) -> LeaseContext<'a> {
+    // In any other state the guard may lack signatures of its key.
+    let voter = signing.map(|signing| &signing.voter).filter(|voter| {
+        matches!(voter.get_status().state, VoterState::Active | VoterState::SignOnly)
+            && !state.is_halted()
+    });
+    let attestation = voter.and_then(|voter| voter.get_signer().get_record()).map(|record| {
+        let signed_height = record.get_last_signed_height().max(record.sign_only_height);
+        let certified_height = state.get_certified_height().max(record.height.saturating_sub(1));
+        (record.public_key, signed_height.max(certified_height))
+    });
+    LeaseContext {
+        now: lease_time,
+        executed_height: state.get_checkpoint().height,
+        committee: &state.election.get_context().committee,
+        attestation,
     }
 }
 

@@ -8,7 +8,7 @@ use tokio::{net::lookup_host, task::JoinSet, time::timeout};
 use tracing::warn;
 
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_RESOLUTION_INTERVAL: Duration = Duration::from_secs(30);
+const MIN_RESOLUTION_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An IP address or host name, and a port.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,18 +67,20 @@ pub(crate) async fn resolve_addresses(addresses: &[BootstrapAddress]) -> Result<
     Ok(resolved)
 }
 
-/// Resolves the host names again for a node that has no link. It has no timer: failed dials drive it.
+/// Resolves the bootstrap addresses again, for a node that has no lease.
 pub(crate) struct BootstrapResolver {
-    host_names: Vec<BootstrapAddress>,
+    /// Empty unless at least one is a host name.
+    addresses: Vec<BootstrapAddress>,
     resolve_at: Duration,
     lookup: JoinSet<Result<Vec<SocketAddr>>>,
 }
 
 impl BootstrapResolver {
     pub fn new(addresses: &[BootstrapAddress]) -> Self {
-        let names = addresses.iter().filter(|address| address.0.parse::<SocketAddr>().is_err());
+        let has_host_name =
+            addresses.iter().any(|address| address.0.parse::<SocketAddr>().is_err());
         Self {
-            host_names: names.cloned().collect(),
+            addresses: if has_host_name { addresses.to_vec() } else { Vec::new() },
             resolve_at: MIN_RESOLUTION_INTERVAL,
             lookup: JoinSet::new(),
         }
@@ -86,19 +88,21 @@ impl BootstrapResolver {
 
     /// Starts a lookup, unless the last one is recent. `now` is the time since start-up.
     pub fn request_lookup(&mut self, now: Duration) {
-        if now >= self.resolve_at && !self.host_names.is_empty() {
+        if now >= self.resolve_at && !self.addresses.is_empty() {
             self.resolve_at = now + MIN_RESOLUTION_INTERVAL;
-            let host_names = self.host_names.clone();
-            self.lookup.spawn(async move { resolve_addresses(&host_names).await });
+            let addresses = self.addresses.clone();
+            self.lookup.spawn(async move { resolve_addresses(&addresses).await });
         }
     }
 
-    /// Returns the result of the next lookup, which has logged its failures. Cancel-safe.
+    /// Returns the result of the next lookup that finds an address. Cancel-safe.
     pub async fn wait_for_addresses(&mut self) -> Vec<SocketAddr> {
-        match self.lookup.join_next().await {
-            Some(result) => result.ok().and_then(Result::ok).unwrap_or_default(),
-            None => pending().await,
+        while let Some(result) = self.lookup.join_next().await {
+            if let Ok(Ok(addresses)) = result {
+                return addresses;
+            }
         }
+        pending().await
     }
 }
 
@@ -120,16 +124,20 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_host_names_are_resolved_again_and_at_a_bounded_rate() {
+    async fn addresses_are_resolved_again_at_a_bounded_rate() {
         let addresses =
             ["localhost:7400", "127.0.0.1:7402"].map(|text| BootstrapAddress(text.into()));
         let mut resolver = BootstrapResolver::new(&addresses);
-        for (seconds, lookup_count) in [(29, 0), (30, 1), (59, 1), (60, 2)] {
+        for (seconds, lookup_count) in [(9, 0), (10, 1), (19, 1), (20, 2)] {
             resolver.request_lookup(Duration::from_secs(seconds));
             assert_eq!(resolver.lookup.len(), lookup_count, "after {seconds} s");
         }
         let resolved = resolver.wait_for_addresses().await;
-        assert!(!resolved.is_empty() && resolved.iter().all(|address| address.port() == 7400));
+        assert!(resolved.iter().any(|address| address.port() == 7400));
+        assert!(resolved.iter().any(|address| address.port() == 7402));
+        let mut resolver = BootstrapResolver::new(&addresses[1..]);
+        resolver.request_lookup(Duration::from_secs(60));
+        assert!(resolver.lookup.is_empty());
     }
 
     /// The resolver refuses an empty label without sending a query.

@@ -26,7 +26,7 @@ use tracing::{debug, error, info, warn};
 
 use crate::{
     NodeConfig, NodeHooks, bootstrap::BootstrapResolver, job_pool::JobPool, logging::Logger,
-    metrics::Metrics,
+    metrics::Metrics, suspend::read_suspended_time,
 };
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
@@ -111,6 +111,7 @@ impl<H: NodeHooks> EventLoop<H> {
                 _ = self.signals.interrupt.recv() => Wakeup::Stop,
             };
             let now = self.clock_origin.elapsed();
+            self.protocol.get_engine().set_suspended_time(read_suspended_time());
             match wakeup {
                 Wakeup::Timer => self.protocol.handle_input(now, Input::Timer)?,
                 Wakeup::Network(event) => {
@@ -125,7 +126,9 @@ impl<H: NodeHooks> EventLoop<H> {
                     }
                 }
                 Wakeup::Rpc => self.serve_requests(now)?,
-                Wakeup::Resolved(addresses) => self.protocol.get_engine().add_addresses(&addresses),
+                Wakeup::Resolved(addresses) => {
+                    self.protocol.get_engine().set_bootstrap_addresses(&addresses)
+                }
                 Wakeup::Reload => self.reload_config(now),
                 Wakeup::Stop => break,
             }
@@ -148,6 +151,9 @@ impl<H: NodeHooks> EventLoop<H> {
         self.perform_outputs()?;
         let now = self.clock_origin.elapsed();
         let engine = self.protocol.get_engine();
+        if !engine.has_lease(now) {
+            self.resolver.request_lookup(now);
+        }
         if self.logger.is_status_due(now) {
             self.logger.log_status(now, &engine.report_status(now)?);
         }
@@ -196,9 +202,6 @@ impl<H: NodeHooks> EventLoop<H> {
             }
             NetworkEvent::DialFailed { address, error } => {
                 debug!(%address, error = error.to_string(), "dial failed");
-                if self.network.get_link_count() == 0 {
-                    self.resolver.request_lookup(self.clock_origin.elapsed());
-                }
                 Input::DialFailed { address }
             }
             NetworkEvent::Received { link, frame } => match decode_frame(&frame) {

@@ -12,6 +12,7 @@ mod logging;
 mod metrics;
 pub mod signer_files;
 mod startup;
+mod suspend;
 
 pub use bootstrap::BootstrapAddress;
 pub use config::NodeConfig;

@@ -54,7 +54,8 @@ impl Session {
             choices.choose_list(3, |choices| get_address(choices.choose_index(256)))
         };
         match choices.choose_index(16) {
-            0..4 => Message::Status(self.create_status(choices)),
+            0..3 => Message::Status(self.create_status(choices)),
+            3 => Message::Lease(create_lease_message(choices)),
             4 => self.create_hello(peer, choices),
             5 => Message::Addresses(create_addresses(choices)),
             6 => Message::Full(create_addresses(choices)),
@@ -160,5 +161,19 @@ fn damage_list<T: Clone>(items: &mut Vec<T>, choices: &mut Choices<'_>) {
         14 => items.push(items[index].clone()),
         15 => items.swap(0, index),
         _ => {}
+    }
+}
+
+fn create_lease_message(choices: &mut Choices<'_>) -> LeaseMessage {
+    let lease = RelayedLease { issued_at_ms: choices.vary_u64(0), height: choices.vary_u64(0) };
+    let echo = Echo {
+        sent_at_ms: choices.vary_u64(0),
+        attested_height: Some(choices.vary_u64(0)),
+        lease: Some(lease),
+    };
+    LeaseMessage {
+        sender_clock_ms: choices.vary_u64(0),
+        is_poll: choices.is_rare(),
+        echo: Some(echo),
     }
 }

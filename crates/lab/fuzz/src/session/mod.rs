@@ -321,7 +321,7 @@ impl Session {
         };
         for message in messages {
             match &message {
-                Message::Status(_) => continue,
+                Message::Status(_) | Message::Lease(_) => continue,
                 Message::Request { id, request } => {
                     self.requests[peer] = Some((*id, request.clone()))
                 }

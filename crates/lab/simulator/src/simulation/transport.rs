@@ -67,6 +67,7 @@ fn get_message_name(message: &Message) -> &'static str {
         Message::Request { .. } => "request",
         Message::Response { .. } => "response",
         Message::Voter(_) => "voter",
+        Message::Lease(_) => "lease",
         _ => "link_management",
     }
 }

@@ -3,8 +3,9 @@
 //! The *anchors* are random known addresses that are redialed whether or not they answer. While some
 //! are down, *substitutes* keep the degree up. When a partition heals, the anchors join the two sides
 //! again within one redial interval; links chosen among reachable nodes alone never would.
+//! A node without a lease also dials *probes*, which it replaces until one of them brings a lease.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -15,16 +16,24 @@ use super::scope::{DialPolicy, is_loopback};
 const MAX_KNOWN_ADDRESSES: usize = 256;
 /// Mean time after which one anchor is replaced, so that the overlay mixes and dead anchors leave.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(120);
+/// Bounds on the time between two draws of probes. It doubles, because in a long pause every node
+/// of the network searches.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(32);
 
 pub(super) struct Discovery {
     pub dial_policy: DialPolicy,
     own_addresses: Vec<SocketAddr>,
-    /// The bootstrap addresses come first and are never replaced.
+    /// The bootstrap addresses come first and no peer can replace them.
     known_addresses: Vec<SocketAddr>,
     bootstrap_count: usize,
     anchor_count: usize,
     anchors: Vec<SocketAddr>,
     substitutes: Vec<SocketAddr>,
+    probes: Vec<SocketAddr>,
+    is_searching: bool,
+    search_at: Duration,
+    search_interval: Duration,
     rotation_at: Duration,
 }
 
@@ -56,6 +65,10 @@ impl Discovery {
             anchor_count,
             anchors: Vec::new(),
             substitutes: Vec::new(),
+            probes: Vec::new(),
+            is_searching: false,
+            search_at: now + MIN_SEARCH_INTERVAL,
+            search_interval: MIN_SEARCH_INTERVAL,
             rotation_at: now + ROTATION_INTERVAL,
         }
     }
@@ -87,6 +100,59 @@ impl Discovery {
     pub fn release_address(&mut self, address: SocketAddr) {
         self.anchors.retain(|anchor| *anchor != address);
         self.substitutes.retain(|substitute| *substitute != address);
+        self.probes.retain(|probe| *probe != address);
+    }
+
+    /// Replaces the bootstrap addresses. A node that is searching probes a new one at once.
+    pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr], rng: &mut ChaCha8Rng) {
+        let mut addresses = BTreeSet::from_iter(addresses.iter().copied());
+        addresses.retain(|address| !self.own_addresses.contains(address));
+        let previous = Vec::from_iter(self.known_addresses.drain(..self.bootstrap_count));
+        let added = addresses.iter().filter(|address| !previous.contains(address));
+        if let Some(address) = added.choose(rng).filter(|address| !self.is_target(**address)) {
+            self.probes.push(*address);
+            self.search_at += MIN_SEARCH_INTERVAL;
+        }
+        self.known_addresses.retain(|address| !addresses.contains(address));
+        self.bootstrap_count = addresses.len();
+        self.known_addresses.splice(..0, addresses);
+    }
+
+    /// Replaces the probes when that is due: by a bootstrap address, a member and any known address.
+    pub fn continue_search(
+        &mut self,
+        now: Duration,
+        member_addresses: impl Iterator<Item = SocketAddr>,
+        rng: &mut ChaCha8Rng,
+    ) {
+        self.is_searching = true;
+        if now < self.search_at {
+            return;
+        }
+        self.search_interval = (2 * self.search_interval).min(MAX_SEARCH_INTERVAL);
+        self.search_at = now + self.search_interval.mul_f64(rng.random_range(0.75..1.25));
+        self.probes.clear();
+        let bootstrap_addresses = self.known_addresses[..self.bootstrap_count].iter().copied();
+        let member_addresses = member_addresses.filter(|it| self.dial_policy.is_dialable(*it));
+        let probes = [
+            bootstrap_addresses.filter(|address| self.is_unused(*address)).choose(rng),
+            member_addresses.filter(|address| self.is_unused(*address)).choose(rng),
+            self.draw_address(rng),
+        ];
+        self.probes.extend(BTreeSet::from_iter(probes.into_iter().flatten()));
+    }
+
+    pub fn end_search(&mut self, now: Duration) {
+        self.is_searching = false;
+        (self.search_at, self.search_interval) = (now + MIN_SEARCH_INTERVAL, MIN_SEARCH_INTERVAL);
+    }
+
+    pub fn is_target(&self, address: SocketAddr) -> bool {
+        [&self.anchors, &self.substitutes, &self.probes].iter().any(|list| list.contains(&address))
+    }
+
+    fn is_unused(&self, address: SocketAddr) -> bool {
+        !self.is_target(address) && !self.own_addresses.contains(&address)
     }
 
     /// Returns the addresses that this node should have relay links to.
@@ -96,6 +162,15 @@ impl Discovery {
         rng: &mut ChaCha8Rng,
         get_state: impl Fn(SocketAddr) -> AddressState,
     ) -> Vec<SocketAddr> {
+        if self.anchor_count == 0 {
+            return Vec::new();
+        }
+        if !self.is_searching {
+            // The lease may depend on any probe that answered, so those replace the oldest anchors.
+            let is_connected = |probe: &SocketAddr| get_state(*probe) == AddressState::Connected;
+            self.anchors.extend(self.probes.drain(..).filter(is_connected));
+            self.anchors.drain(..self.anchors.len().saturating_sub(self.anchor_count));
+        }
         if now >= self.rotation_at && !self.anchors.is_empty() {
             self.rotation_at = now + ROTATION_INTERVAL.mul_f64(rng.random_range(0.5..1.5));
             self.anchors.remove(0);
@@ -112,12 +187,10 @@ impl Discovery {
             let Some(address) = self.draw_address(rng) else { break };
             self.substitutes.push(address);
         }
-        [&self.anchors[..], &self.substitutes[..]].concat()
+        [&self.anchors[..], &self.substitutes[..], &self.probes[..]].concat()
     }
 
     fn draw_address(&self, rng: &mut ChaCha8Rng) -> Option<SocketAddr> {
-        let lists = [&self.anchors, &self.substitutes, &self.own_addresses];
-        let is_unused = |address: &SocketAddr| !lists.iter().any(|list| list.contains(address));
-        self.known_addresses.iter().copied().filter(is_unused).choose(rng)
+        self.known_addresses.iter().copied().filter(|address| self.is_unused(*address)).choose(rng)
     }
 }

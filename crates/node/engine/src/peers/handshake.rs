@@ -9,8 +9,6 @@ use super::{LinkManager, Peer, Peers, directory::RecordOutcome, manager::SILENCE
 use crate::{ConnectionId, Hello, Message, NodeId, Output, WIRE_VERSION, state::ChainState};
 
 const HELLO_INTERVAL: Duration = Duration::from_secs(1);
-/// Every stalled node may be dialing the same members (rule R5), so a full one is dialed rarely.
-const FULL_MEMBER_REDIAL_DELAY: Duration = Duration::from_secs(60);
 /// Upper bound on inbound connections that have not sent `Hello`. The oldest gives way.
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// Upper bound on the links to one signing key. More than one is needed only across a move.
@@ -128,12 +126,6 @@ impl LinkManager {
             self.add_addresses(addresses);
         }
         self.abort_handshake(now, connection, peers, "the peer has no room for this link");
-        if self.member_targets.contains(&address)
-            && let Some(dial) = self.dials.get_mut(&address)
-        {
-            // The failure count ends the short ticks of `is_connecting`.
-            (dial.retry_at, dial.failure_count) = (now + FULL_MEMBER_REDIAL_DELAY, u32::MAX);
-        }
     }
 
     pub fn handle_hello(
@@ -175,7 +167,6 @@ impl LinkManager {
             certified_height: hello.status.checkpoint_height,
             address_digest: hello.status.address_digest,
             last_received_at: now,
-            responsive_at: now,
             status_sent_at: now,
             addresses_due_at: now,
             // Rule S9: reconnecting brings no new burst.
@@ -267,7 +258,6 @@ impl LinkManager {
             peers.disconnect(signer_links[0], "too many links to one signing key");
         }
         self.handshakes.remove(&connection);
-        self.timeouts.remove_address(address);
         if is_outbound {
             self.dials.remove(&address);
         }

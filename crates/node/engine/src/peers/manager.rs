@@ -18,7 +18,6 @@ use super::{
     directory::Directory,
     discovery::{AddressState, Discovery},
     handshake::Handshake,
-    silence::Timeouts,
 };
 use crate::{
     ConnectionId, EngineConfig, MAX_ADDRESS_RECORDS, MAX_ADDRESSES, Message, Output, PeerStatus,
@@ -64,12 +63,6 @@ pub(crate) struct LinkManager {
     pub(super) directory: Directory,
     pub(super) handshakes: BTreeMap<ConnectionId, Handshake>,
     pub(super) dials: BTreeMap<SocketAddr, Dial>,
-    pub(super) timeouts: Timeouts,
-    /// The addresses of the members that this node dials for relay while it is stalled (rule R5).
-    pub(super) member_targets: Vec<SocketAddr>,
-    /// The checkpoint height at the last tick, and the first tick that saw it.
-    pub(super) observed_height: u64,
-    pub(super) advanced_at: Duration,
     /// New records, each with the link that it came from, to be relayed at the next tick.
     pub(super) fresh_records: Vec<(SignedAddressRecord, Option<ConnectionId>)>,
     ticked_at: Duration,
@@ -93,10 +86,6 @@ impl LinkManager {
             directory: Directory::open(state.store.clone(), state.scheme.clone(), state.chain_id)?,
             handshakes: BTreeMap::new(),
             dials: BTreeMap::new(),
-            timeouts: Timeouts::default(),
-            member_targets: Vec::new(),
-            observed_height: state.get_checkpoint().height,
-            advanced_at: now,
             fresh_records: Vec::new(),
             ticked_at: now,
             address_gossip_at: now,
@@ -151,10 +140,32 @@ impl LinkManager {
         }
         self.check_liveness(now, peers, state);
         self.retry_handshakes(now, peers, state);
-        self.update_member_targets(now, peers, state, !required_signers.is_empty());
         self.update_dials(now, peers, required_signers);
         self.exchange_addresses(now, peers);
         Ok(())
+    }
+
+    /// Searches for peers while the node has no lease, and keeps those that restore it (rule R5).
+    pub fn update_search(&mut self, now: Duration, has_lease: bool, state: &ChainState) {
+        if has_lease {
+            return self.discovery.end_search(now);
+        }
+        let committee = &state.election.get_context().committee;
+        let members = committee.get_record().members.iter();
+        let records = members.filter_map(|member| self.directory.get_record(&member.public_key));
+        self.discovery.continue_search(now, records.map(|record| record.address), &mut self.rng);
+    }
+
+    /// Returns whether this node chose `peer`, whichever end dialed the link that was kept.
+    pub fn is_selected(&self, peer: &Peer) -> bool {
+        peer.is_outbound
+            || (peer.is_address_confirmed && self.discovery.is_target(peer.address))
+            // The operator of such a node chooses its peers.
+            || self.config.outbound_peer_count == 0
+    }
+
+    pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
+        self.discovery.set_bootstrap_addresses(addresses, &mut self.rng);
     }
 
     /// Returns whether a link is being opened, so that the next tick should come soon.
@@ -167,10 +178,8 @@ impl LinkManager {
         let was_paused = now - mem::replace(&mut self.ticked_at, now) > SILENCE_TIMEOUT / 4;
         let (mut silent_links, mut due_links) = (Vec::new(), Vec::new());
         for (connection, peer) in &mut peers.links {
-            peer.track_silence(now);
             if !was_paused && now > peer.last_received_at + SILENCE_TIMEOUT {
                 silent_links.push(*connection);
-                self.timeouts.insert_address(now, peer.address);
             } else if now >= peer.status_sent_at + get_status_interval(peer) {
                 peer.status_sent_at = now;
                 due_links.push(*connection);
@@ -195,14 +204,13 @@ impl LinkManager {
         let confirmed = peers.iter_relay().filter(|(_, peer)| peer.is_address_confirmed);
         let relay_addresses = BTreeSet::from_iter(confirmed.map(|(_, peer)| peer.address));
         let dials = &self.dials;
-        let mut targets = self.discovery.select_targets(now, &mut self.rng, |address| match dials
-            .get(&address)
-        {
-            _ if relay_addresses.contains(&address) => AddressState::Connected,
-            Some(dial) if dial.failure_count > 0 || dial.is_slow(now) => AddressState::Failing,
-            _ => AddressState::Untried,
+        let targets = self.discovery.select_targets(now, &mut self.rng, |address| {
+            match dials.get(&address) {
+                _ if relay_addresses.contains(&address) => AddressState::Connected,
+                Some(dial) if dial.failure_count > 0 || dial.is_slow(now) => AddressState::Failing,
+                _ => AddressState::Untried,
+            }
         });
-        targets.extend(&self.member_targets);
         let is_surplus = |peer: &Peer| match peer.is_relay {
             true => !targets.contains(&peer.address),
             false => !peer.signer.is_some_and(|signer| required_signers.contains(&signer)),
@@ -244,10 +252,6 @@ impl LinkManager {
 
     pub fn handle_dial_failure(&mut self, now: Duration, address: SocketAddr) {
         let Some(dial) = self.dials.get_mut(&address) else { return };
-        match dial.is_slow(now) {
-            true => self.timeouts.insert_address(now, address),
-            false => self.timeouts.remove_address(address),
-        }
         let delay = MIN_REDIAL_DELAY * (1 << dial.failure_count.min(8));
         dial.retry_at = now + delay.min(MAX_REDIAL_DELAY);
         dial.failure_count = dial.failure_count.saturating_add(1);
@@ -343,6 +347,6 @@ impl LinkManager {
     }
 }
 
-pub(super) fn get_status_interval(peer: &Peer) -> Duration {
+fn get_status_interval(peer: &Peer) -> Duration {
     if peer.is_relay { RELAY_STATUS_INTERVAL } else { SIGNER_STATUS_INTERVAL }
 }

@@ -6,7 +6,6 @@ mod handshake;
 mod manager;
 pub(crate) mod quota;
 mod scope;
-mod silence;
 
 use std::{
     cmp::Reverse,
@@ -19,7 +18,7 @@ use std::{
 pub(crate) use manager::LinkManager;
 use pawl_certificate::{Hash, PublicKey};
 use pawl_chain::Transaction;
-pub(crate) use silence::STALL_THRESHOLD;
+use pawl_peers::lease::Leases;
 
 use crate::{ConnectionId, Event, MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, Message, NodeId, Output};
 
@@ -42,8 +41,6 @@ pub(crate) struct Peer {
     pub certified_height: u64,
     pub address_digest: u64,
     pub last_received_at: Duration,
-    /// Until this time the link counts as silent (rule R5).
-    responsive_at: Duration,
     pub status_sent_at: Duration,
     /// When the peer's next `Addresses` message is accepted.
     pub addresses_due_at: Duration,
@@ -67,6 +64,7 @@ pub(crate) enum LinkChange {
 
 #[derive(Default)]
 pub(crate) struct Peers {
+    pub leases: Leases,
     links: BTreeMap<ConnectionId, Peer>,
     relay_links: BTreeSet<ConnectionId>,
     signer_links: BTreeMap<PublicKey, Vec<ConnectionId>>,
@@ -116,6 +114,7 @@ impl Peers {
             // Also for a second link: the first may lead to a process that has since restarted.
             self.changes.push_back(LinkChange::Reachability { signer, is_reachable: true });
         }
+        self.leases.add_link(connection, peer.is_relay, peer.signer.is_some());
         self.links.insert(connection, peer);
     }
 
@@ -123,6 +122,7 @@ impl Peers {
     pub fn remove(&mut self, connection: ConnectionId) {
         let Some(peer) = self.links.remove(&connection) else { return };
         self.relay_links.remove(&connection);
+        self.leases.remove_link(connection);
         self.changes.push_back(LinkChange::Closed(connection));
         let Some(signer) = peer.signer else { return };
         let links = self.signer_links.entry(signer).or_default();
@@ -219,11 +219,19 @@ impl Peers {
     }
 
     /// Turns the outboxes into frames. `decorate` may add a message to a link that is written to.
-    pub fn flush(&mut self, mut decorate: impl FnMut(&mut Peer) -> Option<Message>) {
+    pub fn flush(
+        &mut self,
+        lease_time: Duration,
+        mut decorate: impl FnMut(&mut Peer) -> Option<Message>,
+    ) {
+        for connection in self.leases.list_due_links() {
+            self.open_outbox(connection);
+        }
         for connection in self.flushable_links.drain(..) {
             let Some(peer) = self.links.get_mut(&connection) else { continue };
             let mut outbox = mem::take(&mut peer.outbox);
             outbox.extend(decorate(peer));
+            outbox.extend(self.leases.create_message(lease_time, connection).map(Message::Lease));
             while !outbox.is_empty() {
                 let rest = outbox.split_off(count_frame_messages(&outbox));
                 let messages = mem::replace(&mut outbox, rest);

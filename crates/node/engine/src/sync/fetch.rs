@@ -189,7 +189,6 @@ impl Synchronizer {
         match goal {
             Goal::Offered(block) => source.offers.retain(|offer| offer.block != block),
             Goal::Certificates => {
-                source.has_overclaimed = true;
                 if let Some(peer) = context.peers.get_mut(connection) {
                     peer.certified_height = 0;
                 }
@@ -309,7 +308,6 @@ impl Synchronizer {
         certificates: Vec<Certificate>,
         committees: Vec<CommitteeRecord>,
     ) -> StoreResult<Progress> {
-        let first_height = context.state.get_certified_height();
         let mut committees = committees.into_iter().peekable();
         let (mut progress, mut has_appended) = (Progress::Failed, false);
         let mut remaining = certificates.as_slice();
@@ -344,16 +342,9 @@ impl Synchronizer {
             progress = Progress::Complete;
         }
         let certificates = &context.state.certificates;
-        let deferred_count = match &self.deferred_batch {
-            Some((_, batch)) if has_appended => batch.get_certificates().len() as u64,
-            _ => 0,
-        };
-        let new_count = certificates.get_newest().height - first_height + deferred_count;
-        self.claim_window.note_delivery(context.now, new_count);
         if has_appended
             && let Some(newest) = certificates.get_certificate(certificates.get_newest().height)?
         {
-            self.sources.entry(connection).or_default().has_overclaimed = false;
             relay_certificate(context.peers, Arc::new(newest));
         }
         Ok(progress)

@@ -3,7 +3,6 @@
 //! Each peer has its own short queue of offers and at most one fetch in progress, so a slow or
 //! malicious peer delays only what nobody else offers.
 
-mod claims;
 mod dispute;
 mod fetch;
 mod headers;
@@ -19,8 +18,6 @@ use std::{
     time::Duration,
 };
 
-use claims::ClaimWindow;
-pub(crate) use claims::TOLERATED_LAG_HEIGHTS;
 use fetch::Fetch;
 pub(crate) use import::{Provenance, relay_certificate};
 use offer::Offer;
@@ -58,8 +55,6 @@ struct Source {
     /// No offer is fetched before this time, after the peer made this node fetch dead blocks.
     quota_at: Duration,
     last_fetch_at: Duration,
-    /// Whether the peer has claimed certificates that it did not deliver.
-    has_overclaimed: bool,
 }
 
 impl Source {
@@ -70,7 +65,6 @@ impl Source {
             && self.refused_blocks.is_empty()
             && self.disputed_height.is_none()
             && self.fetch.is_none()
-            && !self.has_overclaimed
             && now >= self.retry_at.max(self.quota_at)
             && (self.last_fetch_at.is_zero() || now >= self.last_fetch_at + FETCH_ORDER_RETENTION)
     }
@@ -90,7 +84,6 @@ pub(crate) struct Synchronizer {
     needs: VecDeque<Need>,
     /// An upper bound on the certified heights that peers claim.
     claimed_height: u64,
-    claim_window: ClaimWindow,
     /// The next certificates and their sender. They are verified while earlier ones execute.
     deferred_batch: Option<(ConnectionId, CertificateBatch)>,
     next_request_id: RequestId,
@@ -116,6 +109,21 @@ impl Synchronizer {
 
     fn wake_at(&mut self, time: Duration) {
         self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    /// Records that a peer claims to hold the certificate at `height`.
+    pub fn note_certified_height(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        height: u64,
+    ) {
+        let Some(peer) = context.peers.get_mut(connection) else { return };
+        peer.certified_height = peer.certified_height.max(height);
+        self.claimed_height = self.claimed_height.max(height);
+        if height > context.state.get_checkpoint().height {
+            self.wake();
+        }
     }
 
     pub fn note_new_data(&mut self) {

@@ -101,7 +101,7 @@ fn node_whose_bootstrap_address_has_moved_joins_through_an_added_one() {
     network.add_node(|config| config.bootstrap_addresses = vec![get_address(50)]);
     network.run_for(10.0);
     assert_eq!(network.get_status(1).peer_count, 0);
-    network.engines[1].add_addresses(&[get_address(0)]);
+    network.engines[1].set_bootstrap_addresses(&[get_address(0)]);
     network.run_for(5.0);
     assert_eq!(network.get_status(1).peer_count, 1);
 }

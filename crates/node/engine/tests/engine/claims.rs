@@ -1,4 +1,4 @@
-//! A peer's unproven claim to be ahead makes a node report `syncing` only for a limited time (rule R4).
+//! What a peer's false statements can do to a node's lease (rule R5).
 
 use pawl_api::FinalityState;
 use pawl_engine::*;
@@ -19,63 +19,40 @@ fn create_network() -> (Network, Hello) {
     (network, hello)
 }
 
-/// Calls `act` once a second for two minutes, and returns how often node 4 was then `syncing`.
-fn count_syncing_seconds(network: &mut Network, mut act: impl FnMut(&mut Network)) -> usize {
-    let is_syncing = |_: &u32| {
-        act(network);
-        let is_syncing = network.get_status(4).finality == FinalityState::Syncing;
-        network.run_for(1.0);
-        is_syncing
-    };
-    (0..120).filter(is_syncing).count()
-}
-
 #[test]
-fn member_that_reconnects_before_each_timeout_is_believed_once() {
+fn member_that_falsely_claims_to_be_ahead_revokes_no_lease() {
     let (mut network, mut hello) = create_network();
     hello.status.checkpoint_height = u64::MAX;
-    let syncing_seconds = count_syncing_seconds(&mut network, |network| {
-        network.detach_peer(4);
+    for _ in 0..30 {
         network.attach_peer(4, hello.clone());
-    });
-    assert_eq!(syncing_seconds, 20);
+        network.send_message(4, create_lease_message(network.now, u64::MAX));
+        network.run_for(1.0);
+        assert_eq!(network.get_status(4).finality, FinalityState::Advancing);
+        network.detach_peer(4);
+    }
 }
 
 #[test]
-fn member_that_answers_with_certificates_which_the_node_already_has_is_believed_once() {
-    let (mut network, mut hello) = create_network();
-    network.attach_peer(4, hello.clone());
-    hello.status.checkpoint_height = u64::MAX;
-    let mut requests = Vec::new();
-    let syncing_seconds = count_syncing_seconds(&mut network, |network| {
-        network.send_message(4, Message::Status(hello.status));
-        requests.extend(network.take_requests());
-        requests.retain(|(id, request)| {
-            let Request::Certificates { height } = request else { return false };
-            let certificates =
-                network.engines[4].get_certificates().scan_certificates(*height, 1).unwrap();
-            let is_pending = certificates.is_empty();
-            if !is_pending {
-                let response = Response::Certificates { certificates, committees: Vec::new() };
-                network.send_message(4, Message::Response { id: *id, response });
-            }
-            is_pending
-        });
-    });
-    assert_eq!(syncing_seconds, 20);
-}
-
-#[test]
-fn claims_are_believed_again_once_the_node_has_really_been_behind() {
+fn false_claim_does_not_delay_the_detection_of_a_partition() {
     let (mut network, mut hello) = create_network();
     hello.status.checkpoint_height = u64::MAX;
-    network.attach_peer(4, hello.clone());
-    network.partition_index = 4;
-    network.run_for(25.0);
-    network.partition_index = 0;
-    network.detach_peer(4);
-    network.run_for(30.0);
-    assert_eq!(network.get_status(4).finality, FinalityState::Advancing);
     network.attach_peer(4, hello);
-    assert_eq!(network.get_status(4).finality, FinalityState::Syncing);
+    network.run_for(25.0);
+    network.partition_index = 4;
+    network.run_for(LEASE_DURATION.as_secs_f64() + 0.001);
+    assert!(!network.get_status(4).is_current());
+}
+
+#[test]
+fn unstaked_inbound_peer_grants_no_lease() {
+    let (mut network, member_hello) = create_network();
+    network.partition_index = 4;
+    network.run_for(10.0);
+    network.scripted_address = "127.0.0.9:1".parse().unwrap();
+    for (hello, is_current) in [(network.create_hello(), false), (member_hello, true)] {
+        network.attach_peer(4, hello);
+        network.send_message(4, create_lease_message(network.now, 0));
+        assert_eq!(network.get_status(4).is_current(), is_current);
+        network.detach_peer(4);
+    }
 }

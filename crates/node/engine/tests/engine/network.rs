@@ -104,6 +104,14 @@ pub fn create_announcement(block: &Block) -> Message {
     Message::Announce(Arc::new(Announcement::new(block.header.clone(), &block.transactions)))
 }
 
+/// Returns a lease and an attestation for `height`, both dated `issued_at` on the receiver's clock.
+pub fn create_lease_message(issued_at: Duration, height: u64) -> Message {
+    let issued_at_ms = issued_at.as_millis() as u64;
+    let lease = Some(RelayedLease { issued_at_ms, height });
+    let echo = Echo { sent_at_ms: issued_at_ms, attested_height: Some(height), lease };
+    Message::Lease(LeaseMessage { echo: Some(echo), ..LeaseMessage::default() })
+}
+
 impl Network {
     pub fn new(node_count: usize) -> Self {
         let owner = AccountKey::derive_test_key(0).get_address();

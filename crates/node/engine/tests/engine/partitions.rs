@@ -1,9 +1,9 @@
 //! What a node that receives no certificate can tell about the rest of the network (rule R5).
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use pawl_api::FinalityState;
-use pawl_engine::Message;
+use pawl_engine::LEASE_DURATION;
 
 use crate::network::*;
 
@@ -74,12 +74,12 @@ fn non_member_with_one_silent_peer_dials_the_members_and_finds_the_quorum_silent
 }
 
 #[test]
-fn killed_signers_are_not_a_partition() {
+fn pause_without_a_third_of_the_seats_is_reported_without_a_lease() {
     let mut network = create_network(4, 7);
     network.kill_nodes(4);
     for seconds in [15.0, 60.0] {
         network.run_for(seconds);
-        assert_states(&mut network, 4..7, (FinalityState::Paused, false));
+        assert_states(&mut network, 4..7, (FinalityState::Paused, true));
     }
 }
 
@@ -95,15 +95,38 @@ fn starting_node_waits_for_a_bootstrap_peer_although_another_empty_node_has_answ
 }
 
 #[test]
-fn old_status_on_a_link_that_resumes_does_not_end_the_partition_at_once() {
+fn delayed_or_postdated_lease_is_not_valid() {
     let mut network = create_network(1, 1);
     network.add_node(|config| config.outbound_peer_count = 0);
-    let hello = network.create_hello();
-    network.attach_peer(1, hello.clone());
+    network.attach_peer(1, network.create_hello());
     network.run_for(20.0);
-    for is_partitioned in [true, true, true, false] {
-        network.send_message(1, Message::Status(hello.status));
-        assert_eq!(network.get_status(1).is_partitioned, is_partitioned, "at {:?}", network.now);
-        network.run_for(1.7);
+    let (now, step) = (network.now, Duration::from_millis(1));
+    let oldest_valid = now - LEASE_DURATION;
+    for issued_at in [oldest_valid - step, now + step, oldest_valid] {
+        network.send_message(1, create_lease_message(issued_at, 0));
+        assert_eq!(network.get_status(1).is_current(), issued_at == oldest_valid);
+    }
+}
+
+#[test]
+fn lease_expires_while_the_machine_is_suspended() {
+    let mut network = create_network(4, 6);
+    for index in [0, 5] {
+        network.engines[index].set_suspended_time(LEASE_DURATION + Duration::from_millis(1));
+        assert_states(&mut network, index..index + 1, (FinalityState::Syncing, true));
+    }
+    network.run_for(3.0);
+    assert_states(&mut network, 0..6, (FinalityState::Advancing, false));
+}
+
+#[test]
+fn leases_are_renewed_while_no_block_is_mined() {
+    let mut network = create_network(8, 40);
+    let now = network.now;
+    network.engines.iter_mut().for_each(|engine| engine.set_hash_rate(now, 0.0));
+    network.run_for(10.0);
+    for _ in 0..100 {
+        network.run_for(0.3);
+        assert_states(&mut network, 0..40, (FinalityState::Waiting, false));
     }
 }

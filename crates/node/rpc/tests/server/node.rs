@@ -112,7 +112,8 @@ impl TestNode {
             (([127, 0, 0, 1], 0).into(), Arc::<StoreCounters>::default());
         let store = Arc::new(CountingStore(store, counters.clone()));
         let resources = Resources { store, scheme: Arc::new(Bls::default()), signer: None };
-        let config = EngineConfig::new(NodeId([0; 32]), listen_address, [0; 32]);
+        let mut config = EngineConfig::new(NodeId([0; 32]), listen_address, [0; 32]);
+        config.outbound_peer_count = 0;
         let engine =
             Arc::new(Mutex::new(InlineEngine::open(config, &genesis, resources, NOW).unwrap()));
         let mut rpc_config = RpcConfig::new(listen_address);
@@ -151,21 +152,22 @@ impl TestNode {
                 address_digest: 0,
             },
         };
+        let lease = Some(RelayedLease { issued_at_ms: NOW.as_millis() as u64, height: 0 });
+        let echo = Some(Echo { sent_at_ms: NOW.as_millis() as u64, attested_height: None, lease });
+        let lease_message = Message::Lease(LeaseMessage { echo, ..LeaseMessage::default() });
         self.handle_input(Input::Received {
             connection,
-            messages: vec![Message::Hello(Box::new(hello))],
+            messages: vec![Message::Hello(Box::new(hello)), lease_message],
         });
     }
 
-    /// Advances the clock by 5 s, in which the peer stays in contact and two dials get no answer.
+    /// Advances the clock until the lease has expired. The peer stays in contact.
     pub fn simulate_partition(&self) {
-        let addresses = [2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-        let messages = vec![Message::Addresses(addresses.to_vec())];
+        let now = NOW + LEASE_DURATION + Duration::from_millis(1);
+        self.engine.lock().unwrap().handle_input(now, Input::Timer).unwrap();
+        let echo = Some(Echo { sent_at_ms: now.as_millis() as u64, ..Echo::default() });
+        let messages = vec![Message::Lease(LeaseMessage { echo, ..LeaseMessage::default() })];
         self.handle_input(Input::Received { connection: PEER, messages });
-        for seconds in [1, 5] {
-            let now = NOW + Duration::from_secs(seconds);
-            self.engine.lock().unwrap().handle_input(now, Input::Timer).unwrap();
-        }
     }
 
     pub fn disconnect_peer(&self) {
