@@ -27,7 +27,7 @@ pub trait GuardStore: Send {
 }
 
 /// Why the guard released no signature.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum GuardError {
     /// Permanent for this process.
     #[error("{0}")]

@@ -1,0 +1,112 @@
+//! All that a node asks of its guard, as owned values, so that the guard can run elsewhere.
+
+use std::sync::Arc;
+
+use pawl_certificate::{
+    Certificate, Checkpoint, Committee, PublicKey, Signature, VerifiedCertificate,
+};
+
+use crate::{GuardError, GuardRecord, Signer, VerifiedQuorum};
+
+/// The arguments of one method of [`Signer`]. Repeating a request is always safe.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum SignRequest {
+    Prepare {
+        parent: Option<Arc<Certificate>>,
+        checkpoint: Box<Checkpoint>,
+        round: u32,
+        prepare_quorum: Option<Box<VerifiedQuorum>>,
+        timeout_quorum: Option<Box<VerifiedQuorum>>,
+    },
+    Commit {
+        parent: Option<Arc<Certificate>>,
+        checkpoint: Box<Checkpoint>,
+        prepare_quorum: Box<VerifiedQuorum>,
+    },
+    Checkpoint {
+        parent: Option<Arc<Certificate>>,
+        checkpoint: Box<Checkpoint>,
+        commit_quorum: Box<VerifiedQuorum>,
+    },
+    Participation {
+        certificate: Box<VerifiedCertificate>,
+        committee: Arc<Committee>,
+    },
+    Timeout {
+        height: u64,
+        round: u32,
+    },
+    VrfProof {
+        height: u64,
+    },
+    AddressRecord {
+        record_bytes: Vec<u8>,
+    },
+    Resume {
+        suspended_term: u64,
+    },
+    MarkStale,
+    Recover {
+        newest: Option<Arc<Certificate>>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SignResponse {
+    /// The signature is `None` for `MarkStale` and `Recover`.
+    pub result: Result<Option<Signature>, GuardError>,
+    /// The guard after the request.
+    pub state: GuardState,
+}
+
+/// What a node knows of its guard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GuardState {
+    pub public_key: PublicKey,
+    /// `None` if the guard is missing, stale or exported.
+    pub record: Option<Box<GuardRecord>>,
+    /// Why the guard signs no more votes, and what the operator can do.
+    pub failure: Option<String>,
+}
+
+impl Signer {
+    pub fn get_state(&self) -> GuardState {
+        GuardState {
+            public_key: self.get_public_key(),
+            record: self.get_record().cloned().map(Box::new),
+            failure: self.get_failure().map(String::from),
+        }
+    }
+
+    /// Carries out `request`. Blocks for the sync of the guard, if the request needs one.
+    pub fn handle_request(&mut self, request: &SignRequest) -> SignResponse {
+        SignResponse { result: self.dispatch_request(request), state: self.get_state() }
+    }
+
+    fn dispatch_request(&mut self, request: &SignRequest) -> Result<Option<Signature>, GuardError> {
+        Ok(Some(match request {
+            SignRequest::Prepare { parent, checkpoint, round, prepare_quorum, timeout_quorum } => {
+                let (prepares, timeouts) = (prepare_quorum.as_deref(), timeout_quorum.as_deref());
+                self.sign_prepare(parent.as_deref(), checkpoint, *round, prepares, timeouts)?
+                    .signature
+            }
+            SignRequest::Commit { parent, checkpoint, prepare_quorum } => {
+                self.sign_commit(parent.as_deref(), checkpoint, prepare_quorum)?.signature
+            }
+            SignRequest::Checkpoint { parent, checkpoint, commit_quorum } => {
+                self.sign_checkpoint(parent.as_deref(), checkpoint, commit_quorum)?
+            }
+            SignRequest::Participation { certificate, committee } => {
+                self.sign_participation(certificate, committee)?
+            }
+            SignRequest::Timeout { height, round } => self.sign_timeout(*height, *round)?.signature,
+            SignRequest::VrfProof { height } => self.prove_vrf(*height)?,
+            SignRequest::AddressRecord { record_bytes } => self.sign_address_record(record_bytes),
+            SignRequest::Resume { suspended_term } => self.sign_resume(*suspended_term),
+            SignRequest::MarkStale => return self.mark_stale().map(|()| None),
+            SignRequest::Recover { newest } => {
+                return self.recover_guard(newest.as_deref()).map(|()| None);
+            }
+        }))
+    }
+}
