@@ -1,11 +1,12 @@
 /** Rule F16: a deposit stream that trusts one committee record and no node. */
-import { setTimeout } from "node:timers/promises";
+import { setMaxListeners } from "node:events";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import { stringify } from "lossless-json";
 import { createOptionCodec, createStructCodec, createVectorCodec, hash, type Hex, u16, u64 } from "./codec.js";
 import { Committee } from "./committee.js";
+import { ConflictMonitor } from "./conflict-monitor.js";
 import { assertEqual, assertValid, ConflictError } from "./errors.js";
 import {
-  Certificate,
   CheckpointEntry,
   CommitteeRecord,
   FORMAT_VERSION,
@@ -15,9 +16,10 @@ import {
 } from "./formats.js";
 import { parseJson } from "./json.js";
 import { verifyCompleteness } from "./receipts.js";
-import { callRpc, RpcError } from "./rpc.js";
+import { callRpc, RpcError, runWithTimeout } from "./rpc.js";
+import { redactUrl } from "./url.js";
 
-const NODE_IN_CONFLICT_CODE = 1005;
+const NODE_SYNCING_CODE = 1001;
 const PAGE_LIMIT = 100;
 
 const Cursor = createStructCodec({
@@ -31,7 +33,6 @@ const Page = createStructCodec({
   checkpoints: createVectorCodec(CheckpointEntry),
   committee: createOptionCodec(CommitteeRecord),
 });
-const Conflict = createStructCodec({ own: Certificate, other: Certificate });
 
 export interface FeedOptions {
   /** The only trusted input, besides `cursor`. Without a cursor the feed starts at its `first_height`. */
@@ -42,7 +43,7 @@ export interface FeedOptions {
   cursor?: string;
   /** Ends the feed. */
   signal?: AbortSignal;
-  /** Called before the feed fails over from the node at `url`. */
+  /** Called when a node fails. `url` has no user information, path or query, so both arguments are safe to log. */
   onNodeError?: (url: string, error: unknown) => void;
   /** How long a node may hold a request that it has no checkpoint for. Default 2,000. */
   waitMs?: number;
@@ -81,7 +82,8 @@ async function completeReceipts(url: string, entry: CheckpointEntry, signal: Abo
 /**
  * Yields one verified batch per checkpoint height, with no gap and no repetition, until `signal` aborts.
  * Fails over when a node is unreachable, has nothing new, or sends anything that does not verify.
- * Throws a `ConflictError` if a quorum has signed a checkpoint that does not extend the last one delivered.
+ * Throws a `ConflictError` if a quorum has signed a checkpoint that does not extend the last one delivered,
+ * or if any node proves a conflict.
  */
 export async function* streamDeposits(options: FeedOptions): AsyncGenerator<DepositBatch, void> {
   const { trustedRecord, urls, signal, waitMs = 2000, timeoutMs = 10_000, retryDelayMs = 250 } = options;
@@ -101,13 +103,20 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
   assertEqual("the cursor's version", cursor.version, FORMAT_VERSION);
   assertEqual("the cursor's chain_id", cursor.chain_id, trustedRecord.chain_id);
 
-  const createRequestSignal = () =>
-    AbortSignal.any([AbortSignal.timeout(waitMs + timeoutMs), ...(signal ? [signal] : [])]);
+  const controller = new AbortController();
+  const endSignal = AbortSignal.any([controller.signal, ...(signal ? [signal] : [])]);
+  setMaxListeners(0, endSignal);
+  const runRequest = <T>(request: (signal: AbortSignal) => Promise<T>) =>
+    runWithTimeout(waitMs + timeoutMs, endSignal, request);
+  const callNode = (url: string, method: string, params: object) =>
+    runRequest((signal) => callRpc(url, method, params, signal));
+  const reportError = (url: string, error: unknown) => options.onNodeError?.(redactUrl(url), error);
+  const monitor = new ConflictMonitor(urls, cursor, controller, callNode, reportError);
 
   async function* readPage(url: string): AsyncGenerator<DepositBatch, void> {
     const include_committee = committee.hash !== cursor.committee_hash;
     const params = { height: cursor.next_height, limit: PAGE_LIMIT, include_committee, wait_ms: waitMs };
-    const page = Page.decode(await callRpc(url, "pawl_getCheckpoints", params, createRequestSignal()), "result");
+    const page = Page.decode(await callNode(url, "pawl_getCheckpoints", params), "result");
     for (const entry of page.checkpoints) {
       if (committee.hash !== cursor.committee_hash) {
         assertValid(page.committee !== null, `the page lacks the committee record for height ${cursor.next_height}`);
@@ -123,13 +132,17 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
           `certified checkpoint ${checkpoint.height} has parent_hash ${checkpoint.parent_hash}, expected ${cursor.parent_hash}`,
         );
       }
-      await completeReceipts(url, entry, createRequestSignal());
+      await runRequest((signal) => completeReceipts(url, entry, signal));
+      // The monitor's requests need turns of the event loop, also within a long page.
+      await setImmediate();
+      controller.signal.throwIfAborted();
       cursor = {
         ...cursor,
         next_height: checkpoint.height + 1n,
         parent_hash: checkpoint_hash,
         committee_hash: checkpoint.next_committee_hash,
       };
+      monitor.recordDelivery(checkpoint, cursor);
       yield {
         checkpointHeight: checkpoint.height,
         checkpointHash: checkpoint_hash,
@@ -139,40 +152,31 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
     }
   }
 
-  /** Throws a `ConflictError` if the node proves its claim of a conflict under the current record. */
-  async function verifyConflictClaim(url: string): Promise<void> {
-    const { own, other } = Conflict.decode(await callRpc(url, "pawl_getConflict", {}, createRequestSignal()), "result");
-    committee.verifyCertificate(own);
-    committee.verifyCertificate(other);
-    const { height, parent_hash } = other.checkpoint;
-    const isConflict =
-      height === own.checkpoint.height
-        ? other.checkpoint_hash !== own.checkpoint_hash
-        : height === own.checkpoint.height + 1n && parent_hash !== own.checkpoint_hash;
-    if (isConflict)
-      throw new ConflictError(
-        `certificates ${own.checkpoint.height} and ${height} conflict; export pawl_getConflict from ${url}`,
-      );
-  }
-
-  while (!signal?.aborted) {
-    for (const url of urls) {
-      try {
-        for (let requestedHeight = -1n; requestedHeight !== cursor.next_height;) {
-          requestedHeight = cursor.next_height;
-          try {
+  /** The nodes whose last answer was that they cannot tell whether they are current, as in a finality pause. */
+  const syncingUrls = new Set<string>();
+  try {
+    await monitor.startChecks();
+    while (!signal?.aborted) {
+      for (const url of urls) {
+        try {
+          for (let requestedHeight = -1n; requestedHeight !== cursor.next_height;) {
+            requestedHeight = cursor.next_height;
             yield* readPage(url);
-          } catch (error) {
-            if (error instanceof RpcError && error.code === NODE_IN_CONFLICT_CODE) await verifyConflictClaim(url);
-            throw error;
+            syncingUrls.delete(url);
           }
+        } catch (error) {
+          controller.signal.throwIfAborted();
+          if (error instanceof ConflictError) throw error;
+          if (signal?.aborted) return;
+          const isSyncing = error instanceof RpcError && error.code === NODE_SYNCING_CODE;
+          if (!isSyncing || !syncingUrls.has(url)) reportError(url, error);
+          if (isSyncing) syncingUrls.add(url);
         }
-      } catch (error) {
-        if (error instanceof ConflictError) throw error;
-        if (signal?.aborted) return;
-        options.onNodeError?.(url, error);
       }
+      await setTimeout(retryDelayMs);
     }
-    await setTimeout(retryDelayMs);
+    controller.signal.throwIfAborted();
+  } finally {
+    controller.abort();
   }
 }

@@ -1,45 +1,149 @@
-/** A node's claim of a conflict stops the feed only if its evidence verifies. */
+/** The feed against mock nodes that claim a conflict, are not current, or have a secret in their URL. */
 import assert from "node:assert/strict";
-import { createServer } from "node:http";
+import { createServer, type IncomingMessage } from "node:http";
 import { json as readJson } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { ConflictError, parseRecord, RpcError, streamDeposits } from "../src/index.js";
+import { inspect } from "node:util";
+import { stringify } from "lossless-json";
+import {
+  Certificate,
+  ConflictError,
+  type FeedOptions,
+  parseJson,
+  parseObjects,
+  parseRecord,
+  streamDeposits,
+} from "../src/index.js";
+import { getField } from "../src/json.js";
 import { listenOnLoopback, readVector } from "./support.js";
 
-const conflict = JSON.parse(readVector("invalid/conflict.json")) as { own: object; other: object };
+const trustedRecord = parseRecord(readVector("committees/term-0.json"));
+const readCertificate = (field: string) =>
+  Certificate.decode(getField(parseJson(readVector("invalid/conflict.json")), field), field);
+const conflict = { own: readCertificate("own"), other: readCertificate("other"), committee: trustedRecord };
+const certificates = parseObjects(readVector("valid/consecutive-certificates.json"))
+  .flatMap((object) => ("certificate" in object ? [object.certificate] : []))
+  .sort((left, right) => Number(left.checkpoint.height - right.checkpoint.height));
 
-/** Runs the feed against a node that reports a conflict with `evidence`. Returns the error at its first failover. */
-async function runFeed(context: TestContext, evidence: object): Promise<unknown> {
+type Methods = Record<string, (params: { height: number | null; limit: number }, request: IncomingMessage) => unknown>;
+
+/** Returns the URL of a node that answers a method outside `methods` with the error 1001, which quotes the path. */
+async function startNode(context: TestContext, methods: Methods): Promise<string> {
   const server = createServer((request, response) => {
-    void readJson(request).then((call) => {
-      const isEvidenceCall = (call as { method: string }).method === "pawl_getConflict";
-      response.end(
-        JSON.stringify(isEvidenceCall ? { result: evidence } : { error: { code: 1005, message: "conflict" } }),
-      );
-    });
+    void readJson(request).then(
+      (call) => {
+        const { method, params } = call as { method: string; params: Parameters<Methods[string]>[0] };
+        const result = methods[method]?.(params, request);
+        response.end(stringify(result === undefined ? { error: { code: 1001, message: request.url } } : { result }));
+      },
+      () => response.destroy(),
+    );
   });
   context.after(() => {
     server.close().closeAllConnections();
   });
-  const controller = new AbortController();
-  const feed = streamDeposits({
-    trustedRecord: parseRecord(readVector("committees/term-0.json")),
-    urls: [`http://127.0.0.1:${await listenOnLoopback(server)}`],
-    signal: controller.signal,
-    onNodeError: (_, error) => {
-      controller.abort(error);
-    },
-  });
-  assert.ok((await feed.next()).done);
-  return controller.signal.reason;
+  return `http://127.0.0.1:${await listenOnLoopback(server)}`;
 }
 
-test("a proven conflict stops the feed", (context) => assert.rejects(runFeed(context, conflict), ConflictError));
+/** Returns the errors that the feed reports until its third poll of an additional node. */
+async function collectErrors(
+  context: TestContext,
+  options: Pick<FeedOptions, "urls"> & Partial<FeedOptions>,
+): Promise<string[]> {
+  const [controller, errors] = [new AbortController(), new Array<string>()];
+  let pollCount = 0;
+  const url = await startNode(context, {
+    pawl_getCheckpoints: () => {
+      if (++pollCount === 3) controller.abort();
+      return { checkpoints: [], committee: null };
+    },
+  });
+  const onNodeError = (...report: unknown[]) => errors.push(inspect(report, { depth: null }));
+  const feed = streamDeposits({
+    trustedRecord,
+    ...options,
+    urls: [url, ...options.urls],
+    signal: controller.signal,
+    onNodeError,
+  });
+  assert.ok((await feed.next()).done);
+  return errors;
+}
+
+test("proof from any node stops the feed before its first request for checkpoints", async (context) => {
+  const pawl_getCheckpoints = context.mock.fn();
+  const urls = [
+    await startNode(context, { pawl_getCheckpoints }),
+    await startNode(context, { pawl_getConflict: () => conflict }),
+  ];
+  await assert.rejects(streamDeposits({ trustedRecord, urls }).next(), ConflictError);
+  assert.equal(pawl_getCheckpoints.mock.callCount(), 0);
+});
+
+test("later proof about an earlier term stops a waiting feed", { timeout: 60_000 }, async (context) => {
+  const last = certificates.at(-1);
+  assert.ok(last && last.checkpoint.height > trustedRecord.last_height);
+  const { version, chain_id, height, next_committee_hash } = last.checkpoint;
+  const cursor = stringify({
+    version,
+    chain_id,
+    next_height: height + 1n,
+    parent_hash: last.checkpoint_hash,
+    committee_hash: next_committee_hash,
+  });
+  let callCount = 0;
+  const urls = [
+    await startNode(context, {
+      pawl_getCommittee: () => trustedRecord,
+      pawl_getCertificates: ({ height, limit }) =>
+        certificates.filter(({ checkpoint }) => checkpoint.height >= Number(height)).slice(0, limit),
+    }),
+    await startNode(context, { pawl_getConflict: () => (++callCount > 1 ? conflict : null) }),
+  ];
+  await assert.rejects(streamDeposits({ trustedRecord, urls, cursor }).next(), ConflictError);
+});
+
+test("nodes on two chains stop the feed although neither reports a conflict", async (context) => {
+  const startChain = (certificate: Certificate) =>
+    startNode(context, { pawl_getCertificate: () => certificate, pawl_getCommittee: () => trustedRecord });
+  const urls = await Promise.all([conflict.own, conflict.other].map(startChain));
+  await assert.rejects(collectErrors(context, { urls }), ConflictError);
+});
 
 test("an unproven conflict is only that node's failure", async (context) => {
-  assert.ok((await runFeed(context, { ...conflict, other: conflict.own })) instanceof RpcError);
-  assert.match(
-    String(await runFeed(context, { ...conflict, other: { ...conflict.other, signers: [0] } })),
-    /signers hold/,
-  );
+  for (const [other, expected] of [
+    [conflict.own, /do not conflict/],
+    [{ ...conflict.other, signers: [0] }, /signers hold/],
+  ] as const) {
+    const urls = [await startNode(context, { pawl_getConflict: () => ({ ...conflict, other }) })];
+    assert.match((await collectErrors(context, { urls })).join(), expected);
+  }
+});
+
+test("a conflict of a committee that is not on the feed's chain does not stop it", async (context) => {
+  const urls = [await startNode(context, { pawl_getConflict: () => conflict })];
+  const otherRecord = parseRecord(readVector("committees/changed-seats.json"));
+  await assert.doesNotReject(collectErrors(context, { urls, trustedRecord: otherRecord }));
+});
+
+test("a node that is not current is reported once", async (context) => {
+  assert.equal((await collectErrors(context, { urls: [await startNode(context, {})] })).length, 1);
+});
+
+test("the secret of a URL reaches the node and no report", async (context) => {
+  const authorizations = new Set<string | undefined>();
+  const url = await startNode(context, {
+    pawl_getCheckpoints: (_, request) => void authorizations.add(request.headers.authorization),
+  });
+  const urls = [
+    url.replace("//", "//user:SECRET%2F@"),
+    `${url}/v1/SECRET`,
+    `${url}?key=SECRET`,
+    "user:SECRET@",
+    "http://user:SECRET",
+  ];
+  const errors = await collectErrors(context, { urls });
+  assert.ok(errors.length >= urls.length);
+  assert.doesNotMatch(errors.join(), /SECRET/);
+  assert.ok(authorizations.has(`Basic ${btoa("user:SECRET/")}`));
 });

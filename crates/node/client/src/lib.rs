@@ -1,6 +1,8 @@
 //! A typed client for a node's JSON-RPC, and a deposit stream that trusts no node.
 
 mod client;
+mod conflict_monitor;
+mod conflict_proof;
 mod cursor;
 mod secret_url;
 mod stream;

@@ -14,7 +14,10 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Client, ClientError, SecretUrl, StreamCursor};
+use crate::{
+    Client, ClientError, SecretUrl, StreamCursor,
+    conflict_monitor::{ConflictMonitor, MonitorTasks},
+};
 
 /// The number of nodes that are polled at once. The first valid answer is used.
 const CONCURRENT_POLL_COUNT: usize = 2;
@@ -62,9 +65,10 @@ pub enum StreamError {
     NoNodes,
     #[error(transparent)]
     InvalidUrl(ClientError),
-    /// A quorum signed a checkpoint that contradicts a delivered one. Stop crediting.
+    /// A committee of the stream's chain signed conflicting checkpoints. Stop crediting, and store
+    /// that decision: a new stream knows only what its nodes tell it.
     #[error(
-        "the valid certificate {} at height {} contradicts the checkpoints before it",
+        "the valid certificate {} at height {} contradicts another certified checkpoint",
         .0.checkpoint_hash, .0.checkpoint.height
     )]
     Conflict(Box<Certificate>),
@@ -112,7 +116,8 @@ struct Node {
 
 /// Delivers each checkpoint after a cursor with its complete receipts, verified and in order.
 ///
-/// A lying, lagging or silent node can delay the stream and never mislead it.
+/// A lying, lagging or silent node can delay the stream and never mislead it. Proof of a conflict
+/// from any one node ends it.
 pub struct DepositStream {
     scheme: Arc<Bls>,
     cursor: StreamCursor,
@@ -127,7 +132,9 @@ pub struct DepositStream {
     /// The node that sent that page.
     source_index: usize,
     last_progress_time: Instant,
-    conflict: Option<StreamError>,
+    monitor: Arc<ConflictMonitor>,
+    /// Started on first use, which is within a runtime.
+    monitor_tasks: Option<MonitorTasks>,
 }
 
 impl DepositStream {
@@ -142,17 +149,22 @@ impl DepositStream {
         if urls.is_empty() {
             return Err(StreamError::NoNodes);
         }
+        let nodes: Vec<Node> =
+            urls.iter().map(|url| create_node(url.as_ref())).collect::<Result<_, _>>()?;
+        let scheme = Arc::<Bls>::default();
+        let clients = nodes.iter().map(|node| node.client.clone()).collect();
         Ok(Self {
-            scheme: Arc::default(),
+            monitor: ConflictMonitor::new(scheme.clone(), clients, cursor),
+            monitor_tasks: None,
+            scheme,
             cursor,
             committee: None,
-            nodes: urls.iter().map(|url| create_node(url.as_ref())).collect::<Result<_, _>>()?,
+            nodes,
             next_node_index: 0,
             polls: JoinSet::new(),
             entries: VecDeque::new(),
             source_index: 0,
             last_progress_time: now,
-            conflict: None,
         })
     }
 
@@ -170,6 +182,7 @@ impl DepositStream {
     /// Waits, without a time limit, for the next checkpoint. Cancel-safe, so a caller may wrap it
     /// in a timeout. The only error is [`StreamError::Conflict`], and it is permanent.
     pub async fn receive_checkpoint(&mut self) -> Result<VerifiedCheckpoint, StreamError> {
+        self.check_for_conflict().await?;
         loop {
             if let Some(checkpoint) = self.take_received_checkpoint()? {
                 return Ok(checkpoint);
@@ -180,24 +193,34 @@ impl DepositStream {
                     let (node_index, result) = result.expect("a poll does not panic");
                     self.finish_poll(node_index, result);
                 }
+                () = self.monitor.wait_for_change() => {}
                 () = sleep_until(wake_time) => {}
             }
         }
     }
 
+    /// Fails if a node has proven a conflict. Only the first call waits, until each node has
+    /// answered or timed out; from then on they are asked every second in the background. Cancel-safe.
+    pub async fn check_for_conflict(&mut self) -> Result<(), StreamError> {
+        let tasks = self.monitor_tasks.get_or_insert_with(|| self.monitor.start_checks());
+        self.monitor.wait_for_initial_checks(tasks).await
+    }
+
     /// Returns the next checkpoint if it has already been downloaded, as while catching up.
     pub fn take_received_checkpoint(&mut self) -> Result<Option<VerifiedCheckpoint>, StreamError> {
+        self.monitor.require_no_conflict()?;
         if let Some(entry) = self.entries.pop_front() {
             match entry.and_then(|(committee, entry)| self.accept_entry(committee, entry)) {
                 Ok(checkpoint) => {
                     self.cursor = checkpoint.cursor;
+                    self.monitor.record_delivery(&checkpoint.certificate.checkpoint, self.cursor);
                     self.last_progress_time = Instant::now();
                     return Ok(Some(checkpoint));
                 }
                 Err(reason) => self.penalize_node(self.source_index, reason),
             }
         }
-        self.conflict.clone().map_or(Ok(None), Err)
+        self.monitor.require_no_conflict().map(|()| None)
     }
 
     fn get_current_committee(&self) -> Option<Arc<Committee>> {
@@ -220,8 +243,8 @@ impl DepositStream {
             return Err(format!("checkpoint height is {height}, expected {expected_height}"));
         }
         if self.cursor.checkpoint_hash.is_some_and(|hash| hash != checkpoint.parent_hash) {
-            let conflict = StreamError::Conflict(Box::new(certificate));
-            return Err(self.conflict.insert(conflict).to_string());
+            self.monitor.record_conflict(certificate);
+            return Err(format!("checkpoint {height} does not extend the delivered one"));
         }
         checkpoint.verify_receipts(&receipts).map_err(|error| error.to_string())?;
         let cursor = StreamCursor::from_checkpoint(checkpoint);

@@ -2,8 +2,10 @@
 
 use std::{future::Future, time::Duration};
 
-use pawl_api::{CheckpointEntry, CheckpointPage, FinalityState, limits::MAX_PAGE_RECEIPTS};
-use pawl_certificate::{Amount, Bls, compute_receipts_root};
+use pawl_api::{
+    CheckpointEntry, CheckpointPage, ConflictEvidence, FinalityState, limits::MAX_PAGE_RECEIPTS,
+};
+use pawl_certificate::{Amount, Bls, Certificate, Hash, compute_receipts_root};
 use pawl_client::{DepositStream, NodeReport, StreamCursor, StreamError};
 use pawl_fixtures::*;
 use tokio::{net::TcpListener, time::timeout};
@@ -190,4 +192,109 @@ async fn a_certified_fork_stops_the_stream() {
         );
     }
     assert_eq!(stream.get_cursor(), cursor);
+}
+
+/// Returns a stream after `height` whose last of four nodes serves only `evidence`, and the nodes.
+async fn start_with_evidence(
+    chain: &TestChain,
+    height: u64,
+    evidence: Option<ConflictEvidence>,
+) -> (DepositStream, [MockNode; 2]) {
+    let (source, observer) =
+        (MockNode::start_honest(chain).await, MockNode::start_honest(chain).await);
+    observer.set_final_height(0);
+    observer.set_conflict(evidence);
+    let cursor = StreamCursor::from_checkpoint(&chain.get_certificate(height).checkpoint);
+    let urls = [&source.url, &source.url, &source.url, &observer.url];
+    (DepositStream::new(&urls, cursor).unwrap(), [source, observer])
+}
+
+/// Returns evidence in which the checkpoint at `height` has another parent.
+fn create_parent_conflict(chain: &TestChain, height: u64) -> ConflictEvidence {
+    ConflictEvidence {
+        own: chain.get_certificate(height - 1),
+        other: chain.certify_variant(height, |checkpoint| checkpoint.parent_hash = Hash::ZERO),
+        ..chain.create_conflict(height)
+    }
+}
+
+#[tokio::test]
+async fn proof_from_any_node_stops_the_stream_before_its_first_delivery() {
+    let chain = TestChain::create_sample(10);
+    let same_height = [1, 6, 7, 9].map(|height| chain.create_conflict(height));
+    let two_heights = [4, 5, 7, 9].map(|height| create_parent_conflict(&chain, height));
+    for evidence in same_height.into_iter().chain(two_heights) {
+        let (mut stream, _nodes) = start_with_evidence(&chain, 7, Some(evidence.clone())).await;
+        let result = require_completion(stream.receive_checkpoint()).await;
+        assert!(
+            matches!(&result, Err(StreamError::Conflict(certificate)) if **certificate == evidence.other),
+            "height {}",
+            evidence.other.checkpoint.height
+        );
+    }
+}
+
+#[tokio::test]
+async fn proof_of_a_later_term_stops_the_stream_at_that_term() {
+    let chain = TestChain::create_sample(10);
+    let (mut stream, _nodes) = start_with_evidence(&chain, 1, Some(chain.create_conflict(8))).await;
+    receive_until(&mut stream, &chain, 6).await;
+    require_completion(stream.receive_checkpoint()).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn proof_stops_a_waiting_stream_permanently() {
+    let chain = TestChain::create_sample(10);
+    let (mut stream, [source, observer]) = start_with_evidence(&chain, 1, None).await;
+    source.set_final_height(9);
+    receive_until(&mut stream, &chain, 9).await;
+    observer.set_conflict(Some(chain.create_conflict(2)));
+    require_completion(stream.receive_checkpoint()).await.unwrap_err();
+    observer.set_conflict(None);
+    source.set_final_height(10);
+    require_completion(stream.receive_checkpoint()).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn an_unproven_claim_does_not_stop_the_stream() {
+    let (chain, mut forged) = (TestChain::create_sample(10), TestChain::new("sample", &[1], 3));
+    (0..8).for_each(|_| forged.append_checkpoint(Vec::new()));
+    let (valid, committee) = (chain.create_conflict(2), chain.get_committee(2));
+    let sign_checkpoint = |certificate: &Certificate, seats| {
+        chain.sign_checkpoint(
+            committee,
+            select_signers(committee, seats),
+            certificate.checkpoint.clone(),
+        )
+    };
+    let replace_certificates = |own, other| ConflictEvidence { own, other, ..valid.clone() };
+    for evidence in [
+        forged.create_conflict(2),
+        forged.create_conflict(8),
+        replace_certificates(valid.own.clone(), sign_checkpoint(&valid.own, 201)),
+        replace_certificates(valid.own.clone(), sign_checkpoint(&valid.other, 200)),
+        replace_certificates(sign_checkpoint(&valid.other, 200), valid.own.clone()),
+        replace_certificates(chain.get_certificate(7), chain.get_certificate(8)),
+        replace_certificates(chain.get_certificate(7), chain.get_certificate(9)),
+        replace_certificates(forged.get_certificate(6), chain.get_certificate(7)),
+    ] {
+        let (mut stream, _nodes) = start_with_evidence(&chain, 7, Some(evidence)).await;
+        receive_until(&mut stream, &chain, 10).await;
+        stream.check_for_conflict().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn nodes_on_two_chains_stop_the_stream_although_neither_reports_a_conflict() {
+    let (chain, mut fork) = (TestChain::create_sample(14), TestChain::create_sample(1));
+    fork.stake_table.entries.truncate(1);
+    (0..9).for_each(|_| fork.append_checkpoint(Vec::new()));
+    assert_ne!(chain.get_committee(10), fork.get_committee(10));
+    let (node, forked_node) =
+        (MockNode::start_honest(&chain).await, MockNode::start_honest(&fork).await);
+    forked_node.set_final_height(1);
+    let mut stream = start_stream(&chain, &[&node.url, &forked_node.url]);
+    receive_until(&mut stream, &chain, 14).await;
+    forked_node.set_final_height(10);
+    require_completion(stream.receive_checkpoint()).await.unwrap_err();
 }

@@ -1,0 +1,257 @@
+//! Asks every node of a stream for evidence of a conflict, whichever node delivers the checkpoints.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use pawl_api::{
+    ConflictEvidence,
+    limits::MAX_PAGE_SIZE,
+    methods::{GetCertificate, GetCertificates, GetConflict},
+};
+use pawl_certificate::{Bls, Certificate, Checkpoint, Committee};
+use tokio::{
+    sync::Notify,
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
+
+use crate::{
+    Client, ClientError, SecretUrl, StreamCursor, StreamError,
+    conflict_proof::{ConflictClaim, TrustedTerms},
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the first delivery waits for a node that does not answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long it waits in total while the ancestors that decide a claim keep arriving.
+const MAX_INITIAL_WAIT: Duration = Duration::from_secs(30);
+
+struct MonitorState {
+    cursor: StreamCursor,
+    terms: TrustedTerms,
+    /// The newest claim for each pair of the nodes that supplied its two certificates.
+    claims: BTreeMap<(usize, usize), ConflictClaim>,
+    /// Never reset.
+    conflict: Option<Box<Certificate>>,
+    pending_initial_check_count: usize,
+    /// When the checks started, or last verified an ancestor.
+    progress_time: Instant,
+}
+
+pub(crate) struct ConflictMonitor {
+    scheme: Arc<Bls>,
+    clients: Vec<Client>,
+    state: Mutex<MonitorState>,
+    state_changed: Notify,
+}
+
+/// The background checks of a monitor, which end when this is dropped.
+pub(crate) struct MonitorTasks {
+    start_time: Instant,
+    _tasks: JoinSet<()>,
+}
+
+impl ConflictMonitor {
+    pub fn new(scheme: Arc<Bls>, clients: Vec<Client>, cursor: StreamCursor) -> Arc<Self> {
+        let state = Mutex::new(MonitorState {
+            cursor,
+            terms: TrustedTerms::new(&cursor),
+            claims: BTreeMap::new(),
+            conflict: None,
+            pending_initial_check_count: 2 * clients.len(),
+            progress_time: Instant::now(),
+        });
+        Arc::new(Self { scheme, clients, state, state_changed: Notify::new() })
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, MonitorState> {
+        self.state.lock().expect("no holder of the state panics")
+    }
+
+    pub fn start_checks(self: &Arc<Self>) -> MonitorTasks {
+        let (start_time, mut tasks) = (Instant::now(), JoinSet::new());
+        self.lock_state().progress_time = start_time;
+        for node_index in 0..self.clients.len() {
+            tasks.spawn(self.clone().poll_evidence(node_index));
+            tasks.spawn(self.clone().poll_chain(node_index));
+        }
+        MonitorTasks { start_time, _tasks: tasks }
+    }
+
+    /// Waits until every node has been checked once or has timed out. Cancel-safe.
+    pub async fn wait_for_initial_checks(&self, tasks: &MonitorTasks) -> Result<(), StreamError> {
+        loop {
+            self.require_no_conflict()?;
+            let deadline = {
+                let state = self.lock_state();
+                let deadline =
+                    (state.progress_time + ANSWER_TIMEOUT).min(tasks.start_time + MAX_INITIAL_WAIT);
+                (state.pending_initial_check_count > 0 && Instant::now() < deadline)
+                    .then_some(deadline)
+            };
+            let Some(deadline) = deadline else { return self.require_no_conflict() };
+            timeout_at(deadline, self.wait_for_change()).await.ok();
+        }
+    }
+
+    pub async fn wait_for_change(&self) {
+        self.state_changed.notified().await;
+    }
+
+    pub fn require_no_conflict(&self) -> Result<(), StreamError> {
+        let MonitorState { terms, claims, conflict, .. } = &mut *self.lock_state();
+        if conflict.is_none() {
+            let claim = claims.values().find(|claim| terms.is_proven(claim));
+            *conflict = claim.map(|claim| Box::new(claim.certificate.clone()));
+        }
+        conflict.clone().map_or(Ok(()), |certificate| Err(StreamError::Conflict(certificate)))
+    }
+
+    pub fn record_conflict(&self, certificate: Certificate) {
+        self.lock_state().conflict.get_or_insert(Box::new(certificate));
+    }
+
+    pub fn record_delivery(&self, checkpoint: &Checkpoint, cursor: StreamCursor) {
+        let mut state = self.lock_state();
+        state.terms.append_checkpoint(checkpoint);
+        state.cursor = cursor;
+    }
+
+    fn finish_initial_check(&self) {
+        self.lock_state().pending_initial_check_count -= 1;
+        self.state_changed.notify_one();
+    }
+
+    async fn poll_evidence(self: Arc<Self>, node_index: usize) {
+        let mut previous = None;
+        self.check_evidence(node_index, &mut previous).await;
+        self.finish_initial_check();
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            self.check_evidence(node_index, &mut previous).await;
+        }
+    }
+
+    /// Logs only evidence that differs from `previous`. The stream's own polls report a failed call.
+    async fn check_evidence(&self, node_index: usize, previous: &mut Option<ConflictEvidence>) {
+        let client = &self.clients[node_index];
+        let Ok(Some(evidence)) = client.call(GetConflict {}).await else { return };
+        let is_new = previous.replace(evidence.clone()).as_ref() != Some(&evidence);
+        let (url, height) = (SecretUrl::new(client.get_url()), evidence.other.checkpoint.height);
+        let claim = ConflictClaim::new(&self.scheme, evidence);
+        if is_new {
+            let invalid_because = claim.as_ref().err().map(ToString::to_string);
+            tracing::warn!(%url, height, invalid_because, "a node claims a conflict");
+        }
+        if let Ok(claim) = claim {
+            self.add_claim((node_index, node_index), claim).await;
+        }
+    }
+
+    /// Detects nodes that follow different chains and have no link to each other.
+    async fn poll_chain(self: Arc<Self>, node_index: usize) {
+        self.compare_chains(node_index).await;
+        self.finish_initial_check();
+        while self.clients.len() > 1 {
+            // Every node that is in sync has this checkpoint after the interval.
+            let cursor = self.lock_state().cursor;
+            sleep(CHECK_INTERVAL).await;
+            let result = self.clients[node_index].get_certificate(cursor.checkpoint_height).await;
+            if !result.is_ok_and(|own| Some(own.checkpoint_hash) == cursor.checkpoint_hash) {
+                self.compare_chains(node_index).await;
+            }
+        }
+    }
+
+    /// Compares the newest certificate of one node with that height on each other node.
+    async fn compare_chains(&self, node_index: usize) {
+        let client = &self.clients[node_index];
+        let Ok(newest) = &client.call(GetCertificate { height: None }).await else { return };
+        let other_indexes = (0..self.clients.len()).filter(|&index| index != node_index);
+        join_all(other_indexes.map(|other_index| async move {
+            if let Some(evidence) = find_fork([client, &self.clients[other_index]], newest).await
+                && let Ok(claim) = ConflictClaim::new(&self.scheme, evidence)
+            {
+                self.add_claim((node_index, other_index), claim).await;
+            }
+        }))
+        .await;
+    }
+
+    /// A claim about a later term is decided when the stream reaches that term.
+    async fn add_claim(&self, node_indexes: (usize, usize), claim: ConflictClaim) {
+        let checkpoint = claim.certificate.checkpoint.clone();
+        self.lock_state().claims.insert(node_indexes, claim);
+        self.state_changed.notify_one();
+        // The next check repeats a failed download.
+        join_all(self.clients.iter().map(|client| self.download_ancestors(client, &checkpoint)))
+            .await;
+    }
+
+    /// Follows parent hashes from the stream's start back to the parent of `disputed`.
+    async fn download_ancestors(
+        &self,
+        client: &Client,
+        disputed: &Checkpoint,
+    ) -> Result<(), ClientError> {
+        let target_height = disputed.height.saturating_sub(1).max(1);
+        let get_next_height = || {
+            self.lock_state().terms.get_ancestor_height().filter(|&height| height >= target_height)
+        };
+        // A forged record must not cause a long download from an honest node.
+        if get_next_height().is_none()
+            || client
+                .get_committee(disputed.height)
+                .await
+                .map(Committee::new)?
+                .is_ok_and(|committee| committee.get_hash() != disputed.committee_hash)
+        {
+            return Ok(());
+        }
+        while let Some(last_height) = get_next_height() {
+            let count = (last_height - target_height + 1).min(MAX_PAGE_SIZE as u64);
+            let (height, limit) = (last_height + 1 - count, Some(count as usize));
+            let certificates = client.call(GetCertificates { height, limit }).await?;
+            let mut state = self.lock_state();
+            for certificate in certificates.iter().rev() {
+                if state.terms.prepend_checkpoint(&certificate.checkpoint) {
+                    state.progress_time = Instant::now();
+                }
+            }
+            if state.terms.get_ancestor_height() == Some(last_height) {
+                break;
+            }
+            self.state_changed.notify_one();
+        }
+        Ok(())
+    }
+}
+
+/// Searches for a height at which one committee signed different checkpoints for the two `clients`.
+/// `newest` is from the first. The lowest height at which two chains differ is always such a height.
+async fn find_fork(clients: [&Client; 2], newest: &Certificate) -> Option<ConflictEvidence> {
+    let (mut equal_height, mut different_height) = (0u64, newest.checkpoint.height);
+    let (mut height, mut own) = (different_height, newest.clone());
+    loop {
+        let other = clients[1].get_certificate(height).await.ok()?;
+        if own.checkpoint.chain_id != other.checkpoint.chain_id {
+            return None;
+        } else if own.checkpoint_hash == other.checkpoint_hash {
+            equal_height = height;
+        } else if own.checkpoint.committee_hash == other.checkpoint.committee_hash {
+            let committee = clients[1].get_committee(height).await.ok()?;
+            return Some(ConflictEvidence { own, other, committee });
+        } else {
+            different_height = height;
+        }
+        height = equal_height.midpoint(different_height);
+        if height == equal_height {
+            return None;
+        }
+        own = clients[0].get_certificate(height).await.ok()?;
+    }
+}

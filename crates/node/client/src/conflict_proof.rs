@@ -1,0 +1,115 @@
+//! Rule F16: decides whether a node's evidence proves a conflict on the stream's own chain.
+
+use std::collections::VecDeque;
+
+use pawl_api::ConflictEvidence;
+use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, Hash, VerifyError};
+
+use crate::StreamCursor;
+
+/// The current term and the default `evidence_terms` before it: 22 KB. The stake of an older
+/// committee may be released, so its keys must not be able to stop a stream.
+const MAX_TERM_COUNT: usize = 337;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum EvidenceError {
+    #[error(transparent)]
+    Invalid(#[from] VerifyError),
+    #[error("the certificates of heights {0} and {1} do not conflict")]
+    NoConflict(u64, u64),
+}
+
+/// Evidence that is valid under the record that it includes. Anyone can create such a record.
+pub(crate) struct ConflictClaim {
+    pub certificate: Certificate,
+    /// Whether `certificate` is the first of its term, and disputes the checkpoint before it.
+    disputes_handoff: bool,
+}
+
+impl ConflictClaim {
+    pub fn new(scheme: &Bls, evidence: ConflictEvidence) -> Result<Self, EvidenceError> {
+        let ConflictEvidence { own, other, committee } = evidence;
+        let committee = Committee::new(committee)?;
+        let certificate = other.verify(scheme, &committee)?.into_inner();
+        let (own_height, height) = (own.checkpoint.height, certificate.checkpoint.height);
+        let is_conflict = match height.checked_sub(own_height) {
+            Some(0) => own.checkpoint_hash != certificate.checkpoint_hash,
+            Some(1) => own.checkpoint_hash != certificate.checkpoint.parent_hash,
+            _ => false,
+        };
+        if !is_conflict {
+            return Err(EvidenceError::NoConflict(own_height, height));
+        }
+        let disputes_handoff = !committee.covers_height(own_height);
+        if !disputes_handoff {
+            own.verify(scheme, &committee)?;
+        }
+        Ok(Self { certificate, disputes_handoff })
+    }
+}
+
+struct Term {
+    committee_hash: Hash,
+    /// The hash of the last checkpoint of the previous term, if it is known.
+    handoff_hash: Option<Hash>,
+}
+
+/// The consecutive terms of the stream's chain that end with the term of its cursor.
+pub(crate) struct TrustedTerms {
+    terms: VecDeque<Term>,
+    /// The height and hash of the checkpoint that extends `terms` backwards.
+    next_ancestor: Option<(u64, Hash)>,
+}
+
+impl TrustedTerms {
+    pub fn new(cursor: &StreamCursor) -> Self {
+        Self {
+            terms: [Term { committee_hash: cursor.committee_hash, handoff_hash: None }].into(),
+            next_ancestor: cursor.checkpoint_hash.map(|hash| (cursor.checkpoint_height, hash)),
+        }
+    }
+
+    /// Adds the next verified checkpoint of the stream.
+    pub fn append_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.next_ancestor.get_or_insert((checkpoint.height - 1, checkpoint.parent_hash));
+        if checkpoint.next_committee_hash != checkpoint.committee_hash {
+            if self.terms.len() == MAX_TERM_COUNT {
+                self.terms.pop_front();
+            }
+            self.terms.push_back(Term {
+                committee_hash: checkpoint.next_committee_hash,
+                handoff_hash: Some(checkpoint.compute_hash()),
+            });
+        }
+    }
+
+    /// Returns the height that [`Self::prepend_checkpoint`] accepts, if any.
+    pub fn get_ancestor_height(&self) -> Option<u64> {
+        let (height, _) = self.next_ancestor?;
+        (height > 0 && self.terms.len() < MAX_TERM_COUNT).then_some(height)
+    }
+
+    /// Adds `checkpoint` if its hash is that of the next ancestor, and returns whether it is.
+    pub fn prepend_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
+        let hash = checkpoint.compute_hash();
+        if self.get_ancestor_height().is_none()
+            || self.next_ancestor != Some((checkpoint.height, hash))
+        {
+            return false;
+        }
+        self.next_ancestor = Some((checkpoint.height - 1, checkpoint.parent_hash));
+        if checkpoint.next_committee_hash != checkpoint.committee_hash {
+            self.terms[0].handoff_hash = Some(hash);
+            let committee_hash = checkpoint.committee_hash;
+            self.terms.push_front(Term { committee_hash, handoff_hash: None });
+        }
+        true
+    }
+
+    pub fn is_proven(&self, claim: &ConflictClaim) -> bool {
+        let Checkpoint { committee_hash, parent_hash, .. } = claim.certificate.checkpoint;
+        self.terms.iter().filter(|term| term.committee_hash == committee_hash).any(|term| {
+            !claim.disputes_handoff || term.handoff_hash.is_some_and(|hash| hash != parent_hash)
+        })
+    }
+}

@@ -1,0 +1,165 @@
+/** Asks every node of a feed for evidence of a conflict, whichever node delivers the checkpoints. */
+import { setTimeout } from "node:timers/promises";
+import { stringify } from "lossless-json";
+import { createVectorCodec } from "./codec.js";
+import { type ConflictClaim, ConflictEvidence, type Position, TrustedTerms, verifyEvidence } from "./conflict-proof.js";
+import { ConflictError, InvalidError } from "./errors.js";
+import { Certificate, type Checkpoint, CommitteeRecord, hashRecord } from "./formats.js";
+import { redactUrl } from "./url.js";
+
+const CHECK_INTERVAL_MS = 1000;
+/** How long the first batch waits for a node that does not answer. */
+const ANSWER_TIMEOUT_MS = 1500;
+/** How long it waits in total while the ancestors that decide a claim keep arriving. */
+const MAX_INITIAL_WAIT_MS = 30_000;
+const MAX_PAGE_CERTIFICATES = 1000n;
+
+const CertificateList = createVectorCodec(Certificate);
+
+type CallNode = (url: string, method: string, params: object) => Promise<unknown>;
+
+export class ConflictMonitor {
+  #position: Position;
+  readonly #terms: TrustedTerms;
+  /** The newest evidence for each pair of the nodes that supplied its certificates, and its claim if it is valid. */
+  readonly #claims = new Map<string, { text?: string; url: string; claim?: ConflictClaim }>();
+  /** When the checks started, or last verified an ancestor. */
+  #progressTime = performance.now();
+
+  /** The monitor runs until `controller` aborts, and aborts it with a `ConflictError` once a conflict is proven. */
+  constructor(
+    private readonly urls: string[],
+    position: Position,
+    private readonly controller: AbortController,
+    private readonly callNode: CallNode,
+    private readonly reportError: (url: string, error: unknown) => void,
+  ) {
+    this.#position = position;
+    this.#terms = new TrustedTerms(position);
+  }
+
+  /** Starts the background checks, and waits until every node has been checked once or has timed out. */
+  async startChecks(): Promise<void> {
+    const deadline = performance.now() + MAX_INITIAL_WAIT_MS;
+    const isComplete = Promise.all(
+      this.urls.flatMap((url) => {
+        let previous: Position | undefined;
+        const checkChain = () => {
+          const expected = previous;
+          previous = this.#position;
+          return this.#checkChain(url, expected);
+        };
+        return [this.#repeatCheck(url, () => this.#checkEvidence(url)), this.#repeatCheck(url, checkChain)];
+      }),
+    ).then(() => true);
+    for (;;) {
+      const waitMs = Math.min(this.#progressTime + ANSWER_TIMEOUT_MS, deadline) - performance.now();
+      if (waitMs <= 0 || (await Promise.race([isComplete, setTimeout(waitMs, false, { ref: false })]))) return;
+    }
+  }
+
+  /** `position` follows the verified `checkpoint`. */
+  recordDelivery(checkpoint: Checkpoint, position: Position): void {
+    this.#position = position;
+    this.#terms.appendCheckpoint(checkpoint);
+    this.#evaluateClaims();
+  }
+
+  #evaluateClaims(): void {
+    for (const { url, claim } of this.#claims.values()) {
+      if (!claim || !this.#terms.isProven(claim)) continue;
+      const message = `certificate ${claim.checkpoint.height} from ${redactUrl(url)} contradicts another certified checkpoint`;
+      this.controller.abort(new ConflictError(message));
+    }
+  }
+
+  /** Resolves after the first run of `check`. The feed's own requests report a node that fails to answer. */
+  #repeatCheck(url: string, check: () => Promise<void>): Promise<void> {
+    const runCheck = () =>
+      check().catch((error: unknown) => {
+        if (error instanceof InvalidError) this.reportError(url, error);
+      });
+    const firstRun = runCheck();
+    firstRun
+      .then(async () => {
+        while (!this.controller.signal.aborted) {
+          await setTimeout(CHECK_INTERVAL_MS, undefined, { ref: false });
+          await runCheck();
+        }
+      })
+      .catch((error: unknown) => {
+        this.controller.abort(error);
+      });
+    return firstRun;
+  }
+
+  async #getCertificate(url: string, height: bigint | null): Promise<Certificate> {
+    return Certificate.decode(await this.callNode(url, "pawl_getCertificate", { height }), "result");
+  }
+
+  async #getRecord(url: string, height: bigint): Promise<CommitteeRecord> {
+    return CommitteeRecord.decode(await this.callNode(url, "pawl_getCommittee", { height }), "result");
+  }
+
+  async #checkEvidence(url: string): Promise<void> {
+    const result = await this.callNode(url, "pawl_getConflict", {});
+    if (result) await this.#addEvidence(url, url, ConflictEvidence.decode(result, "result"));
+  }
+
+  /** Detects nodes that follow different chains and have no link to each other, unless `url` has reached `expected`. */
+  async #checkChain(url: string, expected?: Position): Promise<void> {
+    const otherUrls = this.urls.filter((otherUrl) => otherUrl !== url);
+    if (otherUrls.length === 0) return;
+    const own = expected && (await this.#getCertificate(url, expected.next_height - 1n).catch(() => undefined));
+    if (own && own.checkpoint_hash === expected.parent_hash) return;
+    const newest = await this.#getCertificate(url, null);
+    await Promise.allSettled(otherUrls.map((otherUrl) => this.#findFork(url, otherUrl, newest)));
+  }
+
+  /** Binary search. At the lowest height at which two chains differ, one committee has signed both checkpoints. */
+  async #findFork(url: string, otherUrl: string, newest: Certificate): Promise<void> {
+    let [equalHeight, differentHeight] = [0n, newest.checkpoint.height];
+    for (let [height, own] = [differentHeight, newest]; ; own = await this.#getCertificate(url, height)) {
+      const other = await this.#getCertificate(otherUrl, height);
+      if (own.checkpoint.chain_id !== other.checkpoint.chain_id) return;
+      if (own.checkpoint_hash === other.checkpoint_hash) equalHeight = height;
+      else if (own.checkpoint.committee_hash !== other.checkpoint.committee_hash) differentHeight = height;
+      else return this.#addEvidence(url, otherUrl, { own, other, committee: await this.#getRecord(otherUrl, height) });
+      height = (equalHeight + differentHeight) / 2n;
+      if (height === equalHeight) return;
+    }
+  }
+
+  /** A claim about a later term is decided when the feed reaches that term. */
+  async #addEvidence(url: string, otherUrl: string, evidence: ConflictEvidence): Promise<void> {
+    const [key, text] = [`${url} ${otherUrl}`, stringify(evidence)];
+    if (this.#claims.get(key)?.text !== text) {
+      // Stored first, so that invalid evidence is verified only once.
+      this.#claims.set(key, { text, url: otherUrl });
+      this.#claims.set(key, { text, url: otherUrl, claim: verifyEvidence(evidence) });
+      this.#evaluateClaims();
+    }
+    const claim = this.#claims.get(key)?.claim;
+    // The next check repeats a failed download.
+    if (claim) await Promise.allSettled(this.urls.map((source) => this.#downloadAncestors(source, claim.checkpoint)));
+  }
+
+  /** Follows parent hashes from the feed's start back to the parent of `disputed`. */
+  async #downloadAncestors(url: string, disputed: Checkpoint): Promise<void> {
+    const targetHeight = disputed.height > 1n ? disputed.height - 1n : 1n;
+    if (this.#terms.getAncestorHeight() < targetHeight) return;
+    // A forged record must not cause a long download from an honest node.
+    if (hashRecord(await this.#getRecord(url, disputed.height)) !== disputed.committee_hash) return;
+    while (this.#terms.getAncestorHeight() >= targetHeight) {
+      const lastHeight = this.#terms.getAncestorHeight();
+      const remainingCount = lastHeight - targetHeight + 1n;
+      const limit = remainingCount < MAX_PAGE_CERTIFICATES ? remainingCount : MAX_PAGE_CERTIFICATES;
+      const result = await this.callNode(url, "pawl_getCertificates", { height: lastHeight + 1n - limit, limit });
+      for (const { checkpoint } of CertificateList.decode(result, "result").reverse())
+        this.#terms.prependCheckpoint(checkpoint);
+      if (this.#terms.getAncestorHeight() === lastHeight) return;
+      this.#progressTime = performance.now();
+      this.#evaluateClaims();
+    }
+  }
+}
