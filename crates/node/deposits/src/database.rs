@@ -1,61 +1,73 @@
-//! Where credits and the cursor are stored.
+//! What differs between the database systems.
 
-use anyhow::{Context, Result, ensure};
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
-use pawl_client::StreamCursor;
+use pawl_client::SecretUrl;
 
 use crate::{postgres::PostgresDatabase, sqlite::SqliteDatabase};
 
-/// Version of the tables `pawl_cursor` and `pawl_credits`.
-pub(crate) const SCHEMA_VERSION: i64 = 1;
+pub(crate) const CREDITS_TABLE: &str = "pawl_credits";
+pub(crate) const INTERNAL_TRANSFERS_TABLE: &str = "pawl_internal_transfers";
 
 /// A connection that runs one transaction at a time. Dropping it rolls that transaction back.
-pub trait Database {
-    /// Starts a transaction that excludes every other instance of the service.
-    fn begin_transaction(&mut self) -> Result<()>;
+pub(crate) trait Database {
+    /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive one.
+    fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()>;
 
-    /// Creates the tables if they are missing.
-    fn create_tables(&mut self) -> Result<()>;
+    /// Creates the tables for the chain `chain_id` that are missing.
+    fn create_tables(&mut self, chain_id: &str) -> Result<()>;
 
-    fn load_cursor(&mut self) -> Result<Option<StreamCursor>>;
+    /// Fails if the pages of the tables are inconsistent.
+    fn check_pages(&mut self) -> Result<()>;
 
-    fn save_cursor(&mut self, cursor: &StreamCursor) -> Result<()>;
+    /// Runs a `statement` whose parameters and columns are all text. `$1` must occur before `$2`.
+    fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>>;
 
-    /// Inserts, in order, the deposits that have no row yet, and returns them.
-    fn insert_credits(&mut self, deposits: Vec<Deposit>) -> Result<Vec<Deposit>>;
+    /// Returns those of `transaction_hashes` that have a row in `table`.
+    fn find_transfers(
+        &mut self,
+        table: &str,
+        transaction_hashes: &[String],
+    ) -> Result<HashSet<String>>;
+
+    /// Inserts, in order, the `transfers` that have no row in `table`, and returns their hashes.
+    fn insert_transfers(&mut self, table: &str, transfers: &[&Deposit]) -> Result<HashSet<String>>;
+
+    /// Appends one row for each of `addresses`, in order, to `pawl_address_changes`.
+    fn insert_address_changes(
+        &mut self,
+        addresses: &[String],
+        action: &str,
+        first_height: i64,
+    ) -> Result<()>;
 
     /// Makes the transaction durable.
     fn commit_transaction(&mut self) -> Result<()>;
 }
 
 /// Connects to a `postgres://` URL, or opens or creates the SQLite file at any other `location`.
-pub fn open_database(location: &str) -> Result<Box<dyn Database>> {
-    Ok(match location.split_once("://") {
-        Some(("postgres" | "postgresql", _)) => {
-            Box::new(PostgresDatabase::connect(location).context("cannot connect to PostgreSQL")?)
-        }
-        Some((scheme, _)) => anyhow::bail!("database URL scheme is {scheme:?}, expected postgres"),
-        // A SQLite file of that name would collect credits that the exchange never reads.
-        None if location.contains('=')
-            || location.starts_with("postgres:")
-            || location.starts_with("postgresql:") =>
-        {
-            anyhow::bail!(
-                "database resembles PostgreSQL settings, expected postgres://USER@HOST/DATABASE or a file path without \"=\""
-            )
-        }
-        None => Box::new(
-            SqliteDatabase::open(location).with_context(|| format!("cannot open {location}"))?,
-        ),
-    })
-}
-
-pub(crate) const SELECT_CURSOR: &str = "SELECT version, cursor FROM pawl_cursor";
-
-pub(crate) fn decode_cursor((version, text): (i64, String)) -> Result<StreamCursor> {
-    ensure!(
-        version == SCHEMA_VERSION,
-        "pawl_cursor.version is {version}, expected {SCHEMA_VERSION}"
-    );
-    serde_json::from_str(&text).context("pawl_cursor.cursor is corrupt")
+pub(crate) fn open_database(
+    location: &SecretUrl,
+    schema: Option<&str>,
+) -> Result<Box<dyn Database>> {
+    let text = location.expose_secret();
+    if text.starts_with("postgres://") || text.starts_with("postgresql://") {
+        let database = PostgresDatabase::connect(text, schema);
+        return Ok(Box::new(database.with_context(|| format!("cannot connect to {location}"))?));
+    }
+    // A SQLite file of that name would collect credits that the exchange never reads.
+    if text.contains("://")
+        || text.contains('=')
+        || text.starts_with("postgres:")
+        || text.starts_with("postgresql:")
+        || text.split_once('@').is_some_and(|(user_info, _)| user_info.contains(':'))
+    {
+        bail!(
+            "--database resembles connection settings, expected postgres://USER@HOST/DATABASE or a file path without \"=\""
+        );
+    }
+    ensure!(schema.is_none(), "--schema needs a postgres:// database");
+    Ok(Box::new(SqliteDatabase::open(text).with_context(|| format!("cannot open {text}"))?))
 }

@@ -1,12 +1,16 @@
 //! The reference crediting service: verified deposits to watched addresses, each stored once.
 
+mod address_file;
 mod database;
 mod postgres;
 mod postgres_connection;
 mod service;
 mod sqlite;
+mod startup;
+mod state;
+mod store;
 mod watch_list;
+mod watchdog;
+mod worker;
 
-pub use database::{Database, open_database};
-pub use service::{ServiceConfig, run_service};
-pub use watch_list::WatchList;
+pub use service::{RescanRequest, ServiceConfig, run_service};

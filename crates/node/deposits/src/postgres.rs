@@ -1,122 +1,228 @@
 //! Credits in a PostgreSQL database.
+//!
+//! A connection pool may run each transaction in another session, so this module uses no session
+//! state: settings are local to the transaction, and statements are unnamed.
 
 use std::collections::HashSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pawl_api::Deposit;
-use pawl_client::StreamCursor;
-use postgres::Client;
+use postgres::{
+    Client,
+    types::{ToSql, Type},
+};
 
 use crate::{
-    database::{Database, SCHEMA_VERSION, SELECT_CURSOR, decode_cursor},
+    database::{CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE},
     postgres_connection::connect_client,
 };
 
-/// The timeout releases the lock of an instance that is suspended or cut off within a transaction.
-const SESSION_SETTINGS: &str = "
-    SET client_min_messages = warning;
-    SET idle_in_transaction_session_timeout = '30s';
-    SELECT set_config('synchronous_commit', 'on', false)
+/// The timeouts release the lock of an instance that is suspended or disconnected within a
+/// transaction, and end the wait of one that has exited.
+const BEGIN: &str = "
+    BEGIN ISOLATION LEVEL READ COMMITTED;
+    SET LOCAL idle_in_transaction_session_timeout = '30s';
+    SET LOCAL lock_timeout = '60s';
+    SELECT set_config('synchronous_commit', 'on', true)
         WHERE current_setting('synchronous_commit') = 'off';";
 
-/// The lock key is "pawl" in ASCII.
-const BEGIN: &str =
-    "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(1885435756);";
+/// The key is "pawl" in ASCII.
+const ACQUIRE_LOCK: &str = "SELECT pg_advisory_xact_lock(1885435756);";
+
+/// The rest of the path remains, for the operator's triggers.
+const PREPEND_SCHEMA: &str = "
+    SELECT set_config('search_path',
+        concat_ws(',', quote_ident(nspname), nullif(current_setting('search_path'), '')), true)
+    FROM pg_namespace WHERE nspname = $1 AND has_schema_privilege(oid, 'USAGE')";
+
+/// Returns each schema with a cursor: its name, the table's qualified name, whether `search_path`
+/// selects it, and whether this role can read it.
+const SELECT_SCHEMAS: &str = "
+    SELECT nspname::text, format('%I.%I', nspname, relname), pg_table_is_visible(pg_class.oid),
+        has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(pg_class.oid, 'SELECT')
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE relname = 'pawl_cursor' AND relkind = 'r'";
+
+const SELECT_TABLES: &str = "
+    SELECT relname::text FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE nspname = $1 AND relname LIKE 'pawl%'";
 
 /// `memo` is binary, because `text` cannot hold NUL.
-const SCHEMA: &str = "
-    CREATE TABLE IF NOT EXISTS pawl_cursor (
-        id integer PRIMARY KEY CHECK (id = 1),
-        version bigint NOT NULL,
-        checkpoint_height bigint NOT NULL,
-        cursor text NOT NULL,
-        updated_at timestamptz NOT NULL
-    );
-    CREATE TABLE IF NOT EXISTS pawl_credits (
-        id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-        transaction_hash text NOT NULL UNIQUE,
-        checkpoint_height bigint NOT NULL,
-        receipt_index bigint NOT NULL,
-        sender text NOT NULL,
-        recipient text NOT NULL,
-        amount numeric(20) NOT NULL,
-        memo bytea NOT NULL
-    );";
+const TRANSFER_COLUMNS: &str = "
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    transaction_hash text NOT NULL UNIQUE,
+    checkpoint_height bigint NOT NULL,
+    receipt_index bigint NOT NULL,
+    sender text NOT NULL,
+    recipient text NOT NULL,
+    amount numeric(20) NOT NULL,
+    memo bytea NOT NULL";
 
-const UPSERT_CURSOR: &str = "
-    INSERT INTO pawl_cursor VALUES (1, $1, $2, $3, now())
-    ON CONFLICT (id) DO UPDATE SET checkpoint_height = $2, cursor = $3, updated_at = now()";
+const CURSOR_COLUMNS: &str = "
+    id integer PRIMARY KEY CHECK (id = 1),
+    version bigint NOT NULL,
+    checkpoint_height bigint NOT NULL,
+    cursor text NOT NULL,
+    updated_at timestamptz NOT NULL";
 
-const INSERT_CREDITS: &str = "
-    INSERT INTO pawl_credits
-        (transaction_hash, checkpoint_height, receipt_index, sender, recipient, amount, memo)
-    SELECT * FROM unnest($1::text[], $2::bigint[], $3::bigint[], $4::text[], $5::text[],
-        $6::text[]::numeric[], $7::bytea[])
-    ON CONFLICT (transaction_hash) DO NOTHING
-    RETURNING transaction_hash";
+const ADDRESS_CHANGE_COLUMNS: &str = "
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    address text NOT NULL,
+    action text NOT NULL,
+    first_height bigint NOT NULL";
 
-/// Rows per statement, which keeps a message far below the server's limit of 1 GB.
-const INSERT_ROW_COUNT: usize = 10_000;
+const CONFLICT_COLUMNS: &str =
+    "reason text NOT NULL, certificate text NOT NULL, detected_at timestamptz NOT NULL";
 
-pub(crate) struct PostgresDatabase(Client);
+const TABLES: [(&str, &str); 5] = [
+    ("pawl_cursor", CURSOR_COLUMNS),
+    (CREDITS_TABLE, TRANSFER_COLUMNS),
+    (INTERNAL_TRANSFERS_TABLE, TRANSFER_COLUMNS),
+    ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
+    ("pawl_conflicts", CONFLICT_COLUMNS),
+];
+
+pub(crate) struct PostgresDatabase {
+    client: Client,
+    /// The schema of the tables. Unless the operator names it, it is `None` until they are located.
+    schema: Option<String>,
+}
 
 impl PostgresDatabase {
-    pub fn connect(url: &str) -> Result<Self> {
-        let mut client = connect_client(url)?;
-        client.batch_execute(SESSION_SETTINGS)?;
-        Ok(Self(client))
-    }
-}
-
-fn collect_column<'a, T>(deposits: &'a [Deposit], get_field: impl Fn(&'a Deposit) -> T) -> Vec<T> {
-    deposits.iter().map(get_field).collect()
-}
-
-impl Database for PostgresDatabase {
-    fn begin_transaction(&mut self) -> Result<()> {
-        Ok(self.0.batch_execute(BEGIN)?)
+    pub fn connect(url: &str, schema: Option<&str>) -> Result<Self> {
+        Ok(Self { client: connect_client(url)?, schema: schema.map(Into::into) })
     }
 
-    fn create_tables(&mut self) -> Result<()> {
-        Ok(self.0.batch_execute(SCHEMA)?)
-    }
-
-    fn load_cursor(&mut self) -> Result<Option<StreamCursor>> {
-        let row = self.0.query_opt(SELECT_CURSOR, &[])?;
-        row.map(|row| decode_cursor((row.try_get(0)?, row.try_get(1)?))).transpose()
-    }
-
-    fn save_cursor(&mut self, cursor: &StreamCursor) -> Result<()> {
-        let (height, text) =
-            (i64::try_from(cursor.checkpoint_height)?, serde_json::to_string(cursor)?);
-        self.0.execute(UPSERT_CURSOR, &[&SCHEMA_VERSION, &height, &text])?;
+    fn set_search_path(&mut self) -> Result<()> {
+        if let Some(schema) = self.schema.clone() {
+            let rows = self.query_rows(PREPEND_SCHEMA, &[&schema])?;
+            ensure!(!rows.is_empty(), "schema {schema:?} does not exist or is not accessible");
+        }
         Ok(())
     }
 
-    fn insert_credits(&mut self, mut deposits: Vec<Deposit>) -> Result<Vec<Deposit>> {
-        let mut inserted_hashes = HashSet::<String>::new();
-        for chunk in deposits.chunks(INSERT_ROW_COUNT) {
-            let rows = self.0.query(
-                INSERT_CREDITS,
-                &[
-                    &collect_column(chunk, |deposit| deposit.receipt.transaction_hash.to_string()),
-                    &collect_column(chunk, |deposit| deposit.checkpoint_height as i64),
-                    &collect_column(chunk, |deposit| i64::from(deposit.index)),
-                    &collect_column(chunk, |deposit| deposit.receipt.sender.to_string()),
-                    &collect_column(chunk, |deposit| deposit.receipt.recipient.to_string()),
-                    &collect_column(chunk, |deposit| deposit.receipt.amount.to_string()),
-                    &collect_column(chunk, |deposit| deposit.receipt.memo.as_bytes()),
-                ],
-            )?;
-            inserted_hashes.extend(rows.iter().map(|row| row.get(0)));
+    /// Returns the schema whose cursor `search_path` selects. Without one, returns the default
+    /// schema, unless another may already hold credits of `chain_id`.
+    fn locate_schema(&mut self, chain_id: &str) -> Result<String> {
+        let rows = self.client.query_typed(SELECT_SCHEMAS, &[])?;
+        if let Some(row) = rows.iter().find(|row| row.get(2)) {
+            return Ok(row.get(0));
         }
-        deposits.retain(|deposit| {
-            inserted_hashes.remove(&deposit.receipt.transaction_hash.to_string())
-        });
-        Ok(deposits)
+        for row in rows {
+            let (schema, table, is_readable): (&str, &str, bool) =
+                (row.get(0), row.get(1), row.get(3));
+            let query = format!("SELECT cursor FROM {table} WHERE cursor::json->>'chain_id' <> $1");
+            ensure!(
+                is_readable && !self.query_rows(&query, &[chain_id])?.is_empty(),
+                "{table} is outside search_path, and new tables would credit its deposits again; \
+                 pass --schema {schema:?} to continue with it, or another schema for separate tables"
+            );
+        }
+        let query = "SELECT current_schema()::text WHERE current_schema() IS NOT NULL";
+        let schema = self.query_rows(query, &[])?.concat().pop();
+        schema.ok_or(anyhow::anyhow!("search_path names no existing schema"))
+    }
+
+    fn query_hashes(
+        &mut self,
+        statement: &str,
+        parameters: &[(&(dyn ToSql + Sync), Type)],
+    ) -> Result<HashSet<String>> {
+        let rows = self.client.query_typed(statement, parameters)?;
+        rows.iter().map(|row| Ok(row.try_get(0)?)).collect()
+    }
+}
+
+fn collect_column<'a, T>(rows: &[&'a Deposit], get_field: impl Fn(&'a Deposit) -> T) -> Vec<T> {
+    rows.iter().copied().map(get_field).collect()
+}
+
+impl Database for PostgresDatabase {
+    fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
+        self.client
+            .batch_execute(&[BEGIN, if is_exclusive { ACQUIRE_LOCK } else { "" }].concat())?;
+        self.set_search_path()
+    }
+
+    fn create_tables(&mut self, chain_id: &str) -> Result<()> {
+        let schema = self.schema.clone().map_or_else(|| self.locate_schema(chain_id), Ok)?;
+        let existing_tables = self.query_rows(SELECT_TABLES, &[&schema])?.concat();
+        self.schema = Some(schema);
+        self.set_search_path()?;
+        for (table, columns) in TABLES {
+            if !existing_tables.iter().any(|name| name == table) {
+                self.client.batch_execute(&format!("CREATE TABLE {table} ({columns})"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The server refuses a write-ahead log that does not belong to its data files.
+    fn check_pages(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
+        let parameters: Vec<(&(dyn ToSql + Sync), Type)> =
+            parameters.iter().map(|text| (text as _, Type::TEXT)).collect();
+        (self.client.query_typed(statement, &parameters)?.iter())
+            .map(|row| (0..row.len()).map(|index| Ok(row.try_get(index)?)).collect())
+            .collect()
+    }
+
+    fn find_transfers(
+        &mut self,
+        table: &str,
+        transaction_hashes: &[String],
+    ) -> Result<HashSet<String>> {
+        let query =
+            format!("SELECT transaction_hash FROM {table} WHERE transaction_hash = ANY($1)");
+        self.query_hashes(&query, &[(&transaction_hashes, Type::TEXT_ARRAY)])
+    }
+
+    fn insert_transfers(&mut self, table: &str, transfers: &[&Deposit]) -> Result<HashSet<String>> {
+        let statement = format!(
+            "INSERT INTO {table}
+                 (transaction_hash, checkpoint_height, receipt_index, sender, recipient, amount, memo)
+             SELECT * FROM unnest($1, $2, $3, $4, $5, $6::numeric[], $7)
+             ON CONFLICT (transaction_hash) DO NOTHING
+             RETURNING transaction_hash"
+        );
+        let hashes = collect_column(transfers, |row| row.receipt.transaction_hash.to_string());
+        let heights = collect_column(transfers, |row| row.checkpoint_height as i64);
+        let indexes = collect_column(transfers, |row| i64::from(row.index));
+        let senders = collect_column(transfers, |row| row.receipt.sender.to_string());
+        let recipients = collect_column(transfers, |row| row.receipt.recipient.to_string());
+        let amounts = collect_column(transfers, |row| row.receipt.amount.to_string());
+        let memos = collect_column(transfers, |row| row.receipt.memo.as_bytes());
+        self.query_hashes(
+            &statement,
+            &[
+                (&hashes, Type::TEXT_ARRAY),
+                (&heights, Type::INT8_ARRAY),
+                (&indexes, Type::INT8_ARRAY),
+                (&senders, Type::TEXT_ARRAY),
+                (&recipients, Type::TEXT_ARRAY),
+                (&amounts, Type::TEXT_ARRAY),
+                (&memos, Type::BYTEA_ARRAY),
+            ],
+        )
+    }
+
+    fn insert_address_changes(
+        &mut self,
+        addresses: &[String],
+        action: &str,
+        first_height: i64,
+    ) -> Result<()> {
+        self.client.query_typed(
+            "INSERT INTO pawl_address_changes (address, action, first_height) SELECT unnest($1), $2, $3",
+            &[(&addresses, Type::TEXT_ARRAY), (&action, Type::TEXT), (&first_height, Type::INT8)],
+        )?;
+        Ok(())
     }
 
     fn commit_transaction(&mut self) -> Result<()> {
-        Ok(self.0.batch_execute("COMMIT")?)
+        Ok(self.client.batch_execute("COMMIT")?)
     }
 }

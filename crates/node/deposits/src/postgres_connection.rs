@@ -1,8 +1,13 @@
 //! Connects to a PostgreSQL URL, with verified TLS unless the server is on this machine.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    net::{IpAddr, ToSocketAddrs},
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use percent_encoding::percent_decode_str;
 use postgres::{
     Client, Config, NoTls,
@@ -15,13 +20,47 @@ use rustls::{
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_PORT: u16 = 5432;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A primary that loses power sends no reset. TCP's defaults notice that after 15 minutes to 2 hours.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Returns a connection to the first server of `url` that accepts writes.
 pub(crate) fn connect_client(url: &str) -> Result<Client> {
-    let (config, root_file) = parse_url(url)?;
+    let ConnectionSettings { common, servers, root_file } = parse_url(url)?;
+    let mut failures = Vec::new();
+    for (host_number, server) in (1..).zip(servers) {
+        let results: Vec<_> = match server.resolve_addresses(&common) {
+            Ok(configs) => configs.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        };
+        for config in results {
+            match config.and_then(|config| connect_with_timeout(config, root_file.clone())) {
+                Ok(client) => {
+                    failures
+                        .iter()
+                        .for_each(|failure| tracing::warn!("skipped database {failure}"));
+                    return Ok(client);
+                }
+                // The host name of a malformed URL may be part of its password.
+                Err(error) => failures.push(format!("host {host_number}: {error:#}")),
+            }
+        }
+    }
+    bail!("{}", failures.join("; "))
+}
+
+/// The `postgres` crate applies `connect_timeout` to the TCP handshake alone, and cannot be
+/// interrupted. The thread of a silent server remains until that server closes the connection.
+fn connect_with_timeout(config: Config, root_file: Option<String>) -> Result<Client> {
+    let timeout = config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || sender.send(connect_server(&config, root_file)).ok());
+    receiver.recv_timeout(timeout).map_err(|_| anyhow!("no response within {timeout:?}"))?
+}
+
+fn connect_server(config: &Config, root_file: Option<String>) -> Result<Client> {
     if config.get_ssl_mode() == SslMode::Disable {
         return Ok(config.connect(NoTls)?);
     }
@@ -35,29 +74,105 @@ pub(crate) fn connect_client(url: &str) -> Result<Client> {
         .context("with sslmode=verify-full, which checks the certificate against sslrootcert")
 }
 
-/// Returns the settings and `sslrootcert`. The `postgres` crate parses neither that parameter nor
-/// the verifying values of `sslmode`.
-fn parse_url(url: &str) -> Result<(Config, Option<String>)> {
+struct ConnectionSettings {
+    /// Names no server.
+    common: Config,
+    servers: Vec<Server>,
+    /// The value of `sslrootcert`.
+    root_file: Option<String>,
+}
+
+struct Server {
+    host: Host,
+    /// The value of `hostaddr`.
+    address: Option<IpAddr>,
+    port: u16,
+}
+
+impl Server {
+    /// Returns a copy of `common` for each address of this server.
+    fn resolve_addresses(&self, common: &Config) -> Result<Vec<Config>> {
+        let mut config = common.clone();
+        config.port(self.port);
+        let name = match &self.host {
+            Host::Unix(path) => return Ok(vec![config.host_path(path).clone()]),
+            Host::Tcp(name) => name,
+        };
+        config.host(name);
+        let addresses = match self.address {
+            Some(address) => vec![address],
+            None => {
+                (name.as_str(), self.port).to_socket_addrs()?.map(|socket| socket.ip()).collect()
+            }
+        };
+        Ok(addresses.into_iter().map(|address| config.clone().hostaddr(address).clone()).collect())
+    }
+
+    fn is_local(&self) -> bool {
+        let is_local_host = match &self.host {
+            Host::Unix(_) => true,
+            Host::Tcp(name) => {
+                name == "localhost" || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+            }
+        };
+        is_local_host && self.address.is_none_or(|address| address.is_loopback())
+    }
+}
+
+/// Each of the `authority_host_count` hosts before the path has a port, which `port` overrides.
+fn list_servers(config: &Config, authority_host_count: usize) -> Result<Vec<Server>> {
+    let (addresses, ports) = (config.get_hostaddrs(), config.get_ports());
+    let ports = ports.get(authority_host_count..).filter(|rest| !rest.is_empty()).unwrap_or(ports);
+    let mut hosts = config.get_hosts().to_vec();
+    if hosts.is_empty() {
+        hosts.extend(addresses.iter().map(|address| Host::Tcp(address.to_string())));
+    }
+    let (host_count, address_count, port_count) = (hosts.len(), addresses.len(), ports.len());
+    ensure!(host_count > 0, "the URL names no host");
+    ensure!(
+        [0, host_count].contains(&address_count) && [0, 1, host_count].contains(&port_count),
+        "the URL has {host_count} hosts, but {address_count} values of hostaddr and {port_count} ports"
+    );
+    let create_server = |(index, host): (usize, Host)| Server {
+        host,
+        address: addresses.get(index).copied(),
+        port: ports.get(index).or(ports.first()).copied().unwrap_or(DEFAULT_PORT),
+    };
+    Ok(hosts.into_iter().enumerate().map(create_server).collect())
+}
+
+/// The `postgres` crate parses neither `sslrootcert` nor the verifying values of `sslmode`, and
+/// cannot remove a host from its settings.
+fn parse_url(url: &str) -> Result<ConnectionSettings> {
+    let url = url.split_once("://").map_or(url, |(_scheme, rest)| rest);
     // A password may contain a question mark.
-    let (credentials, location) = url.split_at(url.find('@').unwrap_or(0));
+    let (credentials, location) = url.split_at(url.find('@').map_or(0, |index| index + 1));
     let (location, query) = location.split_once('?').unwrap_or((location, ""));
-    let (mut mode, mut root_file, mut other_parameters) = (None, None, Vec::new());
+    ensure!(!location.contains('@'), "the URL has a second \"@\"; write it as %40");
+    let (hosts, path) = location.split_at(location.find('/').unwrap_or(location.len()));
+    let (mut mode, mut root_file) = (None, None);
+    let (mut server_parameters, mut other_parameters) = (Vec::new(), Vec::new());
     for parameter in query.split('&') {
         match parameter.split_once('=') {
             Some(("sslmode", value)) => mode = Some(value),
             Some(("sslrootcert", value)) => {
                 root_file = Some(percent_decode_str(value).decode_utf8()?.into_owned());
             }
+            Some(("host" | "hostaddr" | "port", _)) => server_parameters.push(parameter),
             _ => other_parameters.push(parameter),
         }
     }
+    let servers = list_servers(
+        &format!("postgres://{hosts}?{}", server_parameters.join("&")).parse()?,
+        hosts.split_terminator(',').count(),
+    )?;
     let mut config: Config =
-        format!("{credentials}{location}?{}", other_parameters.join("&")).parse()?;
+        format!("postgres://{credentials}{path}?{}", other_parameters.join("&")).parse()?;
     config.ssl_mode(match mode {
-        None if root_file.is_none() && is_local(&config) => SslMode::Disable,
+        None if root_file.is_none() && servers.iter().all(Server::is_local) => SslMode::Disable,
         None | Some("require" | "verify-ca" | "verify-full") => SslMode::Require,
         Some("disable") => SslMode::Disable,
-        Some(other) => bail!("sslmode is {other:?}, expected verify-full or disable"),
+        Some(_) => bail!("sslmode is not supported, expected verify-full or disable"),
     });
     if config.get_connect_timeout().is_none() {
         config.connect_timeout(CONNECT_TIMEOUT);
@@ -73,18 +188,7 @@ fn parse_url(url: &str) -> Result<(Config, Option<String>)> {
     }
     // Of several hosts, only the primary is of any use.
     config.target_session_attrs(TargetSessionAttrs::ReadWrite);
-    Ok((config, root_file))
-}
-
-fn is_local(config: &Config) -> bool {
-    let is_local_host = |host: &Host| match host {
-        Host::Unix(_) => true,
-        Host::Tcp(name) => {
-            name == "localhost" || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-        }
-    };
-    config.get_hosts().iter().all(is_local_host)
-        && config.get_hostaddrs().iter().all(IpAddr::is_loopback)
+    Ok(ConnectionSettings { common: config, servers, root_file })
 }
 
 fn load_roots(root_file: Option<&str>) -> Result<RootCertStore> {
@@ -120,7 +224,7 @@ mod tests {
             ("postgres://[::1]/a", SslMode::Disable),
             ("postgres:///a?host=/run/postgresql", SslMode::Disable),
         ] {
-            assert_eq!(parse_url(url).unwrap().0.get_ssl_mode(), expected, "{url}");
+            assert_eq!(parse_url(url).unwrap().common.get_ssl_mode(), expected, "{url}");
         }
         assert!(parse_url("postgres://localhost/a?sslmode=prefer").is_err());
     }
@@ -130,7 +234,7 @@ mod tests {
         for (query, timeout, idle) in
             [("", 30, 10), ("?tcp_user_timeout=5000&keepalives_idle=2", 5, 2)]
         {
-            let (config, _) = parse_url(&format!("postgres://localhost/a{query}")).unwrap();
+            let config = parse_url(&format!("postgres://localhost/a{query}")).unwrap().common;
             assert_eq!(config.get_tcp_user_timeout(), Some(&Duration::from_secs(timeout)));
             assert_eq!(config.get_keepalives_idle(), Duration::from_secs(idle));
         }

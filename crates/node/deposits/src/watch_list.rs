@@ -1,88 +1,30 @@
-//! The file of deposit addresses, which may grow while the service runs.
+//! The watched addresses. The database holds them as a log of changes, which all instances share.
 
-use std::{
-    collections::HashSet,
-    fs,
-    io::BufRead,
-    path::{Path, PathBuf},
-    time::SystemTime,
-};
+use std::{collections::HashSet, mem};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use pawl_certificate::Address;
 
-/// Every address that the file has held since the service started. A file that is being rewritten
-/// therefore cannot hide a deposit.
-pub struct WatchList {
-    path: PathBuf,
-    /// The modification time and length of the file when it was last read.
-    file_version: Option<(SystemTime, u64)>,
-    /// The complete lines of that version, so that an append costs a comparison and not a parse.
-    parsed_bytes: Vec<u8>,
-    parsed_line_count: usize,
+use crate::{
+    address_file::AddressFile,
+    state::{AddressLogPosition, State},
+    store::{RESTORE_ADVICE, Store},
+};
+
+/// A file only adds addresses, so one that is truncated or outdated cannot hide a deposit.
+pub(crate) struct WatchList {
+    pub file: AddressFile,
+    /// The result of the log up to `position`.
     addresses: HashSet<Address>,
+    position: AddressLogPosition,
+    /// The number of watched addresses that the file lacked at the last report.
+    unlisted_count: usize,
 }
 
 impl WatchList {
-    /// Reads one address per line. Empty lines, `#` comments and a header `address` are skipped.
-    pub fn open(path: &Path) -> Result<Self> {
-        let mut list = Self {
-            path: path.into(),
-            file_version: None,
-            parsed_bytes: Vec::new(),
-            parsed_line_count: 0,
-            addresses: HashSet::new(),
-        };
-        list.reload_addresses()?;
-        ensure!(!list.addresses.is_empty(), "{} holds no address", path.display());
-        Ok(list)
-    }
-
-    /// Adds the file's addresses if it has changed.
-    pub fn reload_addresses(&mut self) -> Result<()> {
-        self.read_file()
-            .with_context(|| format!("cannot read addresses from {}", self.path.display()))
-    }
-
-    fn read_file(&mut self) -> Result<()> {
-        let metadata = fs::metadata(&self.path)?;
-        let file_version = Some((metadata.modified()?, metadata.len()));
-        if file_version == self.file_version {
-            return Ok(());
-        }
-        let mut bytes = fs::read(&self.path)?;
-        let (new_bytes, mut line_number) = match bytes.strip_prefix(self.parsed_bytes.as_slice()) {
-            Some(appended_bytes) => (appended_bytes, self.parsed_line_count),
-            None => (bytes.as_slice(), 0),
-        };
-        for line in new_bytes.lines() {
-            line_number += 1;
-            let line = line.with_context(|| format!("line {line_number}"))?;
-            // Otherwise a comment could hide the addresses after it.
-            ensure!(
-                !line.trim_end().contains('\r'),
-                "line {line_number}: a carriage return is not followed by a line feed"
-            );
-            let text = line.split_once('#').map_or(&*line, |(text, _comment)| text);
-            let text = text.trim_matches(|c: char| c.is_whitespace() || "\"\u{feff}".contains(c));
-            if !text.is_empty() && !text.eq_ignore_ascii_case("address") {
-                let address = text.to_ascii_lowercase().parse().map_err(|reason| {
-                    anyhow!(
-                        "line {line_number}: {:?} is not one address: {reason}",
-                        format!("{text:.80}")
-                    )
-                })?;
-                self.addresses.insert(address);
-            }
-        }
-        // An unterminated line may still grow.
-        let complete_length =
-            bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
-        self.parsed_line_count = line_number - usize::from(complete_length < bytes.len());
-        bytes.truncate(complete_length);
-        self.parsed_bytes = bytes;
-        self.file_version = file_version;
-        Ok(())
+    pub fn new(file: AddressFile) -> Self {
+        let position = AddressLogPosition::START;
+        Self { file, addresses: HashSet::new(), position, unlisted_count: 0 }
     }
 
     pub fn contains(&self, address: &Address) -> bool {
@@ -91,5 +33,94 @@ impl WatchList {
 
     pub fn count_addresses(&self) -> usize {
         self.addresses.len()
+    }
+
+    /// Applies the rest of the log. Returns the addresses that it removes and the file lists.
+    fn read_log(&mut self, store: &mut Store) -> Result<Vec<Address>> {
+        let mut removed = Vec::new();
+        loop {
+            let changes = store.load_address_changes(self.position.last_id)?;
+            if changes.is_empty() {
+                return Ok(removed);
+            }
+            for change in changes {
+                self.position.append_change(&change);
+                if change.is_added {
+                    self.addresses.insert(change.address);
+                } else {
+                    self.addresses.remove(&change.address);
+                    removed.extend(self.file.contains(&change.address).then_some(change.address));
+                }
+            }
+        }
+    }
+
+    /// Binds `state` to the log as it is stored.
+    pub fn accept_log(&mut self, store: &mut Store, state: &mut State) -> Result<()> {
+        self.read_log(store)?;
+        state.address_log = self.position;
+        Ok(())
+    }
+
+    fn append_changes(
+        &mut self,
+        store: &mut Store,
+        state: &mut State,
+        mut addresses: Vec<Address>,
+        is_added: bool,
+    ) -> Result<()> {
+        if addresses.is_empty() {
+            return Ok(());
+        }
+        addresses.sort_unstable();
+        addresses.dedup();
+        let (address_count, first_height) = (addresses.len(), state.cursor.checkpoint_height + 1);
+        store.insert_address_changes(&addresses, is_added, first_height)?;
+        tracing::info!(address_count, is_added, first_height, "the watched addresses change");
+        self.accept_log(store, state)
+    }
+
+    /// Reads the changes of other instances, and stores the file's new addresses.
+    pub fn update_addresses(&mut self, store: &mut Store, state: &mut State) -> Result<()> {
+        ensure!(
+            !state.watches_all_addresses,
+            "the database credits all addresses, so an address file would skip deposits; pass --all-addresses, or --prune-addresses to credit only the file's"
+        );
+        let mut added = self.file.take_new_addresses();
+        if self.position != state.address_log {
+            added.extend(self.read_log(store)?);
+        }
+        if self.position != state.address_log {
+            // A restore has shortened the log, so the addresses that it lost are added again.
+            added.extend(mem::take(&mut self.addresses));
+            self.position = AddressLogPosition::START;
+            self.read_log(store)?;
+            ensure!(
+                self.position == state.address_log,
+                "pawl_address_changes does not match the cursor: {RESTORE_ADVICE}"
+            );
+        }
+        added.retain(|address| !self.contains(address));
+        self.append_changes(store, state, added, true)
+    }
+
+    /// Warns if the file lacks more watched addresses than before. Call it after an update.
+    pub fn report_unlisted_addresses(&mut self) {
+        let unlisted_count = self.addresses.len() - self.file.count_addresses();
+        if unlisted_count > mem::replace(&mut self.unlisted_count, unlisted_count) {
+            tracing::warn!(
+                unlisted_count,
+                "addresses that the file lacks stay watched; --prune-addresses removes them"
+            );
+        }
+    }
+
+    pub fn remove_unlisted_addresses(
+        &mut self,
+        store: &mut Store,
+        state: &mut State,
+    ) -> Result<()> {
+        let unlisted = self.addresses.iter().filter(|address| !self.file.contains(address));
+        self.append_changes(store, state, unlisted.copied().collect(), false)
     }
 }

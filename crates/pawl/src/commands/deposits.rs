@@ -7,8 +7,8 @@ use std::{
     time::Duration,
 };
 
-use pawl_client::StreamCursor;
-use pawl_deposits::{ServiceConfig, WatchList, open_database, run_service};
+use pawl_client::{SecretUrl, StreamCursor};
+use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("recipients").required(true)))]
@@ -18,23 +18,32 @@ pub struct Arguments {
     committee: PathBuf,
     /// A node's RPC address. Repeat it, or separate addresses with commas, for failover
     #[arg(long = "rpc-url", value_name = "URL", required = true, value_delimiter = ',')]
-    rpc_urls: Vec<String>,
+    rpc_urls: Vec<SecretUrl>,
     /// The deposit addresses, one per line. The file is read again whenever it changes
     #[arg(long, value_name = "FILE", group = "recipients")]
     addresses: Option<PathBuf>,
     /// Credit every transfer, whatever its recipient
     #[arg(long, group = "recipients")]
     all_addresses: bool,
+    /// Stop watching the addresses that the database has and the file lacks
+    #[arg(long, conflicts_with = "all_addresses")]
+    prune_addresses: bool,
     /// A SQLite file, or a postgres:// URL
     #[arg(long, env = "PAWL_DATABASE", hide_env_values = true, default_value = "deposits.sqlite")]
-    database: String,
-    /// Read again from the committee record's first checkpoint, for addresses that were added late
+    database: SecretUrl,
+    /// The PostgreSQL schema of the tables. By default search_path selects it
+    #[arg(long, value_name = "NAME")]
+    schema: Option<String>,
+    /// Read every checkpoint of the database again, for addresses that were added late
     #[arg(long)]
     rescan: bool,
-    /// Exit once this checkpoint is credited
+    /// As --rescan, but from the committee record's first checkpoint, which must not be above this
+    #[arg(long, value_name = "HEIGHT")]
+    rescan_from: Option<u64>,
+    /// Exit once this checkpoint is credited, and any rescan is complete
     #[arg(long, value_name = "HEIGHT")]
     until_height: Option<u64>,
-    /// Log a warning whenever no checkpoint has arrived for this long
+    /// Log a warning whenever the nodes or the database delay crediting for this long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_stall_timeout)]
     stall_timeout: Duration,
 }
@@ -48,15 +57,19 @@ fn parse_stall_timeout(text: &str) -> anyhow::Result<Duration> {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     tracing_subscriber::fmt().with_writer(io::stderr).init();
     let committee = pawl_audit::read_committee(&arguments.committee)?;
-    let watch_list = arguments.addresses.as_deref().map(WatchList::open).transpose()?;
     let config = ServiceConfig {
         rpc_urls: arguments.rpc_urls,
         initial_cursor: StreamCursor::from_committee(&committee),
-        should_rescan: arguments.rescan,
+        database: arguments.database,
+        schema: arguments.schema,
+        address_file: arguments.addresses,
+        should_prune_addresses: arguments.prune_addresses,
+        rescan: (arguments.rescan_from.map(RescanRequest::FromHeight))
+            .or(arguments.rescan.then_some(RescanRequest::Complete)),
         until_height: arguments.until_height,
         stall_timeout: arguments.stall_timeout,
     };
-    run_service(&config, open_database(&arguments.database)?, watch_list, |credits| {
+    run_service(config, |credits| {
         let mut lines = Vec::new();
         for credit in credits {
             serde_json::to_writer(&mut lines, credit)?;

@@ -1,8 +1,10 @@
 //! What an exchange and an auditor do, with the real binary.
 
 mod crediting;
+mod database_lock;
 mod failover;
 mod guides;
+mod secrets;
 mod verify;
 
 const PAWL: &str = env!("CARGO_BIN_EXE_pawl");

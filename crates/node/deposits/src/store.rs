@@ -1,0 +1,241 @@
+//! Typed operations on the tables, in SQL that both database systems accept.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use pawl_api::Deposit;
+use pawl_certificate::{Address, Certificate, Hash};
+
+use crate::{
+    ServiceConfig,
+    database::{CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, open_database},
+    state::{AddressChange, SCHEMA_VERSION, State, StoredState, TableSummary},
+    watchdog::{OPERATION_TIMEOUT, Watchdog},
+};
+
+/// Rows per operation, which bounds its duration and the size of its messages.
+const CHUNK_ROW_COUNT: usize = 10_000;
+
+pub(crate) const RESTORE_ADVICE: &str = "the database is inconsistent; restore a complete backup \
+    (for SQLite, delete the -wal and -shm files first), or run with --rescan to write missing rows again";
+
+pub(crate) struct Store {
+    database: Box<dyn Database>,
+    watchdog: Watchdog,
+}
+
+impl Store {
+    pub fn open(config: &ServiceConfig, watchdog: Watchdog) -> Result<Self> {
+        // Each step of connecting has a timeout of its own.
+        let database = watchdog.run_operation("the database to open", Duration::MAX, || {
+            open_database(&config.database, config.schema.as_deref())
+        })?;
+        Ok(Self { database, watchdog })
+    }
+
+    fn call_database<T>(&mut self, call: impl FnOnce(&mut dyn Database) -> T) -> T {
+        let subject = "the database, which is locked or does not respond";
+        self.watchdog.run_operation(subject, OPERATION_TIMEOUT, || call(&mut *self.database))
+    }
+
+    /// Runs a `call` whose duration grows with the tables, and therefore has no timeout.
+    fn scan_database<T>(&mut self, call: impl FnOnce(&mut dyn Database) -> T) -> T {
+        let subject = "a scan of the database";
+        self.watchdog.run_operation(subject, Duration::MAX, || call(&mut *self.database))
+    }
+
+    fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
+        self.call_database(|database| database.query_rows(statement, parameters))
+    }
+
+    fn query_value(&mut self, query: &str) -> Result<Option<String>> {
+        Ok(self.query_rows(query, &[])?.concat().pop())
+    }
+
+    pub fn begin_transaction(&mut self) -> Result<()> {
+        self.call_database(|database| database.begin_transaction(true))
+    }
+
+    pub fn commit_transaction(&mut self) -> Result<()> {
+        self.call_database(|database| database.commit_transaction())
+    }
+
+    pub fn create_tables(&mut self, chain_id: Hash) -> Result<()> {
+        self.call_database(|database| database.create_tables(&chain_id.to_string()))
+    }
+
+    pub fn load_state(&mut self) -> Result<StoredState> {
+        let query = "SELECT CAST(version AS text), cursor FROM pawl_cursor";
+        let Some(row) = self.query_rows(query, &[])?.pop() else { return Ok(StoredState::Missing) };
+        match row[0].parse()? {
+            1 => serde_json::from_str(&row[1]).map(StoredState::Version1),
+            SCHEMA_VERSION => serde_json::from_str(&row[1]).map(StoredState::Current),
+            version => bail!("pawl_cursor.version is {version}, expected 1 to {SCHEMA_VERSION}"),
+        }
+        .context("pawl_cursor.cursor is corrupt")
+    }
+
+    /// `updated_at` changes only with the height, because operators detect a stall by it.
+    pub fn save_state(&mut self, state: &State) -> Result<()> {
+        let height = state.cursor.checkpoint_height;
+        let statement = format!(
+            "INSERT INTO pawl_cursor VALUES (1, {SCHEMA_VERSION}, {height}, $1, CURRENT_TIMESTAMP)
+             ON CONFLICT (id) DO UPDATE SET
+                 version = excluded.version, checkpoint_height = {height}, cursor = excluded.cursor,
+                 updated_at = CASE pawl_cursor.checkpoint_height
+                     WHEN {height} THEN pawl_cursor.updated_at ELSE excluded.updated_at END"
+        );
+        self.query_rows(&statement, &[&serde_json::to_string(state)?]).map(drop)
+    }
+
+    pub fn require_no_conflict(&mut self) -> Result<()> {
+        match self.query_value("SELECT reason FROM pawl_conflicts LIMIT 1")? {
+            Some(reason) => Err(create_conflict_error(&reason)),
+            None => Ok(()),
+        }
+    }
+
+    pub fn insert_conflict(&mut self, reason: &str, certificate: &Certificate) -> Result<()> {
+        let statement = "INSERT INTO pawl_conflicts VALUES ($1, $2, CURRENT_TIMESTAMP)";
+        self.query_rows(statement, &[reason, &serde_json::to_string(certificate)?]).map(drop)
+    }
+
+    /// Fails unless each table of transfers has the last row that `state` names.
+    pub fn check_last_rows(&mut self, state: &State) -> Result<()> {
+        for (table, TableSummary { last_id, last_transaction_hash, .. }) in list_summaries(state) {
+            let Some(expected) = last_transaction_hash else { continue };
+            let query = format!("SELECT transaction_hash FROM {table} WHERE id = {last_id}");
+            ensure!(
+                self.query_value(&query)?.as_ref() == Some(expected),
+                "{table} lacks row {last_id} with transaction {expected}, which precedes the cursor: {RESTORE_ADVICE}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails unless each table of transfers has all rows that `state` counts. Runs a transaction
+    /// of its own, which does not block other instances.
+    pub fn check_row_counts(&mut self, state: &State) -> Result<()> {
+        self.call_database(|database| database.begin_transaction(false))?;
+        (self.scan_database(|database| database.check_pages()))
+            .context("restore a complete backup, and delete the -wal and -shm files first")?;
+        for (table, TableSummary { last_id, row_count, .. }) in list_summaries(state) {
+            let query = format!("SELECT CAST(count(*) AS text) FROM {table} WHERE id <= {last_id}");
+            let rows = self.scan_database(|database| database.query_rows(&query, &[]))?;
+            let actual: u64 = rows[0][0].parse()?;
+            ensure!(
+                actual == *row_count,
+                "{table} has {actual} rows up to id {last_id}, expected {row_count}: {RESTORE_ADVICE}"
+            );
+        }
+        self.commit_transaction()
+    }
+
+    /// Returns the summary of all rows of `table`.
+    pub fn summarize_table(&mut self, table: &str) -> Result<TableSummary> {
+        self.scan_database(|database| extend_summary(database, table, &TableSummary::default()))
+    }
+
+    /// Inserts into `table` the `transfers` that neither table of transfers has, and returns them.
+    pub fn insert_transfers(
+        &mut self,
+        table: &str,
+        transfers: &[Deposit],
+        summary: &mut TableSummary,
+    ) -> Result<Vec<Deposit>> {
+        let is_internal = table == INTERNAL_TRANSFERS_TABLE;
+        let other_table = if is_internal { CREDITS_TABLE } else { INTERNAL_TRANSFERS_TABLE };
+        let mut inserted = Vec::new();
+        for chunk in transfers.chunks(CHUNK_ROW_COUNT) {
+            let hashes =
+                Vec::from_iter(chunk.iter().map(|row| row.receipt.transaction_hash.to_string()));
+            let excluded =
+                self.call_database(|database| database.find_transfers(other_table, &hashes))?;
+            for transaction_hash in &excluded {
+                tracing::warn!(
+                    transaction_hash,
+                    "a transfer stays in {other_table}, but the watched addresses now assign it to {table}"
+                );
+            }
+            let select_rows = |is_selected: &dyn Fn(&String) -> bool| -> Vec<&Deposit> {
+                let rows = chunk.iter().zip(&hashes).filter(|(_, hash)| is_selected(hash));
+                rows.map(|(row, _)| row).collect()
+            };
+            let rows = select_rows(&|hash| !excluded.contains(hash));
+            let new_hashes =
+                self.call_database(|database| database.insert_transfers(table, &rows))?;
+            inserted.extend(select_rows(&|hash| new_hashes.contains(hash)).into_iter().cloned());
+        }
+        if !transfers.is_empty() {
+            *summary = self.call_database(|database| extend_summary(database, table, summary))?;
+        }
+        Ok(inserted)
+    }
+
+    pub fn load_credited_addresses(&mut self) -> Result<Vec<Address>> {
+        let query = "SELECT DISTINCT recipient FROM pawl_credits";
+        let rows = self.scan_database(|database| database.query_rows(query, &[]))?;
+        rows.iter().map(|row| parse_address(&row[0])).collect()
+    }
+
+    /// Returns the next changes after the row `last_id`, or none at the end of the log.
+    pub fn load_address_changes(&mut self, last_id: i64) -> Result<Vec<AddressChange>> {
+        let query = format!(
+            "SELECT CAST(id AS text) AS id_text, address, action FROM pawl_address_changes
+             WHERE id > {last_id} ORDER BY id LIMIT {CHUNK_ROW_COUNT}"
+        );
+        let parse_row = |row: &Vec<String>| {
+            let (id, address) = (row[0].parse()?, parse_address(&row[1])?);
+            Ok(AddressChange { id, address, is_added: row[2] == "add" })
+        };
+        self.query_rows(&query, &[])?.iter().map(parse_row).collect()
+    }
+
+    pub fn insert_address_changes(
+        &mut self,
+        addresses: &[Address],
+        is_added: bool,
+        first_height: u64,
+    ) -> Result<()> {
+        let (action, height) = (if is_added { "add" } else { "remove" }, first_height.try_into()?);
+        addresses.chunks(CHUNK_ROW_COUNT).try_for_each(|chunk| {
+            let texts = Vec::from_iter(chunk.iter().map(Address::to_string));
+            self.call_database(|database| database.insert_address_changes(&texts, action, height))
+        })
+    }
+}
+
+pub(crate) fn create_conflict_error(reason: &str) -> anyhow::Error {
+    anyhow::anyhow!(
+        "a conflict has stopped crediting for as long as pawl_conflicts has a row: {reason}"
+    )
+}
+
+fn list_summaries(state: &State) -> [(&'static str, &TableSummary); 2] {
+    [(CREDITS_TABLE, &state.credits), (INTERNAL_TRANSFERS_TABLE, &state.internal_transfers)]
+}
+
+/// Returns `summary` with the rows of `table` that follow it.
+fn extend_summary(
+    database: &mut dyn Database,
+    table: &str,
+    summary: &TableSummary,
+) -> Result<TableSummary> {
+    let last_id = summary.last_id;
+    let query = format!(
+        "SELECT CAST(id AS text) AS id_text, transaction_hash,
+             (SELECT CAST(count(*) AS text) FROM {table} WHERE id > {last_id})
+         FROM {table} WHERE id > {last_id} ORDER BY id DESC LIMIT 1"
+    );
+    let Some(row) = database.query_rows(&query, &[])?.pop() else { return Ok(summary.clone()) };
+    Ok(TableSummary {
+        row_count: summary.row_count + row[2].parse::<u64>()?,
+        last_id: row[0].parse()?,
+        last_transaction_hash: Some(row[1].clone()),
+    })
+}
+
+fn parse_address(text: &str) -> Result<Address> {
+    text.parse()
+        .map_err(|reason| anyhow::anyhow!("the stored address {text:?} is invalid: {reason}"))
+}

@@ -1,0 +1,338 @@
+//! Moves transfers from the verified streams into the database.
+//!
+//! The invariant is that every watched transfer up to the stored cursor has one row, except in the
+//! range of a stored rescan. Inserts are idempotent and cursors only advance over what was written,
+//! so any number of instances may run at once.
+
+use std::{future::pending, time::Duration};
+
+use anyhow::{Result, bail};
+use pawl_api::Deposit;
+use pawl_certificate::Certificate;
+use pawl_client::{DepositStream, StreamCursor, StreamError, VerifiedCheckpoint};
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    ServiceConfig,
+    address_file::AddressFile,
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    startup::initialize_database,
+    state::{State, StoredState},
+    store::{RESTORE_ADVICE, Store, create_conflict_error},
+    watch_list::WatchList,
+    watchdog::Watchdog,
+};
+
+/// How often the address file is examined while no checkpoint arrives, or while it is invalid.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const ADDRESS_FILE: &str = "the address file";
+
+/// Consecutive checkpoints from one stream. Empty if only the address file has changed.
+#[derive(Default)]
+struct Batch {
+    checkpoints: Vec<VerifiedCheckpoint>,
+    is_rescan: bool,
+}
+
+pub(crate) struct Worker {
+    config: ServiceConfig,
+    runtime: Handle,
+    watchdog: Watchdog,
+    store: Store,
+    watch_list: Option<WatchList>,
+    stream: DepositStream,
+    /// Runs beside `stream`, so that a rescan does not delay new deposits.
+    rescan_stream: Option<DepositStream>,
+    /// As of the last transaction.
+    rescan_request_count: u64,
+}
+
+fn create_stream(config: &ServiceConfig, cursor: StreamCursor) -> Result<DepositStream> {
+    let urls = Vec::from_iter(config.rpc_urls.iter().map(|url| url.expose_secret()));
+    Ok(DepositStream::new(&urls, cursor)?)
+}
+
+impl Worker {
+    pub fn start(config: ServiceConfig, runtime: Handle, watchdog: Watchdog) -> Result<Self> {
+        // Refuses a bad file or URL before the database is changed.
+        let open_file = || config.address_file.as_deref().map(AddressFile::open).transpose();
+        let mut watch_list =
+            watchdog.run_operation(ADDRESS_FILE, Duration::MAX, open_file)?.map(WatchList::new);
+        create_stream(&config, config.initial_cursor)?;
+        let mut store = Store::open(&config, watchdog.clone())?;
+        let state = initialize_database(&config, &mut store, watch_list.as_mut())?;
+        tracing::info!(
+            after_checkpoint = state.cursor.checkpoint_height,
+            address_count = watch_list.as_ref().map(WatchList::count_addresses),
+            "crediting deposits"
+        );
+        let stream = create_stream(&config, state.cursor)?;
+        let mut worker = Self {
+            config,
+            runtime,
+            watchdog,
+            store,
+            watch_list,
+            stream,
+            rescan_stream: None,
+            rescan_request_count: 0,
+        };
+        worker.align_streams(&state)?;
+        Ok(worker)
+    }
+
+    /// Runs until `until_height` and the end of any rescan, or until the sender of `shutdown` drops.
+    pub fn credit_deposits(
+        mut self,
+        mut shutdown: watch::Receiver<()>,
+        mut report_credits: impl FnMut(&[Deposit]) -> Result<()>,
+    ) -> Result<()> {
+        if let Err(error) = self.check_for_conflict() {
+            return self.record_conflict(error);
+        }
+        let mut report_time = Instant::now();
+        // Nothing is received while a batch waits for a valid address file.
+        let mut pending_batch = None;
+        while pending_batch.is_some() || !self.is_finished() {
+            let result = self.runtime.clone().block_on(async {
+                tokio::select! {
+                    biased;
+                    _ = shutdown.changed() => None,
+                    result = self.receive_batch(), if pending_batch.is_none() => Some(result),
+                    () = sleep(RELOAD_INTERVAL) => Some(Ok(pending_batch.take().unwrap_or_default())),
+                }
+            });
+            let batch = match self.check_for_conflict().and(result.transpose()) {
+                Ok(Some(batch)) => batch,
+                Ok(None) => break,
+                Err(error) => return self.record_conflict(error),
+            };
+            // The file is read after the checkpoints arrive, so that it is at least as new.
+            match self.reload_address_file() {
+                Err(error) => {
+                    tracing::warn!("crediting waits for the address list: {error:#}");
+                    pending_batch = Some(batch);
+                    continue;
+                }
+                Ok(false) if batch.checkpoints.is_empty() => {}
+                Ok(_) => {
+                    let credits = self.store_batch(&batch)?;
+                    let report = || report_credits(&credits);
+                    self.watchdog.run_operation(
+                        "the reader of the output",
+                        Duration::MAX,
+                        report,
+                    )?;
+                }
+            }
+            if report_time.elapsed() >= self.config.stall_timeout && self.report_stalls() {
+                report_time = Instant::now();
+            }
+        }
+        if let Some(stream) = &self.rescan_stream {
+            let height = stream.get_cursor().checkpoint_height;
+            tracing::warn!(height, "the rescan is incomplete, and resumes at the next start");
+        }
+        Ok(())
+    }
+
+    fn has_reached_end(&self) -> bool {
+        let height = self.stream.get_cursor().checkpoint_height;
+        self.config.until_height.is_some_and(|until_height| height >= until_height)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.has_reached_end() && self.rescan_stream.is_none()
+    }
+
+    /// Returns whether it logged a warning.
+    fn report_stalls(&self) -> bool {
+        let live_stream = (!self.has_reached_end()).then_some(&self.stream);
+        let mut is_stalled = false;
+        for (name, stream) in
+            [("crediting", live_stream), ("the rescan", self.rescan_stream.as_ref())]
+        {
+            if let Some(health) = stream.map(DepositStream::get_health)
+                && health.checkpoint_age >= self.config.stall_timeout
+            {
+                tracing::warn!("{name} has stalled: {health}");
+                is_stalled = true;
+            }
+        }
+        is_stalled
+    }
+
+    /// Cancel-safe.
+    async fn receive_batch(&mut self) -> Result<Batch, StreamError> {
+        let live_stream = (!self.has_reached_end()).then_some(&mut self.stream);
+        let (checkpoints, is_rescan) = tokio::select! {
+            result = receive_checkpoints(live_stream, self.config.until_height) => (result?, false),
+            result = receive_checkpoints(self.rescan_stream.as_mut(), None) => (result?, true),
+        };
+        Ok(Batch { checkpoints, is_rescan })
+    }
+
+    /// Returns whether the file has new addresses.
+    fn reload_address_file(&mut self) -> Result<bool> {
+        let Some(WatchList { file, .. }) = &mut self.watch_list else { return Ok(false) };
+        self.watchdog.run_operation(ADDRESS_FILE, Duration::MAX, || file.reload_addresses())?;
+        Ok(file.has_new_addresses())
+    }
+
+    fn check_for_conflict(&mut self) -> Result<(), StreamError> {
+        self.runtime.block_on(self.stream.check_for_conflict())
+    }
+
+    /// Stops every instance for good. Always fails.
+    fn record_conflict(&mut self, error: StreamError) -> Result<()> {
+        // The database may be unavailable.
+        tracing::error!("stopping because of a conflict: {error}");
+        self.store.begin_transaction()?;
+        self.commit_conflict(error)
+    }
+
+    fn commit_conflict<T>(&mut self, error: StreamError) -> Result<T> {
+        if let StreamError::Conflict(certificate) = &error {
+            self.store.insert_conflict(&error.to_string(), certificate)?;
+            self.store.commit_transaction()?;
+        }
+        Err(create_conflict_error(&error.to_string()))
+    }
+
+    /// Writes the rows and the cursor of `batch` in one transaction, and returns the new credits.
+    fn store_batch(&mut self, batch: &Batch) -> Result<Vec<Deposit>> {
+        self.store.begin_transaction()?;
+        self.store.require_no_conflict()?;
+        let StoredState::Current(stored) = self.store.load_state()? else {
+            bail!("pawl_cursor has lost its row or its version: {RESTORE_ADVICE}");
+        };
+        // Proof may have arrived during the wait for the lock.
+        if let Err(error) = self.check_for_conflict().and_then(|()| check_cursors(&stored, batch)) {
+            return self.commit_conflict(error);
+        }
+        self.store.check_last_rows(&stored)?;
+        let mut state = State::clone(&stored);
+        match &mut self.watch_list {
+            Some(list) => {
+                list.update_addresses(&mut self.store, &mut state)?;
+                list.report_unlisted_addresses();
+            }
+            None if state.watches_all_addresses => {}
+            None => bail!("the database has changed from --all-addresses to an address list"),
+        }
+        let checkpoints = advance_cursor(&mut state, batch);
+        let is_listed = |address| self.watch_list.as_ref().map(|list| list.contains(&address));
+        let (internal_transfers, deposits): (Vec<_>, Vec<_>) = (checkpoints.iter())
+            .flat_map(VerifiedCheckpoint::iter_deposits)
+            .filter(|transfer| is_listed(transfer.receipt.recipient) != Some(false))
+            .partition(|transfer| is_listed(transfer.receipt.sender) == Some(true));
+        let credits = self.store.insert_transfers(CREDITS_TABLE, &deposits, &mut state.credits)?;
+        let summary = &mut state.internal_transfers;
+        self.store.insert_transfers(INTERNAL_TRANSFERS_TABLE, &internal_transfers, summary)?;
+        if state != *stored {
+            self.store.save_state(&state)?;
+        }
+        self.store.commit_transaction()?;
+        self.align_streams(&state)?;
+        Ok(credits)
+    }
+
+    /// Restarts a stream that is ahead of its stored cursor, as after a restore, and starts or ends
+    /// the stream of the rescan.
+    fn align_streams(&mut self, state: &State) -> Result<()> {
+        if state.rescan_request_count < self.rescan_request_count {
+            bail!("the database was restored to a time before a rescan; run with --rescan again");
+        }
+        self.rescan_request_count = state.rescan_request_count;
+        let is_ahead = |stream: &DepositStream, cursor: &StreamCursor| {
+            stream.get_cursor().checkpoint_height > cursor.checkpoint_height
+        };
+        if is_ahead(&self.stream, &state.cursor) {
+            let height = state.cursor.checkpoint_height;
+            tracing::warn!(height, "the database's cursor moved back; resuming from it");
+            self.stream = create_stream(&self.config, state.cursor)?;
+        }
+        match state.rescan {
+            Some(rescan) => {
+                if self.rescan_stream.as_ref().is_none_or(|stream| is_ahead(stream, &rescan.cursor))
+                {
+                    tracing::info!(
+                        first_height = rescan.cursor.checkpoint_height + 1,
+                        last_height = rescan.end.checkpoint_height,
+                        "rescanning"
+                    );
+                    self.rescan_stream = Some(create_stream(&self.config, rescan.cursor)?);
+                }
+            }
+            None => {
+                if self.rescan_stream.take().is_some() {
+                    tracing::info!("the rescan is complete");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Waits for one checkpoint, and adds those that are already downloaded, up to `until_height`.
+/// Without a `stream` it never returns.
+async fn receive_checkpoints(
+    stream: Option<&mut DepositStream>,
+    until_height: Option<u64>,
+) -> Result<Vec<VerifiedCheckpoint>, StreamError> {
+    let Some(stream) = stream else { return pending().await };
+    let mut checkpoints = vec![stream.receive_checkpoint().await?];
+    while Some(stream.get_cursor().checkpoint_height) != until_height
+        && let Some(checkpoint) = stream.take_received_checkpoint()?
+    {
+        checkpoints.push(checkpoint);
+    }
+    Ok(checkpoints)
+}
+
+/// Fails if `batch` contradicts a checkpoint that any instance has stored in `state`.
+fn check_cursors(state: &State, batch: &Batch) -> Result<(), StreamError> {
+    let rescan_cursors = state.rescan.iter().flat_map(|rescan| [rescan.cursor, rescan.end]);
+    for cursor in rescan_cursors.chain([state.cursor]) {
+        for VerifiedCheckpoint { certificate, .. } in &batch.checkpoints {
+            let Certificate { checkpoint, checkpoint_hash, .. } = certificate;
+            let hash = match checkpoint.height.checked_sub(cursor.checkpoint_height) {
+                Some(0) => *checkpoint_hash,
+                Some(1) => checkpoint.parent_hash,
+                _ => continue,
+            };
+            if cursor.checkpoint_hash.is_some_and(|stored_hash| stored_hash != hash) {
+                return Err(StreamError::Conflict(Box::new(certificate.clone())));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Advances the cursor that `batch` belongs to, and returns the checkpoints to write. There are none
+/// if a gap separates the batch from that cursor.
+fn advance_cursor<'a>(state: &mut State, batch: &'a Batch) -> &'a [VerifiedCheckpoint] {
+    let get_height = |checkpoint: &VerifiedCheckpoint| checkpoint.cursor.checkpoint_height;
+    let (cursor, end_height) = match (&mut state.rescan, batch.is_rescan) {
+        (Some(rescan), true) => (&mut rescan.cursor, rescan.end.checkpoint_height),
+        (None, true) => return &[],
+        (_, false) => (&mut state.cursor, u64::MAX),
+    };
+    let count = batch.checkpoints.partition_point(|entry| get_height(entry) <= end_height);
+    let checkpoints = &batch.checkpoints[..count];
+    let (Some(first), Some(last)) = (checkpoints.first(), checkpoints.last()) else { return &[] };
+    if get_height(first) > cursor.checkpoint_height + 1 {
+        return &[];
+    }
+    if get_height(last) > cursor.checkpoint_height {
+        *cursor = last.cursor;
+    }
+    if get_height(last) == end_height {
+        state.rescan = None;
+    }
+    checkpoints
+}

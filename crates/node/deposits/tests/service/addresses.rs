@@ -1,0 +1,164 @@
+//! Changes to the watched addresses, rescans and internal transfers.
+
+use pawl_certificate::{Address, Receipt};
+use pawl_client::StreamCursor;
+use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
+use pawl_fixtures::*;
+
+use crate::{Setup, assert_error, run_with, sort_receipts};
+
+test_on_each_database!(
+    addresses_can_be_added_while_running_and_rescanned,
+    an_address_stays_watched_until_it_is_pruned,
+    instances_with_different_files_share_their_addresses,
+    a_restore_while_running_loses_no_address_and_no_rescan,
+    leaving_all_addresses_needs_pruning,
+    an_interrupted_rescan_resumes,
+    a_rescan_that_starts_too_late_is_refused,
+    a_transfer_between_watched_addresses_is_no_credit,
+);
+
+fn addresses_can_be_added_while_running_and_rescanned(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(7));
+    setup.watch_recipients(&[2]);
+    // The first commit covers term 0. Recipient 2 stays watched although the new file lacks it.
+    run_with(setup.create_config(&database, 7), |_| setup.watch_recipients(&[0, 1, 3])).unwrap();
+    let (all, early) = (setup.list_receipts(7), setup.list_receipts(3));
+    let (missed, credited): (Vec<_>, Vec<_>) =
+        all.into_iter().partition(|receipt| early.contains(receipt) && receipt.recipient.0[0] != 2);
+    assert_eq!(database.read_credits(), credited);
+    assert_eq!(setup.run_rescan(&database, 7).unwrap(), missed);
+    assert_eq!(database.read_credits(), [credited, missed].concat());
+}
+
+fn run_pruning(setup: &Setup, database: &TestDatabase, until_height: u64) {
+    let config = setup.create_config(database, until_height);
+    run_with(ServiceConfig { should_prune_addresses: true, ..config }, |_| {}).unwrap();
+}
+
+fn an_address_stays_watched_until_it_is_pruned(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    setup.run_until(&database, 1).unwrap();
+    setup.watch_recipients(&[0, 1, 3]);
+    setup.run_until(&database, 3).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(3));
+    run_pruning(&setup, &database, 6);
+    setup.watch_recipients(&[2]);
+    setup.run_until(&database, 9).unwrap();
+    assert_eq!(setup.run_rescan(&database, 9).unwrap(), [create_receipt(50)]);
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(9)));
+}
+
+fn instances_with_different_files_share_their_addresses(database: TestDatabase) {
+    let [first, second] = [(); 2].map(|()| Setup::new(TestChain::create_sample(9)));
+    first.watch_recipients(&[2]);
+    second.watch_recipients(&[0, 1, 3]);
+    first.node.set_final_height(1);
+    // The second instance also removes recipient 2, which the first one still lists.
+    let run_second = |_| {
+        run_pruning(&second, &database, 1);
+        first.node.set_final_height(9);
+    };
+    assert_eq!(
+        run_with(first.create_config(&database, 9), run_second).unwrap(),
+        first.list_receipts(9)
+    );
+}
+
+fn a_restore_while_running_loses_no_address_and_no_rescan(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    setup.watch_recipients(&[2]);
+    setup.run_until(&database, 1).unwrap();
+    database.execute_sql("CREATE TABLE backup AS SELECT * FROM pawl_cursor");
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    let restore_once = |commit_count| {
+        if commit_count == 1 {
+            setup.watch_recipients(&[2]);
+            database.execute_sql(
+                "DELETE FROM pawl_credits WHERE id > 1; DELETE FROM pawl_address_changes WHERE id > 1;
+                 DELETE FROM pawl_cursor; INSERT INTO pawl_cursor SELECT * FROM backup",
+            );
+        }
+    };
+    let config = setup.create_config(&database, 9);
+    run_with(config.clone(), restore_once).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(9));
+    let config = ServiceConfig { rescan: Some(RescanRequest::Complete), ..config };
+    assert_error(run_with(config, restore_once), "--rescan again");
+}
+
+fn leaving_all_addresses_needs_pruning(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    setup.watch_recipients(&[2]);
+    setup.run_until(&database, 1).unwrap();
+    let config = ServiceConfig { address_file: None, ..setup.create_config(&database, 9) };
+    let result = run_with(config, |_| {
+        assert_error(setup.run_until(&database, 9), "--prune-addresses");
+        run_pruning(&setup, &database, 6);
+    });
+    assert_error(result, "changed from --all-addresses");
+    assert_eq!(database.read_credits(), setup.list_receipts(5));
+}
+
+fn an_interrupted_rescan_resumes(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(12));
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 12).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    // The later request must not shorten the pending one.
+    for (term, request) in [(0, RescanRequest::Complete), (3, RescanRequest::FromHeight(10))] {
+        let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[term]);
+        let config = setup.create_config(&database, 12);
+        let config = ServiceConfig { initial_cursor, rescan: Some(request), ..config };
+        assert_error(run_service(config, |_| anyhow::bail!("interrupted")), "interrupted");
+    }
+    assert_eq!(database.read_credits(), setup.list_receipts(6));
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 1).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(12));
+}
+
+fn a_rescan_that_starts_too_late_is_refused(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(7));
+    let run_from_term = |term: usize, rescan| {
+        let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[term]);
+        run_with(
+            ServiceConfig { initial_cursor, rescan, ..setup.create_config(&database, 7) },
+            |_| {},
+        )
+    };
+    setup.watch_recipients(&[9]);
+    run_from_term(1, None).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    assert_error(run_from_term(2, Some(RescanRequest::Complete)), "rescan from checkpoint 4");
+    assert_error(run_from_term(2, Some(RescanRequest::FromHeight(6))), "rescan from checkpoint 6");
+    assert_eq!(
+        run_from_term(2, Some(RescanRequest::FromHeight(7))).unwrap(),
+        create_receipts(70..73)
+    );
+    assert_eq!(
+        run_from_term(1, Some(RescanRequest::Complete)).unwrap(),
+        [50, 60, 61].map(create_receipt)
+    );
+}
+
+fn a_transfer_between_watched_addresses_is_no_credit(database: TestDatabase) {
+    // The recipients are 0, 1, 2, 3 and 0, so the second transfer is to its own sender.
+    let receipts = [(0, 9), (1, 1), (2, 1), (3, 1), (4, 9)]
+        .map(|(id, sender)| Receipt { sender: Address([sender; 32]), ..create_receipt(id) });
+    let mut chain = TestChain::create_sample(0);
+    receipts.chunks(4).for_each(|chunk| chain.append_checkpoint(chunk.to_vec()));
+    let setup = Setup::new(chain);
+    setup.watch_recipients(&[0, 1, 2]);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), receipts[..1]);
+    // The credit from a sender that is added later keeps its one row.
+    setup.watch_recipients(&[0, 1, 2, 9]);
+    assert_eq!(setup.run_rescan(&database, 2).unwrap(), []);
+    assert_eq!(database.read_credits(), receipts[..1]);
+    let expected = [1, 2, 4].map(|index| receipts[index].clone());
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), expected);
+
+    let other_database = TestDatabase::create_sqlite();
+    let config = ServiceConfig { address_file: None, ..setup.create_config(&other_database, 2) };
+    assert_eq!(run_with(config, |_| {}).unwrap(), receipts);
+}

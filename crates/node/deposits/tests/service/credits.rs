@@ -1,0 +1,211 @@
+//! Each deposit gets one row, despite restarts, failed writes, restores and other instances.
+
+use std::fs;
+
+use pawl_deposits::RescanRequest;
+use pawl_fixtures::*;
+
+use crate::{Setup, assert_error, run_with, sort_receipts};
+
+test_on_each_database!(
+    credits_are_exact_and_resume_from_the_cursor,
+    a_failed_write_leaves_neither_credit_nor_cursor,
+    a_database_restored_while_running_gets_every_credit_again,
+    concurrent_instances_report_each_credit_once,
+    another_chain_or_fork_is_refused,
+    a_proven_conflict_stops_every_instance_until_its_row_is_deleted,
+    a_missing_row_stops_the_service_until_a_rescan,
+    a_database_of_version_1_migrates,
+);
+
+fn credits_are_exact_and_resume_from_the_cursor(database: TestDatabase) {
+    let mut chain = TestChain::create_sample(7);
+    // These include amounts above 2^63, and memos with NUL, quotes and newlines.
+    chain.append_checkpoint(create_receipts(100..130));
+    let setup = Setup::new(chain);
+    let reported = [2, 2, 5, 8].map(|height| {
+        let credits = setup.run_until(&database, height).unwrap();
+        assert_eq!(database.read_credits(), setup.list_receipts(height as usize));
+        credits
+    });
+    assert_eq!(reported.concat(), setup.list_receipts(8));
+}
+
+fn a_failed_write_leaves_neither_credit_nor_cursor(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(3));
+    setup.run_until(&database, 1).unwrap();
+    for table in ["pawl_cursor", "pawl_credits"] {
+        let (add_failure, remove_failure) = if database.is_postgres() {
+            (
+                format!("ALTER TABLE {table} ADD CONSTRAINT failure CHECK (checkpoint_height < 3)"),
+                format!("ALTER TABLE {table} DROP CONSTRAINT failure"),
+            )
+        } else {
+            let action = "WHEN NEW.checkpoint_height = 3 BEGIN SELECT RAISE(FAIL, 'failure'); END";
+            (
+                format!("CREATE TRIGGER failure BEFORE INSERT ON {table} {action}"),
+                "DROP TRIGGER failure".into(),
+            )
+        };
+        database.execute_sql(&add_failure);
+        let error = format!("{:#}", setup.run_until(&database, 3).unwrap_err());
+        assert!(error.contains("failure"), "{error}");
+        assert_eq!(database.read_credits(), setup.list_receipts(1));
+        database.execute_sql(&remove_failure);
+    }
+    setup.run_until(&database, 3).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(3));
+}
+
+fn a_database_restored_while_running_gets_every_credit_again(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(7));
+    setup.run_until(&database, 1).unwrap();
+    database.execute_sql("CREATE TABLE backup AS SELECT * FROM pawl_cursor");
+    let restore = "DELETE FROM pawl_credits WHERE checkpoint_height > 1; DELETE FROM pawl_cursor;
+                   INSERT INTO pawl_cursor SELECT * FROM backup";
+    let restore_once = |commit_count| {
+        if commit_count == 1 {
+            database.execute_sql(restore);
+        }
+    };
+    run_with(setup.create_config(&database, 7), restore_once).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(7));
+}
+
+fn concurrent_instances_report_each_credit_once(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(30));
+    let reported = std::thread::scope(|scope| {
+        [(); 4]
+            .map(|()| scope.spawn(|| setup.run_until(&database, 30).unwrap()))
+            .map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(database.read_credits(), setup.list_receipts(30));
+    assert_eq!(reported.concat().len(), setup.list_receipts(30).len());
+}
+
+fn another_chain_or_fork_is_refused(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(2));
+    setup.run_until(&database, 2).unwrap();
+    let mut fork = TestChain::create_sample(1);
+    (0..2).for_each(|index| fork.append_checkpoint(vec![create_receipt(900 + index)]));
+    let (fork, other) = (Setup::new(fork), Setup::new(TestChain::new("other", SKEWED_STAKES, 3)));
+    assert_error(other.run_until(&database, 3), "the database is for chain");
+    assert_error(fork.run_until(&database, 3), "at height 3 contradicts");
+    assert_error(setup.run_until(&database, 2), "at height 3 contradicts");
+    database.execute_sql("DELETE FROM pawl_conflicts");
+    assert_error(fork.run_rescan(&database, 2), "at height 2 contradicts");
+    assert_eq!(database.read_credits(), setup.list_receipts(2));
+}
+
+fn a_proven_conflict_stops_every_instance_until_its_row_is_deleted(database: TestDatabase) {
+    let [setup, observer] = [(); 2].map(|()| Setup::new(TestChain::create_sample(9)));
+    observer.node.set_final_height(2);
+    observer.node.set_conflict(Some(setup.chain.create_conflict(2)));
+    let result = run_with(setup.create_config(&database, 9), |commit_count| {
+        if commit_count == 2 {
+            let mut config = setup.create_config(&database, 9);
+            config.rpc_urls.push(observer.node.url.parse().unwrap());
+            assert_error(run_with(config, |_| {}), "at height 2 contradicts");
+        }
+    });
+    assert_error(result, "pawl_conflicts");
+    assert_error(setup.run_until(&database, 9), "pawl_conflicts");
+    assert_error(setup.run_rescan(&database, 9), "pawl_conflicts");
+    assert_eq!(database.read_credits(), setup.list_receipts(6));
+    database.execute_sql("DELETE FROM pawl_conflicts");
+    setup.run_until(&database, 9).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(9));
+}
+
+fn a_missing_row_stops_the_service_until_a_rescan(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(7));
+    let delete_last = "DELETE FROM pawl_credits WHERE id = (SELECT max(id) FROM pawl_credits)";
+    let result = run_with(setup.create_config(&database, 7), |_| database.execute_sql(delete_last));
+    assert_error(result, "pawl_credits lacks row 6");
+    setup.run_rescan(&database, 7).unwrap();
+    for (statement, expected) in [
+        (delete_last, "pawl_credits lacks row"),
+        ("DELETE FROM pawl_credits WHERE id = 2", "pawl_credits has 11 rows"),
+        ("DELETE FROM pawl_address_changes WHERE id = 2", "pawl_address_changes does not match"),
+        ("DELETE FROM pawl_cursor", "pawl_cursor has lost its row"),
+    ] {
+        database.execute_sql(statement);
+        assert_error(setup.run_until(&database, 7), expected);
+        let mut config = setup.create_config(&database, 7);
+        config.rescan = Some(RescanRequest::FromHeight(7));
+        assert_error(run_with(config, |_| {}), expected);
+        setup.run_rescan(&database, 7).unwrap();
+        assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(7)));
+    }
+}
+
+/// The binary of commit 626f18d wrote the fixtures, from the first 5 checkpoints of the sample chain.
+fn a_database_of_version_1_migrates(database: TestDatabase) {
+    if database.is_postgres() {
+        database.execute_sql(include_str!("fixtures/version-1.sql"));
+    } else {
+        fs::write(&database.location, include_bytes!("fixtures/version-1.sqlite")).unwrap();
+    }
+    let setup = Setup::new(TestChain::create_sample(7));
+    setup.watch_recipients(&[0, 1, 3]);
+    assert_error(setup.run_until(&database, 7), "lacks 1 of the recipients");
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    let credits = setup.run_until(&database, 7).unwrap();
+    assert_eq!([setup.list_receipts(5), credits].concat(), setup.list_receipts(7));
+    assert_eq!(database.read_credits(), setup.list_receipts(7));
+    database.execute_sql("DELETE FROM pawl_credits WHERE id = 1");
+    assert_error(setup.run_until(&database, 7), "pawl_credits has 11 rows");
+}
+
+#[test]
+fn a_sqlite_backup_that_is_copied_beside_a_newer_log_is_refused() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(5)), TestDatabase::create_sqlite());
+    let (log_path, mut log) = (format!("{}-wal", database.location), Vec::new());
+    setup.run_until(&database, 1).unwrap();
+    let backup = fs::read(&database.location).unwrap();
+    setup.run_until(&database, 3).unwrap();
+    // Checkpoint 4 is empty, so the log holds the cursor and no credit.
+    run_with(setup.create_config(&database, 4), |_| log = fs::read(&log_path).unwrap()).unwrap();
+    fs::write(&database.location, &backup).unwrap();
+    fs::write(&log_path, log).unwrap();
+    for _ in 0..2 {
+        assert_error(setup.run_until(&database, 5), "pawl_credits lacks row 6");
+    }
+    fs::write(&database.location, backup).unwrap();
+    setup.run_until(&database, 5).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(5));
+}
+
+#[test]
+fn a_sqlite_file_that_is_overwritten_or_deleted_while_running_is_refused() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    let backup = fs::read(&database.location).unwrap();
+    setup.run_until(&database, 3).unwrap();
+    setup.node.set_final_height(4);
+    let result = run_with(setup.create_config(&database, 9), |_| {
+        fs::write(&database.location, &backup).unwrap();
+        setup.node.set_final_height(9);
+    });
+    assert_error(result, "pawl_credits lacks row 6");
+    fs::write(&database.location, backup).unwrap();
+    let delete_file = |_| fs::remove_file(&database.location).unwrap();
+    assert_error(run_with(setup.create_config(&database, 9), delete_file), "deleted or replaced");
+}
+
+#[test]
+fn postgres_settings_do_not_name_a_sqlite_file() {
+    let setup = Setup::new(TestChain::create_sample(0));
+    for location in [
+        "host=/absent dbname=exchange",
+        "postgres:/absent/exchange",
+        "user:password@absent/exchange",
+    ] {
+        assert_error(
+            setup.run_until(&TestDatabase::open_postgres(location.into()), 0),
+            "postgres://",
+        );
+    }
+}

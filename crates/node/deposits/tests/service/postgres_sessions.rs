@@ -1,0 +1,72 @@
+//! Connection pools, changes of `search_path` and silent hosts.
+
+use std::{env, net::TcpListener};
+
+use pawl_deposits::ServiceConfig;
+use pawl_fixtures::*;
+
+use crate::{Setup, assert_error, run_with};
+
+#[test]
+#[ignore = "needs PAWL_TEST_PGBOUNCER_URL"]
+fn settings_apply_to_each_transaction_behind_pgbouncer() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(30)), TestDatabase::create_postgres());
+    let (_, name) = database.location.rsplit_once("dbname=").unwrap();
+    let url = format!("{}&dbname={name}", env::var("PAWL_TEST_PGBOUNCER_URL").unwrap());
+    let pooled = TestDatabase::open_postgres(url);
+    database.execute_sql(&format!(
+        "ALTER DATABASE \"{name}\" SET synchronous_commit = off; CREATE SCHEMA exchange"
+    ));
+    let run_until = |height| {
+        let schema = Some("exchange".into());
+        run_with(ServiceConfig { schema, ..setup.create_config(&pooled, height) }, |_| {}).unwrap()
+    };
+    run_until(1);
+    database.execute_sql(
+        "CREATE FUNCTION check_settings() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             ASSERT current_setting('synchronous_commit') = 'on';
+             ASSERT current_setting('idle_in_transaction_session_timeout') = '30s';
+             RETURN NULL;
+         END $$;
+         CREATE CONSTRAINT TRIGGER check_settings AFTER UPDATE ON exchange.pawl_cursor
+             INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION check_settings()",
+    );
+    std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(|| run_until(30)))));
+    assert_eq!(database.read_transfers("exchange.pawl_credits"), setup.list_receipts(30));
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn a_changed_search_path_creates_no_second_tables() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_postgres());
+    let (_, name) = database.location.rsplit_once("dbname=").unwrap();
+    setup.run_until(&database, 3).unwrap();
+    database.execute_sql(&format!(
+        "CREATE SCHEMA \"Other one\"; ALTER DATABASE \"{name}\" SET search_path = \"Other one\", public"
+    ));
+    assert_eq!(setup.run_until(&database, 5).unwrap(), [create_receipt(50)]);
+    database.execute_sql(&format!("ALTER DATABASE \"{name}\" SET search_path = \"Other one\""));
+    assert_error(setup.run_until(&database, 9), "public.pawl_cursor is outside search_path");
+    let run_in_schema = |schema: &str| {
+        let schema = Some(schema.into());
+        run_with(ServiceConfig { schema, ..setup.create_config(&database, 6) }, |_| {})
+    };
+    assert_error(run_in_schema("absent"), "does not exist");
+    assert_eq!(run_in_schema("public").unwrap(), create_receipts(60..62));
+    assert_eq!(run_in_schema("Other one").unwrap(), setup.list_receipts(6));
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_TCP_URL"]
+fn a_first_host_that_accepts_and_stays_silent_is_skipped() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_postgres());
+    let (_, name) = database.location.rsplit_once("dbname=").unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = env::var("PAWL_TEST_POSTGRES_TCP_URL").unwrap();
+    let url = url.replace('@', &format!("@{},", listener.local_addr().unwrap()));
+    setup.run_until(&TestDatabase::open_postgres(format!("{url}?dbname={name}")), 3).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(3));
+}
