@@ -122,7 +122,7 @@ test("an unproven conflict is only that node's failure", async (context) => {
 
 test("a conflict of a committee that is not on the feed's chain does not stop it", async (context) => {
   const urls = [await startNode(context, { pawl_getConflict: () => conflict })];
-  const otherRecord = parseRecord(readVector("committees/changed-seats.json"));
+  const otherRecord = parseRecord(readVector("committees/wrong-draw.json"));
   await assert.doesNotReject(collectErrors(context, { urls, trustedRecord: otherRecord }));
 });
 
