@@ -1,7 +1,29 @@
-//! Peer links as a state machine without IO.
+//! Peer links as a state machine without IO, for any chain and any message type.
+//!
+//! [`Peers`] holds the open links and their queues. [`LinkManager`] opens, maintains and closes them.
 
+mod address_record;
+mod admission;
+mod dialer;
+mod directory;
+mod discovery;
+mod frame;
+mod handshake;
+mod heartbeat;
+mod interface;
 pub mod lease;
+mod manager;
+mod message;
+mod peers;
+mod quota;
+mod record_gossip;
+mod scope;
+mod topology;
 
-/// Names one connection. The host never reuses a value within a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
+pub use address_record::{AddressRecord, SignedAddressRecord};
+pub use frame::{MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, decode_frame, decode_list, encode_frame};
+pub use interface::*;
+pub use manager::LinkManager;
+pub use message::*;
+pub use peers::{LinkChange, Peer, Peers};
+pub use quota::Quota;

@@ -403,7 +403,7 @@ impl Engine {
         }
         let signing = self.signing.as_ref();
         let lease_context = create_lease_context(now + self.suspended_time, &self.state, signing);
-        self.peers.leases.handle_tick(&lease_context, &mut self.rng);
+        self.peers.leases.handle_tick(lease_context.now, lease_context.committee, &mut self.rng);
         if !self.state.is_behind() {
             self.links.update_search(now, self.has_lease(now), &self.state);
         }

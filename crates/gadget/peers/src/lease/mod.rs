@@ -94,7 +94,7 @@ pub struct Leases {
     due_links: BTreeSet<ConnectionId>,
     /// The values at the last call of `advance`.
     executed_height: u64,
-    attested_height: Option<u64>,
+    attestation: Option<(PublicKey, u64)>,
     relayed_lease: Option<Lease>,
     /// The newest `Echo::sent_at_ms` of any peer.
     contact_at: Option<Duration>,
@@ -151,7 +151,7 @@ impl Leases {
         let Some(link) = self.links.get_mut(&connection) else { return };
         let is_first_on_relay = link.clock.is_none() && self.relay_links.contains(&connection);
         let is_polled = message.is_poll && authority.member.is_some();
-        if is_first_on_relay || (is_polled && self.attested_height.is_some()) {
+        if is_first_on_relay || (is_polled && self.attestation.is_some()) {
             self.due_links.insert(connection);
         }
         let reading = Duration::from_millis(message.sender_clock_ms);
@@ -187,18 +187,16 @@ impl Leases {
     }
 
     /// Expires statements, renews the peers' leases and polls the members. Called once a second.
-    pub fn handle_tick(&mut self, context: &LeaseContext<'_>, rng: &mut impl RngExt) {
-        let LeaseContext { now, committee, .. } = *context;
+    pub fn handle_tick(&mut self, now: Duration, committee: &Committee, rng: &mut impl RngExt) {
         if let Some(end) = now.checked_sub(LEASE_DURATION) {
             self.evidence.remove_attestations(end);
             for link in self.links.values_mut() {
                 link.pending.retain(|statement| statement.issued_at > end);
             }
         }
-        self.advance(context);
         self.schedule_renewals(now);
         let age = self.get_age(now).unwrap_or(Duration::MAX);
-        if let Some((key, _)) = context.attestation
+        if let Some((key, _)) = self.attestation
             && age >= POLL_AGE
             && now >= self.poll_at
         {
@@ -222,10 +220,9 @@ impl Leases {
                 }
             }
         }
-        let attested_height = attestation.map(|(_, height)| height);
-        let previous_height = mem::replace(&mut self.attested_height, attested_height);
+        let previous_attestation = mem::replace(&mut self.attestation, attestation);
         if let Some((key, height)) = attestation {
-            if previous_height.is_none() {
+            if previous_attestation.is_none() {
                 self.schedule_poll();
             }
             if height <= executed_height {
@@ -283,7 +280,7 @@ impl Leases {
         }
         let echo = link.clock.and_then(|clock| clock.convert_time(now)).map(|sent_at| Echo {
             sent_at_ms: sent_at.as_millis() as u64,
-            attested_height: self.attested_height,
+            attested_height: self.attestation.map(|(_, height)| height),
             lease,
         });
         let is_poll = mem::take(&mut link.is_poll_due);

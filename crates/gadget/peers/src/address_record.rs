@@ -1,0 +1,45 @@
+//! How committee members find each other.
+
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{
+    Hash, PublicKey, Signature, SignatureScheme, SignedMessage, encode, hash_value,
+};
+
+use crate::NodeId;
+
+/// Says which node holds a signing key, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AddressRecord {
+    pub public_key: PublicKey,
+    pub node_id: NodeId,
+    pub address: SocketAddr,
+    /// A record replaces those of its key with a lower sequence.
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SignedAddressRecord {
+    pub record: AddressRecord,
+    pub signature: Signature,
+}
+
+impl SignedAddressRecord {
+    pub(crate) fn verify_batch(
+        records: &[Self],
+        scheme: &dyn SignatureScheme,
+        chain_id: &Hash,
+    ) -> bool {
+        let batch = records.iter().map(|Self { record, signature }| SignedMessage {
+            keys: vec![&record.public_key],
+            message: hash_value("pawl/address-record", &(chain_id, encode(record))),
+            signature,
+        });
+        scheme.verify_batch(&Vec::from_iter(batch))
+    }
+
+    pub(crate) fn is_valid(&self, scheme: &dyn SignatureScheme, chain_id: &Hash) -> bool {
+        Self::verify_batch(std::slice::from_ref(self), scheme, chain_id)
+    }
+}

@@ -1,0 +1,58 @@
+//! Decides whether an authenticated connection becomes a link (rule S1).
+
+use pawl_store::StoreResult;
+
+use crate::{ChainView, ConnectionId, Peer, Peers, WireMessage};
+
+/// Upper bound on the links to one signing key. More than one is needed only across a move.
+const MAX_LINKS_PER_SIGNER: usize = 2;
+/// Upper bound on inbound links of staked keys that are not members, such as starting signers.
+const MAX_UNSEATED_SIGNER_LINKS: usize = 512;
+
+/// Inbound relay links, members and other signers have separate limits, and none of them counts
+/// against outbound links, so that no group can exhaust the capacity of another.
+pub(crate) fn has_inbound_capacity<M: WireMessage>(
+    peer: &Peer,
+    peers: &Peers<M>,
+    chain: &impl ChainView,
+    max_inbound_peer_count: usize,
+) -> StoreResult<bool> {
+    let is_member = |peer: &Peer| peer.signer.is_some_and(|signer| chain.is_member(&signer));
+    if peer.is_relay {
+        let inbound = peers.iter_relay().filter(|(_, other)| !other.is_outbound);
+        return Ok(inbound.count() < max_inbound_peer_count);
+    }
+    let Some(signer) = peer.signer else { return Ok(false) };
+    if is_member(peer) {
+        return Ok(true);
+    }
+    let unseated = peers.iter().filter(|(_, other)| !other.is_relay && !is_member(other));
+    Ok(unseated.count() < MAX_UNSEATED_SIGNER_LINKS && chain.is_staked(&signer)?)
+}
+
+/// Closes the links that one to `peer` supersedes. Returns false if an existing link supersedes it.
+pub(crate) fn close_superseded_links<M: WireMessage>(
+    peer: &Peer,
+    peers: &mut Peers<M>,
+    own_instance_id: u64,
+) -> bool {
+    // Both ends rank two links alike: relay first, then the one dialed by the lower instance id.
+    let rank_link =
+        |link: &Peer| (link.is_relay, link.is_outbound == (own_instance_id < link.instance_id));
+    let is_same_node = |(_, other): &(ConnectionId, &Peer)| {
+        other.node_id == peer.node_id
+            && (other.instance_id == peer.instance_id || other.address == peer.address)
+    };
+    let duplicate = peers.iter().find(is_same_node);
+    if let Some((duplicate, other)) = duplicate {
+        if other.instance_id == peer.instance_id && rank_link(other) > rank_link(peer) {
+            return false;
+        }
+        peers.disconnect(duplicate, "duplicate link");
+    }
+    let signer_links = peer.signer.map_or(&[][..], |signer| peers.get_signer_links(&signer));
+    if signer_links.len() >= MAX_LINKS_PER_SIGNER {
+        peers.disconnect(signer_links[0], "too many links to one signing key");
+    }
+    true
+}

@@ -1,0 +1,240 @@
+//! The verified address records of staked keys (rule S8).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use pawl_certificate::{Hash, PublicKey, SignatureScheme, hash_value};
+use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
+
+use crate::{AddressRecord, ChainView, LinkConfig, MAX_ADDRESS_RECORDS, SignedAddressRecord};
+
+/// At 300 bytes each, the directory holds at most 4.7 MiB.
+const MAX_RECORDS: usize = 16_384;
+/// Least time between two changes of one key's record, which bounds the pairings that it can cause.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
+
+struct Entry {
+    signed: SignedAddressRecord,
+    updatable_at: Duration,
+}
+
+/// The result of offering a record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RecordOutcome {
+    Stored,
+    Ignored,
+    Invalid,
+}
+
+pub(crate) struct Directory {
+    store: Arc<dyn Store>,
+    scheme: Arc<dyn SignatureScheme>,
+    chain_id: Hash,
+    entries: BTreeMap<PublicKey, Entry>,
+    /// XOR of a hash of each key and sequence.
+    digest: u64,
+    own_record: Option<SignedAddressRecord>,
+    /// The record to sign next, and when its signature may be requested again.
+    unsigned_record: Option<AddressRecord>,
+    sign_at: Duration,
+}
+
+fn compute_digest(record: &AddressRecord) -> u64 {
+    let hash = hash_value("pawl/address-digest", &(record.public_key, record.sequence));
+    u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has more than 8 bytes"))
+}
+
+impl Directory {
+    pub fn open(
+        store: Arc<dyn Store>,
+        scheme: Arc<dyn SignatureScheme>,
+        chain_id: Hash,
+    ) -> StoreResult<Self> {
+        let (mut entries, mut digest) = (BTreeMap::new(), 0);
+        for (key, value) in store.scan(Table::AddressRecords, &[], MAX_RECORDS)? {
+            let signed: SignedAddressRecord = decode_value(Table::AddressRecords, &key, &value)?;
+            digest ^= compute_digest(&signed.record);
+            entries
+                .insert(signed.record.public_key, Entry { signed, updatable_at: Duration::ZERO });
+        }
+        Ok(Self {
+            store,
+            scheme,
+            chain_id,
+            entries,
+            digest,
+            own_record: None,
+            unsigned_record: None,
+            sign_at: Duration::ZERO,
+        })
+    }
+
+    pub fn get_digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn get_signed_record(&self, key: &PublicKey) -> Option<&SignedAddressRecord> {
+        self.entries.get(key).map(|entry| &entry.signed)
+    }
+
+    pub fn get_record(&self, key: &PublicKey) -> Option<&AddressRecord> {
+        self.get_signed_record(key).map(|signed| &signed.record)
+    }
+
+    pub fn get_own_record(&self) -> Option<&SignedAddressRecord> {
+        self.own_record.as_ref()
+    }
+
+    pub fn poll_unsigned_record(&mut self) -> Option<AddressRecord> {
+        self.unsigned_record.take()
+    }
+
+    pub fn set_own_record(&mut self, record: SignedAddressRecord) {
+        (self.own_record, self.sign_at) = (Some(record), Duration::ZERO);
+    }
+
+    /// Requests a new record if the newest known one for this signer names another node or address.
+    /// Returns the own record if the network should learn of it.
+    pub fn refresh_own_record(
+        &mut self,
+        now: Duration,
+        config: &LinkConfig,
+        chain: &impl ChainView,
+    ) -> StoreResult<Option<SignedAddressRecord>> {
+        let Some(public_key) = config.signer else { return Ok(None) };
+        let (node_id, address) = (config.node_id, config.advertised_address);
+        let sequence = match self.entries.get(&public_key) {
+            None => 0,
+            Some(Entry { signed, updatable_at }) => {
+                if (signed.record.node_id, signed.record.address) == (node_id, address) {
+                    self.own_record = Some(signed.clone());
+                    return Ok(None);
+                }
+                if now < *updatable_at {
+                    return Ok(None);
+                }
+                signed.record.sequence.saturating_add(1)
+            }
+        };
+        let record = AddressRecord { public_key, node_id, address, sequence };
+        let Some(own_record) = self.own_record.clone().filter(|own| own.record == record) else {
+            if now >= self.sign_at {
+                (self.unsigned_record, self.sign_at) = (Some(record), now + UPDATE_INTERVAL);
+            }
+            return Ok(None);
+        };
+        if !chain.is_staked(&public_key)? {
+            return Ok(None);
+        }
+        self.insert_record(now, own_record.clone())?;
+        Ok(Some(own_record))
+    }
+
+    /// Returns whether `record` would replace or add an entry.
+    pub fn is_new(&self, now: Duration, record: &AddressRecord) -> bool {
+        match self.entries.get(&record.public_key) {
+            Some(entry) => {
+                let held = &entry.signed.record;
+                // A signer that moved with an empty disk restarts at sequence 0, and must learn of its
+                // old record in order to supersede it.
+                let is_own = self.own_record.as_ref() == Some(&entry.signed);
+                let is_conflicting = is_own && record.sequence == held.sequence && record != held;
+                is_conflicting || (record.sequence > held.sequence && now >= entry.updatable_at)
+            }
+            None => self.entries.len() < MAX_RECORDS,
+        }
+    }
+
+    /// Verifies and stores a record of a staked key, if it is new.
+    pub fn add_record(
+        &mut self,
+        now: Duration,
+        signed: &SignedAddressRecord,
+    ) -> StoreResult<RecordOutcome> {
+        if !self.is_new(now, &signed.record) {
+            return Ok(RecordOutcome::Ignored);
+        }
+        if !signed.is_valid(&*self.scheme, &self.chain_id) {
+            return Ok(RecordOutcome::Invalid);
+        }
+        self.insert_record(now, signed.clone())?;
+        Ok(RecordOutcome::Stored)
+    }
+
+    /// Verifies `records` of staked keys in one batch, and stores and returns the new ones. `None` if
+    /// any is invalid.
+    pub fn add_records(
+        &mut self,
+        now: Duration,
+        records: Vec<SignedAddressRecord>,
+    ) -> StoreResult<Option<Vec<SignedAddressRecord>>> {
+        if !SignedAddressRecord::verify_batch(&records, &*self.scheme, &self.chain_id) {
+            return Ok(None);
+        }
+        let mut stored_records = Vec::new();
+        for signed in records {
+            if self.is_new(now, &signed.record) {
+                self.insert_record(now, signed.clone())?;
+                stored_records.push(signed);
+            }
+        }
+        Ok(Some(stored_records))
+    }
+
+    /// Returns whether the key of `signed` has named its `node_id`. Costs a pairing only if no held
+    /// record says the same.
+    pub fn is_authentic(&self, signed: &SignedAddressRecord) -> bool {
+        let held = self.get_record(&signed.record.public_key);
+        held.is_some_and(|held| held.node_id == signed.record.node_id)
+            || signed.is_valid(&*self.scheme, &self.chain_id)
+    }
+
+    fn insert_record(&mut self, now: Duration, signed: SignedAddressRecord) -> StoreResult<()> {
+        let key = signed.record.public_key;
+        let mut batch = Batch::default();
+        batch.put(Table::AddressRecords, &key.0, &signed);
+        self.digest ^= compute_digest(&signed.record);
+        let entry = Entry { signed, updatable_at: now + UPDATE_INTERVAL };
+        if let Some(replaced) = self.entries.insert(key, entry) {
+            self.digest ^= compute_digest(&replaced.signed.record);
+        }
+        self.store.write(batch)
+    }
+
+    /// Deletes the records of keys that no longer have stake.
+    pub fn prune_records(
+        &mut self,
+        is_staked: impl Fn(&PublicKey) -> StoreResult<bool>,
+    ) -> StoreResult<()> {
+        let mut batch = Batch::default();
+        for key in Vec::from_iter(self.entries.keys().copied()) {
+            if !is_staked(&key)?
+                && let Some(entry) = self.entries.remove(&key)
+            {
+                self.digest ^= compute_digest(&entry.signed.record);
+                batch.delete(Table::AddressRecords, &key.0);
+            }
+        }
+        if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
+    }
+
+    pub fn list_sequences(&self) -> Vec<(PublicKey, u64)> {
+        self.entries.iter().map(|(key, entry)| (*key, entry.signed.record.sequence)).collect()
+    }
+
+    /// Returns records that a peer with `sequences` lacks. They start at a position chosen by
+    /// `offset`, so that records which that peer refuses cannot hide the others.
+    pub fn find_missing_records(
+        &self,
+        sequences: Vec<(PublicKey, u64)>,
+        offset: usize,
+    ) -> Vec<SignedAddressRecord> {
+        let sequences = BTreeMap::from_iter(sequences);
+        let mut missing = Vec::from_iter(self.entries.values().map(|entry| &entry.signed));
+        missing.retain(|signed| {
+            sequences.get(&signed.record.public_key) < Some(&signed.record.sequence)
+        });
+        let start_index = offset.checked_rem(missing.len()).unwrap_or(0);
+        missing.rotate_left(start_index);
+        missing.into_iter().take(MAX_ADDRESS_RECORDS).cloned().collect()
+    }
+}

@@ -1,0 +1,64 @@
+//! The connections whose peer's `Hello` has not arrived (rule S1).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{ConnectionId, Endpoint};
+
+const HELLO_INTERVAL: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(35);
+/// Upper bound on inbound connections that have not sent `Hello`.
+const MAX_PENDING_HANDSHAKES: usize = 1024;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Handshake {
+    pub endpoint: Endpoint,
+    /// For an outbound connection: whether it is for relay.
+    pub dialed_for_relay: Option<bool>,
+    started_at: Duration,
+    hello_at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Handshakes {
+    pending: BTreeMap<ConnectionId, Handshake>,
+}
+
+impl Handshakes {
+    pub fn get(&self, connection: ConnectionId) -> Option<Handshake> {
+        self.pending.get(&connection).copied()
+    }
+
+    /// Returns the oldest inbound connection, if the caller must abort it to stay within the limit.
+    pub fn insert(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        endpoint: Endpoint,
+        dialed_for_relay: Option<bool>,
+    ) -> Option<ConnectionId> {
+        let is_full = !endpoint.is_outbound && self.pending.len() >= MAX_PENDING_HANDSHAKES;
+        let oldest = self.pending.iter().find(|(_, other)| !other.endpoint.is_outbound);
+        let evicted = oldest.filter(|_| is_full).map(|(connection, _)| *connection);
+        let handshake = Handshake { endpoint, dialed_for_relay, started_at: now, hello_at: now };
+        self.pending.insert(connection, handshake);
+        evicted
+    }
+
+    pub fn remove(&mut self, connection: ConnectionId) -> Option<Handshake> {
+        self.pending.remove(&connection)
+    }
+
+    pub fn list_expired(&self, now: Duration) -> Vec<ConnectionId> {
+        let expired = self.pending.iter().filter(|(_, it)| now > it.started_at + HANDSHAKE_TIMEOUT);
+        expired.map(|(connection, _)| *connection).collect()
+    }
+
+    /// Returns each outbound connection on which `Hello` is due, and whether it is for relay.
+    pub fn take_due_hellos(&mut self, now: Duration) -> Vec<(ConnectionId, bool)> {
+        let due = self.pending.iter_mut().filter(|(_, handshake)| now >= handshake.hello_at);
+        Vec::from_iter(due.filter_map(|(connection, handshake)| {
+            handshake.hello_at = now + HELLO_INTERVAL;
+            Some((*connection, handshake.dialed_for_relay?))
+        }))
+    }
+}

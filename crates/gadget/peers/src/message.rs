@@ -1,0 +1,65 @@
+//! The messages that open and maintain links.
+
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{BlockId, Hash, PublicKey};
+
+use crate::{SignedAddressRecord, decode_list, lease::LeaseMessage};
+
+/// Version of all peer-to-peer messages.
+pub const WIRE_VERSION: u16 = 2;
+/// Upper bound on the addresses of one message.
+pub const MAX_ADDRESSES: usize = 16;
+/// Upper bound on the address records of one message; each can cost the receiver a pairing.
+pub const MAX_ADDRESS_RECORDS: usize = 64;
+
+/// A message type that includes [`LinkMessage`].
+pub trait WireMessage: From<LinkMessage> + BorshSerialize + Clone {}
+
+impl<M: From<LinkMessage> + BorshSerialize + Clone> WireMessage for M {}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum LinkMessage {
+    /// The dialer repeats it until the acceptor answers with its own, or with `Full`. Until a node
+    /// has the peer's `Hello`, it ignores all other messages.
+    Hello(Box<Hello>),
+    /// Sent on every link every few seconds. It repairs lost announcements and proves liveness.
+    Status(PeerStatus),
+    /// Listening addresses of the sender's peers.
+    Addresses(#[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESSES>")] Vec<SocketAddr>),
+    /// The acceptor is at its limit of inbound links, and suggests other addresses.
+    Full(#[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESSES>")] Vec<SocketAddr>),
+    AddressRecords(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESS_RECORDS>")]
+        Vec<SignedAddressRecord>,
+    ),
+    /// The key and sequence of each record that the sender holds. Answered with those that it lacks.
+    GetAddressRecords(Vec<(PublicKey, u64)>),
+    Lease(LeaseMessage),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    pub wire_version: u16,
+    pub chain_id: Hash,
+    pub advertised_address: SocketAddr,
+    /// From the dialer: whether blocks, transactions and certificates are relayed on this link.
+    /// A link that is not for relay joins two signers and carries votes and requests.
+    pub is_relay: bool,
+    /// The sender's own record, if it has a signing key.
+    pub address_record: Option<SignedAddressRecord>,
+    /// Random per start, so that a link to a restarted node replaces the one to its predecessor.
+    pub instance_id: u64,
+    pub status: PeerStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Copy)]
+pub struct PeerStatus {
+    /// The newest checkpoint whose certificate and blocks the sender can serve.
+    pub checkpoint_height: u64,
+    pub checkpoint_hash: Hash,
+    pub tip: BlockId,
+    /// Changes when the sender's address records change.
+    pub address_digest: u64,
+}
