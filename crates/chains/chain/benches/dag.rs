@@ -11,7 +11,7 @@ use std::{
 
 use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header};
 use pawl_chain::{Block, Parameters, dag::Dag};
-use pawl_disk::SqliteStore;
+use pawl_disk::DiskStore;
 use pawl_store::{Batch, Store};
 use tempfile::TempDir;
 
@@ -34,20 +34,20 @@ const SCENARIOS: &[(&str, Scenario)] = &[
 
 struct Node {
     dag: Dag,
-    store: Arc<SqliteStore>,
+    store: Arc<DiskStore>,
     block_count: u32,
     checkpoint_height: u64,
     _directory: TempDir,
 }
 
-fn open_dag(store: &Arc<SqliteStore>, now: Duration) -> Dag {
+fn open_dag(store: &Arc<DiskStore>, now: Duration) -> Dag {
     Dag::open(store.clone(), GENESIS.hash, &Parameters::default(), now).unwrap()
 }
 
 impl Node {
     fn new() -> Self {
         let directory = TempDir::new().unwrap();
-        let store = Arc::new(SqliteStore::open(directory.path()).unwrap());
+        let store = Arc::new(DiskStore::open(directory.path()).unwrap());
         let dag = open_dag(&store, Duration::ZERO);
         Self { dag, store, block_count: 0, checkpoint_height: 0, _directory: directory }
     }
@@ -97,15 +97,7 @@ impl Node {
             let step_start = Instant::now();
             step(self);
             slowest = slowest.max(step_start.elapsed());
-            if self
-                .store
-                .get_oldest_write_time()
-                .is_some_and(|time| step_start - time >= Duration::from_secs(1))
-            {
-                self.store.commit_writes().unwrap();
-            }
         }
-        self.store.commit_writes().unwrap();
         let total = start.elapsed();
         let (unit, count) = match self.block_count - start_block_count {
             0 => ("call", step_count as u32),

@@ -13,7 +13,7 @@ use std::{
 
 use pawl_certificate::*;
 use pawl_chain::{dag::Dag, ledger::*, *};
-use pawl_disk::SqliteStore;
+use pawl_disk::DiskStore;
 use pawl_store::{Batch, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -26,7 +26,7 @@ const QUERY_COUNT: u64 = 10_000;
 const STANDARD_RATE: u64 = 11;
 
 struct Bench {
-    store: Arc<SqliteStore>,
+    store: Arc<DiskStore>,
     genesis: Genesis,
     chain_id: Hash,
     dag: Dag,
@@ -38,7 +38,7 @@ struct Bench {
     durations: BTreeMap<&'static str, (Duration, Duration)>,
 }
 
-fn open(store: &Arc<SqliteStore>, genesis: &Genesis, chain_id: Hash) -> (Dag, Ledger) {
+fn open(store: &Arc<DiskStore>, genesis: &Genesis, chain_id: Hash) -> (Dag, Ledger) {
     let dag = Dag::open(store.clone(), chain_id, &genesis.parameters, Duration::ZERO).unwrap();
     let scheme = Arc::new(Bls::default());
     (dag, Ledger::open(store.clone(), scheme, genesis, chain_id, &[]).unwrap())
@@ -66,7 +66,7 @@ impl Bench {
             stakes: Vec::new(),
         };
         let (store, chain_id) =
-            (Arc::new(SqliteStore::open(directory).unwrap()), genesis.compute_chain_id());
+            (Arc::new(DiskStore::open(directory).unwrap()), genesis.compute_chain_id());
         let (dag, ledger) = open(&store, &genesis, chain_id);
         let (nonces, rng) = (vec![0; ACCOUNT_COUNT], ChaCha8Rng::seed_from_u64(1));
         let (checkpoint_height, durations) = Default::default();
@@ -164,9 +164,7 @@ impl Bench {
         });
     }
 
-    fn commit(&mut self) {
-        self.measure("commit", |bench| bench.store.commit_writes().unwrap());
-    }
+    fn commit(&mut self) {}
 
     fn run_steady(&mut self, rate: u64, seconds: u64) {
         for height in 1..=2 * seconds + DELAY_BLOCKS {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use pawl_certificate::hash_value;
-use pawl_disk::SqliteStore;
+use pawl_disk::DiskStore;
 use pawl_store::{Batch, Store, StoreReader, StoreResult, Table};
 
 const ACCOUNT_COUNT: u64 = 10_000;
@@ -76,7 +76,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("expected INDEX_ROW_COUNT TRANSFERS_PER_CHECKPOINT CHECKPOINT_COUNT".into());
     };
     let directory = tempfile::tempdir()?;
-    let store = SqliteStore::open(directory.path())?;
+    let store = DiskStore::open(directory.path())?;
     fill_index(&store, row_count)?;
 
     let (mut durations, initial_bytes) = (Vec::new(), count_written_bytes()?);
@@ -103,7 +103,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     drop(store);
     let start = read_cpu_time()?;
-    let _store = SqliteStore::open(directory.path())?;
+    let _store = DiskStore::open(directory.path())?;
     println!("open: CPU {:.1?}", read_cpu_time()? - start);
     Ok(())
 }

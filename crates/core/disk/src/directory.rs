@@ -39,7 +39,9 @@ pub(crate) fn lock_directory(directory: &Path, lock_name: &str) -> io::Result<Di
     let file = options.open(directory.join(lock_name))?;
     match file.try_lock() {
         Ok(()) => Ok(DirectoryLock(file)),
-        Err(TryLockError::WouldBlock) => Err(io::Error::other("locked by another process")),
+        Err(TryLockError::WouldBlock) => {
+            Err(io::Error::new(io::ErrorKind::WouldBlock, "locked by another process"))
+        }
         Err(TryLockError::Error(error)) => Err(error),
     }
 }

@@ -84,7 +84,7 @@ fn describe_error(directory: &Path, error: &GuardFileError) -> StoreError {
         GuardFileError::UnsupportedVersion(_) => {
             StoreError::mismatch(database, error, FORMAT_VERSION)
         }
-        GuardFileError::Corrupt(_) => StoreError::corrupt(database, error),
+        GuardFileError::Corrupt(_) => StoreError::corrupt_guard(database, error),
     }
 }
 

@@ -1,12 +1,12 @@
-//! SQLite implementations of the chain store and the signing guard's store.
+//! The chain store and the signing guard's store, on disk.
 
 mod chain_store;
-mod database;
+mod data_directory;
 mod directory;
 mod guard_store;
-mod tables;
-mod write_buffer;
+mod migration;
 
-pub use chain_store::SqliteStore;
+pub use chain_store::DiskStore;
 pub use directory::{create_private_directory, sync_directory};
 pub use guard_store::SqliteGuardStore;
+pub use migration::migrate_data_directory;

@@ -127,7 +127,7 @@ impl GuardRecord {
         let (content, _) = bytes
             .split_last_chunk()
             .filter(|(content, checksum)| compute_checksum(content) == **checksum)
-            .ok_or_else(|| StoreError::corrupt(SUBJECT, "its checksum does not match"))?;
+            .ok_or_else(|| StoreError::corrupt_guard(SUBJECT, "its checksum does not match"))?;
         let version = content.first_chunk().map_or(0, |bytes| u16::from_le_bytes(*bytes));
         if version != GUARD_VERSION {
             return Err(StoreError::mismatch(
@@ -136,8 +136,8 @@ impl GuardRecord {
                 GUARD_VERSION,
             ));
         }
-        let record: Self =
-            borsh::from_slice(content).map_err(|error| StoreError::corrupt(SUBJECT, error))?;
+        let record: Self = borsh::from_slice(content)
+            .map_err(|error| StoreError::corrupt_guard(SUBJECT, error))?;
         if record.public_key != *public_key {
             let actual = format!("for key {}", record.public_key);
             return Err(StoreError::mismatch(SUBJECT, actual, public_key));

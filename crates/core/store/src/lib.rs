@@ -16,6 +16,8 @@ pub use memory::{MemoryStore, MemoryTables};
 pub use power_loss::PowerLossStore;
 pub use table::Table;
 
+pub const MAX_KEY_BYTES: usize = u8::MAX as usize;
+
 /// A key and its value.
 pub type Entry = (Vec<u8>, Vec<u8>);
 

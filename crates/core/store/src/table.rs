@@ -11,6 +11,10 @@ macro_rules! define_tables {
         impl Table {
             /// Every table, in the order of its discriminant.
             pub const ALL: &[Table] = &[$(Table::$name,)*];
+
+            pub fn get_name(self) -> &'static str {
+                [$(stringify!($name),)*][self as usize]
+            }
         }
     };
 }

@@ -14,7 +14,7 @@ use pawl_api::{methods::*, *};
 use pawl_certificate::{Address, Committee, hash_value};
 use pawl_chain::Transaction;
 use pawl_client::{DepositStream, StreamCursor};
-use pawl_disk::SqliteStore;
+use pawl_disk::DiskStore;
 use rayon::prelude::*;
 
 const SAMPLE_COUNT: u64 = 500;
@@ -54,7 +54,7 @@ async fn main() {
     let size = read_setting("CHECKPOINT_SIZE", 6000);
     let height_count = read_setting("DEPOSIT_COUNT", 60_000).div_ceil(size);
     let (deposit_count, directory) = (height_count * size, tempfile::tempdir().unwrap());
-    let store = Box::new(SqliteStore::open(directory.path()).unwrap());
+    let store = Box::new(DiskStore::open(directory.path()).unwrap());
     let node = &TestNode::start_without_peer("benchmark", store, |_| {}).await;
     node.connect_peer();
     for index in 0..height_count {

@@ -11,7 +11,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use pawl_disk::SqliteStore;
 use pawl_engine::{
     Completion, ConnectionId, Input, NodeId, Output, Protocol, decode_frame, encode_frame,
 };
@@ -31,10 +30,6 @@ use crate::{
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
 const YIELD_INTERVAL: Duration = Duration::from_millis(1);
-/// The age at which writes are committed, which bounds what a killed process must fetch again. A
-/// signer would also lose that much pivot time.
-const COMMIT_DELAY: Duration = Duration::from_secs(6);
-const SIGNER_COMMIT_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Signals {
     terminate: Signal,
@@ -68,7 +63,7 @@ pub(crate) struct EventLoop<H> {
     /// The instant at which the protocol's clock reads zero.
     pub clock_origin: Instant,
     pub protocol: Box<dyn Protocol>,
-    pub store: Arc<SqliteStore>,
+    pub store: Arc<dyn Store>,
     pub jobs: JobPool,
     pub network: Network,
     pub rpc: Option<RpcServer>,
@@ -157,14 +152,7 @@ impl<H: NodeHooks> EventLoop<H> {
         if self.logger.is_status_due(now) {
             self.logger.log_status(now, &engine.report_status(now)?);
         }
-        let deadline = self.clock_origin + self.protocol.get_deadline();
-        // Committing early, if the loop might sleep past the commit's deadline, saves a wakeup.
-        let next_turn = deadline.max(self.clock_origin + now);
-        let delay = if self.config.signer.is_some() { SIGNER_COMMIT_DELAY } else { COMMIT_DELAY };
-        if self.store.get_oldest_write_time().is_some_and(|time| time + delay <= next_turn) {
-            self.store.commit_writes()?;
-        }
-        Ok(deadline)
+        Ok(self.clock_origin + self.protocol.get_deadline())
     }
 
     fn perform_outputs(&mut self) -> Result<()> {

@@ -10,6 +10,7 @@ mod json_file;
 pub mod keystore;
 mod logging;
 mod metrics;
+mod migration;
 pub mod signer_files;
 mod startup;
 mod suspend;

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use pawl_certificate::{Bls, Hash};
 use pawl_chain::Genesis;
-use pawl_disk::{SqliteGuardStore, SqliteStore};
+use pawl_disk::{DiskStore, SqliteGuardStore, migrate_data_directory};
 use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Resources};
 use pawl_network::{Limits, Network};
 use pawl_rpc::RpcServer;
@@ -25,6 +25,7 @@ use crate::{
     job_pool::JobPool,
     logging::{Logger, initialize_logging},
     metrics::Metrics,
+    migration::verify_rows,
     read_json_file,
     signer_files::unlock_keystore,
 };
@@ -66,7 +67,8 @@ async fn start_node<H: NodeHooks>(
     let bootstrap_addresses = resolve_addresses(&config.network.bootstrap_addresses).await?;
     let (key, signer) =
         config.signer.as_ref().map(|signer| open_signer(signer, chain_id)).transpose()?.unzip();
-    let store = Arc::new(SqliteStore::open(&config.data_directory)?);
+    migrate_data_directory(&config.data_directory, |rows| verify_rows(rows, &genesis, chain_id))?;
+    let store = Arc::new(DiskStore::open(&config.data_directory)?);
     if config.chain_id.is_none() {
         verify_genesis_once(&genesis, chain_id, &*store)?;
     }

@@ -12,7 +12,7 @@ use pawl_chain::{
     ledger::{Ledger, TermChange},
     *,
 };
-use pawl_disk::SqliteStore;
+use pawl_disk::DiskStore;
 use pawl_finality::certificate_chain::CertificateChain;
 use pawl_finality::election::{Election, ElectionParameters, create_genesis_committee};
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
@@ -56,7 +56,7 @@ struct Generator {
     account_keys: Vec<AccountKey>,
     nonces: Vec<u64>,
     secrets: BTreeMap<PublicKey, u128>,
-    store: Arc<SqliteStore>,
+    store: Arc<DiskStore>,
     dag: Dag,
     ledger: Ledger,
     election: Election,
@@ -89,7 +89,7 @@ impl Generator {
             accounts: account_keys.iter().map(create_account).collect(),
             stakes: (0..SIGNER_COUNT).map(create_stake).collect(),
         };
-        let store = Arc::new(SqliteStore::open(&directory.join(SOURCE_DIRECTORY))?);
+        let store = Arc::new(DiskStore::open(&directory.join(SOURCE_DIRECTORY))?);
         fs::write(directory.join(GENESIS_FILE), serde_json::to_vec(&genesis)?)?;
 
         let (chain_id, stake) = (genesis.compute_chain_id(), genesis.get_stake_table());
@@ -228,7 +228,7 @@ impl Generator {
             self.certificates.append_batch(self.certificates.create_batch(&certificates))??;
         assert_eq!(newest.as_ref(), certificates.last());
         self.certificates.add_committee(self.election.get_context().committee.clone())?;
-        Ok(self.store.commit_writes()?)
+        Ok(())
     }
 }
 

@@ -15,7 +15,7 @@ use pawl_certificate::{Address, Amount};
 use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{keystore::KdfCost, signer_files::create_signer_files};
 use pawl_signer::{BlsSecretKey, create_registration};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -127,11 +127,16 @@ impl Fixture {
     }
 
     pub fn start_node(&self) -> Node<'_> {
+        self.try_start_node().unwrap_or_else(|_process| panic!("the node exited"))
+    }
+
+    /// Returns the process as an error if it exits instead of starting.
+    pub fn try_start_node(&self) -> Result<Node<'_>, Process> {
         let mut process = self.spawn_pawl("node --config node.toml");
-        let line = process.wait_for_log("node started");
+        let Some(line) = process.try_wait_for_log("node started") else { return Err(process) };
         let rpc_url = line["rpc_url"].as_str().unwrap().to_owned();
         let peer_address = line["listen_address"].as_str().unwrap().parse().unwrap();
-        Node { fixture: self, process, rpc_url, peer_address }
+        Ok(Node { fixture: self, process, rpc_url, peer_address })
     }
 }
 
@@ -152,11 +157,18 @@ impl Process {
 
     /// Returns the first JSON log line with this `message`.
     pub fn wait_for_log(&mut self, message: &str) -> Value {
+        self.try_wait_for_log(message).expect("the process is running")
+    }
+
+    /// Returns `None` if the process has exited.
+    fn try_wait_for_log(&mut self, message: &str) -> Option<Value> {
         wait_until(message, || {
-            assert_eq!(self.child.try_wait().unwrap(), None, "{}", self.read_log());
+            if self.child.try_wait().unwrap().is_some() {
+                return Some(None);
+            }
             let log = self.read_log();
             let mut lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-            lines.find(|line| line["message"] == message)
+            lines.find(|line| line["message"] == message).map(Some)
         })
     }
 
@@ -198,10 +210,26 @@ impl Node<'_> {
     }
 
     pub fn get_metrics(&self) -> String {
-        let mut socket = TcpStream::connect(self.rpc_url.trim_start_matches("http://")).unwrap();
-        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        self.send_request("GET /metrics HTTP/1.0\r\n\r\n").unwrap()
+    }
+
+    /// Returns the JSON-RPC response, or `None` if the node gives none.
+    pub fn call_method(&self, method: &str, parameters: &Value) -> Option<Value> {
+        let body =
+            json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": parameters}).to_string();
+        let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+        serde_json::from_str(
+            &self.send_request(&format!("POST / HTTP/1.0\r\n{headers}\r\n\r\n{body}"))?,
+        )
+        .ok()
+    }
+
+    /// Returns the body of the response.
+    fn send_request(&self, request: &str) -> Option<String> {
+        let mut socket = TcpStream::connect(self.rpc_url.trim_start_matches("http://")).ok()?;
+        socket.write_all(request.as_bytes()).ok()?;
         let mut response = String::new();
-        socket.read_to_string(&mut response).unwrap();
-        response.split_once("\r\n\r\n").unwrap().1.to_owned()
+        socket.read_to_string(&mut response).ok()?;
+        Some(response.split_once("\r\n\r\n")?.1.to_owned())
     }
 }

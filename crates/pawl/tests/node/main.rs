@@ -6,4 +6,5 @@ mod guide;
 mod keys;
 mod lifecycle;
 mod peers;
+mod stored_data;
 mod trust;

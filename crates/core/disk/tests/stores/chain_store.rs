@@ -1,167 +1,176 @@
-//! The chain store against the in-memory reference, and across process ends.
+//! The chain store against the memory store, across flushes, merges and restarts.
 
-use std::path::Path;
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
 
-use pawl_disk::SqliteStore;
-use pawl_store::{Batch, MemoryStore, Store, StoreReader, Table, Write};
-use proptest::{collection::vec, option, prelude::*, sample::select};
+use pawl_disk::DiskStore;
+use pawl_store::{Batch, Store, StoreError, StoreReader, Table};
+use rand::RngExt;
 use tempfile::tempdir;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::copy_directory;
+use crate::{
+    copy_directory,
+    file_damage::DirectoryImage,
+    workload::{Workload, open_store},
+};
 
-fn put_value(store: &SqliteStore, key: &[u8], value: &[u8]) {
-    let write = Write { table: Table::Bodies, key: key.into(), value: Some(value.into()) };
-    store.write(Batch { writes: vec![write] }).unwrap();
-}
-
-fn list_keys(directory: &Path) -> Vec<Vec<u8>> {
-    let entries = SqliteStore::open(directory).unwrap().scan(Table::Bodies, &[], usize::MAX);
-    entries.unwrap().into_iter().map(|(key, _)| key).collect()
-}
-
-fn generate_write() -> impl Strategy<Value = Write> {
-    // With the long prefix, keys lie on both sides of the write buffer's limit on key length.
-    let key = (select(&[0, 31][..]), vec(select(&[0, 255][..]), 0..3))
-        .prop_map(|(prefix_length, suffix)| [vec![0; prefix_length], suffix].concat());
-    let value = option::of(prop_oneof![
-        vec(any::<u8>(), 0..40),
-        (any::<u8>(), 1000..3000usize).prop_map(|(byte, length)| vec![byte; length])
-    ]);
-    (select(&Table::ALL[..2]), key, value).prop_map(|(table, key, value)| Write {
-        table,
-        key,
-        value,
-    })
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
-
-    #[test]
-    fn reads_match_the_memory_store(
-        steps in vec((vec(generate_write(), 0..8), generate_write(), 0..12usize), 1..60)
-    ) {
-        let directory = tempdir().unwrap();
-        let mut store = SqliteStore::open(directory.path()).unwrap();
-        let reference = MemoryStore::default();
-        for (writes, Write { table, key, .. }, limit) in steps {
-            store.write(Batch { writes: writes.clone() }).unwrap();
-            reference.write(Batch { writes }).unwrap();
-            if limit % 4 == 0 {
-                store.commit_writes().unwrap();
-                drop(store);
-                store = SqliteStore::open(directory.path()).unwrap();
+#[test]
+fn reads_and_snapshots_match_the_memory_store() {
+    for (seed, key_count) in (0..).zip([4, 40, 400]) {
+        let (directory, mut workload) = (tempdir().unwrap(), Workload::new(seed, key_count));
+        for _ in 0..12 {
+            let store = open_store(directory.path(), 4096).unwrap();
+            let mut snapshots = Vec::new();
+            for _ in 0..4 {
+                snapshots.push((store.create_snapshot(), workload.reference.create_snapshot()));
+                let batch_count = workload.rng.random_range(0..30);
+                workload.write_batches(&store, batch_count);
+                workload.compare_rows(&store, &workload.reference, "store").unwrap();
+                store.sync().unwrap();
             }
-            prop_assert_eq!(store.get(table, &key), reference.get(table, &key));
-            // A scan empties the write buffer, so most steps have none.
-            if limit < 3 {
-                prop_assert_eq!(store.scan(table, &key, limit), reference.scan(table, &key, limit));
+            for (actual, expected) in snapshots {
+                workload.compare_rows(&*actual, &*expected, "snapshot").unwrap();
             }
-        }
-        for table in &Table::ALL[..2] {
-            prop_assert_eq!(store.scan(*table, &[], 99), reference.scan(*table, &[], 99));
         }
     }
 }
 
 #[test]
-fn write_log_stays_bounded_when_a_few_keys_are_overwritten() {
-    let directory = tempdir().unwrap();
-    let store = SqliteStore::open(directory.path()).unwrap();
-    // 200 MB in all, which is three generations of the write buffer.
-    for index in 0..100_000u32 {
-        put_value(&store, &[(index % 100) as u8], &index.to_be_bytes().repeat(500));
+fn run_with_three_index_levels_returns_every_row() {
+    const ROW_COUNT: u32 = 20_000;
+    let (directory, mut batch) = (tempdir().unwrap(), Batch::default());
+    let create_key = |index: u32| [&index.to_be_bytes()[..], &[0; 251]].concat();
+    for index in 0..ROW_COUNT {
+        batch.put(Table::Accounts, &create_key(2 * index + 1), &index);
     }
-    store.sync().unwrap();
-    drop(store);
-    assert!(directory.path().join("chain.sqlite").metadata().unwrap().len() < 170_000_000);
-    let value = SqliteStore::open(directory.path()).unwrap().get(Table::Bodies, &[99]).unwrap();
-    assert_eq!(value, Some(99_999u32.to_be_bytes().repeat(500)));
+    open_store(directory.path(), 1).unwrap().write(batch).unwrap();
+    let store: &dyn Store = &DiskStore::open(directory.path()).unwrap();
+    for index in 0..2 * ROW_COUNT {
+        assert_eq!(
+            store.load(Table::Accounts, &create_key(index)),
+            Ok((index % 2 == 1).then_some(index / 2))
+        );
+    }
+    let keys =
+        store.scan(Table::Accounts, &[], usize::MAX).unwrap().into_iter().map(|(key, _)| key);
+    assert!(keys.eq((0..ROW_COUNT).map(|index| create_key(2 * index + 1))));
 }
 
 #[test]
-fn killed_process_keeps_synced_and_committed_batches() {
+fn concurrent_readers_see_whole_batches() {
     let directory = tempdir().unwrap();
-    let store = SqliteStore::open(directory.path()).unwrap();
-    put_value(&store, b"a", b"synced");
-    store.sync().unwrap();
-    assert_eq!(store.get_oldest_write_time(), None);
-    assert_eq!(list_keys(copy_directory(directory.path()).path()), [b"a"]);
+    let (store, is_finished) =
+        (open_store(directory.path(), 4096).unwrap(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_finished.load(Relaxed) {
+                let rows = store.scan(Table::Accounts, &[], usize::MAX).unwrap();
+                assert!(
+                    rows.is_empty()
+                        || (rows.len() == 50
+                            && rows.iter().all(|row| row.1[4..8] == rows[0].1[4..8]))
+                );
+            }
+        });
+        scope.spawn(|| {
+            while !is_finished.load(Relaxed) {
+                store.sync().unwrap();
+            }
+        });
+        for version in 0..3000_u32 {
+            let mut batch = Batch::default();
+            for key in 0..50_u8 {
+                batch.put(Table::Accounts, &[key], &vec![version; if key == 7 { 200 } else { 1 }]);
+            }
+            store.write(batch).unwrap();
+            thread::yield_now();
+        }
+        is_finished.store(true, Relaxed);
+    });
+}
 
-    put_value(&store, b"b", b"committed");
-    assert!(store.get_oldest_write_time().is_some());
-    store.commit_writes().unwrap();
-    // These exceed the page cache, so part of the open transaction reaches the log.
-    for key in [b"c", b"d", b"e", b"f"] {
-        put_value(&store, key, &vec![1; 2 << 20]);
+#[test]
+fn overwritten_and_deleted_values_free_their_space() {
+    let directory = tempdir().unwrap();
+    // Each round fills one log file with 3 MiB, and deletes the values of the round before last.
+    for round in 0..24_u8 {
+        let (store, mut batch) = (open_store(directory.path(), 1).unwrap(), Batch::default());
+        let snapshot = store.create_snapshot();
+        batch.put(Table::Bodies, &[round], &vec![round; 3 << 20]);
+        batch.put(Table::Metadata, b"overwritten", &vec![round; 1 << 18]);
+        batch.delete(Table::Bodies, &[round.wrapping_sub(2)]);
+        store.write(batch).unwrap();
+        store.wait_for_compaction();
+        if let Some(deleted) = round.checked_sub(2) {
+            assert!(snapshot.load(Table::Bodies, &[deleted]) == Ok(Some(vec![deleted; 3 << 20])));
+            assert_eq!(store.scan(Table::Bodies, &[], 9).unwrap().len(), 2);
+        }
     }
-    assert_eq!(store.get(Table::Bodies, b"c").unwrap(), Some(vec![1; 2 << 20]));
-    assert_eq!(list_keys(copy_directory(directory.path()).path()), [b"a", b"b"]);
+    let byte_count: usize =
+        DirectoryImage::read_files(directory.path()).0.values().map(Vec::len).sum();
+    assert!(byte_count < 24 << 20, "{byte_count}");
+}
+
+#[test]
+fn killed_process_keeps_every_batch() {
+    let (directory, mut workload) = (tempdir().unwrap(), Workload::new(0, 40));
+    let store = DiskStore::open(directory.path()).unwrap();
+    workload.write_batches(&store, 10);
+    store.sync().unwrap();
+    workload.write_batches(&store, 10);
+    let copy = copy_directory(directory.path());
+    workload
+        .compare_rows(&DiskStore::open(copy.path()).unwrap(), &workload.reference, "copy")
+        .unwrap();
 }
 
 #[test]
 fn second_store_on_one_directory_is_refused() {
     let directory = tempdir().unwrap();
     let path = directory.path().join("missing/data");
-    let first = SqliteStore::open(&path).unwrap();
-    let error = SqliteStore::open(&path).err().unwrap();
-    assert!(error.to_string().contains("locked by another process"), "{error}");
+    let first = DiskStore::open(&path).unwrap();
+    assert!(matches!(DiskStore::open(&path), Err(StoreError::Locked { .. })));
     drop(first);
-    SqliteStore::open(&path).unwrap();
+    fs::write(path.join("node.log"), "a file of the operator").unwrap();
+    DiskStore::open(&path).unwrap();
+    assert!(path.join("node.log").exists());
 }
 
 #[test]
 fn other_format_version_is_refused() {
     let directory = tempdir().unwrap();
-    drop(SqliteStore::open(directory.path()).unwrap());
-    let connection = rusqlite::Connection::open(directory.path().join("chain.sqlite")).unwrap();
-    connection.pragma_update(None, "user_version", 99).unwrap();
-    drop(connection);
-    let error = SqliteStore::open(directory.path()).err().unwrap();
-    assert!(error.to_string().contains("format version is 99"), "{error}");
+    drop(DiskStore::open(directory.path()).unwrap());
+    let version = 99_u32.to_le_bytes();
+    let manifest = [&version[..], &xxh3_64(&version).to_le_bytes()].concat();
+    fs::write(directory.path().join("chain.manifest"), manifest).unwrap();
+    let error = DiskStore::open(directory.path()).err().unwrap();
+    assert!(matches!(&error, StoreError::Mismatch { actual, .. } if actual == "99"), "{error}");
 }
 
 #[test]
-fn failed_batch_is_never_committed_in_part() {
-    let directory = tempdir().unwrap();
-    drop(SqliteStore::open(directory.path()).unwrap());
-    let connection = rusqlite::Connection::open(directory.path().join("chain.sqlite")).unwrap();
-    let trigger =
-        "CREATE TRIGGER fail BEFORE INSERT ON Blocks BEGIN SELECT RAISE(FAIL, 'full'); END";
-    connection.execute_batch(trigger).unwrap();
-    drop(connection);
-
-    let store = SqliteStore::open(directory.path()).unwrap();
-    let mut batch = Batch::default();
-    // Large values bypass the write buffer.
-    batch.put(Table::Bodies, b"a", &[1u8; 4096]);
-    batch.put(Table::Blocks, b"a", &[1u8; 4096]);
-    let error = store.write(batch).unwrap_err();
-    assert_eq!(store.sync(), Err(error.clone()));
-    assert_eq!(store.get(Table::Bodies, b"a"), Err(error));
-    drop(store);
-    assert!(list_keys(directory.path()).is_empty());
-}
-
-#[test]
-fn writes_past_the_buffer_limit_of_a_table_replace_buffered_ones() {
-    let directory = tempdir().unwrap();
-    let store = SqliteStore::open(directory.path()).unwrap();
-    // The first rows are buffered, and 1 MiB exceeds the limit.
-    for index in 0..1024_u16 {
-        put_value(&store, &index.to_be_bytes(), &[1; 1024]);
+fn failed_flush_fails_every_later_call_and_loses_no_batch() {
+    for blocked_name in ["chain-00000000.run", "chain.manifest.tmp"] {
+        let (directory, mut workload) = (tempdir().unwrap(), Workload::new(0, 40));
+        let store = open_store(directory.path(), 1).unwrap();
+        let (snapshot, blocked_path) =
+            (store.create_snapshot(), directory.path().join(blocked_name));
+        fs::create_dir(&blocked_path).unwrap();
+        workload.write_batches(&store, 1);
+        store.wait_for_compaction();
+        let error = store.sync().unwrap_err();
+        assert!(matches!(error, StoreError::Io { .. }), "{error}");
+        assert_eq!(store.write(Batch::default()), Err(error.clone()));
+        assert_eq!(snapshot.get(Table::Bodies, b"a"), Err(error));
+        drop(store);
+        fs::remove_dir(blocked_path).unwrap();
+        for _ in 0..2 {
+            let store = DiskStore::open(directory.path()).unwrap();
+            store.wait_for_compaction();
+            workload.compare_rows(&store, &workload.reference, blocked_name).unwrap();
+        }
     }
-    put_value(&store, &[0, 0], b"new");
-    let mut batch = Batch::default();
-    batch.delete(Table::Bodies, &[0, 1]);
-    store.write(batch).unwrap();
-    let check_rows = |store: &SqliteStore| {
-        let values = [0, 1, 2].map(|index| store.get(Table::Bodies, &[0, index]).unwrap());
-        assert_eq!(values, [Some(b"new".to_vec()), None, Some(vec![1; 1024])]);
-    };
-    check_rows(&store);
-    store.sync().unwrap();
-    drop(store);
-    check_rows(&SqliteStore::open(directory.path()).unwrap());
-    assert_eq!(list_keys(directory.path()).len(), 1023);
 }

@@ -1,7 +1,10 @@
 //! Tests of both stores on real files.
 
 mod chain_store;
+mod file_damage;
 mod guard_store;
+mod integrity;
+mod workload;
 
 use std::{fs, path::Path};
 

@@ -1,0 +1,141 @@
+//! The chain store: an append-only log, indexed by a memtable and by immutable sorted runs.
+//!
+//! A batch is one record of the log, and a sync is one `fdatasync`. Large values, such as bodies and
+//! receipts, stay in the log file that received them. Threads exist only while a memtable is flushed
+//! or runs are merged. `journal/chain-store.md` has the alternatives and their measurements.
+
+mod block;
+mod compaction;
+mod cursor;
+mod files;
+mod log;
+mod manifest;
+mod memory_limit;
+mod memtable;
+mod recovery;
+mod row;
+mod run;
+mod run_writer;
+mod version;
+mod writer;
+
+use std::{ops::RangeInclusive, path::Path, sync::Arc, time::Instant};
+
+use pawl_store::{Batch, Entry, Snapshot, Store, StoreError, StoreReader, StoreResult, Table};
+
+use self::{
+    files::{Directory, FileId},
+    memory_limit::MemoryLimit,
+    recovery::{create_files, recover_store},
+    run::BlockSource,
+    version::VersionReader,
+    writer::Writer,
+};
+use crate::data_directory::{Content, DataDirectory};
+
+/// Two memtables, their hash tables and the block cache take up to five times this much.
+const MEMTABLE_BYTES: RangeInclusive<usize> = 1 << 20..=64 << 20;
+
+pub(crate) fn is_store_file(name: &str) -> bool {
+    manifest::FILE_NAMES.contains(&name) || FileId::parse_name(name).is_some()
+}
+
+fn create_incomplete_files(data_directory: &DataDirectory) -> StoreResult<()> {
+    data_directory.begin_creation()?;
+    create_files(&Directory(data_directory.path.clone()))
+}
+
+/// A [`Store`] in a data directory that it locks.
+///
+/// It returns what was written or an error, whatever happened to its files. After the first error
+/// every call fails, also on snapshots. A killed process loses no batch.
+pub struct DiskStore {
+    writer: Arc<Writer>,
+    _data_directory: Arc<DataDirectory>,
+}
+
+impl DiskStore {
+    /// Opens the store in `data_directory`, and creates both if they are missing.
+    pub fn open(data_directory: &Path) -> StoreResult<Self> {
+        Self::open_with_memtable_bytes(data_directory, MEMTABLE_BYTES)
+    }
+
+    /// Like [`Self::open`], with the range within which the memtable's size follows the write rate.
+    pub fn open_with_memtable_bytes(
+        data_directory: &Path,
+        memtable_bytes: RangeInclusive<usize>,
+    ) -> StoreResult<Self> {
+        let data_directory = Arc::new(DataDirectory::lock(data_directory)?);
+        match data_directory.recover_content()? {
+            Content::Store => {}
+            Content::Empty => {
+                create_incomplete_files(&data_directory)?;
+                data_directory.commit_creation()?;
+            }
+            Content::Database => {
+                let subject = format!("the format version of {}", data_directory.path.display());
+                return Err(StoreError::mismatch(subject, 1, manifest::FORMAT_VERSION));
+            }
+        }
+        Self::open_files(data_directory, memtable_bytes)
+    }
+
+    /// Creates an empty store that the next open deletes, unless its creation has been committed.
+    pub(crate) fn create_incomplete(data_directory: Arc<DataDirectory>) -> StoreResult<Self> {
+        create_incomplete_files(&data_directory)?;
+        Self::open_files(data_directory, MEMTABLE_BYTES)
+    }
+
+    fn open_files(
+        data_directory: Arc<DataDirectory>,
+        memtable_bytes: RangeInclusive<usize>,
+    ) -> StoreResult<Self> {
+        let directory = Directory(data_directory.path.clone());
+        let now = Instant::now();
+        let limit = MemoryLimit::new(memtable_bytes, now);
+        let store = recover_store(BlockSource::new(directory, limit.get_cache_bytes(now)))?;
+        Ok(Self { writer: Writer::start(store, limit)?, _data_directory: data_directory })
+    }
+
+    /// Waits for the flushes and merges that earlier writes have started.
+    pub fn wait_for_compaction(&self) {
+        self.writer.join_threads();
+    }
+
+    /// Returns a reader that also sees later batches in the active memtable.
+    fn create_reader(&self) -> VersionReader {
+        let shared = self.writer.shared.clone();
+        VersionReader { version: shared.get_version(), shared, visible_bytes: usize::MAX }
+    }
+}
+
+impl Drop for DiskStore {
+    fn drop(&mut self) {
+        self.writer.close_files();
+    }
+}
+
+impl StoreReader for DiskStore {
+    fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        self.create_reader().get(table, key)
+    }
+
+    fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
+        self.create_snapshot().scan(table, start, limit)
+    }
+}
+
+impl Store for DiskStore {
+    fn write(&self, batch: Batch) -> StoreResult<()> {
+        self.writer.write_batch(&batch)
+    }
+
+    fn sync(&self) -> StoreResult<()> {
+        self.writer.sync_log()
+    }
+
+    fn create_snapshot(&self) -> Snapshot {
+        let reader = self.create_reader();
+        Arc::new(VersionReader { visible_bytes: reader.version.active.count_bytes(), ..reader })
+    }
+}

@@ -1,0 +1,252 @@
+//! A data directory that release 0.1.0 wrote: its migration, and damage before and after that.
+
+#[path = "../../../core/disk/tests/stores/file_damage.rs"]
+mod file_damage;
+
+use std::{collections::BTreeMap, fs, process::Command};
+
+use file_damage::{Damage, DirectoryImage, get_trial_count};
+use pawl_disk::{DiskStore, migrate_data_directory};
+use pawl_store::{Batch, Store, StoreError, StoreReader, Table, Write};
+use rand::{SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, Node, wait_until};
+
+/// The genesis, key, guard and data directory of a killed node that holds every seat, with 64
+/// checkpoints and 910 transfers. `answers.jsonl` has some of that node's answers.
+const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/node-0.1.0.tar.gz");
+const NOT_CURRENT_CODE: i64 = 1001;
+const INTERNAL_ERROR_CODE: i64 = -32603;
+const RECOVERY_ADVICE: &str = "start with an empty data_directory";
+
+/// A method, its parameters, and the result or the error code.
+type Answer = (&'static str, Value, Value);
+
+/// The node does not mine, so its history stops growing.
+fn extract_fixture() -> Fixture {
+    let fixture = Fixture::new();
+    fs::remove_dir_all(fixture.get_path("guard")).unwrap();
+    assert!(
+        Command::new("tar")
+            .args(["-xzf", ARCHIVE_PATH])
+            .current_dir(fixture.get_path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    fixture.edit_file("node.toml", "miner.hash_rate = 20000\n", "");
+    fixture
+}
+
+/// Returns the result or the error code, or `None` if the node has failed.
+fn query_node(node: &Node, method: &str, parameters: &Value) -> Option<Value> {
+    wait_until(method, || {
+        let Some(mut response) = node.call_method(method, parameters) else { return Some(None) };
+        // These fields describe the node at the time of the query.
+        if let ("pawl_getDeposits" | "pawl_getAccount", Some(result)) =
+            (method, response["result"].as_object_mut())
+        {
+            result.retain(|field, _| !["finality", "checkpoint_height"].contains(&field.as_str()));
+        }
+        match response["error"]["code"].as_i64() {
+            Some(NOT_CURRENT_CODE) => None,
+            Some(INTERNAL_ERROR_CODE) => Some(None),
+            Some(code) => Some(Some(code.into())),
+            None => Some(Some(response["result"].take())),
+        }
+    })
+}
+
+fn check_recorded_answers(fixture: &Fixture) {
+    let node = fixture.start_node();
+    for line in fixture.read_file("answers.jsonl").lines() {
+        let answer: Value = serde_json::from_str(line).unwrap();
+        let result =
+            query_node(&node, answer["method"].as_str().unwrap(), &answer["params"]).unwrap();
+        for (field, expected) in answer["result"].as_object().unwrap() {
+            assert_eq!(result[field], *expected, "{field} of {line}");
+        }
+    }
+    assert!(
+        !fixture.get_path("data/chain.sqlite").exists()
+            && !fixture.get_path("data/chain.sqlite-wal").exists()
+    );
+}
+
+/// Waits until the node has certified its tip. Returns its height, or `None` if the node fails.
+fn wait_for_final_tip(node: &Node) -> Option<u64> {
+    wait_until("the tip to be final", || match query_node(node, "pawl_getStatus", &json!({})) {
+        Some(status) if status["finalized_hash"] != status["tip_hash"] => None,
+        status => Some(status.and_then(|status| status["checkpoint_height"].as_u64())),
+    })
+}
+
+/// Queries all that is final, and stops the node.
+fn collect_answers(fixture: &Fixture) -> Vec<Answer> {
+    let (mut node, mut answers) = (fixture.start_node(), Vec::new());
+    wait_for_final_tip(&node).unwrap();
+    let mut record_answer = |method, parameters| {
+        let result = query_node(&node, method, &parameters).unwrap();
+        assert!(!result.is_number(), "{method} {parameters}: error {result}");
+        answers.push((method, parameters, result.clone()));
+        result
+    };
+    let page = record_answer("pawl_getDeposits", json!({"limit": 900}));
+    for (index, deposit) in page["deposits"].as_array().unwrap().iter().enumerate() {
+        let method = if index % 8 == 0 { "pawl_getDepositProof" } else { "pawl_getTransaction" };
+        record_answer(method, json!({"transaction_hash": deposit["transaction_hash"]}));
+    }
+    let genesis: Value = serde_json::from_str(&fixture.read_file("genesis.json")).unwrap();
+    for account in genesis["accounts"].as_array().unwrap() {
+        record_answer(
+            "pawl_getAccount",
+            json!({"address": account["address"], "block": "finalized"}),
+        );
+    }
+    for height in 1..=64 {
+        for method in ["pawl_getCertificate", "pawl_getReceipts", "pawl_getCommittee"] {
+            record_answer(method, json!({"height": height}));
+        }
+    }
+    for term in 0..=4 {
+        record_answer("pawl_getStakeTable", json!({"term": term}));
+    }
+    for height in 0..=106 {
+        record_answer("pawl_getBlock", json!({"block": height}));
+    }
+    node.process.send_signal("TERM");
+    assert!(node.process.wait_for_exit().success());
+    answers
+}
+
+/// Returns whether the node reported damage and exited. Panics at a wrong answer.
+fn check_damaged_node(fixture: &Fixture, answers: &[Answer], description: &str) -> bool {
+    let mut process = match fixture.try_start_node() {
+        Err(process) => process,
+        Ok(node) => {
+            let check_answer = |(method, parameters, expected): &Answer| {
+                let actual = query_node(&node, method, parameters)?;
+                assert!(
+                    actual == *expected,
+                    "{description}: {method} {parameters} gave {actual}, expected {expected}"
+                );
+                Some(())
+            };
+            if wait_for_final_tip(&node)
+                .and_then(|_| answers.iter().try_for_each(check_answer))
+                .is_some()
+            {
+                return false;
+            }
+            node.process
+        }
+    };
+    let (code, log) = (process.wait_for_exit().code(), process.read_log());
+    assert!(code == Some(1) && log.contains(RECOVERY_ADVICE), "{description}: {code:?} {log}");
+    true
+}
+
+/// Damages `image` in each trial, and restores `guard_image`.
+fn run_damage_trials(
+    fixture: &Fixture,
+    [image, guard_image]: &[DirectoryImage; 2],
+    earlier_images: &[DirectoryImage],
+    answers: &[Answer],
+    damages: &[Damage],
+) {
+    let seed = std::env::var("PAWL_DAMAGE_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let (mut rng, mut outcome_counts) = (StdRng::seed_from_u64(seed), BTreeMap::<_, usize>::new());
+    for damage in damages.iter().cycle().take(get_trial_count(12)) {
+        let (damaged_image, description) = image.apply_damage(*damage, earlier_images, &mut rng);
+        damaged_image.write_files(&fixture.get_path("data"));
+        guard_image.write_files(&fixture.get_path("guard"));
+        *outcome_counts
+            .entry((damage, check_damaged_node(fixture, answers, &description)))
+            .or_default() += 1;
+    }
+    println!("trials by damage and whether it was reported: {outcome_counts:?}");
+    assert!(outcome_counts.keys().any(|(_, is_reported)| *is_reported));
+}
+
+fn read_images(fixture: &Fixture) -> [DirectoryImage; 2] {
+    ["data", "guard"].map(|name| DirectoryImage::read_files(&fixture.get_path(name)))
+}
+
+/// Overwrites each row with a wrong value and restores it, so that the store has several runs and
+/// stale versions of every row. Returns an image of the files after each step.
+fn rewrite_rows(fixture: &Fixture) -> Vec<DirectoryImage> {
+    let (directory, mut images) = (fixture.get_path("data"), Vec::new());
+    for &table in Table::ALL.iter().chain(Table::ALL) {
+        let store = DiskStore::open_with_memtable_bytes(&directory, 16 << 10..=16 << 10).unwrap();
+        for (key, mut value) in store.scan(table, &[], usize::MAX).unwrap() {
+            value.iter_mut().take(1).for_each(|byte| *byte ^= 1);
+            store.write(Batch { writes: vec![Write { table, key, value: Some(value) }] }).unwrap();
+            store.wait_for_compaction();
+        }
+        store.sync().unwrap();
+        drop(store);
+        images.push(DirectoryImage::read_files(&directory));
+    }
+    images
+}
+
+#[test]
+fn damaged_store_gives_no_wrong_answer() {
+    let fixture = extract_fixture();
+    let answers = collect_answers(&fixture);
+    let earlier_images = rewrite_rows(&fixture);
+    let images = read_images(&fixture);
+    assert!(!check_damaged_node(&fixture, &answers, "no damage"));
+    run_damage_trials(&fixture, &images, &earlier_images, &answers, &Damage::ALL);
+}
+
+#[test]
+fn damaged_database_is_not_migrated() {
+    let fixture = extract_fixture();
+    // SQLite takes a damaged write-ahead log for a power loss. A refused migration empties that log.
+    let error = StoreError::io("the test", "refused");
+    assert_eq!(
+        migrate_data_directory(&fixture.get_path("data"), |_| Err(error.clone())),
+        Err(error)
+    );
+    let images = read_images(&fixture);
+    assert!(images[0].0.keys().eq(["chain.lock", "chain.sqlite"]));
+    let answers = collect_answers(&fixture);
+    run_damage_trials(
+        &fixture,
+        &images,
+        &[],
+        &answers,
+        &[Damage::FlippedBit, Damage::FlippedBit, Damage::ZeroedPage],
+    );
+}
+
+#[test]
+fn migration_completes_after_a_kill_at_any_step() {
+    let fixture = extract_fixture();
+    let ([database_image, guard_image], directory) =
+        (read_images(&fixture), fixture.get_path("data"));
+    let mut images = vec![database_image];
+    migrate_data_directory(&directory, |_| {
+        images.push(DirectoryImage::read_files(&directory));
+        Ok(())
+    })
+    .unwrap();
+    let (mut half_copied, mut committed) = (images[1].clone(), images[1].clone());
+    half_copied.0.get_mut("chain-00000000.segment").unwrap().truncate(100_000);
+    let marker = committed.0.remove("chain.incomplete").unwrap();
+    let ambiguous = committed.clone();
+    committed.0.insert("chain.migrated".into(), marker);
+    let mut half_deleted = committed.clone();
+    half_deleted.0.remove("chain.sqlite").unwrap();
+    for image in images.into_iter().chain([half_copied, committed, half_deleted]) {
+        image.write_files(&directory);
+        guard_image.write_files(&fixture.get_path("guard"));
+        check_recorded_answers(&fixture);
+    }
+
+    ambiguous.write_files(&directory);
+    fixture.expect_failure("node --config node.toml", "holds both");
+    assert!(DirectoryImage::read_files(&directory) == ambiguous);
+}
