@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use pawl_client::SecretUrl;
+use pawl_node::{EXIT_FLUSH_TIMEOUT, STANDARD_ERROR};
 
 mod account;
 mod commands;
@@ -78,8 +79,10 @@ fn main() -> ExitCode {
         Command::Testnet(arguments) => commands::testnet::run(arguments),
         Command::Simulate(arguments) => commands::simulate::run(arguments),
     };
-    result.unwrap_or_else(|error| {
-        eprintln!("error: {}", redact_url_arguments(format!("{error:#}")));
+    let exit_code = result.unwrap_or_else(|error| {
+        STANDARD_ERROR.write_line(redact_url_arguments(format!("error: {error:#}")));
         ExitCode::FAILURE
-    })
+    });
+    STANDARD_ERROR.flush_lines(EXIT_FLUSH_TIMEOUT);
+    exit_code
 }

@@ -85,7 +85,11 @@ async fn supervise_nodes<'a>(
             if !is_ready && status.code().is_some_and(|code| code != 0) {
                 bail!("{} failed to start: {}", node.name, read_last_error(&log_path));
             }
-            eprintln!("{} ended ({status}); its log is {}", node.name, log_path.display());
+            pawl_node::STANDARD_ERROR.write_line(format_args!(
+                "{} ended ({status}); its log is {}",
+                node.name,
+                log_path.display()
+            ));
             running.remove(index);
             ready_count -= usize::from(index < ready_count);
         }
@@ -100,7 +104,10 @@ async fn supervise_nodes<'a>(
         if !is_ready && ready_count == running.len() {
             is_ready = true;
             let (elapsed_s, url) = (start.elapsed().as_secs_f64(), &nodes[0].rpc_url);
-            println!("ready: {ready_count} nodes in {elapsed_s:.1} s; RPC at {url}; Ctrl-C stops");
+            let line = format!(
+                "ready: {ready_count} nodes in {elapsed_s:.1} s; RPC at {url}; Ctrl-C stops"
+            );
+            pawl_node::LineWriter::new("stdout", std::io::stdout(), line.len()).write_line(line);
         }
         tokio::time::sleep_until(poll_end).await;
     }

@@ -2,14 +2,17 @@
 //!
 //! Text that a peer can influence is recorded as a string field, which both formats escape.
 
-use std::{io, mem, panic, process, time::Duration};
+use std::{mem, panic, process, time::Duration};
 
 use pawl_api::{FinalityState, SignerState, Status};
 use pawl_engine::Event;
 use tracing::{Level, debug, error, info, warn};
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
-use crate::config::{LogConfig, LogFormat, LogLevel};
+use crate::{
+    EXIT_FLUSH_TIMEOUT, STANDARD_ERROR,
+    config::{LogConfig, LogFormat, LogLevel},
+};
 
 /// How often the status is compared with the last one logged.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -21,8 +24,8 @@ const NOTABLE_REORG_DEPTH: u64 = 10;
 const PANIC_EXIT_CODE: i32 = 101;
 
 /// Installs the global subscriber, unless the embedding program has one, and makes a panic on any
-/// task end the process.
-pub(crate) fn initialize_logging(config: &LogConfig) {
+/// task end the process. The program must flush [`STANDARD_ERROR`] before it exits.
+pub fn initialize_logging(config: &LogConfig) {
     let level = match config.level {
         LogLevel::Error => Level::ERROR,
         LogLevel::Warn => Level::WARN,
@@ -30,7 +33,8 @@ pub(crate) fn initialize_logging(config: &LogConfig) {
         LogLevel::Debug => Level::DEBUG,
         LogLevel::Trace => Level::TRACE,
     };
-    let layer = fmt::layer().with_writer(io::stderr).with_target(false).log_internal_errors(false);
+    let layer =
+        fmt::layer().with_writer(|| &*STANDARD_ERROR).with_target(false).log_internal_errors(false);
     let layer = match config.format {
         LogFormat::Text => layer.with_ansi(false).boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),
@@ -40,6 +44,7 @@ pub(crate) fn initialize_logging(config: &LogConfig) {
     let _ = tracing_subscriber::registry().with(layer).with(filter).try_init();
     panic::set_hook(Box::new(|panic| {
         error!(panic = panic.to_string(), "stopping after a panic");
+        STANDARD_ERROR.flush_lines(EXIT_FLUSH_TIMEOUT);
         process::exit(PANIC_EXIT_CODE);
     }));
 }

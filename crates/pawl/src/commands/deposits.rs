@@ -1,14 +1,11 @@
 //! `pawl deposits`.
 
-use std::{
-    io::{self, Write},
-    path::PathBuf,
-    process::ExitCode,
-    time::Duration,
-};
+use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use pawl_client::{SecretUrl, StreamCursor};
 use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
+
+use super::credit_output::CreditOutput;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("recipients").required(true)))]
@@ -55,7 +52,7 @@ fn parse_stall_timeout(text: &str) -> anyhow::Result<Duration> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    tracing_subscriber::fmt().with_writer(io::stderr).init();
+    pawl_node::initialize_logging(&Default::default());
     let committee = pawl_audit::read_committee(&arguments.committee)?;
     let config = ServiceConfig {
         rpc_urls: arguments.rpc_urls,
@@ -69,13 +66,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         until_height: arguments.until_height,
         stall_timeout: arguments.stall_timeout,
     };
-    run_service(config, |credits| {
-        let mut lines = Vec::new();
-        for credit in credits {
-            serde_json::to_writer(&mut lines, credit)?;
-            lines.push(b'\n');
-        }
-        Ok(io::stdout().write_all(&lines)?)
-    })?;
-    Ok(ExitCode::SUCCESS)
+    let output = CreditOutput::new();
+    let service_output = output.clone();
+    let result = run_service(config, move |credits| {
+        service_output.print_credits(credits);
+        Ok(())
+    });
+    if result.is_ok() && arguments.until_height.is_some() {
+        output.wait_for_reader()?;
+    }
+    output.flush_before_exit();
+    result.map(|()| ExitCode::SUCCESS)
 }

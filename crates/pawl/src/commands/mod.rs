@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod credit_output;
 pub mod demo;
 pub mod deposits;
 pub mod genesis;
