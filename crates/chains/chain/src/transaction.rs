@@ -157,6 +157,11 @@ impl AccountKey {
         Self::from_seed(hash_value("pawl/test-account", &index).0)
     }
 
+    /// Returns the secret seed.
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.as_ref().try_into().expect("a seed has 32 bytes")
+    }
+
     pub fn get_address(&self) -> Address {
         Address(VerificationKeyBytes::from(&self.0).into())
     }

@@ -1,5 +1,7 @@
 //! The errors that a node returns.
 
+use std::time::Duration;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,7 @@ pub enum ErrorCode {
     InvalidTransaction = 1010,
     /// The transaction cannot take effect in this node's state.
     InapplicableTransaction = 1011,
+    /// The node is overloaded. Send the transaction again after `data.retry_after_ms`.
     MempoolFull = 1012,
 }
 
@@ -39,10 +42,15 @@ pub struct RpcError {
     pub data: Option<ErrorData>,
 }
 
-/// The `data` of an error with code 1006.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+/// The `data` of an error.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ErrorData {
-    pub next_cursor: Cursor,
+    /// With code 1006.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_cursor: Option<Cursor>,
+    /// With code 1012: the delay after which the node expects to have capacity.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
 }
 
 impl RpcError {
@@ -53,6 +61,18 @@ impl RpcError {
     /// Returns the error for a bad value of the parameter `field`.
     pub fn for_parameter(field: &str, reason: impl std::fmt::Display) -> Self {
         Self::new(ErrorCode::InvalidParams, format!("invalid parameter `{field}`: {reason}"))
+    }
+
+    /// Returns the refusal of a transaction by an overloaded node.
+    pub fn for_overload(message: impl Into<String>, retry_delay: Duration) -> Self {
+        let retry_after_ms = Some(retry_delay.as_millis() as u64);
+        let data = Some(ErrorData { retry_after_ms, ..ErrorData::default() });
+        Self { data, ..Self::new(ErrorCode::MempoolFull, message) }
+    }
+
+    /// Returns the delay after which an overloaded node advises a retry.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        self.data.as_ref()?.retry_after_ms.map(Duration::from_millis)
     }
 
     pub fn has_code(&self, code: ErrorCode) -> bool {

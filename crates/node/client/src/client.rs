@@ -36,6 +36,11 @@ impl ClientError {
     pub fn has_code(&self, code: ErrorCode) -> bool {
         matches!(self, Self::Rpc(error) if error.has_code(code))
     }
+
+    /// Returns the delay after which an overloaded node advises to send a transaction again.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        if let Self::Rpc(error) = self { error.get_retry_delay() } else { None }
+    }
 }
 
 fn convert_error(url: &SecretUrl, error: Error) -> ClientError {

@@ -144,7 +144,7 @@ pub(crate) async fn get_deposits(
         }
         if Instant::now() >= deadline {
             let message = "no deposit matches `addresses` so far; continue from data.next_cursor";
-            let data = Some(ErrorData { next_cursor: page.next_cursor });
+            let data = Some(ErrorData { next_cursor: Some(page.next_cursor), ..<_>::default() });
             return Err(RpcError { data, ..RpcError::new(ErrorCode::ScanIncomplete, message) });
         }
     }

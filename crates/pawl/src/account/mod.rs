@@ -1,7 +1,10 @@
 //! What the `wallet`, `stake` and `genesis` commands share: account keys and transaction submission.
 
 mod key_file;
+mod salt_log;
+mod signing;
 mod submission;
+mod tracking;
 
 use std::path::Path;
 
@@ -9,7 +12,8 @@ use anyhow::{Context, Result};
 pub use key_file::{KeySource, create_key_file};
 use pawl_certificate::{Address, Bls, StakeRegistration};
 use pawl_node::read_json_file;
-pub use submission::{NodeOptions, SendOptions, send_action, track_transaction};
+pub use submission::{NodeOptions, SendOptions, send_action};
+pub use tracking::TransactionTracker;
 
 /// The file that `pawl key register` writes.
 #[derive(serde::Serialize, serde::Deserialize)]

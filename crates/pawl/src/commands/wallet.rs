@@ -9,7 +9,7 @@ use pawl_chain::Action;
 use serde_json::json;
 
 use crate::account::{
-    KeySource, NodeOptions, SendOptions, create_key_file, send_action, track_transaction,
+    KeySource, NodeOptions, SendOptions, TransactionTracker, create_key_file, send_action,
 };
 
 #[derive(clap::Args)]
@@ -86,7 +86,9 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
             send_action(&node, &key_source.load_key()?, action, &options).await?;
         }
         Command::Track { transaction_hash } => {
-            let info = track_transaction(&node.create_client()?, transaction_hash).await?;
+            let client = node.create_client()?;
+            let info =
+                TransactionTracker::new(&client, transaction_hash).wait_for_finality().await?;
             let text = info.checkpoint_height.map(|height| format!("final at checkpoint {height}"));
             node.print_result(&info, text.as_deref().unwrap_or("final"))?;
         }

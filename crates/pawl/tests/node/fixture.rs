@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
+    os::fd::OwnedFd,
     path::PathBuf,
     process::{Child, Command, ExitStatus, Output, Stdio},
     thread,
@@ -96,9 +97,10 @@ impl Fixture {
         self.write_file(name, &text.replace(old, new));
     }
 
-    fn create_command(&self, arguments: &str) -> Command {
+    pub fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_pawl"));
         command.args(arguments.split(' ')).current_dir(&self.0).stdin(Stdio::null());
+        command.env("XDG_DATA_HOME", self.get_path("home"));
         command
     }
 
@@ -124,6 +126,12 @@ impl Fixture {
     fn spawn_pawl(&self, arguments: &str) -> Process {
         let (log, log_path) = tempfile::NamedTempFile::new_in(&self.0).unwrap().keep().unwrap();
         Process::spawn(&mut self.create_command(arguments), log, log_path)
+    }
+
+    /// Starts `pawl` with `output` as its standard output and standard error.
+    pub fn spawn_with_output(&self, arguments: &str, output: &OwnedFd) -> Process {
+        let [stdout, stderr] = [(); 2].map(|()| File::from(output.try_clone().unwrap()));
+        Process::spawn(self.create_command(arguments).stdout(stdout), stderr, "/dev/null".into())
     }
 
     pub fn start_node(&self) -> Node<'_> {

@@ -5,6 +5,8 @@ mod fixture;
 mod guide;
 mod keys;
 mod lifecycle;
+mod logging;
+mod payments;
 mod peers;
 mod stored_data;
 mod trust;

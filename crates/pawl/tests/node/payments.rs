@@ -1,0 +1,170 @@
+//! Each successful `pawl wallet send` is one payment.
+
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    process::{Output, Stdio},
+    sync::{
+        Arc, Barrier,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
+};
+
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, Node, OWNER};
+
+/// Sends `request` to the node at `address`, and returns its response.
+fn forward_request(address: &str, request: &Value) -> Value {
+    let (mut socket, body) = (TcpStream::connect(address).unwrap(), request.to_string());
+    let headers = format!("content-type: application/json\r\ncontent-length: {}", body.len());
+    socket.write_all(format!("POST / HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
+    let response = std::io::read_to_string(socket).unwrap();
+    serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+/// Returns the URL of a proxy to `node`. `intercept_send` answers each `pawl_sendTransaction`, given
+/// a function that forwards it. A result of `None` closes the connection.
+fn start_proxy(
+    node: &Node,
+    intercept_send: impl Fn(&dyn Fn() -> Value) -> Option<Value> + Send + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let address = node.rpc_url.replace("http://", "");
+    thread::spawn(move || {
+        for socket in listener.incoming() {
+            let mut reader = BufReader::new(socket.unwrap());
+            let headers =
+                (&mut reader).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+            let lengths =
+                headers.filter_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            let mut body = vec![0; lengths.max().unwrap()];
+            reader.read_exact(&mut body).unwrap();
+            let request: Value = serde_json::from_slice(&body).unwrap();
+            let forward = || forward_request(&address, &request);
+            let is_send = request["method"] == "pawl_sendTransaction";
+            if let Some(mut response) =
+                if is_send { intercept_send(&forward) } else { Some(forward()) }
+            {
+                (response["jsonrpc"], response["id"]) = ("2.0".into(), request["id"].clone());
+                let text = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{response}");
+                reader.get_mut().write_all(text.as_bytes()).unwrap();
+            }
+        }
+    });
+    url
+}
+
+fn format_send(rpc_url: &str) -> String {
+    format!("wallet send --test-account 0 --to {OWNER} --amount 1 --rpc-url {rpc_url}")
+}
+
+/// Returns the balance of `OWNER` once every earlier transaction of the sender is final.
+fn count_payments(fixture: &Fixture, node: &Node) -> usize {
+    fixture.run_pawl(&format!("{} --wait", format_send(&node.rpc_url)));
+    let output =
+        fixture.run_pawl(&format!("wallet balance {OWNER} --json --rpc-url {}", node.rpc_url));
+    let result: Value = serde_json::from_str(&output).unwrap();
+    result["finalized"]["balance"].as_str().unwrap().parse::<usize>().unwrap() - 1
+}
+
+/// Runs each pair of arguments and `XDG_DATA_HOME` as a process, all at once.
+fn run_concurrently(fixture: &Fixture, commands: &[(String, &str)]) -> Vec<Output> {
+    let spawn_command = |(arguments, home): &(String, &str)| {
+        let mut command = fixture.create_command(arguments);
+        command.env("XDG_DATA_HOME", fixture.get_path(home));
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let children: Vec<_> = commands.iter().map(spawn_command).collect();
+    children.into_iter().map(|child| child.wait_with_output().unwrap()).collect()
+}
+
+#[test]
+fn concurrent_equal_payments_of_one_machine_are_all_made() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let outputs = run_concurrently(&fixture, &vec![(format_send(&node.rpc_url), "home"); 8]);
+    assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    assert_eq!(count_payments(&fixture, &node), 8);
+}
+
+#[test]
+fn equal_payments_with_one_nonce_on_two_nodes_have_one_success() {
+    let fixture = Fixture::new();
+    let first_node = fixture.start_node();
+    let config = fixture.read_file("node.toml").replace("'data'", "'second-data'");
+    let bootstrap = format!("network.bootstrap_addresses = ['{}']", first_node.peer_address);
+    fixture.write_file(
+        "node.toml",
+        &(config.split_once("[signer]").unwrap().0.to_owned() + &bootstrap),
+    );
+    let nodes = [first_node, fixture.start_node()];
+    for (round, option) in ["", " --wait"].into_iter().enumerate() {
+        nodes[1].wait_for_checkpoint(nodes[0].get_status().checkpoint_height + 2);
+        // Both commands have read the nonce before either sends.
+        let barrier = Arc::new(Barrier::new(2));
+        let commands =
+            [(&nodes[0], "first-home"), (&nodes[1], "second-home")].map(|(node, home)| {
+                let barrier = barrier.clone();
+                let url = start_proxy(node, move |forward| {
+                    barrier.wait();
+                    Some(forward())
+                });
+                (format_send(&url) + option, home)
+            });
+        let outputs = run_concurrently(&fixture, &commands);
+        assert_ne!(outputs[0].status.success(), outputs[1].status.success(), "{outputs:?}");
+        // `count_payments` adds one payment in each round.
+        assert_eq!(count_payments(&fixture, &nodes[0]), 2 * round + 1);
+    }
+}
+
+#[test]
+fn retry_after_a_lost_response_pays_once() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    for (nonce, is_forwarded) in [true, false].into_iter().enumerate() {
+        let url = start_proxy(&node, move |forward| is_forwarded.then(forward).and(None));
+        fixture.expect_failure(&format_send(&url), &format!("with `--nonce {nonce}`"));
+        let retry = format!("{} --nonce {nonce} --wait", format_send(&node.rpc_url));
+        assert_eq!(fixture.run_pawl(&retry), fixture.run_pawl(&retry));
+        assert!(!run_concurrently(&fixture, &[(retry, "other-home")])[0].status.success());
+    }
+    assert_eq!(count_payments(&fixture, &node), 2);
+}
+
+#[test]
+fn retry_does_not_report_an_equal_payment_that_took_its_nonce() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    fixture.expect_failure(&format_send(&start_proxy(&node, |_| None)), "with `--nonce 0`");
+    fixture.run_pawl(&format_send(&node.rpc_url));
+    fixture.expect_failure(&format!("{} --nonce 0", format_send(&node.rpc_url)), "refused");
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn payment_is_repeated_after_overload_and_needs_no_home_directory() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let attempt_count = AtomicUsize::new(0);
+    let refusal =
+        json!({ "error": { "code": 1012, "message": "", "data": { "retry_after_ms": 10 } } });
+    let url = start_proxy(&node, move |forward| {
+        Some(if attempt_count.fetch_add(1, Ordering::Relaxed) < 2 {
+            refusal.clone()
+        } else {
+            forward()
+        })
+    });
+    let outputs =
+        run_concurrently(&fixture, &[(format_send(&url), "genesis.json/not-a-directory")]);
+    assert!(outputs[0].status.success(), "{outputs:?}");
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
