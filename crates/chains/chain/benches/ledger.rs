@@ -1,7 +1,7 @@
-//! Times the ledger on the real DAG and SQLite, with Zipf traffic among 10,000 accounts.
+//! Times the ledger and the mempool on the real DAG and store, with Zipf traffic among a million accounts.
 //!
-//! `cargo bench -p pawl-chain --bench ledger -- steady RATE SECONDS | sync SECONDS | pause SECONDS |
-//! memory RATE SECONDS`.
+//! `cargo bench -p pawl-chain --bench ledger -- steady RATE SECONDS COPIES | sync SECONDS |
+//! pause SECONDS | memory RATE SECONDS`. `COPIES` is the number of blocks that have each transfer.
 //! `SECONDS` is chain time, at two blocks and one checkpoint a second.
 
 use std::{
@@ -12,13 +12,13 @@ use std::{
 };
 
 use pawl_certificate::*;
-use pawl_chain::{dag::Dag, ledger::*, *};
+use pawl_chain::{dag::Dag, ledger::*, mempool::*, verifier::*, *};
 use pawl_disk::DiskStore;
 use pawl_store::{Batch, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const ACCOUNT_COUNT: usize = 10_000;
+const ACCOUNT_COUNT: usize = 1_000_000;
 const DELAY_BLOCKS: u64 = 360;
 const REORG_BLOCKS: u64 = 200;
 const QUERY_COUNT: u64 = 10_000;
@@ -31,6 +31,9 @@ struct Bench {
     chain_id: Hash,
     dag: Dag,
     ledger: Ledger,
+    mempool: Mempool,
+    verifier: Verifier,
+    copy_count: u64,
     keys: Vec<AccountKey>,
     nonces: Vec<u64>,
     rng: ChaCha8Rng,
@@ -38,10 +41,10 @@ struct Bench {
     durations: BTreeMap<&'static str, (Duration, Duration)>,
 }
 
-fn open(store: &Arc<DiskStore>, genesis: &Genesis, chain_id: Hash) -> (Dag, Ledger) {
+fn open(store: &Arc<DiskStore>, genesis: &Genesis, chain_id: Hash) -> (Dag, Ledger, Mempool) {
     let dag = Dag::open(store.clone(), chain_id, &genesis.parameters, Duration::ZERO).unwrap();
-    let scheme = Arc::new(Bls::default());
-    (dag, Ledger::open(store.clone(), scheme, genesis, chain_id, &[]).unwrap())
+    let ledger = Ledger::open(store.clone(), genesis, &[], LATEST_STATE_BYTES).unwrap();
+    (dag, ledger, Mempool::open(store.clone(), MEMPOOL_BYTES).unwrap())
 }
 
 /// Returns the line of `/proc/self/FILE` that starts with `name`, where there is such a file.
@@ -52,7 +55,7 @@ fn read_process_counter(file: &str, name: &str) -> String {
 }
 
 impl Bench {
-    fn new(directory: &std::path::Path) -> Self {
+    fn new(directory: &std::path::Path, copy_count: u64) -> Self {
         let keys: Vec<_> = (0..ACCOUNT_COUNT as u64).map(AccountKey::derive_test_key).collect();
         let fund = |key: &AccountKey| GenesisAccount {
             address: key.get_address(),
@@ -67,7 +70,7 @@ impl Bench {
         };
         let (store, chain_id) =
             (Arc::new(DiskStore::open(directory).unwrap()), genesis.compute_chain_id());
-        let (dag, ledger) = open(&store, &genesis, chain_id);
+        let (dag, ledger, mempool) = open(&store, &genesis, chain_id);
         let (nonces, rng) = (vec![0; ACCOUNT_COUNT], ChaCha8Rng::seed_from_u64(1));
         let (checkpoint_height, durations) = Default::default();
         Self {
@@ -76,6 +79,9 @@ impl Bench {
             chain_id,
             dag,
             ledger,
+            mempool,
+            verifier: Verifier::new(Arc::new(Bls::default()), chain_id),
+            copy_count,
             keys,
             nonces,
             rng,
@@ -115,15 +121,20 @@ impl Bench {
     }
 
     fn insert_block(&mut self, transactions: Vec<Transaction>) {
-        self.insert_child(self.dag.get_tip(), transactions);
+        self.insert_child(self.dag.get_tip(), Vec::new(), transactions);
     }
 
-    fn insert_child(&mut self, parent: BlockId, transactions: Vec<Transaction>) -> BlockId {
+    fn insert_child(
+        &mut self,
+        parent: BlockId,
+        references: Vec<Hash>,
+        transactions: Vec<Transaction>,
+    ) -> BlockId {
         let header = Header {
             version: FORMAT_VERSION,
             parent_hash: parent.hash,
             height: parent.height + 1,
-            references: Vec::new(),
+            references,
             transactions_root: Hash::ZERO,
             miner_tag: self.rng.random(),
             timestamp_ms: 0,
@@ -135,18 +146,44 @@ impl Bench {
     }
 
     fn mine_block(&mut self, expected_count: usize) {
-        let body = self.measure("select", |bench| {
-            let template = bench.dag.create_template().unwrap();
-            bench.ledger.select_transactions(&bench.dag, &template).unwrap()
+        let template = self.measure("dag", |bench| bench.dag.create_template().unwrap());
+        let body = self.measure("select", |Self { dag, ledger, mempool, .. }| {
+            mempool.select_transactions(dag, ledger, &template, 0).unwrap()
         });
         assert_eq!(body.len(), expected_count);
-        self.measure("verify_body", |bench| bench.ledger.verify_body(&body).unwrap());
-        self.insert_block(body);
-        self.update_latest();
+        for _ in 0..self.copy_count {
+            let verified =
+                self.measure("verify_body", |Self { dag, ledger, mempool, verifier, .. }| {
+                    verifier
+                        .verify_body(mempool.prepare_body(dag, ledger, body.clone()).unwrap())
+                        .unwrap()
+                });
+            self.insert_child(template.parent, template.references.clone(), body.clone());
+            self.measure("observe_body", |it| {
+                it.mempool.observe_body(&it.ledger, &verified).unwrap()
+            });
+            self.update_latest();
+        }
+    }
+
+    fn submit_transfers(&mut self, transfers: &[Transaction]) {
+        let submission = self.measure("prepare", |Self { ledger, mempool, .. }| {
+            mempool.prepare_submission(ledger, transfers, Origin::Peer, AdmissionLimit::UNLIMITED)
+        });
+        let verified = self.measure("signatures", |it| submission.unwrap().verify(&it.verifier));
+        self.measure("complete", |it| {
+            it.mempool.complete_submission(&it.ledger, verified).unwrap()
+        });
+    }
+
+    /// Adds transfers to the mempool without verification.
+    fn observe_transfers(&mut self, transfers: &[Transaction]) {
+        let body = VerifiedBody::from_trusted(transfers.to_vec());
+        self.mempool.observe_body(&self.ledger, &body).unwrap();
     }
 
     fn update_latest(&mut self) {
-        self.measure("update_latest", |bench| bench.ledger.update_latest(&bench.dag).unwrap());
+        self.measure("update_latest", |it| it.mempool.update(&it.dag, &mut it.ledger).unwrap());
     }
 
     fn finalize(&mut self, pivot_height: u64) {
@@ -169,11 +206,7 @@ impl Bench {
     fn run_steady(&mut self, rate: u64, seconds: u64) {
         for height in 1..=2 * seconds + DELAY_BLOCKS {
             let transfers = self.create_transfers(rate, true);
-            for chunk in transfers.chunks(256) {
-                self.measure("submit", |bench| {
-                    bench.ledger.submit_transactions(chunk, Origin::Peer).unwrap()
-                });
-            }
+            transfers.chunks(256).for_each(|chunk| self.submit_transfers(chunk));
             self.mine_block(transfers.len());
             if height % 2 == 0 {
                 if height > DELAY_BLOCKS {
@@ -190,9 +223,10 @@ impl Bench {
         self.restart();
         let height = self.dag.get_tip().height - REORG_BLOCKS;
         let fork = BlockId { height, hash: self.dag.get_pivot_hash(height).unwrap().unwrap() };
-        (0..=REORG_BLOCKS).fold(fork, |parent, _| self.insert_child(parent, Vec::new()));
+        (0..=REORG_BLOCKS)
+            .fold(fork, |parent, _| self.insert_child(parent, Vec::new(), Vec::new()));
         self.update_latest();
-        self.report("reorg", self.ledger.count_pending_transactions() as u64);
+        self.report("reorg", self.mempool.count_pending_transactions() as u64);
     }
 
     fn run_sync(&mut self, seconds: u64) {
@@ -212,7 +246,11 @@ impl Bench {
             let height = self.rng.random_range(1..=seconds);
             self.measure("query", |bench| {
                 let receipts = bench.ledger.scan_receipts(height, 1).unwrap().remove(0).1;
-                bench.ledger.get_transaction(&receipts[0].transaction_hash).unwrap().unwrap()
+                bench
+                    .mempool
+                    .get_transaction_state(&bench.ledger, &receipts[0].transaction_hash)
+                    .unwrap()
+                    .unwrap()
             });
         }
         self.report("queries", QUERY_COUNT);
@@ -221,7 +259,7 @@ impl Bench {
     fn run_pause(&mut self, seconds: u64) {
         for height in 1..=2 * seconds {
             let transfers = self.create_transfers(STANDARD_RATE, false);
-            self.ledger.observe_body(&transfers).unwrap();
+            self.observe_transfers(&transfers);
             self.mine_block(transfers.len());
             if height % 4000 == 0 {
                 self.commit();
@@ -256,14 +294,14 @@ impl Bench {
         report("unfinalized", &mut |bench| {
             for _ in 0..2 * seconds {
                 let transfers = bench.create_transfers(rate, false);
-                bench.ledger.observe_body(&transfers).unwrap();
+                bench.observe_transfers(&transfers);
                 bench.mine_block(transfers.len());
             }
         });
         report("pending", &mut |bench| {
             for _ in 0..2 * seconds {
                 let transfers = bench.create_transfers(rate, false);
-                bench.ledger.observe_body(&transfers).unwrap();
+                bench.observe_transfers(&transfers);
                 bench.insert_block(Vec::new());
                 bench.update_latest();
             }
@@ -273,11 +311,11 @@ impl Bench {
     /// Also checks the nonce of the busiest account.
     fn restart(&mut self) {
         let start = Instant::now();
-        let (dag, mut ledger) = open(&self.store, &self.genesis, self.chain_id);
-        ledger.update_latest(&dag).unwrap();
+        let (dag, mut ledger, mut mempool) = open(&self.store, &self.genesis, self.chain_id);
+        mempool.update(&dag, &mut ledger).unwrap();
         let duration = start.elapsed();
         let freed_bytes = -allocation_counter::measure(|| self.ledger = ledger).bytes_current;
-        self.dag = dag;
+        (self.dag, self.mempool) = (dag, mempool);
         println!("restart: {duration:.1?}; the old ledger held {} KiB", freed_bytes / 1024);
         let account = self.ledger.get_account(&self.keys[0].get_address(), StateView::Latest);
         assert_eq!(account.unwrap().nonce, self.nonces[0]);
@@ -307,7 +345,7 @@ fn main() {
         arguments.get(index).map_or(default, |text: &String| text.parse().unwrap())
     };
     let directory = tempfile::tempdir().unwrap();
-    let mut bench = Bench::new(directory.path());
+    let mut bench = Bench::new(directory.path(), get_number(3, 1));
     match arguments.first().map_or("steady", String::as_str) {
         "steady" => bench.run_steady(get_number(1, 111), get_number(2, 300)),
         "sync" => bench.run_sync(get_number(1, 86_400)),

@@ -1,4 +1,4 @@
-//! The work chain: block DAG, fork choice, ledger and mempool.
+//! The work chain: block DAG, fork choice, ledger, mempool and verifier.
 //!
 //! This crate knows nothing of voting: it is told a checkpoint. It has no sockets, disk or clock.
 
@@ -6,7 +6,10 @@ mod block;
 pub mod dag;
 mod genesis;
 pub mod ledger;
+pub mod mempool;
 mod transaction;
+mod transaction_map;
+pub mod verifier;
 
 pub use block::{
     Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, has_valid_work, solve_work,

@@ -1,6 +1,6 @@
 //! Signed transactions and account keys.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
@@ -141,6 +141,20 @@ pub enum TransactionError {
     Inapplicable(String),
     #[error("the mempool is full; retry later")]
     MempoolFull,
+    #[error("the node is overloaded; retry in {} ms", retry_after.as_millis())]
+    Overloaded { retry_after: Duration },
+}
+
+impl TransactionError {
+    /// Returns how long to wait before the same transaction is sent again, if that can succeed.
+    pub fn get_retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Invalid(_) | Self::Inapplicable(_) => None,
+            // About two blocks, each of which frees capacity.
+            Self::MempoolFull => Some(Duration::from_secs(1)),
+            Self::Overloaded { retry_after } => Some(*retry_after),
+        }
+    }
 }
 
 /// The secret key of an account.

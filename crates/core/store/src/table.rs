@@ -28,8 +28,12 @@ define_tables! {
     BlockIndex,
     /// Arrival index to header and DAG record.
     Blocks,
-    /// Arrival index to transactions, if there are any.
+    /// Arrival index to a segment: the transactions that the block was the first to bring, if any.
     Bodies,
+    /// Arrival index to the locations of a body's transactions, unless it is its own segment.
+    BodyLayouts,
+    /// Arrival index to the number of bodies that use the segment, unless that is 1.
+    SegmentReferences,
     /// Pivot height to arrival index.
     Pivot,
     /// Page of pivot heights to the number of blocks that branch off at each.
@@ -56,6 +60,8 @@ define_tables! {
     LatestTransactions,
     /// Sequence number to a transaction from this node's clients that is not yet final or failed.
     ClientTransactions,
+    /// Hashes of the client transactions that were already mined when they were submitted.
+    ClientTransactionIndex,
     /// Sender, nonce and hash to a transaction for which the mempool has no capacity.
     OverflowTransactions,
     /// Transaction hash to sender and nonce, for transactions that overflowed or lost their nonce.

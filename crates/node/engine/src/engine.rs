@@ -7,7 +7,8 @@ use pawl_api::Status;
 use pawl_chain::{
     Block, Genesis, Transaction, TransactionError, compute_transactions_root,
     dag::{Dag, check_header},
-    ledger::{Admission, Ledger, Origin},
+    ledger::Ledger,
+    mempool::{Admission, AdmissionLimit, Mempool, Origin},
 };
 use pawl_finality::{WorkChain, certificate_chain::CertificateChain, election::Election};
 use pawl_gadget::{Completion, Job, SyncTicket};
@@ -74,14 +75,8 @@ impl Engine {
         now: Duration,
     ) -> Result<Self, EngineError> {
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
-        let state = ChainState::open(
-            genesis,
-            store,
-            scheme.clone(),
-            config.trusted_checkpoint,
-            &mut rng,
-            now,
-        )?;
+        let state =
+            ChainState::open(genesis, store, scheme.clone(), config.trusted_checkpoint, now)?;
         let mut miner = Miner::new(state.parameters.difficulty, config.unix_time_origin, &mut rng);
         miner.set_hash_rate(now, config.hash_rate);
         let create_voter = |signer| Voter::new(config.voter.clone(), signer, scheme, now);
@@ -198,9 +193,9 @@ impl Engine {
             return Ok(None);
         }
         let status = self.report_status(now)?;
-        let ChainState { dag, ledger, certificates, election, .. } = &self.state;
+        let ChainState { dag, ledger, mempool, certificates, election, .. } = &self.state;
         let refused_forks = self.sync.get_refused_forks();
-        Ok(Some(Queries { status, dag, ledger, certificates, election, refused_forks }))
+        Ok(Some(Queries { status, dag, ledger, mempool, certificates, election, refused_forks }))
     }
 
     pub fn get_dag(&self) -> &Dag {
@@ -209,6 +204,10 @@ impl Engine {
 
     pub fn get_ledger(&self) -> &Ledger {
         &self.state.ledger
+    }
+
+    pub fn get_mempool(&self) -> &Mempool {
+        &self.state.mempool
     }
 
     pub fn get_certificates(&self) -> &CertificateChain {
@@ -229,8 +228,8 @@ impl Engine {
     }
 
     fn update_latest(&mut self) -> StoreResult<()> {
-        self.state.ledger.update_latest(&self.state.dag)?;
-        let restored = self.state.ledger.take_restored_transactions();
+        self.state.mempool.update(&self.state.dag, &mut self.state.ledger)?;
+        let restored = self.state.mempool.take_restored_transactions();
         self.peers.relay_transactions(&restored, None, self.now + self.transaction_batch_delay);
         Ok(())
     }
@@ -243,11 +242,13 @@ impl Engine {
         source: Option<ConnectionId>,
     ) -> StoreResult<Vec<Result<(), TransactionError>>> {
         self.update_latest()?;
+        let ChainState { ledger, mempool, verifier, .. } = &mut self.state;
+        let submission =
+            mempool.prepare_submission(ledger, transactions, origin, AdmissionLimit::UNLIMITED)?;
         if let Some(connection) = source {
-            let cost = self.state.ledger.estimate_admission_cost(transactions);
-            self.peers.charge_admission(self.now, connection, cost);
+            self.peers.charge_admission(self.now, connection, submission.estimate_cost());
         }
-        let results = self.state.ledger.submit_transactions(transactions, origin)?;
+        let results = mempool.complete_submission(ledger, submission.verify(verifier))?;
         let added = transactions
             .iter()
             .zip(&results)
@@ -389,7 +390,7 @@ impl Engine {
         }
         if now >= self.rebroadcast_at {
             self.rebroadcast_at = now + REBROADCAST_INTERVAL;
-            let stale = self.state.ledger.collect_stale_transactions(MAX_REBROADCAST_TRANSACTIONS);
+            let stale = self.state.mempool.collect_stale_transactions(MAX_REBROADCAST_TRANSACTIONS);
             if !stale.is_empty()
                 && let Some((connection, _)) = self.peers.iter_relay().choose(&mut self.rng)
             {
@@ -427,7 +428,7 @@ impl Engine {
                     // Clients may have sent these while the node had no link.
                     let pending = context
                         .state
-                        .ledger
+                        .mempool
                         .collect_pending_transactions(MAX_GREETING_TRANSACTIONS);
                     for batch in pending.chunks(MAX_REBROADCAST_TRANSACTIONS) {
                         context.peers.send(connection, Message::Transactions(batch.to_vec()));

@@ -53,9 +53,13 @@ impl Miner {
             return Ok(None);
         }
         self.draw_next_block(now);
-        state.ledger.update_latest(&state.dag)?;
         let template = state.dag.create_template()?;
-        let transactions = state.ledger.select_transactions(&state.dag, &template)?;
+        let transactions = state.mempool.select_transactions(
+            &state.dag,
+            &mut state.ledger,
+            &template,
+            self.rng.random(),
+        )?;
         let mut header = Header {
             version: FORMAT_VERSION,
             parent_hash: template.parent.hash,

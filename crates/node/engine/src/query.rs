@@ -1,7 +1,7 @@
 //! Answers to clients. Everything that they call final is verified, reproduced and durable.
 
 use pawl_api::Status;
-use pawl_chain::{dag::Dag, ledger::Ledger};
+use pawl_chain::{dag::Dag, ledger::Ledger, mempool::Mempool};
 use pawl_finality::{certificate_chain::CertificateChain, election::Election};
 
 /// A consistent view of a node, with the latest state up to date and the final state durable.
@@ -11,6 +11,7 @@ pub struct Queries<'a> {
     pub status: Status,
     pub dag: &'a Dag,
     pub ledger: &'a Ledger,
+    pub mempool: &'a Mempool,
     pub certificates: &'a CertificateChain,
     pub election: &'a Election,
     /// The most recently refused forks, oldest first.

@@ -6,7 +6,9 @@ use pawl_certificate::{Certificate, Checkpoint, Committee, Hash, PublicKey, Sign
 use pawl_chain::{
     Genesis, Parameters,
     dag::{BlockStatus, Dag},
-    ledger::{Ledger, LedgerLimits, StateView, TermChange},
+    ledger::{LATEST_STATE_BYTES, Ledger, StateView, TermChange},
+    mempool::{MEMPOOL_BYTES, Mempool},
+    verifier::Verifier,
 };
 use pawl_finality::{
     certificate_chain::CertificateChain,
@@ -14,7 +16,6 @@ use pawl_finality::{
 };
 use pawl_gadget::{Persistence, WritePosition};
 use pawl_store::{Batch, Store, StoreResult, Table};
-use rand::RngExt;
 
 use crate::{CheckpointId, EngineError, work_chain::ChainAdapter};
 
@@ -29,6 +30,8 @@ pub(crate) struct ChainState {
     pub parameters: Parameters,
     pub dag: Dag,
     pub ledger: Ledger,
+    pub mempool: Mempool,
+    pub verifier: Verifier,
     pub certificates: CertificateChain,
     pub election: Election,
     pub persistence: Persistence,
@@ -49,7 +52,6 @@ impl ChainState {
         store: Arc<dyn Store>,
         scheme: Arc<dyn SignatureScheme>,
         trusted_checkpoint: Option<CheckpointId>,
-        rng: &mut impl RngExt,
         now: Duration,
     ) -> Result<Self, EngineError> {
         genesis.validate()?;
@@ -60,19 +62,11 @@ impl ChainState {
         let stake = genesis.get_stake_table();
         let committee = Arc::new(create_genesis_committee(chain_id, &election_parameters, &stake));
         let seated = Vec::from_iter(committee.get_record().members.iter().map(|m| m.public_key));
-        // With one limit for all, every signer would flush its ledger at the same height.
-        let mut limits = LedgerLimits::default();
-        limits.final_buffer_rows = limits.final_buffer_rows * rng.random_range(50..150) / 100;
         let mut state = Self {
             dag: Dag::open(store.clone(), chain_id, &parameters, now)?,
-            ledger: Ledger::open_with_limits(
-                store.clone(),
-                scheme.clone(),
-                genesis,
-                chain_id,
-                &seated,
-                limits,
-            )?,
+            ledger: Ledger::open(store.clone(), genesis, &seated, LATEST_STATE_BYTES)?,
+            mempool: Mempool::open(store.clone(), MEMPOOL_BYTES)?,
+            verifier: Verifier::new(scheme.clone(), chain_id),
             certificates: CertificateChain::open(store.clone(), scheme.clone(), committee.clone())?,
             election: Election::open(store.clone(), election_parameters, committee, &stake)?,
             persistence: Persistence::new(WritePosition::default()),

@@ -65,7 +65,7 @@ impl Engine {
             required_block: context.parent.required_block,
             peer_count: self.peers.count_links(),
             unfinalized_block_count: state.dag.count_unfinalized_blocks(),
-            pending_transaction_count: state.ledger.count_pending_transactions(),
+            pending_transaction_count: state.mempool.count_pending_transactions(),
             signer,
         };
         if !state.certificates.is_trusted() {

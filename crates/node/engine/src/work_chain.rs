@@ -56,7 +56,7 @@ impl WorkChain for ChainAdapter<'_> {
     }
 
     fn execute(&mut self, pivot: &Hash) -> StoreResult<Execution> {
-        let ledger::Execution { block_count, receipt_count, receipts_root } =
+        let ledger::ExecutionSummary { block_count, receipt_count, receipts_root } =
             self.ledger.execute(self.dag, pivot)?;
         Ok(Execution { block_count, receipt_count, receipts_root })
     }

@@ -7,7 +7,8 @@ use pawl_certificate::{
 use pawl_chain::{
     Action,
     dag::BlockStatus,
-    ledger::{Stake, StateView, TransactionState},
+    ledger::{Stake, StateView},
+    mempool::TransactionState,
 };
 use pawl_engine::Queries;
 use pawl_store::StoreError;
@@ -242,7 +243,7 @@ pub(crate) fn get_conflict(
 }
 
 fn load_transaction_state(queries: &Queries, hash: &Hash) -> QueryResult<TransactionState> {
-    let (state, _) = queries.ledger.get_transaction(hash)?.ok_or_else(|| {
+    let state = queries.mempool.get_transaction_state(queries.ledger, hash)?.ok_or_else(|| {
         let message = format!("transaction {hash} is unknown");
         report_absence(&queries.status, ErrorCode::NotFound, message)
     })?;
@@ -305,8 +306,12 @@ pub(crate) fn get_unfinalized_transfers(
 ) -> QueryResult<Vec<UnfinalizedTransfer>> {
     let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
     require_synced(&queries.status)?;
-    let transfers =
-        queries.ledger.get_unfinalized_transfers(queries.dag, &parameters.address, limit)?;
+    let transfers = queries.mempool.get_unfinalized_transfers(
+        queries.dag,
+        queries.ledger,
+        &parameters.address,
+        limit,
+    )?;
     let transfers = transfers.into_iter().filter_map(|(state, transaction)| {
         let Action::Transfer { recipient, amount, memo } = &transaction.get_body().action else {
             return None;
@@ -350,7 +355,7 @@ pub(crate) fn get_account(queries: &Queries, parameters: GetAccount) -> QueryRes
     Ok(AccountInfo {
         balance: account.balance,
         nonce: account.nonce,
-        next_nonce: queries.ledger.get_next_nonce(address)?,
+        next_nonce: queries.mempool.get_next_nonce(queries.ledger, address)?,
         stake: Amount(held_stakes.map(|stake| stake.amount.0).sum()),
         stakes: stakes.iter().map(|stake| describe_stake(queries, stake)).collect(),
     })

@@ -192,7 +192,7 @@ impl RpcServer {
             (TransactionError::Invalid(_), _) => {
                 RpcError::new(ErrorCode::InvalidTransaction, error.to_string())
             }
-            (TransactionError::MempoolFull, _) => {
+            (TransactionError::MempoolFull | TransactionError::Overloaded { .. }, _) => {
                 RpcError::new(ErrorCode::MempoolFull, error.to_string())
             }
         };

@@ -9,7 +9,7 @@ use anyhow::Result;
 use pawl_certificate::*;
 use pawl_chain::{
     dag::Dag,
-    ledger::{Ledger, TermChange},
+    ledger::{LATEST_STATE_BYTES, Ledger, TermChange},
     *,
 };
 use pawl_disk::DiskStore;
@@ -99,7 +99,7 @@ impl Generator {
         let (scheme, keys) = (Arc::new(Bls::default()), Vec::from_iter(secrets.keys().copied()));
         Ok(Self {
             dag: Dag::open(store.clone(), chain_id, &genesis.parameters, Duration::ZERO)?,
-            ledger: Ledger::open(store.clone(), scheme.clone(), &genesis, chain_id, &keys)?,
+            ledger: Ledger::open(store.clone(), &genesis, &keys, LATEST_STATE_BYTES)?,
             election: Election::open(store.clone(), parameters, committee.clone(), &stake)?,
             certificates: CertificateChain::open(store.clone(), scheme, committee)?,
             nonces: vec![0; ACCOUNT_COUNT],

@@ -1,7 +1,7 @@
 //! Deletion of dead blocks, by reference counts and in steps of bounded cost.
 
 use pawl_certificate::Hash;
-use pawl_store::{StoreResult, Table};
+use pawl_store::StoreResult;
 
 use super::{BlockStatus, Dag, record::Index};
 
@@ -26,7 +26,7 @@ impl Dag {
         if self.discard.candidates.is_empty() {
             self.scan_discard_candidates()?;
         }
-        let mut deleted_count = 0;
+        let (mut deleted_count, mut deleted_bodies) = (0, Vec::new());
         while deleted_count < STEP_BLOCKS
             && let Some(index) = self.discard.candidates.pop()
         {
@@ -54,12 +54,11 @@ impl Dag {
             self.records.delete(index);
             self.indices.delete(block.hash);
             self.set_unmerged(index, false);
-            if block.transaction_count > 0 {
-                self.pending.delete(Table::Bodies, &index.to_be_bytes());
-            }
+            deleted_bodies.extend((block.transaction_count > 0).then_some(index));
             self.state.unfinalized_count -= 1;
             deleted_count += 1;
         }
+        self.bodies.delete_bodies(&deleted_bodies, &mut self.pending)?;
         if deleted_count > 0 { self.write_changes() } else { Ok(()) }
     }
 

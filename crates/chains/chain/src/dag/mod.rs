@@ -1,12 +1,14 @@
 //! The block DAG: storage, liveness, epochs, fork choice, pivot times and the inclusion rule.
 
 mod ancestry;
+mod bodies;
 mod cache;
 mod discard;
 mod fork_choice;
 mod inclusion;
 mod past_set;
 mod pivot_time;
+mod recent_bodies;
 mod record;
 mod retention;
 mod side_weights;
@@ -18,10 +20,11 @@ mod tests;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
-use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreError, StoreResult};
 
 use self::{
     ancestry::PastQuery,
+    bodies::BodyStore,
     cache::CachedTable,
     discard::DiscardProgress,
     record::{Clock, Index, MAX_MERGERS, Record, State},
@@ -116,6 +119,7 @@ pub struct Dag {
     /// Height to block, from genesis to the tip.
     pivot_chain: CachedTable<u64, Index>,
     side_weights: SideWeights,
+    bodies: BodyStore,
     /// Changes to the tables that have no cache.
     pending: Batch,
     /// The host time that corresponds to `state.clock`.
@@ -179,9 +183,7 @@ impl Dag {
         }
         let is_live = record.epoch.is_some();
         self.link_record(record)?;
-        if !block.transactions.is_empty() {
-            self.pending.put(Table::Bodies, &index.to_be_bytes(), &block.transactions);
-        }
+        self.bodies.insert_body(self.now, index, &block.transactions, &mut self.pending)?;
         let insertion = if is_live {
             Insertion { status: BlockStatus::Live, reorg_depth: self.add_live_block(index)? }
         } else {
@@ -293,18 +295,32 @@ impl Dag {
         }))
     }
 
+    /// Returns a copy of [`Self::get_body`].
     pub fn get_transactions(&self, hash: &Hash) -> StoreResult<Option<Vec<Transaction>>> {
-        let bytes = self.get_encoded_transactions(hash)?;
-        bytes.map(|bytes| pawl_store::decode_value(Table::Bodies, &hash.0, &bytes)).transpose()
+        Ok(self.get_body(hash)?.map(|body| body.to_vec()))
     }
 
-    /// Returns the Borsh encoding of [`Self::get_transactions`].
-    pub fn get_encoded_transactions(&self, hash: &Hash) -> StoreResult<Option<Vec<u8>>> {
+    /// Returns a block's transactions. Those of a recent block cost no read and no decoding.
+    pub fn get_body(&self, hash: &Hash) -> StoreResult<Option<Arc<[Transaction]>>> {
         match self.find_record(hash)? {
             None => Ok(None),
-            Some(block) if block.transaction_count == 0 => Ok(Some(vec![0; size_of::<u32>()])),
-            Some(block) => self.store.get(Table::Bodies, &block.index.to_be_bytes()),
+            Some(block) if block.transaction_count == 0 => Ok(Some(Arc::default())),
+            Some(block) => self.bodies.load_body(block.index).map(Some),
         }
+    }
+
+    /// Returns a transaction of a recent block whose hash starts with `short_id`, big-endian.
+    pub(crate) fn find_recent_transaction(&self, short_id: u64) -> Option<&Transaction> {
+        self.bodies.get_recent_transactions().find_by_short_id(short_id)
+    }
+
+    pub(crate) fn has_recent_transaction(&self, hash: &Hash) -> bool {
+        self.bodies.get_recent_transactions().contains(hash)
+    }
+
+    /// Returns the newest reading of the host's clock.
+    pub(crate) fn get_time(&self) -> Duration {
+        self.now
     }
 
     /// Returns the pivot block at `height`, from genesis to the tip.

@@ -7,6 +7,7 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
 use super::{
     Dag,
+    bodies::BodyStore,
     cache::CachedTable,
     discard::DiscardProgress,
     record::{Index, Record, STORAGE_VERSION, State},
@@ -64,6 +65,7 @@ impl Dag {
                 state.checkpoint.height,
                 state.tip.height,
             )?,
+            bodies: BodyStore::new(store.clone()),
             pending: Batch::default(),
             store,
             parameters: parameters.clone(),

@@ -11,7 +11,7 @@ pub const MAX_EPOCH_TRANSACTIONS: usize = 1 << 17;
 
 /// Returns how many leading transactions of each body execute in an epoch of `blocks`, which are
 /// stored, and of one more block with `new_transaction_count` transactions.
-pub(super) fn load_quota(
+pub(crate) fn load_quota(
     dag: &Dag,
     blocks: &[Hash],
     new_transaction_count: usize,

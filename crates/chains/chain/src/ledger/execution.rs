@@ -1,8 +1,9 @@
 //! The state transition of one transaction. The final state, the latest state, the mempool and the
 //! miner all use this one definition.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
+use indexmap::IndexMap;
 use pawl_certificate::{Address, Amount, PublicKey};
 use pawl_store::StoreResult;
 
@@ -10,7 +11,7 @@ use super::{Account, Stake};
 use crate::{Action, Parameters, TransactionBody};
 
 /// What execution reads.
-pub(super) trait State {
+pub(crate) trait State {
     fn get_account(&self, address: &Address) -> StoreResult<Account>;
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake>;
     fn get_term(&self) -> u64;
@@ -19,7 +20,7 @@ pub(super) trait State {
 
 /// Why a transaction has no effect on a state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum SkipReason {
+pub(crate) enum SkipReason {
     #[error("nonce is {actual}, but the sender's next nonce is {expected}")]
     WrongNonce { actual: u64, expected: u64 },
     #[error("amount {amount} exceeds the sender's available balance {balance}")]
@@ -39,20 +40,21 @@ pub(super) enum SkipReason {
 }
 
 /// New values of accounts and stakes.
-#[derive(Default)]
-pub(super) struct Changes {
-    pub accounts: HashMap<Address, Account>,
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Changes {
+    /// In the order of their first change, which is the same in every process.
+    pub accounts: IndexMap<Address, Account>,
     pub stakes: BTreeMap<PublicKey, Stake>,
 }
 
 /// What one transaction writes, apart from a recipient's balance.
-pub(super) struct Update {
+pub(crate) struct Update {
     sender: Option<Account>,
     stake: Option<Stake>,
 }
 
 /// Applies transactions on top of a state that it does not modify.
-pub(super) struct Executor<'a> {
+pub(crate) struct Executor<'a> {
     base: &'a dyn State,
     changes: Changes,
 }

@@ -1,42 +1,36 @@
-//! The ledger: final state, its history, the disposable `latest` overlay and the mempool.
+//! The ledger: the final state, its history, and the latest state above it.
 
-mod account_table;
-mod admission;
-mod buffered_table;
-mod epoch_quota;
-mod eviction;
-mod execution;
+mod account_cache;
+mod candidate;
+pub(crate) mod epoch_quota;
+pub(crate) mod execution;
+mod final_reader;
 mod final_state;
-mod latest_state;
-mod mempool;
-mod mined_index;
-mod overflow_table;
-mod query;
-mod recovery;
-mod selection;
-mod sender_queue;
-mod stored_body;
-mod transaction_queue;
-mod transaction_set;
-mod update;
-mod verification;
+mod latest;
+mod schema;
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epoch_quota::MAX_EPOCH_TRANSACTIONS;
-use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, SignatureScheme, StakeTable};
-use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
-pub use verification::MAX_BLOCK_PAIRING_TRANSACTIONS;
+pub use final_reader::{FinalPosition, FinalReader};
+pub(crate) use latest::{ExecutionCounts, LatestChanges};
+use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};
+use pawl_store::{Batch, Store, StoreError, StoreResult};
 
 use self::{
+    candidate::Candidate,
+    epoch_quota::load_quota,
+    execution::{Executor, State},
     final_state::FinalState,
-    latest_state::{LatestState, LatestView},
-    mempool::Mempool,
-    overflow_table::{Cursor, OverflowTable},
-    transaction_queue::TransactionQueue,
+    latest::{BlockEffects, LatestState},
 };
-use crate::{Genesis, Transaction, dag::Dag};
+use crate::{Genesis, Parameters, Transaction, dag::Dag};
+
+/// The memory that a node gives the latest state: at least 1.2 million transfers.
+pub const LATEST_STATE_BYTES: usize = 256 << 20;
+/// A block is overdue for finality once its pivot time exceeds the delay by this much.
+const OVERDUE_MARGIN: Duration = Duration::from_secs(60);
 
 /// Which state a query reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +60,7 @@ pub struct Stake {
 
 /// The outcome of executing the blocks that a checkpoint at some pivot block would finalize.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Execution {
+pub struct ExecutionSummary {
     pub block_count: u32,
     pub receipt_count: u32,
     pub receipts_root: Hash,
@@ -81,136 +75,53 @@ pub struct TermChange {
     pub absent_keys: Vec<PublicKey>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransactionState {
-    Pending,
-    /// Took effect in the latest state.
-    Mined {
-        block_hash: Hash,
-    },
-    /// Took effect in the final state. Only a transfer has a receipt.
-    Final {
-        checkpoint_height: u64,
-        receipt_index: Option<u32>,
-    },
-    /// Can never take effect, because another final transaction used its nonce.
-    Failed,
-}
-
-/// The mempool's answer to a transaction that it does not refuse.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Admission {
-    /// New to this node; the caller relays it.
-    Added,
-    /// Already pending, mined or final.
-    Known,
-}
-
-/// Where a transaction came from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// A client of this node. Written to the store until it is final or failed, and reloaded at start.
-    Client,
-    Peer,
-}
-
-/// Memory limits of one node. They change no result of execution.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LedgerLimits {
-    /// Memory of pending transactions, which counts 500 bytes per transfer.
-    pub mempool_bytes: usize,
-    /// Rows of the latest state that are held in memory, at about 150 bytes each.
-    pub latest_buffer_rows: usize,
-    /// Rows of the final state that are held in memory while the node follows the tip.
-    pub final_buffer_rows: usize,
-}
-
-impl Default for LedgerLimits {
-    fn default() -> Self {
-        Self { mempool_bytes: 64 << 20, latest_buffer_rows: 40_000, final_buffer_rows: 1024 }
-    }
-}
-
-/// Factor on `final_buffer_rows` during bulk sync, where throughput counts and latency does not.
-const SYNC_BUFFER_FACTOR: usize = 64;
-
 pub struct Ledger {
-    store: Arc<dyn Store>,
-    scheme: Arc<dyn SignatureScheme>,
-    chain_id: Hash,
-    limits: LedgerLimits,
     final_state: FinalState,
     latest_state: LatestState,
-    mempool: Mempool,
-    client_queue: TransactionQueue,
-    /// Transactions that entered `client_queue` while they were mined, since the last checkpoint.
-    stored_mined_hashes: HashSet<Hash>,
-    /// Entries of `client_queue` below this sequence number have not been reloaded since the start.
-    reload_end: u64,
-    overflow_table: OverflowTable,
-    /// Where the rotation over `overflow_table` continues.
-    overflow_cursor: Cursor,
-    /// Moved from `overflow_table` to the mempool, and not yet relayed.
-    restored_transactions: Vec<Transaction>,
-    /// Checkpoints finalized since the last `update_latest`.
-    new_checkpoint_count: u64,
+    /// The last result of `execute`, with its pivot block.
+    candidate: Option<(Hash, ExecutionSummary, Candidate)>,
     /// The pivot tip at the last `update_latest`.
     tip: Option<BlockId>,
-    /// The mempool's next sequence number at the last `collect_stale_transactions`.
-    stale_sequence: u64,
-    /// The sequence number at which the rotation over blocked transactions continues.
-    relay_sequence: u64,
+    /// Since the last `update_latest`.
+    changes: LatestChanges,
 }
 
 impl Ledger {
-    /// Resumes from `store`, or writes the genesis state in one batch. No genesis stake is seated
-    /// except `seated_keys`, the members of term 0.
+    /// Resumes from `store`, or writes the genesis state. No genesis stake is seated except
+    /// `seated_keys`, the members of term 0. `latest_state_bytes` changes no result of execution.
     pub fn open(
         store: Arc<dyn Store>,
-        scheme: Arc<dyn SignatureScheme>,
         genesis: &Genesis,
-        chain_id: Hash,
         seated_keys: &[PublicKey],
+        latest_state_bytes: usize,
     ) -> StoreResult<Self> {
-        let limits = LedgerLimits::default();
-        Self::open_with_limits(store, scheme, genesis, chain_id, seated_keys, limits)
-    }
-
-    /// Like [`Self::open`], with other memory limits.
-    pub fn open_with_limits(
-        store: Arc<dyn Store>,
-        scheme: Arc<dyn SignatureScheme>,
-        genesis: &Genesis,
-        chain_id: Hash,
-        seated_keys: &[PublicKey],
-        limits: LedgerLimits,
-    ) -> StoreResult<Self> {
-        let client_queue = TransactionQueue::open(store.clone(), Table::ClientTransactions)?;
         Ok(Self {
             final_state: FinalState::open(store.clone(), genesis, seated_keys)?,
-            latest_state: LatestState::open(store.clone(), limits.latest_buffer_rows)?,
-            mempool: Mempool::new(limits.mempool_bytes),
-            reload_end: client_queue.get_range().end,
-            stored_mined_hashes: HashSet::new(),
-            client_queue,
-            overflow_table: OverflowTable::open(store.clone())?,
-            overflow_cursor: Cursor::default(),
-            restored_transactions: Vec::new(),
-            new_checkpoint_count: 0,
+            latest_state: LatestState::open(store, latest_state_bytes)?,
+            candidate: None,
             tip: None,
-            stale_sequence: 0,
-            relay_sequence: 0,
-            store,
-            scheme,
-            chain_id,
-            limits,
+            changes: LatestChanges::default(),
         })
     }
 
     /// Executes, on the final state and without changing it, the epochs from the checkpoint to the
     /// live block `pivot`, which is within `Dag::limit_checkpoint`. The last result is cached.
-    pub fn execute(&mut self, dag: &Dag, pivot: &Hash) -> StoreResult<Execution> {
-        self.final_state.execute(dag, pivot)
+    pub fn execute(&mut self, dag: &Dag, pivot: &Hash) -> StoreResult<ExecutionSummary> {
+        if let Some((_, summary, _)) = self.candidate.as_ref().filter(|cached| cached.0 == *pivot) {
+            return Ok(*summary);
+        }
+        let execute_blocks = || Candidate::execute_blocks(&self.final_state, dag, pivot);
+        let candidate = match self.latest_state.iter_effects(load_block_id(dag, pivot)?) {
+            None => execute_blocks()?,
+            Some(blocks) => {
+                let candidate = Candidate::merge_effects(dag, blocks)?;
+                debug_assert_eq!(candidate, execute_blocks()?);
+                candidate
+            }
+        };
+        let summary = candidate.compute_summary();
+        self.candidate = Some((*pivot, summary, candidate));
+        Ok(summary)
     }
 
     /// Makes the result of `execute(dag, pivot)` final, then applies `term_change` and returns the
@@ -224,32 +135,195 @@ impl Ledger {
         term_change: Option<&TermChange>,
         batch: &mut Batch,
     ) -> StoreResult<Option<StakeTable>> {
-        self.final_state.flush_above(self.limits.final_buffer_rows * SYNC_BUFFER_FACTOR)?;
-        self.new_checkpoint_count += 1;
-        self.final_state.finalize(dag, checkpoint_height, pivot, batch)?;
-        let table = term_change.map(|change| self.final_state.start_term(change, batch));
-        self.final_state.flush_if_needed(batch);
-        table.transpose()
+        self.execute(dag, pivot)?;
+        let Self { final_state, latest_state, changes, .. } = self;
+        let (_, _, candidate) = self.candidate.take().expect("execute caches its result");
+        let pivot_height = load_block_id(dag, pivot)?.height;
+        changes.has_new_checkpoint = true;
+        if !latest_state.contains_epoch(pivot)? {
+            changes.add_addresses(candidate.changes.accounts.keys().copied());
+            latest_state.undo_blocks(changes, |block| {
+                Ok(dag.get_ancestor(pivot, block.height)? == Some(block.hash))
+            })?;
+        }
+        let has_adjusted_stake =
+            final_state.apply_checkpoint(checkpoint_height, candidate, term_change, batch)?;
+        // A term change can alter what the later blocks do.
+        if has_adjusted_stake
+            || (term_change.is_some() && latest_state.iter_stakes().next().is_some())
+        {
+            latest_state.undo_blocks(changes, |block| Ok(block.height <= pivot_height))?;
+        }
+        latest_state.prune_epochs(pivot_height, batch)?;
+        Ok(term_change.map(|_| final_state.create_stake_table()))
     }
 
-    fn get_latest_view(&self) -> LatestView<'_> {
-        self.latest_state.get_view(&self.final_state)
+    /// Brings the latest state in line with the pivot chain, and returns what has changed since the
+    /// last call. O(1) if nothing has.
+    pub(crate) fn update_latest(&mut self, dag: &Dag) -> StoreResult<Option<LatestChanges>> {
+        let tip = dag.get_tip();
+        if self.tip.replace(tip) == Some(tip) && !self.changes.has_new_checkpoint {
+            return Ok(None);
+        }
+        let is_pivot = |block: BlockId| Ok(dag.get_pivot_hash(block.height)? == Some(block.hash));
+        let executed = self.latest_state.undo_blocks(&mut self.changes, is_pivot)?;
+        let overdue_time = self.get_parameters().get_confirmation_delay() + OVERDUE_MARGIN;
+        for height in executed.unwrap_or(dag.get_checkpoint()).height + 1..=tip.height {
+            let hash = require_stored(dag.get_pivot_hash(height)?, "pivot block", height)?;
+            let epoch = load_epoch(dag, &hash)?;
+            let quota = load_quota(dag, &epoch, 0)?;
+            for block_hash in epoch {
+                self.execute_latest_block(dag, BlockId { height, hash }, block_hash, quota)?;
+                self.latest_state.spill_blocks(dag, overdue_time)?;
+            }
+        }
+        Ok(Some(mem::take(&mut self.changes)))
     }
 
-    fn get_tip_height(&self) -> u64 {
-        self.tip.map_or(0, |tip| tip.height)
+    /// Executes the first `quota` transactions of the next block of the ledger order.
+    fn execute_latest_block(
+        &mut self,
+        dag: &Dag,
+        pivot: BlockId,
+        block_hash: Hash,
+        quota: usize,
+    ) -> StoreResult<()> {
+        let mut executor = Executor::new(self);
+        let (mut transaction_hashes, mut skipped_hashes) = (Vec::new(), Vec::new());
+        for (index, transaction) in load_body(dag, &block_hash)?.iter().enumerate() {
+            match index < quota && executor.apply(transaction.get_body())? {
+                true => transaction_hashes.push(transaction.get_hash()),
+                false => skipped_hashes.push(transaction.get_hash()),
+            }
+        }
+        transaction_hashes.shrink_to_fit();
+        let changes = executor.into_changes();
+        let accounts = Vec::from_iter(changes.accounts.iter().map(|(key, value)| (*key, *value)));
+        let stakes = changes.stakes.into_values().collect();
+        let effects = BlockEffects { block_hash, pivot, transaction_hashes, accounts, stakes };
+        self.changes.add_addresses(effects.iter_addresses());
+        self.changes.counts.block_count += 1;
+        self.changes.counts.effective_count += effects.transaction_hashes.len() as u64;
+        self.latest_state.push_block(effects);
+        for hash in skipped_hashes {
+            if !self.has_taken_effect(&hash)? {
+                self.changes.blocks_with_skips.push(block_hash);
+                break;
+            }
+            self.changes.counts.duplicate_count += 1;
+        }
+        Ok(())
     }
 
-    fn write_batch(&self, batch: Batch) -> StoreResult<()> {
-        if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
+    fn get_state(&self, view: StateView) -> &dyn State {
+        match view {
+            StateView::Final => &self.final_state,
+            StateView::Latest => self,
+        }
+    }
+
+    /// Returns a reader that follows the store.
+    pub fn get_final_reader(&self) -> &FinalReader {
+        self.final_state.get_reader()
+    }
+
+    /// As [`FinalReader::scan_receipts`].
+    pub fn scan_receipts(
+        &self,
+        height: u64,
+        limit: usize,
+    ) -> StoreResult<Vec<(u64, Vec<Receipt>)>> {
+        self.get_final_reader().scan_receipts(height, limit)
+    }
+
+    pub fn get_account(&self, address: &Address, view: StateView) -> StoreResult<Account> {
+        self.get_state(view).get_account(address)
+    }
+
+    pub fn get_stake(&self, key: &PublicKey, view: StateView) -> StoreResult<Option<Stake>> {
+        Ok(self.get_state(view).get_stake(key).cloned())
+    }
+
+    /// Returns the stakes of `owner`, in ascending order of `public_key`.
+    pub fn get_stakes_of(&self, owner: &Address, view: StateView) -> StoreResult<Vec<Stake>> {
+        let overlay = self.latest_state.iter_stakes().filter(|_| view == StateView::Latest);
+        let stakes = self.final_state.iter_stakes().chain(overlay);
+        let mut by_key = BTreeMap::new();
+        for stake in stakes.filter(|stake| stake.owner == *owner) {
+            by_key.insert(stake.public_key, stake.clone());
+        }
+        Ok(by_key.into_values().collect())
+    }
+
+    /// Returns the term at whose start an unlocked stake is free, if it is seated in no later term.
+    pub fn compute_release_term(&self, stake: &Stake) -> Option<u64> {
+        stake.compute_release_term(self.get_parameters().evidence_terms)
+    }
+
+    /// Returns the unfinalized block in which a transaction took effect.
+    pub(crate) fn get_mining_block(&self, transaction_hash: &Hash) -> StoreResult<Option<Hash>> {
+        self.latest_state.get_mining_block(transaction_hash)
+    }
+
+    pub(crate) fn has_taken_effect(&self, transaction_hash: &Hash) -> StoreResult<bool> {
+        Ok(self.get_mining_block(transaction_hash)?.is_some()
+            || self.get_final_reader().get_position(transaction_hash)?.is_some())
+    }
+
+    /// Returns whether a block is executed and not final.
+    pub(crate) fn is_latest_block(&self, hash: &Hash) -> StoreResult<bool> {
+        self.latest_state.contains_block(hash)
+    }
+
+    /// Returns up to `limit` unfinalized blocks that changed an account, newest first.
+    pub(crate) fn list_blocks_of(&self, address: &Address, limit: usize) -> StoreResult<Vec<Hash>> {
+        self.latest_state.list_blocks_of(address, limit)
+    }
+
+    /// Returns whether `transaction` would take effect as the next one after the latest state.
+    pub(crate) fn can_take_effect(&self, transaction: &Transaction) -> StoreResult<bool> {
+        Ok(Executor::new(self).check(transaction.get_body())?.is_ok())
     }
 }
 
-/// Turns the absence of something that the ledger's invariants guarantee into a storage failure.
-fn require_stored<T>(value: Option<T>, name: &str, key: impl std::fmt::Display) -> StoreResult<T> {
+/// The latest state.
+impl State for Ledger {
+    fn get_account(&self, address: &Address) -> StoreResult<Account> {
+        let account = self.latest_state.get_account(address)?;
+        account.map_or_else(|| self.final_state.get_account(address), Ok)
+    }
+
+    fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
+        self.latest_state.get_stake(key).or_else(|| self.final_state.get_stake(key))
+    }
+
+    fn get_term(&self) -> u64 {
+        self.final_state.get_term()
+    }
+
+    fn get_parameters(&self) -> &Parameters {
+        self.final_state.get_parameters()
+    }
+}
+
+/// Turns the absence of something that the ledger's invariants guarantee into a store error.
+pub(crate) fn require_stored<T>(
+    value: Option<T>,
+    name: &str,
+    key: impl std::fmt::Display,
+) -> StoreResult<T> {
     value.ok_or_else(|| StoreError::corrupt("the ledger", format!("{name} {key} is missing")))
 }
 
 fn load_epoch(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Hash>> {
     require_stored(dag.get_epoch(hash)?, "the epoch of block", hash)
+}
+
+fn load_block_id(dag: &Dag, hash: &Hash) -> StoreResult<BlockId> {
+    let height = require_stored(dag.get_summary(hash)?, "block", hash)?.header.height;
+    Ok(BlockId { height, hash: *hash })
+}
+
+pub(crate) fn load_body(dag: &Dag, hash: &Hash) -> StoreResult<Arc<[Transaction]>> {
+    require_stored(dag.get_body(hash)?, "the body of block", hash)
 }

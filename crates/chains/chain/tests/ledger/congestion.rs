@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use pawl_certificate::*;
-use pawl_chain::{ledger::*, *};
+use pawl_chain::{mempool::*, *};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -32,7 +32,7 @@ struct Network {
 
 impl Network {
     fn new(seed: u64) -> Self {
-        let limits = LedgerLimits { mempool_bytes: 300_000, ..LedgerLimits::default() };
+        let limits = Limits { mempool_bytes: 300_000, ..Limits::default() };
         let keys = Vec::from_iter((100..100 + SENDER_COUNT).map(AccountKey::derive_test_key));
         let create_node = |_| {
             let mut node = Node::new(limits);
@@ -64,7 +64,7 @@ impl Network {
 
     /// Submits to one node, which relays what is new to it. Returns the refused transactions.
     fn submit(&mut self, index: usize, batch: &[Transaction], origin: Origin) -> Vec<Transaction> {
-        let results = self.nodes[index].ledger.submit_transactions(batch, origin).unwrap();
+        let results = self.nodes[index].submit_batch(batch, origin);
         let (mut added, mut refused) = (Vec::new(), Vec::new());
         for (transaction, result) in batch.iter().zip(results) {
             match result {
@@ -107,10 +107,10 @@ impl Network {
             node.extend(node.dag.get_tip().hash, 1, &body);
         }
         for index in 0..LEDGER_COUNT {
-            let restored = self.nodes[index].ledger.take_restored_transactions();
+            let restored = self.nodes[index].mempool.take_restored_transactions();
             self.relay(index, &restored);
             if self.interval_count.is_multiple_of(REBROADCAST_INTERVALS) {
-                let stale = self.nodes[index].ledger.collect_stale_transactions(REBROADCAST_LIMIT);
+                let stale = self.nodes[index].mempool.collect_stale_transactions(REBROADCAST_LIMIT);
                 self.submit((index + 1) % LEDGER_COUNT, &stale, Origin::Peer);
             }
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use pawl_certificate::Hash;
 use pawl_chain::{Transaction, TransactionBody, ledger::*};
 
-use crate::node::Node;
+use crate::node::{Limits, Node};
 
 const FULL_BODY_LENGTH: u64 = 13_000;
 const FULL_BLOCK_COUNT: u64 = 11;
@@ -31,7 +31,7 @@ fn add_full_blocks(node: &mut Node) -> Hash {
 
 #[test]
 fn full_blocks_share_the_limit_and_displace_no_short_body() {
-    let mut node = Node::new(LedgerLimits::default());
+    let mut node = Node::new(Limits::default());
     let full_tip = add_full_blocks(&mut node);
     // The deposit follows all full blocks in the ledger order.
     let deposit = node.sign_transfer(1, 0, 2, 5);
@@ -54,7 +54,7 @@ fn full_blocks_share_the_limit_and_displace_no_short_body() {
 
 #[test]
 fn transactions_beyond_the_quota_are_mined_again() {
-    let mut node = Node::new(LedgerLimits::default());
+    let mut node = Node::new(Limits::default());
     add_full_blocks(&mut node);
     node.update();
     let get_nonces = |node: &Node| {
@@ -65,7 +65,7 @@ fn transactions_beyond_the_quota_are_mined_again() {
     };
     let mine_block = |node: &mut Node| {
         let template = node.dag.create_template().unwrap();
-        let body = node.ledger.select_transactions(&node.dag, &template).unwrap();
+        let body = node.select_transactions(&template);
         node.insert_block(template.parent.hash, &template.references, &body);
         node.update();
     };

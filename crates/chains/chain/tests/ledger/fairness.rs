@@ -1,6 +1,6 @@
 //! One account, or many cheap ones, cannot keep a funded sender's transfers out.
 
-use pawl_chain::{ledger::*, *};
+use pawl_chain::{mempool::*, *};
 use pawl_store::{Batch, Store, Table};
 
 use crate::{mempool::assert_refused, node::*};
@@ -11,7 +11,7 @@ const FIRST_CHEAP_ACCOUNT: u64 = 100;
 
 /// Returns a node on which `2 * CAPACITY` accounts have one unit each.
 fn create_node() -> Node {
-    let mut node = Node::new(LedgerLimits { mempool_bytes: 32_000, ..SMALL_LIMITS });
+    let mut node = Node::new(Limits { mempool_bytes: 32_000, ..SMALL_LIMITS });
     let fund = |nonce| node.sign_transfer(0, nonce, FIRST_CHEAP_ACCOUNT + nonce, 1);
     node.extend(node.chain_id, 1, &Vec::from_iter((0..2 * CAPACITY).map(fund)));
     node
@@ -29,7 +29,7 @@ fn sign_cheap_transfers(node: &Node, nonce: u64) -> Vec<Transaction> {
 
 /// Returns the transactions that are added.
 fn submit_all(node: &mut Node, transactions: &[Transaction], origin: Origin) -> Vec<Transaction> {
-    let results = node.ledger.submit_transactions(transactions, origin).unwrap();
+    let results = node.submit_batch(transactions, origin);
     let added = transactions.iter().zip(results).filter(|(_, result)| result.is_ok());
     added.map(|(transaction, _)| transaction.clone()).collect()
 }
@@ -68,16 +68,16 @@ fn blocked_transactions_of_a_better_rank_do_not_keep_out_ready_ones() {
 
 #[test]
 fn full_block_has_the_newest_transfer_of_a_sender_that_does_not_flood() {
-    let mut node = Node::new(LedgerLimits::default());
+    let mut node = Node::new(Limits::default());
     // The body is not verified, which spares 14,000 signatures.
     let body = node.sign_transfer(1, 0, 1, 0).get_body().clone();
     let create_transfer =
         |nonce| Transaction::new(TransactionBody { nonce, ..body.clone() }, [0; 64]);
-    node.ledger.observe_body(&Vec::from_iter((0..14_000).map(create_transfer))).unwrap();
+    node.observe_body(&Vec::from_iter((0..14_000).map(create_transfer)));
     let transfer = node.sign_transfer(2, 0, 3, 1);
     node.submit(&transfer).unwrap();
     assert!(node.mine().contains(&transfer));
-    assert!(node.ledger.count_pending_transactions() > 0, "the block was not full");
+    assert!(node.mempool.count_pending_transactions() > 0, "the block was not full");
 }
 
 #[test]
@@ -92,14 +92,17 @@ fn evicted_client_transactions_keep_their_nonces_and_are_relayed_and_mined() {
         if is_restarted {
             node.restart();
         }
-        assert_eq!(node.ledger.get_next_nonce(&get_address(FIRST_CHEAP_ACCOUNT)), Ok(40));
+        assert_eq!(
+            node.mempool.get_next_nonce(&node.ledger, &get_address(FIRST_CHEAP_ACCOUNT)),
+            Ok(40)
+        );
         assert_eq!(node.get_state(&evicted[39]), Some(TransactionState::Pending));
         node.mine();
-        assert!(node.ledger.take_restored_transactions().ends_with(&evicted[3..]));
+        assert!(node.mempool.take_restored_transactions().ends_with(&evicted[3..]));
         node.mine();
         node.finalize_tip();
         assert!(transfers.iter().all(|transfer| node.is_final(transfer)));
-        assert_eq!(node.ledger.count_pending_transactions(), 0);
+        assert_eq!(node.mempool.count_pending_transactions(), 0);
     }
 }
 
@@ -122,7 +125,7 @@ fn overflow_rows_with_sequence_numbers_are_mined() {
     }
     node.store.write(batch).unwrap();
     node.restart();
-    assert_eq!(node.ledger.count_pending_transactions(), transfers.len());
+    assert_eq!(node.mempool.count_pending_transactions(), transfers.len());
     assert_eq!(Vec::from_iter((0..3).flat_map(|_| node.mine())), transfers);
     assert_eq!(node.count_rows(Table::OverflowTransactions), 0);
 }
@@ -157,9 +160,9 @@ fn payment_may_follow_its_funding_in_one_submission() {
 fn client_transfers_that_return_from_an_hour_in_the_overflow_table_survive_a_restart() {
     let mut node = Node::new(SMALL_LIMITS);
     let transfers = Vec::from_iter((0..8).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
-    node.ledger.submit_transactions(&transfers, Origin::Client).unwrap();
+    node.submit_batch(&transfers, Origin::Client);
     let others = Vec::from_iter((2..6).map(|sender| node.sign_transfer(sender, 0, 0, 1)));
-    node.ledger.submit_transactions(&others, Origin::Peer).unwrap();
+    node.submit_batch(&others, Origin::Peer);
     assert_eq!(node.count_rows(Table::OverflowTransactions), 4);
     for _ in 0..73 {
         node.extend(node.dag.get_tip().hash, 100, &[]);

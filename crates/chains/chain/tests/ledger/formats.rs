@@ -1,13 +1,13 @@
 //! The encodings of transactions and the genesis file.
 
 use pawl_certificate::*;
-use pawl_chain::{ledger::LedgerLimits, *};
+use pawl_chain::*;
 use proptest::prelude::*;
 
 use crate::node::*;
 
 fn create_samples() -> Vec<Transaction> {
-    let node = Node::new(LedgerLimits::default());
+    let node = Node::new(Limits::default());
     let transfer =
         Action::Transfer { recipient: get_address(1), amount: Amount(5), memo: "é1".into() };
     let actions = [
@@ -68,7 +68,7 @@ fn memo_length_is_checked_before_the_memo_is_read() {
 
 #[test]
 fn oversized_memo_and_unknown_version_are_invalid() {
-    let mut node = Node::new(LedgerLimits::default());
+    let mut node = Node::new(Limits::default());
     let create_transfer = |length| Action::Transfer {
         recipient: get_address(1),
         amount: Amount(1),
@@ -82,7 +82,7 @@ fn oversized_memo_and_unknown_version_are_invalid() {
     ];
     for (transaction, expected) in cases {
         crate::mempool::assert_refused(node.submit(&transaction), expected);
-        assert!(node.ledger.verify_body(&[transaction]).is_err());
+        assert!(node.verify_body(&[transaction]).is_err());
     }
     node.submit(&valid).unwrap();
 }
@@ -103,13 +103,13 @@ fn decoding_uses_memory_close_to_the_wire_size() {
 #[test]
 fn corrupted_transactions_are_refused_or_decode_canonically() {
     let samples: Vec<_> = create_samples().iter().map(encode).collect();
-    let node = Node::new(LedgerLimits::default());
+    let node = Node::new(Limits::default());
     proptest!(|(sample in 0..samples.len(), index: prop::sample::Index, mask in 1u8..)| {
         let mut bytes = samples[sample].clone();
         *index.get_mut(&mut bytes) ^= mask;
         if let Ok(transaction) = borsh::from_slice::<Transaction>(&bytes) {
             prop_assert_eq!(encode(&transaction), bytes);
-            prop_assert!(node.ledger.verify_body(&[transaction]).is_err());
+            prop_assert!(node.verify_body(&[transaction]).is_err());
         }
     });
 }

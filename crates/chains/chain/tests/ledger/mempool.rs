@@ -3,13 +3,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_certificate::Hash;
-use pawl_chain::{ledger::*, *};
+use pawl_chain::{ledger::*, mempool::*, *};
 use pawl_store::Table;
 
 use crate::node::*;
 
 fn create_node() -> Node {
-    Node::new(LedgerLimits::default())
+    Node::new(Limits::default())
 }
 
 #[track_caller]
@@ -23,18 +23,20 @@ fn transfer_goes_from_pending_to_mined_to_final() {
     let mut node = create_node();
     let transfer = node.sign_transfer(1, 0, 2, 10);
     let list_transfers = |node: &Node| {
-        node.ledger.get_unfinalized_transfers(&node.dag, &get_address(2), 10).unwrap()
+        node.mempool
+            .get_unfinalized_transfers(&node.dag, &node.ledger, &get_address(2), 10)
+            .unwrap()
     };
     assert_eq!(node.submit(&transfer), Ok(Admission::Added));
     assert_eq!(list_transfers(&node), [(TransactionState::Pending, transfer.clone())]);
-    assert_eq!(node.ledger.get_next_nonce(&get_address(1)), Ok(1));
+    assert_eq!(node.mempool.get_next_nonce(&node.ledger, &get_address(1)), Ok(1));
 
     node.mine();
     let state = TransactionState::Mined { block_hash: node.dag.get_tip().hash };
     assert_eq!(list_transfers(&node), [(state, transfer.clone())]);
     let short_id = u64::from_be_bytes(*transfer.get_hash().0.first_chunk().unwrap());
-    assert_eq!(node.ledger.find_by_short_id(short_id), Some(transfer.clone()));
-    assert_eq!(node.ledger.find_by_short_id(short_id - 1), None);
+    assert_eq!(node.mempool.find_by_short_id(&node.dag, short_id), Some(transfer.clone()));
+    assert_eq!(node.mempool.find_by_short_id(&node.dag, short_id - 1), None);
     assert_eq!(node.get_balance(2, StateView::Latest), BALANCE + 10);
     assert_eq!(node.get_balance(2, StateView::Final), BALANCE);
     assert_eq!(node.submit(&transfer), Ok(Admission::Known));
@@ -101,23 +103,23 @@ fn invalid_signature_fails_alone_in_a_batch_and_invalidates_a_body() {
     let mut transfers: Vec<_> = (0..4).map(|nonce| node.sign_transfer(1, nonce, 2, 1)).collect();
     let action = transfers[2].get_body().action.clone();
     transfers[2] = AccountKey::derive_test_key(1).sign_transaction(&Hash::ZERO, 2, action);
-    assert!(matches!(node.ledger.verify_body(&transfers), Err(TransactionError::Invalid(_))));
-    let mut results = node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
+    assert!(matches!(node.verify_body(&transfers), Err(TransactionError::Invalid(_))));
+    let mut results = node.submit_batch(&transfers, Origin::Peer);
     assert_refused(results.remove(3), "follows an invalid transaction");
     assert_refused(results.remove(2), "signature does not match");
     assert_eq!(results, [const { Ok(Admission::Added) }; 2]);
-    let mut results = create_node().ledger.submit_transactions(&transfers, Origin::Client).unwrap();
+    let mut results = create_node().submit_batch(&transfers, Origin::Client);
     assert_refused(results.remove(2), "signature does not match");
     assert_eq!(results, [const { Ok(Admission::Added) }; 3]);
-    assert!(node.ledger.verify_body(&transfers).is_err());
+    assert!(node.verify_body(&transfers).is_err());
 }
 
 #[test]
 fn blocks_stay_within_the_size_limit() {
     let mut node = create_node();
     let transfers: Vec<_> = (0..14_000).map(|nonce| node.sign_transfer(1, nonce, 1, 0)).collect();
-    assert!(node.ledger.verify_body(&transfers).unwrap_err().to_string().contains("size in bytes"));
-    node.ledger.observe_body(&transfers).unwrap();
+    assert!(node.verify_body(&transfers).unwrap_err().to_string().contains("size in bytes"));
+    node.observe_body(&transfers);
     let count = MAX_BLOCK_TRANSACTION_BYTES / transfers[0].get_byte_count();
     assert_eq!(node.mine(), transfers[..count]);
     assert_eq!(node.mine(), transfers[count..]);
@@ -153,11 +155,11 @@ fn blocked_transactions_leave_capacity_for_the_one_that_closes_the_gap() {
 
 #[test]
 fn distant_nonces_leave_capacity_for_those_near_the_gap() {
-    let mut node = Node::new(LedgerLimits { mempool_bytes: 64_000, ..SMALL_LIMITS });
+    let mut node = Node::new(Limits { mempool_bytes: 64_000, ..SMALL_LIMITS });
     let mut count_admitted = |nonces: Vec<u64>| {
         let transfers =
             Vec::from_iter(nonces.iter().map(|&nonce| node.sign_transfer(1, nonce, 2, 1)));
-        let results = node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
+        let results = node.submit_batch(&transfers, Origin::Peer);
         results.iter().filter(|result| result.is_ok()).count()
     };
     assert_eq!(count_admitted((100_000..100_200).collect()), 128);
@@ -174,9 +176,9 @@ fn blocked_transactions_expire_when_they_take_up_capacity() {
         node.submit(&node.sign_transfer(1, nonce, 2, 1)).unwrap();
     }
     let tip = node.extend(node.chain_id, 7000, &[]);
-    assert_eq!(node.ledger.count_pending_transactions(), 4);
+    assert_eq!(node.mempool.count_pending_transactions(), 4);
     node.extend(tip, 301, &[]);
-    assert_eq!(node.ledger.count_pending_transactions(), 0);
+    assert_eq!(node.mempool.count_pending_transactions(), 0);
 }
 
 #[test]
@@ -224,7 +226,7 @@ fn one_side_of_a_double_spend_becomes_final_and_the_other_fails() {
 fn client_transactions_survive_a_restart() {
     let mut node = create_node();
     let transfers = [node.sign_transfer(1, 0, 2, 1), node.sign_transfer(1, 1, 2, 1)];
-    node.ledger.submit_transactions(&transfers[..1], Origin::Peer).unwrap();
+    node.submit_batch(&transfers[..1], Origin::Peer);
     assert_eq!(node.submit(&transfers[0]), Ok(Admission::Known));
     node.submit(&transfers[1]).unwrap();
     node.submit(&transfers[1]).unwrap();
@@ -254,13 +256,14 @@ fn repeated_mined_transactions_do_not_grow_the_client_queue_without_limit() {
     let transfers = Vec::from_iter((0..4100).map(|nonce| node.sign_transfer(1, nonce, 2, 0)));
     node.extend(node.chain_id, 1, &transfers);
     for _ in 0..2 {
-        let results = node.ledger.submit_transactions(&transfers, Origin::Client).unwrap();
-        assert_eq!(results[4095], Ok(Admission::Known));
-        assert_eq!(results[4096], Err(TransactionError::MempoolFull));
+        let results = node.submit_batch(&transfers, Origin::Client);
+        assert!(results.iter().all(|result| *result == Ok(Admission::Known)));
+        node.restart();
     }
-    assert_eq!(node.count_rows(Table::ClientTransactions), 4096);
+    assert_eq!(node.count_rows(Table::ClientTransactions), transfers.len());
     node.finalize_tip();
     assert_eq!(node.submit(&transfers[4096]), Ok(Admission::Known));
+    assert_eq!(node.count_rows(Table::ClientTransactionIndex), 0);
     assert_eq!(node.count_rows(Table::ClientTransactions), 0);
 }
 
@@ -283,21 +286,21 @@ fn miner_does_not_repeat_what_its_references_contain() {
     node.extend(node.chain_id, 2, &transfers[..1]);
     node.submit(&transfers[1]).unwrap();
     assert_eq!(node.mine(), transfers[1..]);
-    assert_eq!(node.ledger.count_pending_transactions(), 0);
+    assert_eq!(node.mempool.count_pending_transactions(), 0);
 }
 
 #[test]
 fn stale_transactions_are_the_applicable_ones_and_then_the_blocked_ones() {
     let mut node = create_node();
     let transfers = [1, 0, 3, 2].map(|nonce| node.sign_transfer(1, nonce, 2, 1));
-    node.ledger.submit_transactions(&transfers[..3], Origin::Peer).unwrap();
-    assert_eq!(node.ledger.collect_stale_transactions(10), []);
+    node.submit_batch(&transfers[..3], Origin::Peer);
+    assert_eq!(node.mempool.collect_stale_transactions(10), []);
     node.submit(&transfers[3]).unwrap();
     assert_eq!(
-        node.ledger.collect_stale_transactions(10),
+        node.mempool.collect_stale_transactions(10),
         [1, 0, 2].map(|index| transfers[index].clone())
     );
-    assert_eq!(node.ledger.collect_stale_transactions(1), [transfers[1].clone()]);
+    assert_eq!(node.mempool.collect_stale_transactions(1), [transfers[1].clone()]);
 }
 
 #[test]
@@ -326,7 +329,7 @@ fn transfers_behind_a_stake_transaction_that_is_skipped_cannot_fill_the_mempool(
     let unlocks = (0..2).map(|nonce| node.sign(0, nonce, create_unlock(0)));
     let transfers = (2..20).map(|nonce| node.sign_transfer(0, nonce, 1, 1));
     let transactions: Vec<_> = unlocks.chain(transfers).collect();
-    node.ledger.submit_transactions(&transactions, Origin::Peer).unwrap();
+    node.submit_batch(&transactions, Origin::Peer);
     node.mine();
     for nonce in 0..4 {
         assert_eq!(node.submit(&node.sign_transfer(1, nonce, 2, 1)), Ok(Admission::Added));
@@ -337,9 +340,9 @@ fn transfers_behind_a_stake_transaction_that_is_skipped_cannot_fill_the_mempool(
 fn transfers_whose_funds_a_rival_spent_do_not_keep_the_mempool_full() {
     let mut node = Node::new(SMALL_LIMITS);
     let transfers: Vec<_> = (0..20).map(|nonce| node.sign_transfer(1, nonce, 2, 1)).collect();
-    node.ledger.submit_transactions(&transfers, Origin::Peer).unwrap();
+    node.submit_batch(&transfers, Origin::Peer);
     node.extend(node.chain_id, 1, &[node.sign_transfer(1, 0, 2, BALANCE)]);
     let others: Vec<_> = (0..8).map(|nonce| node.sign_transfer(3, nonce, 2, 1)).collect();
-    node.ledger.submit_transactions(&others, Origin::Peer).unwrap();
+    node.submit_batch(&others, Origin::Peer);
     assert_eq!(node.mine(), others);
 }

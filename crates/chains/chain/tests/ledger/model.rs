@@ -7,7 +7,7 @@ use std::{
 };
 
 use pawl_certificate::*;
-use pawl_chain::{dag::BlockStatus, ledger::*, *};
+use pawl_chain::{dag::BlockStatus, ledger::*, mempool::*, *};
 use pawl_store::Table;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -188,7 +188,7 @@ impl Run {
             return transactions.choose(rng).unwrap().clone();
         }
         let (sender, key) = (rng.random_range(0..ACCOUNT_COUNT), rng.random_range(0..KEY_COUNT));
-        let next_nonce = node.ledger.get_next_nonce(&get_address(sender)).unwrap();
+        let next_nonce = node.mempool.get_next_nonce(&node.ledger, &get_address(sender)).unwrap();
         let nonce =
             next_nonce.saturating_add_signed(*[0, 0, 0, 0, 0, 0, 1, 2, -1].choose(rng).unwrap());
         let transaction = match rng.random_range(0..100) {
@@ -296,7 +296,7 @@ impl Run {
             7..9 => self.finalize_random_block(),
             _ => {
                 self.node.store.remaining_batches.store(self.rng.random_range(0..4), Relaxed);
-                self.node.ledger.update_latest(&self.node.dag).ok();
+                self.node.mempool.update(&self.node.dag, &mut self.node.ledger).ok();
                 self.node.restart();
                 self.tracked_hashes = self.client_hashes.clone();
             }
@@ -336,7 +336,7 @@ impl Run {
 }
 
 /// `PAWL_LEDGER_SEEDS` sets the number of seeds.
-fn run_seeds(limits: LedgerLimits) {
+fn run_seeds(limits: Limits) {
     let seed_count = std::env::var("PAWL_LEDGER_SEEDS").map_or(16, |text| text.parse().unwrap());
     for seed in (0..seed_count).chain(REGRESSION_SEEDS) {
         println!("seed {seed}");
@@ -357,15 +357,12 @@ fn run_seeds(limits: LedgerLimits) {
 
 #[test]
 fn ledger_in_memory_matches_model() {
-    run_seeds(LedgerLimits::default());
+    run_seeds(Limits::default());
 }
 
 #[test]
 fn spilled_ledger_matches_model() {
-    run_seeds(LedgerLimits {
-        mempool_bytes: LedgerLimits::default().mempool_bytes,
-        ..SMALL_LIMITS
-    });
+    run_seeds(Limits { mempool_bytes: Limits::default().mempool_bytes, ..SMALL_LIMITS });
 }
 
 #[test]

@@ -9,19 +9,38 @@ use std::{
 };
 
 use pawl_certificate::*;
-use pawl_chain::{dag::Dag, ledger::*, *};
+use pawl_chain::{
+    dag::{BlockTemplate, Dag},
+    ledger::*,
+    mempool::*,
+    verifier::*,
+    *,
+};
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
 use pawl_store::{
     Batch, Entry, MemoryStore, Snapshot, Store, StoreError, StoreReader, StoreResult, Table,
 };
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 pub const ACCOUNT_COUNT: u64 = 6;
 pub const BALANCE: u64 = 1000;
 pub const MINIMUM_STAKE: u64 = 100;
 pub const EVIDENCE_TERMS: u64 = 2;
-/// About 8 pending transfers, and a flush of each buffer every few blocks.
-pub const SMALL_LIMITS: LedgerLimits =
-    LedgerLimits { mempool_bytes: 4000, latest_buffer_rows: 30, final_buffer_rows: 8 };
+/// About 8 pending transfers, and a few blocks of the latest state in memory.
+pub const SMALL_LIMITS: Limits = Limits { mempool_bytes: 4000, latest_state_bytes: 2000 };
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub mempool_bytes: usize,
+    pub latest_state_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { mempool_bytes: MEMPOOL_BYTES, latest_state_bytes: LATEST_STATE_BYTES }
+    }
+}
 
 /// Counts written rows, and fails every batch once `remaining_batches` is used up.
 pub struct CrashingStore {
@@ -104,24 +123,40 @@ pub struct Node {
     pub chain_id: Hash,
     pub dag: Dag,
     pub ledger: Ledger,
+    pub mempool: Mempool,
+    pub verifier: Verifier,
     pub checkpoint_height: u64,
     genesis: Genesis,
-    limits: LedgerLimits,
+    limits: Limits,
     block_count: u32,
+    rng: ChaCha8Rng,
 }
 
 impl Node {
-    pub fn new(limits: LedgerLimits) -> Self {
+    pub fn new(limits: Limits) -> Self {
         let (inner, written_rows) = Default::default();
         let store = Arc::new(CrashingStore { inner, remaining_batches: 0.into(), written_rows });
         let genesis = create_genesis();
-        let (dag, ledger) = open(&store, &genesis, limits);
+        let (dag, ledger, mempool) = open(&store, &genesis, limits);
         let chain_id = genesis.compute_chain_id();
-        Self { store, chain_id, dag, ledger, checkpoint_height: 0, genesis, limits, block_count: 0 }
+        let verifier = Verifier::new(Arc::new(Bls::default()), chain_id);
+        Self {
+            store,
+            chain_id,
+            dag,
+            ledger,
+            mempool,
+            verifier,
+            checkpoint_height: 0,
+            genesis,
+            limits,
+            block_count: 0,
+            rng: ChaCha8Rng::seed_from_u64(0),
+        }
     }
 
     pub fn restart(&mut self) {
-        (self.dag, self.ledger) = open(&self.store, &self.genesis, self.limits);
+        (self.dag, self.ledger, self.mempool) = open(&self.store, &self.genesis, self.limits);
         self.update();
     }
 
@@ -165,11 +200,48 @@ impl Node {
 
     pub fn submit(&mut self, transaction: &Transaction) -> Result<Admission, TransactionError> {
         let transactions = std::slice::from_ref(transaction);
-        self.ledger.submit_transactions(transactions, Origin::Client).unwrap().remove(0)
+        self.submit_batch(transactions, Origin::Client).remove(0)
+    }
+
+    pub fn prepare_submission(
+        &mut self,
+        transactions: &[Transaction],
+        origin: Origin,
+    ) -> Submission {
+        let limit = AdmissionLimit::UNLIMITED;
+        self.mempool.prepare_submission(&self.ledger, transactions, origin, limit).unwrap()
+    }
+
+    pub fn complete_submission(&mut self, submission: Submission) -> Vec<AdmissionResult> {
+        self.mempool.complete_submission(&self.ledger, submission.verify(&self.verifier)).unwrap()
+    }
+
+    pub fn submit_batch(
+        &mut self,
+        transactions: &[Transaction],
+        origin: Origin,
+    ) -> Vec<AdmissionResult> {
+        let submission = self.prepare_submission(transactions, origin);
+        self.complete_submission(submission)
+    }
+
+    pub fn verify_body(&self, body: &[Transaction]) -> Result<(), TransactionError> {
+        let body = self.mempool.prepare_body(&self.dag, &self.ledger, body.to_vec())?;
+        self.verifier.verify_body(body).map(drop)
+    }
+
+    pub fn observe_body(&mut self, body: &[Transaction]) {
+        let body = VerifiedBody::from_trusted(body.to_vec());
+        self.mempool.observe_body(&self.ledger, &body).unwrap();
+    }
+
+    pub fn select_transactions(&mut self, template: &BlockTemplate) -> Vec<Transaction> {
+        let seed = self.rng.random();
+        self.mempool.select_transactions(&self.dag, &mut self.ledger, template, seed).unwrap()
     }
 
     pub fn update(&mut self) {
-        self.ledger.update_latest(&self.dag).unwrap();
+        self.mempool.update(&self.dag, &mut self.ledger).unwrap();
         self.dag.discard_dead_blocks(&[]).unwrap();
     }
 
@@ -193,7 +265,7 @@ impl Node {
         };
         let hash = header.compute_hash();
         self.dag.insert_block(&Block { header, transactions: body.to_vec() }).unwrap().unwrap();
-        self.ledger.observe_body(body).unwrap();
+        self.observe_body(body);
         hash
     }
 
@@ -208,8 +280,8 @@ impl Node {
     /// Mines one block as an honest miner, and returns its body.
     pub fn mine(&mut self) -> Vec<Transaction> {
         let template = self.dag.create_template().unwrap();
-        let body = self.ledger.select_transactions(&self.dag, &template).unwrap();
-        self.ledger.verify_body(&body).unwrap();
+        let body = self.select_transactions(&template);
+        self.verify_body(&body).unwrap();
         self.insert_block(template.parent.hash, &template.references, &body);
         self.update();
         body
@@ -241,7 +313,7 @@ impl Node {
     }
 
     pub fn get_state(&self, transaction: &Transaction) -> Option<TransactionState> {
-        self.ledger.get_transaction(&transaction.get_hash()).unwrap().map(|(state, _)| state)
+        self.mempool.get_transaction_state(&self.ledger, &transaction.get_hash()).unwrap()
     }
 
     pub fn is_final(&self, transaction: &Transaction) -> bool {
@@ -257,12 +329,11 @@ impl Node {
     }
 }
 
-fn open(store: &Arc<CrashingStore>, genesis: &Genesis, limits: LedgerLimits) -> (Dag, Ledger) {
+fn open(store: &Arc<CrashingStore>, genesis: &Genesis, limits: Limits) -> (Dag, Ledger, Mempool) {
     store.remaining_batches.store(usize::MAX, Relaxed);
     let chain_id = genesis.compute_chain_id();
     let dag = Dag::open(store.clone(), chain_id, &genesis.parameters, Duration::ZERO).unwrap();
-    let (scheme, seated_keys) = (Arc::new(Bls::default()), [get_public_key(0)]);
-    let ledger =
-        Ledger::open_with_limits(store.clone(), scheme, genesis, chain_id, &seated_keys, limits);
-    (dag, ledger.unwrap())
+    let seated_keys = [get_public_key(0)];
+    let ledger = Ledger::open(store.clone(), genesis, &seated_keys, limits.latest_state_bytes);
+    (dag, ledger.unwrap(), Mempool::open(store.clone(), limits.mempool_bytes).unwrap())
 }

@@ -30,7 +30,7 @@ fn empty_block_rewrites_a_bounded_part_of_the_overflow_queue() {
 fn ready_transactions_do_not_wait_for_blocked_ones_in_the_overflow_queue() {
     let mut node = create_flooded_node();
     let transfers = Vec::from_iter((0..8).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
-    node.ledger.observe_body(&transfers).unwrap();
+    node.observe_body(&transfers);
     let mined = Vec::from_iter((0..4).flat_map(|_| node.mine()));
     assert_eq!(mined, transfers);
 }

@@ -6,8 +6,7 @@ use std::sync::{
 };
 
 use pawl_certificate::*;
-use pawl_chain::{ledger::*, *};
-use pawl_store::MemoryStore;
+use pawl_chain::{mempool::*, verifier::*, *};
 
 use crate::{mempool::assert_refused, node::*};
 
@@ -36,12 +35,11 @@ impl SignatureScheme for CountingScheme {
 /// Submits 8 `lock_stake` transactions of `sender` from a peer, with a registration for `owner`.
 /// Returns the results and the number of BLS verifications.
 fn submit_locks(sender: u64, owner: u64) -> (Vec<Result<Admission, TransactionError>>, usize) {
-    let (genesis, scheme) = (create_genesis(), Arc::new(CountingScheme::default()));
-    let (store, chain_id) = (Arc::new(MemoryStore::default()), genesis.compute_chain_id());
-    let mut ledger = Ledger::open(store, scheme.clone(), &genesis, chain_id, &[]).unwrap();
-    let (key, action) = (AccountKey::derive_test_key(sender), create_lock(1, owner, MINIMUM_STAKE));
-    let locks = (0..8).map(|nonce| key.sign_transaction(&chain_id, nonce, action.clone()));
-    let results = ledger.submit_transactions(&Vec::from_iter(locks), Origin::Peer).unwrap();
+    let (mut node, scheme) = (Node::new(Limits::default()), Arc::new(CountingScheme::default()));
+    node.verifier = Verifier::new(scheme.clone(), node.chain_id);
+    let action = create_lock(1, owner, MINIMUM_STAKE);
+    let locks = Vec::from_iter((0..8).map(|nonce| node.sign(sender, nonce, action.clone())));
+    let results = node.submit_batch(&locks, Origin::Peer);
     (results, scheme.verification_count.load(Relaxed))
 }
 

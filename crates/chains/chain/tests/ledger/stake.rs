@@ -1,7 +1,7 @@
 //! Locking, release, suspension and forfeiture.
 
 use pawl_certificate::*;
-use pawl_chain::{ledger::*, *};
+use pawl_chain::{ledger::*, mempool::*, verifier::*, *};
 
 use crate::{mempool::assert_refused, node::*};
 
@@ -9,7 +9,7 @@ use crate::{mempool::assert_refused, node::*};
 const UNFUNDED_ACCOUNT: u64 = 99;
 
 fn create_node() -> Node {
-    Node::new(LedgerLimits::default())
+    Node::new(Limits::default())
 }
 
 fn get_stake(node: &Node, key_index: u8, view: StateView) -> Option<Stake> {
@@ -52,7 +52,7 @@ fn registration_needs_both_proofs_and_a_real_key() {
         let action = Action::LockStake { amount: Amount(100), registration: registration.into() };
         let transaction = node.sign(sender, 0, action);
         assert_refused(node.submit(&transaction), expected);
-        assert!(node.ledger.verify_body(&[transaction]).is_err());
+        assert!(node.verify_body(&[transaction]).is_err());
     }
 }
 
@@ -108,7 +108,7 @@ fn two_copies_of_one_vote_are_no_evidence() {
     let mut node = create_node();
     let evidence = node.sign(UNFUNDED_ACCOUNT, 0, node.create_evidence(0, 0));
     assert!(matches!(node.submit(&evidence), Err(TransactionError::Invalid(_))));
-    assert!(node.ledger.verify_body(&[evidence]).is_err());
+    assert!(node.verify_body(&[evidence]).is_err());
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn evidence_forfeits_leaving_stake_once() {
         node.end_term(&[], &[]);
     }
     let copies = [98, 99].map(|sender| node.sign(sender, 0, node.create_evidence(0, 1)));
-    node.ledger.verify_body(&copies).unwrap();
+    node.verify_body(&copies).unwrap();
     node.extend(node.dag.get_tip().hash, 1, &copies);
     for _ in 0..3 {
         assert_eq!(node.end_term(&[], &[]), []);
@@ -149,9 +149,9 @@ fn stake_of_a_displaced_branch_never_reaches_the_stake_table() {
 fn stake_transaction_that_cannot_take_effect_is_replaced() {
     let mut node = create_node();
     let unlocks = [0, 1].map(|nonce| node.sign(0, nonce, create_unlock(0)));
-    node.ledger.submit_transactions(&unlocks, Origin::Client).unwrap();
+    node.submit_batch(&unlocks, Origin::Client);
     assert_eq!(node.mine(), unlocks[..1]);
-    assert_eq!(node.ledger.get_next_nonce(&get_address(0)), Ok(1));
+    assert_eq!(node.mempool.get_next_nonce(&node.ledger, &get_address(0)), Ok(1));
     node.submit(&node.sign_transfer(0, 1, 1, 1)).unwrap();
     node.end_term(&[0], &[]);
     assert_eq!(node.get_state(&unlocks[1]), Some(TransactionState::Failed));
@@ -162,8 +162,8 @@ fn blocks_hold_a_limited_number_of_pairings() {
     let mut node = create_node();
     let locks: Vec<_> = (0..70).map(|nonce| node.sign(0, nonce, create_lock(0, 0, 1))).collect();
     let oversized_body = &locks[..=MAX_BLOCK_PAIRING_TRANSACTIONS];
-    assert!(node.ledger.verify_body(oversized_body).is_err());
-    let results = node.ledger.submit_transactions(&locks, Origin::Peer).unwrap();
+    assert!(node.verify_body(oversized_body).is_err());
+    let results = node.submit_batch(&locks, Origin::Peer);
     assert_eq!(results[63..65], [Ok(Admission::Added), Err(TransactionError::MempoolFull)]);
     assert_eq!(node.mine(), locks[..MAX_BLOCK_PAIRING_TRANSACTIONS]);
 }

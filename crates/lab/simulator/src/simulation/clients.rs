@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use pawl_certificate::{Address, Amount, PublicKey, hash_value};
-use pawl_chain::{
-    AccountKey, Action, Transaction,
-    ledger::{StateView, TransactionState},
-};
+use pawl_chain::{AccountKey, Action, Transaction, ledger::StateView, mempool::TransactionState};
 use pawl_history::{Event, Id, Submission};
 use pawl_observer::describe_transfer;
 use pawl_signer::create_registration;
@@ -193,9 +190,10 @@ impl Simulation {
         for (request, key) in self.clients.pending_locks.clone() {
             let hash = self.clients.requests[request].transaction.get_hash();
             let state = self.call_process(node, |process, _| {
-                Ok(process.get_engine().get_ledger().get_transaction(&hash)?)
+                let engine = process.get_engine();
+                Ok(engine.get_mempool().get_transaction_state(engine.get_ledger(), &hash)?)
             });
-            if let Some((TransactionState::Final { checkpoint_height, .. }, _)) = state.flatten() {
+            if let Some(TransactionState::Final { checkpoint_height, .. }) = state.flatten() {
                 self.clients.pending_locks.retain(|&(other, _)| other != request);
                 self.outcome.coverage.increment("stake_locks_final");
                 let key = Id::from_bytes(&key.0);

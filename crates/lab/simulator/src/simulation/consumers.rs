@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use pawl_certificate::{Address, Hash};
-use pawl_chain::ledger::{StateView, TransactionState};
+use pawl_chain::{ledger::StateView, mempool::TransactionState};
 use pawl_observer::describe_credit;
 
 use super::Simulation;
@@ -80,7 +80,7 @@ impl Simulation {
                 .then(|| format!("{address} has {actual:?}, expected {expected}"))
         });
         let wrong_state = consumer.credited.iter().find_map(|(hash, &height)| {
-            match ledger.get_transaction(hash).map(|found| found.map(|(state, _)| state)) {
+            match engine.get_mempool().get_transaction_state(ledger, hash) {
                 Ok(Some(TransactionState::Final { checkpoint_height, .. }))
                     if checkpoint_height == height =>
                 {

@@ -6,6 +6,7 @@ use pawl_certificate::{Certificate, Hash};
 use pawl_chain::{
     Block,
     dag::{BlockError, BlockStatus},
+    verifier::VerifiedBody,
 };
 use pawl_finality::certificate_chain::{CertificateBatch, Outcome};
 use pawl_store::StoreResult;
@@ -40,11 +41,20 @@ impl Synchronizer {
         if let Some(status) = state.dag.get_status(&hash)? {
             return Ok(Ok(status));
         }
-        if provenance == Provenance::Peer
-            && let Err(error) = state.ledger.verify_body(&block.transactions)
-        {
-            return Ok(Err(BlockError::Invalid(error.to_string())));
-        }
+        let transactions = block.transactions.clone();
+        let body = match provenance {
+            Provenance::Peer => state
+                .mempool
+                .prepare_body(&state.dag, &state.ledger, transactions)
+                .and_then(|body| state.verifier.verify_body(body)),
+            Provenance::Certified | Provenance::Mined => {
+                Ok(VerifiedBody::from_trusted(transactions))
+            }
+        };
+        let body = match body {
+            Ok(body) => body,
+            Err(error) => return Ok(Err(BlockError::Invalid(error.to_string()))),
+        };
         let insertion = match state.dag.insert_block(block)? {
             Ok(insertion) => insertion,
             Err(error) => return Ok(Err(error)),
@@ -57,7 +67,7 @@ impl Synchronizer {
             _ => Event::BlockReceived { hash, transaction_count },
         });
         if provenance == Provenance::Peer {
-            state.ledger.observe_body(&block.transactions)?;
+            state.mempool.observe_body(&state.ledger, &body)?;
         }
         if insertion.reorg_depth > 0 {
             peers.emit(Event::Reorg { depth: insertion.reorg_depth });

@@ -182,7 +182,7 @@ impl Synchronizer {
                 return Ok(OfferState::MissingPast);
             }
         }
-        let find = |short_id: &u64| state.ledger.find_by_short_id(*short_id);
+        let find = |short_id: &u64| state.mempool.find_by_short_id(&state.dag, *short_id);
         let (resolved_ids, other_ids) = announcement.short_ids.split_at(offer.resolved_count);
         let last_transactions = Vec::from_iter(other_ids.iter().map_while(find));
         offer.resolved_count += last_transactions.len();

@@ -309,7 +309,9 @@ impl Synchronizer {
         }
         let request = match (state, announcement.clone()) {
             (OfferState::MissingTransactions, Some(announcement)) => {
-                let find = |short_id: &u64| context.state.ledger.find_by_short_id(*short_id);
+                let find = |short_id: &u64| {
+                    context.state.mempool.find_by_short_id(&context.state.dag, *short_id)
+                };
                 let slots = Vec::from_iter(announcement.short_ids.iter().map(find));
                 let indexes =
                     (0..).zip(&slots).filter(|(_, slot)| slot.is_none()).map(|(index, _)| index);

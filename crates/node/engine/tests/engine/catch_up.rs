@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pawl_api::FinalityState;
 use pawl_certificate::{Checkpoint, Hash};
-use pawl_chain::ledger::TransactionState;
+use pawl_chain::mempool::TransactionState;
 use pawl_engine::*;
 
 use crate::network::*;
@@ -28,8 +28,11 @@ fn empty_node_syncs_across_handoffs() {
         (actual.checkpoint_hash, actual.tip_hash),
         (expected.checkpoint_hash, expected.tip_hash)
     );
-    let (state, _) =
-        network.engines[2].get_ledger().get_transaction(&transfer.get_hash()).unwrap().unwrap();
+    let state = network.engines[2]
+        .get_mempool()
+        .get_transaction_state(network.engines[2].get_ledger(), &transfer.get_hash())
+        .unwrap()
+        .unwrap();
     assert!(matches!(state, TransactionState::Final { .. }));
 }
 

@@ -54,6 +54,11 @@ fn nonces_that_two_nodes_accepted_while_cut_off_are_mined_together() {
         network.drops_frames = false;
         network.run_for(10.0);
         let sender = AccountKey::derive_test_key(0).get_address();
-        assert_eq!(network.engines[0].get_ledger().get_next_nonce(&sender), Ok(200));
+        assert_eq!(
+            network.engines[0]
+                .get_mempool()
+                .get_next_nonce(network.engines[0].get_ledger(), &sender),
+            Ok(200)
+        );
     }
 }

@@ -17,7 +17,8 @@ fn create_network() -> Network {
 fn is_admitted(network: &mut Network, nonce: u64) -> bool {
     network.send_message(0, Message::Transactions(vec![network.create_transfer(nonce, 1)]));
     let sender = AccountKey::derive_test_key(0).get_address();
-    network.engines[0].get_ledger().get_next_nonce(&sender) == Ok(nonce + 1)
+    network.engines[0].get_mempool().get_next_nonce(network.engines[0].get_ledger(), &sender)
+        == Ok(nonce + 1)
 }
 
 #[test]

@@ -1,27 +1,30 @@
-//! Verified transactions that have not taken effect in the latest state.
+//! The pending transactions that are held in memory.
 //!
 //! A transaction is *ready* if it is certain to take effect after its sender's earlier pending ones,
 //! and *blocked* otherwise. A full mempool admits a transaction by evicting another. Rule L14.
 
-use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
+use std::collections::{BTreeMap, HashMap, hash_map};
 
 use pawl_certificate::{Address, Hash, PublicKey};
 
 use super::{
-    Account,
+    client_queue::WaitingTransaction,
     eviction::{EvictionIndex, Priority, Victim},
     sender_queue::{Entry, SenderQueue},
-    transaction_queue::WaitingTransaction,
-    transaction_set::{TransactionSet, compute_retained_capacity},
 };
-use crate::{Action, Transaction, TransactionBody};
+use crate::{
+    Action, Transaction, TransactionBody,
+    ledger::Account,
+    transaction_map::{TransactionMap, compute_retained_capacity},
+};
 
 /// Memory of a pending transaction beyond its encoded size: its decoded form and the indexes.
 const ENTRY_OVERHEAD_BYTES: usize = 350;
 /// Upper bound on pending transactions that cost pairings: 32 blocks' worth.
 const MAX_PAIRING_TRANSACTIONS: usize = 512;
-/// Pivot blocks for which a mined transaction stays available to reconstruct concurrent blocks.
-const RECENT_BLOCKS: u64 = 40;
+/// The longest gap in a sender's nonces that may be closed during an overload. It bounds what one
+/// admitted transaction can exempt from the admission limit.
+const MAX_URGENT_GAP: u64 = 16;
 /// Added to each amount in `credits`, so that a sum is 0 only if no transfer is left.
 const CREDIT_COUNT_UNIT: u128 = 1 << 96;
 
@@ -50,12 +53,12 @@ fn get_credit_key(address: &Address) -> [u8; 16] {
 }
 
 #[derive(Default)]
-pub(super) struct Mempool {
+pub(super) struct PendingSet {
     byte_limit: usize,
     byte_count: usize,
     pairing_count: usize,
     next_sequence: u64,
-    by_hash: TransactionSet,
+    by_hash: TransactionMap<()>,
     by_sender: HashMap<Address, SenderQueue>,
     by_effect: BTreeMap<Effect, Entry>,
     /// The total amount of the pending transfers to each address.
@@ -64,13 +67,11 @@ pub(super) struct Mempool {
     eviction_index: Option<EvictionIndex>,
     /// The best rank of the blocked transactions that were evicted lately.
     evicted_rank: u64,
-    recent_by_hash: TransactionSet,
-    /// The pivot height at which each recent transaction left the mempool, oldest first.
-    recent_order: VecDeque<(u64, Transaction)>,
-    recent_byte_count: usize,
+    /// A decaying maximum of the number of transactions, for which the hash tables keep capacity.
+    peak_count: usize,
 }
 
-impl Mempool {
+impl PendingSet {
     pub fn new(byte_limit: usize) -> Self {
         Self { byte_limit, evicted_rank: u64::MAX, ..Self::default() }
     }
@@ -83,19 +84,20 @@ impl Mempool {
         self.next_sequence
     }
 
-    pub fn get_pending(&self, hash: &Hash) -> Option<&Transaction> {
-        self.by_hash.get(hash)
-    }
-
-    /// Returns a pending or recently mined transaction.
-    pub fn get_verified(&self, hash: &Hash) -> Option<&Transaction> {
-        self.by_hash.get(hash).or_else(|| self.recent_by_hash.get(hash))
+    pub fn contains(&self, hash: &Hash) -> bool {
+        self.by_hash.contains(hash)
     }
 
     pub fn find_by_short_id(&self, short_id: u64) -> Option<&Transaction> {
-        [&self.by_hash, &self.recent_by_hash]
-            .into_iter()
-            .find_map(|transactions| transactions.find_by_short_id(short_id))
+        self.by_hash.find_by_short_id(short_id)
+    }
+
+    /// Returns whether an overloaded node still considers `body`: the committee needs it, or
+    /// transactions that are already admitted wait for its nonce.
+    pub fn is_urgent(&self, body: &TransactionBody) -> bool {
+        let queue = self.by_sender.get(&body.sender);
+        !body.action.uses_nonce()
+            || queue.is_some_and(|queue| queue.is_awaited_nonce(body.nonce, MAX_URGENT_GAP))
     }
 
     pub fn get_queue(&self, sender: &Address) -> Option<&SenderQueue> {
@@ -112,11 +114,16 @@ impl Mempool {
         self.by_effect.values()
     }
 
+    /// Returns the senders in ascending order.
+    pub fn list_senders(&self) -> Vec<Address> {
+        let mut senders = Vec::from_iter(self.by_sender.keys().copied());
+        senders.sort_unstable();
+        senders
+    }
+
     /// Yields the transactions that use a nonce, by sender and then by nonce.
     pub fn iter_sorted_entries(&self) -> impl Iterator<Item = &Entry> {
-        let mut queues = Vec::from_iter(&self.by_sender);
-        queues.sort_unstable_by_key(|(sender, _)| *sender);
-        queues.into_iter().flat_map(|(_, queue)| queue.iter_entries())
+        self.list_senders().into_iter().flat_map(|sender| self.by_sender[&sender].iter_entries())
     }
 
     /// Returns the total amount of the pending transfers to `address`, if there are any.
@@ -125,7 +132,7 @@ impl Mempool {
     }
 
     /// Returns the pending transaction with the same sender and nonce, or the same effect.
-    pub fn get_rival(&self, body: &TransactionBody) -> Option<&Transaction> {
+    pub fn get_conflicting(&self, body: &TransactionBody) -> Option<&Transaction> {
         let entry = match get_effect(&body.action) {
             Some(effect) => self.by_effect.get(&effect),
             None => self.by_sender.get(&body.sender)?.get_entry(body.nonce),
@@ -192,20 +199,18 @@ impl Mempool {
     }
 
     /// Lifts the restrictions of an overload that has ended, and frees unused memory. Called once
-    /// for each pivot tip, with its `height`.
-    pub fn adapt_to_load(&mut self, height: u64) {
-        self.prune_recent(height);
-        self.recent_order.shrink_to(compute_retained_capacity(2 * self.recent_order.len()));
+    /// for each pivot tip.
+    pub fn adapt_to_load(&mut self) {
         if 4 * self.byte_count < 3 * self.byte_limit {
             self.evicted_rank = self.evicted_rank.saturating_mul(2);
         }
         if 2 * self.byte_count < self.byte_limit {
             self.eviction_index = None;
         }
-        self.by_hash.shrink_table();
-        self.recent_by_hash.shrink_table();
-        self.by_sender.shrink_to(compute_retained_capacity(self.by_sender.len()));
-        self.credits.shrink_to(compute_retained_capacity(self.credits.len()));
+        self.peak_count = self.count_transactions().max(self.peak_count * 15 / 16);
+        self.by_hash.shrink_table(self.peak_count);
+        self.by_sender.shrink_to(compute_retained_capacity(self.peak_count));
+        self.credits.shrink_to(compute_retained_capacity(self.peak_count));
     }
 
     /// Changes the queue of `sender`, if it has one, and keeps the eviction index in line.
@@ -227,12 +232,8 @@ impl Mempool {
         Some(result)
     }
 
-    /// Adds a transaction that has no rival and whose nonce, if used, is at least that of `account`.
-    pub fn insert(&mut self, mut waiting: WaitingTransaction, account: Account, is_retained: bool) {
-        // A reorg returns a copy from the store of what is still in memory.
-        if let Some(recent) = self.recent_by_hash.get(&waiting.transaction.get_hash()) {
-            waiting.transaction = recent.clone();
-        }
+    /// Adds a transaction that conflicts with none and whose nonce, if used, is at least that of `account`.
+    pub fn insert(&mut self, waiting: WaitingTransaction, account: Account, is_retained: bool) {
         let transaction = waiting.transaction.clone();
         let body = transaction.get_body();
         let entry = Entry::new(waiting, self.next_sequence, is_retained);
@@ -249,7 +250,8 @@ impl Mempool {
         }
         self.byte_count += compute_cost(&transaction);
         self.pairing_count += usize::from(body.action.needs_pairing());
-        self.by_hash.insert(transaction);
+        self.by_hash.insert(transaction, ());
+        self.peak_count = self.peak_count.max(self.count_transactions());
         if self.is_full() && self.eviction_index.is_none() {
             let index = self.eviction_index.insert(EvictionIndex::default());
             self.by_sender.iter().for_each(|(sender, queue)| index.insert_queue(*sender, queue));
@@ -294,25 +296,5 @@ impl Mempool {
         let start = removed.len();
         self.update_queue(sender, |queue| queue.set_account(account, removed));
         removed[start..].iter().for_each(|transaction| self.remove_from_indexes(transaction));
-    }
-
-    /// Keeps a transaction that left the mempool at pivot height `height` available for a while.
-    pub fn insert_recent(&mut self, transaction: Transaction, height: u64) {
-        if self.recent_by_hash.insert(transaction.clone()) {
-            self.recent_byte_count += compute_cost(&transaction);
-            self.recent_order.push_back((height, transaction));
-        }
-        self.prune_recent(height);
-    }
-
-    fn prune_recent(&mut self, height: u64) {
-        while let Some((oldest_height, oldest)) = self.recent_order.front()
-            && (oldest_height + RECENT_BLOCKS < height
-                || 2 * self.recent_byte_count > self.byte_limit)
-        {
-            self.recent_by_hash.remove(&oldest.get_hash());
-            self.recent_byte_count -= compute_cost(oldest);
-            self.recent_order.pop_front();
-        }
     }
 }

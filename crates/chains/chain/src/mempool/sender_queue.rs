@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use super::{Account, transaction_queue::WaitingTransaction};
-use crate::Transaction;
+use super::client_queue::WaitingTransaction;
+use crate::{Transaction, ledger::Account};
 
 /// A rank is a fixed-point number with this denominator.
 const RANK_SCALE: u64 = 1 << 24;
@@ -72,11 +72,6 @@ impl SenderQueue {
         self.entries.iter()
     }
 
-    /// Yields the entries that are certain to take effect one after the other.
-    pub fn iter_ready_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.range(..self.entries.len() - self.count_blocked_entries())
-    }
-
     pub fn get_last_entry(&self) -> Option<&Entry> {
         self.entries.back()
     }
@@ -108,16 +103,26 @@ impl SenderQueue {
         self.entries[last].nonce.saturating_add(1)
     }
 
-    /// Returns an upper bound on the entries that are not certain to take effect. If there are any,
-    /// the last entry is one of them.
-    pub fn count_blocked_entries(&self) -> usize {
+    /// Returns whether `nonce` is the first one missing, and an entry at most `max_distance` above
+    /// it waits for it.
+    pub fn is_awaited_nonce(&self, nonce: u64, max_distance: u64) -> bool {
+        let successor = self.find_index(nonce).err().and_then(|index| self.entries.get(index));
+        nonce == self.next_nonce && successor.is_some_and(|it| it.nonce - nonce <= max_distance)
+    }
+
+    /// Returns a lower bound on the leading entries that are certain to take effect.
+    pub fn count_ready_entries(&self) -> usize {
         let consecutive_count = (self.next_nonce - self.account.nonce) as usize;
-        let ready_count = match self.stake_count {
+        match self.stake_count {
             _ if self.total_debit > self.account.balance.0.into() => 0,
             0 => consecutive_count,
             _ => consecutive_count.min(1),
-        };
-        self.entries.len().saturating_sub(ready_count)
+        }
+    }
+
+    /// If there are any, the last entry is one of them.
+    pub fn count_blocked_entries(&self) -> usize {
+        self.entries.len().saturating_sub(self.count_ready_entries())
     }
 
     /// Adds an entry with a nonce that no other has.
@@ -125,7 +130,7 @@ impl SenderQueue {
         let action = &entry.transaction.get_body().action;
         self.total_debit += u128::from(action.get_debit().0);
         self.stake_count += usize::from(!action.is_transfer());
-        let index = self.find_index(entry.nonce).expect_err("a rival is removed first");
+        let index = self.find_index(entry.nonce).expect_err("the nonce is unused");
         self.entries.insert(index, entry);
         self.next_nonce = self.find_gap(self.next_nonce);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pawl_certificate::Address;
 use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
 
-use super::transaction_queue::WaitingTransaction;
+use super::client_queue::WaitingTransaction;
 use crate::Transaction;
 
 const TABLE: Table = Table::OverflowTransactions;

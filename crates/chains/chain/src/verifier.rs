@@ -1,4 +1,6 @@
-//! The checks of transactions and block bodies that read no state.
+//! The checks of transactions and block bodies that read no state. They can run on any thread.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use ed25519_zebra::{VerificationKeyBytes, batch};
 use pawl_certificate::{
@@ -7,18 +9,32 @@ use pawl_certificate::{
 };
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-use super::Ledger;
 use crate::{Action, MAX_BLOCK_TRANSACTION_BYTES, Transaction, TransactionError};
 
-/// Upper bound on a block's transactions that cost pairings, at about 2 ms each. Rule L5.
+/// Upper bound on a block's transactions that cost pairings. Rule L5.
 pub const MAX_BLOCK_PAIRING_TRANSACTIONS: usize = 16;
 /// Signatures per batch. Bounds the verifier's memory; larger batches gain under 5%.
 const MAX_BATCH_SIGNATURES: usize = 1024;
+/// The estimated time to verify a sender's signature in a batch, and the BLS signatures of an action.
+const SIGNATURE_COST: Duration = Duration::from_micros(18);
+const PAIRING_TRANSACTION_COST: Duration = Duration::from_millis(2);
 
-impl Ledger {
-    /// Checks what makes a block's body invalid in every state: size, limits and signatures.
-    /// Skips signatures that the mempool has verified. Rule L5.
-    pub fn verify_body(&self, transactions: &[Transaction]) -> Result<(), TransactionError> {
+/// A block's body that is within the limits of rule L5.
+pub struct UnverifiedBody {
+    transactions: Vec<Transaction>,
+    /// The distinct transactions that this node has not verified before.
+    unverified: Vec<Transaction>,
+}
+
+/// A block's body that is valid in every state. Rule L5.
+pub struct VerifiedBody(Vec<Transaction>);
+
+impl UnverifiedBody {
+    /// Checks the limits of a body. `is_verified` names the transactions that are known to be valid.
+    pub(crate) fn new(
+        transactions: Vec<Transaction>,
+        is_verified: impl Fn(&Hash) -> bool,
+    ) -> Result<Self, TransactionError> {
         let byte_count = transactions.iter().map(Transaction::get_byte_count).sum();
         check_limit("the body's size in bytes", byte_count, MAX_BLOCK_TRANSACTION_BYTES)?;
         let actions = transactions.iter().map(|transaction| &transaction.get_body().action);
@@ -26,22 +42,59 @@ impl Ledger {
         let name = "the body's number of transactions with BLS signatures";
         check_limit(name, pairing_count, MAX_BLOCK_PAIRING_TRANSACTIONS)?;
 
-        let is_unverified = |transaction: &&Transaction| {
-            let hash = transaction.get_hash();
-            // A failed read only costs a verification; the next write reports the failure.
-            self.mempool.get_verified(&hash).is_none()
-                && !matches!(self.latest_state.get_mining_block(&hash), Ok(Some(_)))
-        };
-        let unverified: Vec<_> = transactions.iter().filter(is_unverified).collect();
-        self.verify_signatures(&unverified).try_for_each(|result| result)?;
-        unverified.into_iter().try_for_each(|transaction| self.verify_proofs(transaction))
+        let mut hashes = HashSet::new();
+        let is_new =
+            |it: &&Transaction| !is_verified(&it.get_hash()) && hashes.insert(it.get_hash());
+        let unverified = transactions.iter().filter(is_new).cloned().collect();
+        Ok(Self { transactions, unverified })
     }
 
-    /// Checks the form and the sender's signature of each transaction, and does no work for results
-    /// that are not consumed. With [`Self::verify_proofs`], rule L4.
-    pub(super) fn verify_signatures(
+    /// Returns the estimated time of [`Verifier::verify_body`]: zero if nothing is left to verify.
+    pub fn estimate_cost(&self) -> Duration {
+        estimate_cost(&self.unverified)
+    }
+}
+
+impl VerifiedBody {
+    /// Wraps transactions that this node's mempool has selected, or that a quorum has certified.
+    pub fn from_trusted(transactions: Vec<Transaction>) -> Self {
+        Self(transactions)
+    }
+
+    pub fn get_transactions(&self) -> &[Transaction] {
+        &self.0
+    }
+}
+
+pub(crate) fn estimate_cost(transactions: &[Transaction]) -> Duration {
+    let get_cost = |transaction: &Transaction| match transaction.get_body().action.needs_pairing() {
+        true => PAIRING_TRANSACTION_COST,
+        false => SIGNATURE_COST,
+    };
+    transactions.iter().map(get_cost).sum()
+}
+
+#[derive(Clone)]
+pub struct Verifier {
+    scheme: Arc<dyn SignatureScheme>,
+    chain_id: Hash,
+}
+
+impl Verifier {
+    pub fn new(scheme: Arc<dyn SignatureScheme>, chain_id: Hash) -> Self {
+        Self { scheme, chain_id }
+    }
+
+    pub fn verify_body(&self, body: UnverifiedBody) -> Result<VerifiedBody, TransactionError> {
+        self.verify_transactions(&body.unverified).try_for_each(|result| result)?;
+        Ok(VerifiedBody(body.transactions))
+    }
+
+    /// Yields whether each transaction is valid (rule L4), and does no work for the results that are
+    /// not consumed, beyond the current batch.
+    pub(crate) fn verify_transactions(
         &self,
-        transactions: &[&Transaction],
+        transactions: &[Transaction],
     ) -> impl Iterator<Item = Result<(), TransactionError>> {
         transactions.chunks(MAX_BATCH_SIGNATURES).flat_map(move |chunk| {
             let is_batch_valid = chunk.len() > 1 && verify_batch(chunk, &self.chain_id);
@@ -53,15 +106,10 @@ impl Ledger {
                     let reason = "signature does not match the sender and the chain id";
                     return Err(TransactionError::Invalid(reason.into()));
                 }
-                Ok(())
+                verify_action(transaction, &*self.scheme, &self.chain_id)
+                    .map_err(|error| TransactionError::Invalid(error.to_string()))
             })
         })
-    }
-
-    /// Checks the BLS signatures in the action of `transaction`, if it has any.
-    pub(super) fn verify_proofs(&self, transaction: &Transaction) -> Result<(), TransactionError> {
-        verify_action(transaction, &*self.scheme, &self.chain_id)
-            .map_err(|error| TransactionError::Invalid(error.to_string()))
     }
 }
 
@@ -72,7 +120,7 @@ fn check_limit(name: &str, value: usize, limit: usize) -> Result<(), Transaction
     Ok(())
 }
 
-pub(super) fn check_format(transaction: &Transaction) -> Result<(), TransactionError> {
+pub(crate) fn check_format(transaction: &Transaction) -> Result<(), TransactionError> {
     let body = transaction.get_body();
     if body.version != FORMAT_VERSION {
         let reason = format!("version is {}, not {FORMAT_VERSION}", body.version);
@@ -95,7 +143,7 @@ fn create_item(transaction: &Transaction, chain_id: &Hash) -> batch::Item {
 
 /// The coefficients derive from every key, message and signature of the batch, so that a forger
 /// cannot choose signatures after them and no randomness of the host is needed.
-fn verify_batch(transactions: &[&Transaction], chain_id: &Hash) -> bool {
+fn verify_batch(transactions: &[Transaction], chain_id: &Hash) -> bool {
     let mut verifier = batch::Verifier::new();
     for transaction in transactions {
         verifier.queue(create_item(transaction, chain_id));

@@ -1,0 +1,83 @@
+//! The decoded bodies of the blocks that arrived last, with an index of their transactions.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use super::record::Index;
+use crate::{Transaction, transaction_map::TransactionMap};
+
+/// Longer than concurrent blocks take to arrive, also in a congested network.
+const RETENTION: Duration = Duration::from_secs(30);
+/// About 80,000 distinct transfers.
+const MAX_BYTES: usize = 24 << 20;
+/// Memory of an indexed transaction beyond its encoded size.
+const TRANSACTION_OVERHEAD_BYTES: usize = 150;
+
+/// Where a transaction is stored.
+#[derive(Clone, Copy)]
+pub struct Location {
+    pub segment: Index,
+    pub position: u16,
+    pub segment_length: u16,
+}
+
+struct RecentBody {
+    transactions: Arc<[Transaction]>,
+    arrived_at: Duration,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub struct RecentBodies {
+    bodies: BTreeMap<Index, RecentBody>,
+    /// The transactions in the segments of `bodies`.
+    locations: TransactionMap<Location>,
+    byte_count: usize,
+}
+
+impl RecentBodies {
+    pub fn get_body(&self, index: Index) -> Option<Arc<[Transaction]>> {
+        self.bodies.get(&index).map(|body| body.transactions.clone())
+    }
+
+    pub fn get_locations(&self) -> &TransactionMap<Location> {
+        &self.locations
+    }
+
+    /// Adds the body of block `index`, of whose transactions its own segment holds `segment`.
+    pub fn insert_body(
+        &mut self,
+        now: Duration,
+        index: Index,
+        transactions: &[Transaction],
+        segment: &[&Transaction],
+    ) {
+        let segment_length = segment.len() as u16;
+        let mut byte_count = size_of::<RecentBody>() + size_of_val(transactions);
+        for (position, &transaction) in (0..segment_length).zip(segment) {
+            let location = Location { segment: index, position, segment_length };
+            self.locations.insert(transaction.clone(), location);
+            byte_count += transaction.get_byte_count() + TRANSACTION_OVERHEAD_BYTES;
+        }
+        let body = RecentBody { transactions: transactions.into(), arrived_at: now, byte_count };
+        self.bodies.insert(index, body);
+        self.byte_count += byte_count;
+    }
+
+    pub fn remove_body(&mut self, index: Index) {
+        let Some(body) = self.bodies.remove(&index) else { return };
+        self.byte_count -= body.byte_count;
+        for transaction in body.transactions.iter() {
+            self.locations.remove_if(&transaction.get_hash(), |location| location.segment == index);
+        }
+    }
+
+    /// Removes the oldest bodies while they exceed [`RETENTION`] or [`MAX_BYTES`].
+    pub fn evict_bodies(&mut self, now: Duration) {
+        while let Some((&index, oldest)) = self.bodies.first_key_value()
+            && (oldest.arrived_at + RETENTION < now || self.byte_count > MAX_BYTES)
+        {
+            self.remove_body(index);
+        }
+        self.locations.shrink_table(self.locations.count_transactions());
+    }
+}

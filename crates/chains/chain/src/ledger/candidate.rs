@@ -1,0 +1,106 @@
+//! The effects of a possible next checkpoint. Rules L6 and L7.
+
+use pawl_certificate::{Hash, Receipt, compute_receipts_root};
+use pawl_store::{StoreError, StoreResult};
+
+use super::{
+    ExecutionSummary,
+    epoch_quota::load_quota,
+    execution::{Changes, Executor, State},
+    latest::BlockEffects,
+    load_body, load_epoch, require_stored,
+};
+use crate::{Action, Transaction, dag::Dag};
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Candidate {
+    block_count: u32,
+    pub changes: Changes,
+    pub receipts: Vec<Receipt>,
+    pub stake_transaction_hashes: Vec<Hash>,
+}
+
+impl Candidate {
+    /// Executes the epochs from the checkpoint to the live block `pivot` on `final_state`.
+    pub fn execute_blocks(final_state: &dyn State, dag: &Dag, pivot: &Hash) -> StoreResult<Self> {
+        let (mut candidate, mut executor) = (Self::default(), Executor::new(final_state));
+        for (block_hash, quota) in list_blocks(dag, pivot)? {
+            candidate.block_count += 1;
+            for transaction in load_body(dag, &block_hash)?.iter().take(quota) {
+                if executor.apply(transaction.get_body())? {
+                    candidate.add_transaction(transaction);
+                }
+            }
+        }
+        Ok(Self { changes: executor.into_changes(), ..candidate })
+    }
+
+    /// Returns the result of [`Self::execute_blocks`] from the effects that the same blocks have had
+    /// on the same state. It reads no account, and no body in which nothing took effect.
+    pub fn merge_effects<'a>(
+        dag: &Dag,
+        blocks: impl Iterator<Item = &'a BlockEffects>,
+    ) -> StoreResult<Self> {
+        let mut candidate = Self::default();
+        for BlockEffects { block_hash, transaction_hashes, accounts, stakes, .. } in blocks {
+            candidate.block_count += 1;
+            candidate.changes.accounts.extend(accounts.iter().copied());
+            candidate.changes.stakes.extend(stakes.iter().map(|it| (it.public_key, it.clone())));
+            if transaction_hashes.is_empty() {
+                continue;
+            }
+            let mut hashes = transaction_hashes.iter().peekable();
+            for transaction in load_body(dag, block_hash)?.iter() {
+                if hashes.next_if_eq(&&transaction.get_hash()).is_some() {
+                    candidate.add_transaction(transaction);
+                }
+            }
+            if let Some(hash) = hashes.next() {
+                let reason = format!("block {block_hash} lacks its transaction {hash}");
+                return Err(StoreError::corrupt("a stored block body", reason));
+            }
+        }
+        Ok(candidate)
+    }
+
+    fn add_transaction(&mut self, transaction: &Transaction) {
+        let (transaction_hash, body) = (transaction.get_hash(), transaction.get_body());
+        match &body.action {
+            Action::Transfer { recipient, amount, memo } => self.receipts.push(Receipt {
+                transaction_hash,
+                sender: body.sender,
+                recipient: *recipient,
+                amount: *amount,
+                memo: memo.clone(),
+            }),
+            _ => self.stake_transaction_hashes.push(transaction_hash),
+        }
+    }
+
+    pub fn compute_summary(&self) -> ExecutionSummary {
+        ExecutionSummary {
+            block_count: self.block_count,
+            receipt_count: self.receipts.len() as u32,
+            receipts_root: compute_receipts_root(&self.receipts),
+        }
+    }
+}
+
+/// Returns the blocks that a checkpoint at the live block `pivot` finalizes, in ledger order,
+/// each with the quota of its epoch.
+fn list_blocks(dag: &Dag, pivot: &Hash) -> StoreResult<Vec<(Hash, usize)>> {
+    let checkpoint = dag.get_checkpoint();
+    let mut blocks = Vec::new();
+    let mut hash = *pivot;
+    while hash != checkpoint.hash {
+        let summary = dag.get_summary(&hash)?;
+        let summary = summary.filter(|summary| summary.header.height > checkpoint.height);
+        let parent_hash = require_stored(summary, "the live block", hash)?.header.parent_hash;
+        let epoch = load_epoch(dag, &hash)?;
+        let quota = load_quota(dag, &epoch, 0)?;
+        blocks.extend(epoch.into_iter().rev().map(|block_hash| (block_hash, quota)));
+        hash = parent_hash;
+    }
+    blocks.reverse();
+    Ok(blocks)
+}

@@ -1,0 +1,39 @@
+//! What has happened to the latest state since the mempool last followed it.
+
+use pawl_certificate::{Address, Hash};
+
+/// 2 MiB.
+const MAX_ADDRESSES: usize = 1 << 16;
+
+/// Totals over executed blocks.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ExecutionCounts {
+    pub block_count: u64,
+    /// Transactions that took effect.
+    pub effective_count: u64,
+    /// Transactions that were skipped because they had already taken effect.
+    pub duplicate_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct LatestChanges {
+    pub has_new_checkpoint: bool,
+    /// May repeat an address.
+    addresses: Vec<Address>,
+    /// Newest first.
+    pub undone_blocks: Vec<Hash>,
+    /// Executed blocks with a transaction that has not taken effect.
+    pub blocks_with_skips: Vec<Hash>,
+    pub counts: ExecutionCounts,
+}
+
+impl LatestChanges {
+    pub fn add_addresses(&mut self, addresses: impl Iterator<Item = Address>) {
+        self.addresses.extend(addresses.take(MAX_ADDRESSES - self.addresses.len()));
+    }
+
+    /// Returns the accounts that may have changed, or `None` if any may have.
+    pub fn get_addresses(&self) -> Option<&[Address]> {
+        (self.addresses.len() < MAX_ADDRESSES).then_some(&self.addresses)
+    }
+}

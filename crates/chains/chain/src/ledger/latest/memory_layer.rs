@@ -1,0 +1,175 @@
+//! The effects of the newest executed blocks, in memory.
+
+use std::collections::{HashMap, VecDeque};
+
+use pawl_certificate::{Address, Hash};
+
+use super::{
+    BlockEffects,
+    location_index::{Location, LocationIndex},
+    stake_overlay::{PreviousStakes, StakeOverlay},
+};
+use crate::ledger::Account;
+
+/// Estimates of memory, with the indexes.
+const RECORD_BYTES: usize = 300;
+const TRANSACTION_BYTES: usize = 56;
+const ACCOUNT_BYTES: usize = 84;
+const STAKE_BYTES: usize = 600;
+
+struct Record {
+    effects: BlockEffects,
+    /// For each account of `effects`, the version that it replaced.
+    previous_accounts: Vec<Option<Location>>,
+    previous_stakes: PreviousStakes,
+}
+
+fn estimate_bytes(effects: &BlockEffects) -> usize {
+    RECORD_BYTES
+        + TRANSACTION_BYTES * effects.transaction_hashes.len()
+        + ACCOUNT_BYTES * effects.accounts.len()
+        + STAKE_BYTES * effects.stakes.len()
+}
+
+/// Yields the locations in the record at `position`.
+fn iter_locations(position: u64) -> impl Iterator<Item = Location> {
+    (0..).map(move |index| Location { position: position as u32, index })
+}
+
+/// Records with consecutive positions.
+#[derive(Default)]
+struct RecordQueue {
+    first_position: u64,
+    records: VecDeque<Record>,
+}
+
+impl RecordQueue {
+    fn get_end_position(&self) -> u64 {
+        self.first_position + self.records.len() as u64
+    }
+
+    /// Returns `None` if the record has left the front of the queue.
+    fn get_record(&self, location: Location) -> Option<&Record> {
+        self.records.get(location.position.wrapping_sub(self.first_position as u32) as usize)
+    }
+
+    fn get_effects(&self, location: Location) -> &BlockEffects {
+        &self.get_record(location).expect("an index locates only queued records").effects
+    }
+
+    fn get_account(&self, location: Location) -> &(Address, Account) {
+        &self.get_effects(location).accounts[location.index as usize]
+    }
+}
+
+#[derive(Default)]
+pub(super) struct MemoryLayer {
+    queue: RecordQueue,
+    /// Whether each block was executed as a pivot block.
+    blocks: HashMap<Hash, bool>,
+    /// The newest version of each account.
+    accounts: LocationIndex,
+    transactions: LocationIndex,
+    pub stakes: StakeOverlay,
+    byte_count: usize,
+}
+
+impl MemoryLayer {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Yields the blocks in ledger order.
+    pub fn iter_blocks(&self) -> impl DoubleEndedIterator<Item = &BlockEffects> {
+        self.queue.records.iter().map(|record| &record.effects)
+    }
+
+    /// Returns whether the block was executed as a pivot block, if it was executed.
+    pub fn find_block(&self, hash: &Hash) -> Option<bool> {
+        self.blocks.get(hash).copied()
+    }
+
+    fn find_account(&self, address: &Address) -> Option<Location> {
+        self.accounts.find(&address.0, |location| self.queue.get_account(location).0 == *address)
+    }
+
+    pub fn get_account(&self, address: &Address) -> Option<Account> {
+        self.find_account(address).map(|location| self.queue.get_account(location).1)
+    }
+
+    pub fn get_mining_block(&self, hash: &Hash) -> Option<Hash> {
+        let location = self.transactions.find(&hash.0, |location| {
+            self.queue.get_effects(location).transaction_hashes[location.index as usize] == *hash
+        });
+        location.map(|location| self.queue.get_effects(location).block_hash)
+    }
+
+    /// Yields the blocks that changed an account, newest first.
+    pub fn iter_blocks_of(&self, address: &Address) -> impl Iterator<Item = Hash> {
+        let mut next = self.find_account(address);
+        std::iter::from_fn(move || {
+            let record = self.queue.get_record(next?)?;
+            next = record.previous_accounts[next?.index as usize];
+            Some(record.effects.block_hash)
+        })
+    }
+
+    pub fn push_back(&mut self, effects: BlockEffects) {
+        let position = self.queue.get_end_position();
+        self.byte_count += estimate_bytes(&effects);
+        self.blocks.insert(effects.block_hash, effects.is_pivot());
+        let previous_stakes = self.stakes.apply_block(position, &effects.stakes);
+        let record = Record { effects, previous_accounts: Vec::new(), previous_stakes };
+        let offset = self.queue.records.len();
+        // The record is queued first, because fingerprints within it can collide.
+        self.queue.records.push_back(record);
+        let effects = &self.queue.records[offset].effects;
+        for (hash, location) in effects.transaction_hashes.iter().zip(iter_locations(position)) {
+            self.transactions.replace(&hash.0, |_| false, Some(location));
+        }
+        let mut previous_accounts = Vec::with_capacity(effects.accounts.len());
+        for ((address, _), location) in effects.accounts.iter().zip(iter_locations(position)) {
+            let is_match = |other| self.queue.get_account(other).0 == *address;
+            previous_accounts.push(self.accounts.replace(&address.0, is_match, Some(location)));
+        }
+        self.queue.records[offset].previous_accounts = previous_accounts;
+    }
+
+    /// Undoes the newest block.
+    pub fn pop_back(&mut self) -> Option<BlockEffects> {
+        let Record { effects, previous_accounts, previous_stakes } =
+            self.queue.records.pop_back()?;
+        let position = self.queue.get_end_position();
+        let accounts = effects.accounts.iter().zip(previous_accounts);
+        for (((address, _), previous), location) in accounts.zip(iter_locations(position)) {
+            let previous = previous.filter(|previous| self.queue.get_record(*previous).is_some());
+            self.accounts.replace(&address.0, |other| other == location, previous);
+        }
+        self.stakes.undo_block(previous_stakes, self.queue.first_position);
+        self.remove_block(position, &effects);
+        Some(effects)
+    }
+
+    /// Removes the oldest block, whose effects the state below this layer takes over.
+    pub fn pop_front(&mut self) -> Option<BlockEffects> {
+        let effects = self.queue.records.pop_front()?.effects;
+        let position = self.queue.first_position;
+        self.queue.first_position += 1;
+        for ((address, _), location) in effects.accounts.iter().zip(iter_locations(position)) {
+            self.accounts.remove(&address.0, location);
+        }
+        self.stakes.prune_block(position, &effects.stakes);
+        self.remove_block(position, &effects);
+        self.accounts.shrink_table();
+        self.transactions.shrink_table();
+        Some(effects)
+    }
+
+    fn remove_block(&mut self, position: u64, effects: &BlockEffects) {
+        for (hash, location) in effects.transaction_hashes.iter().zip(iter_locations(position)) {
+            self.transactions.remove(&hash.0, location);
+        }
+        self.blocks.remove(&effects.block_hash);
+        self.byte_count -= estimate_bytes(effects);
+    }
+}

@@ -1,0 +1,171 @@
+//! The latest state: the effects of unfinalized blocks, as an overlay on the final state. Rule L13.
+//!
+//! The overlay may trail the pivot chain, but its blocks always continue the final ledger order, so
+//! its balances never total more than the supply. Each block can be undone, so a reorg costs only
+//! the blocks that it displaces.
+
+mod changes;
+mod location_index;
+mod memory_layer;
+mod stake_overlay;
+mod stored_layer;
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use changes::{ExecutionCounts, LatestChanges};
+use pawl_certificate::{Address, BlockId, Hash, PublicKey};
+use pawl_store::{Batch, Store, StoreResult};
+
+use self::{memory_layer::MemoryLayer, stored_layer::StoredLayer};
+use super::{Account, Stake};
+use crate::dag::Dag;
+
+/// Blocks that are overdue for finality may use one part in this many of the memory limit.
+const OVERDUE_MEMORY_DIVISOR: usize = 64;
+
+/// What one block changed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct BlockEffects {
+    pub block_hash: Hash,
+    /// The pivot block whose epoch contains the block.
+    pub pivot: BlockId,
+    /// The transactions that took effect, in the order of the body.
+    pub transaction_hashes: Vec<Hash>,
+    /// The new value of each changed account.
+    pub accounts: Vec<(Address, Account)>,
+    pub stakes: Vec<Stake>,
+}
+
+impl BlockEffects {
+    /// Returns whether the block completes its epoch.
+    fn is_pivot(&self) -> bool {
+        self.block_hash == self.pivot.hash
+    }
+
+    pub fn iter_addresses(&self) -> impl Iterator<Item = Address> {
+        self.accounts.iter().map(|(address, _)| *address)
+    }
+}
+
+/// The blocks of `memory` follow those of `stored`.
+pub(super) struct LatestState {
+    stored: StoredLayer,
+    memory: MemoryLayer,
+    memory_limit: usize,
+}
+
+impl LatestState {
+    pub fn open(store: Arc<dyn Store>, memory_limit: usize) -> StoreResult<Self> {
+        Ok(Self { stored: StoredLayer::open(store)?, memory: MemoryLayer::default(), memory_limit })
+    }
+
+    pub fn get_account(&self, address: &Address) -> StoreResult<Option<Account>> {
+        match self.memory.get_account(address) {
+            None => self.stored.get_account(address),
+            account => Ok(account),
+        }
+    }
+
+    pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
+        self.memory.stakes.get_stake(key).or_else(|| self.stored.stakes.get_stake(key))
+    }
+
+    /// Yields the changed stakes. Of two with the same key, the newer comes later.
+    pub fn iter_stakes(&self) -> impl Iterator<Item = &Stake> {
+        self.stored.stakes.iter_stakes().chain(self.memory.stakes.iter_stakes())
+    }
+
+    /// Returns the block in which a transaction took effect.
+    pub fn get_mining_block(&self, transaction_hash: &Hash) -> StoreResult<Option<Hash>> {
+        match self.memory.get_mining_block(transaction_hash) {
+            None => self.stored.get_mining_block(transaction_hash),
+            block_hash => Ok(block_hash),
+        }
+    }
+
+    fn find_block(&self, hash: &Hash) -> StoreResult<Option<bool>> {
+        match self.memory.find_block(hash) {
+            None => self.stored.find_block(hash),
+            is_pivot => Ok(is_pivot),
+        }
+    }
+
+    pub fn contains_block(&self, hash: &Hash) -> StoreResult<bool> {
+        Ok(self.find_block(hash)?.is_some())
+    }
+
+    /// Returns whether the overlay starts with the epochs from the checkpoint to `pivot`.
+    pub fn contains_epoch(&self, pivot: &Hash) -> StoreResult<bool> {
+        Ok(self.find_block(pivot)? == Some(true))
+    }
+
+    /// Yields the blocks of the epochs from the checkpoint to `pivot`, if all are in memory.
+    pub fn iter_effects(&self, pivot: BlockId) -> Option<impl Iterator<Item = &BlockEffects>> {
+        let is_complete =
+            self.stored.is_empty() && self.memory.find_block(&pivot.hash) == Some(true);
+        let blocks = self.memory.iter_blocks();
+        is_complete.then(|| blocks.take_while(move |block| block.pivot.height <= pivot.height))
+    }
+
+    /// Returns up to `limit` blocks that changed an account, newest first.
+    pub fn list_blocks_of(&self, address: &Address, limit: usize) -> StoreResult<Vec<Hash>> {
+        let mut blocks = Vec::from_iter(self.memory.iter_blocks_of(address).take(limit));
+        blocks.extend(self.stored.list_blocks_of(address, limit - blocks.len())?);
+        Ok(blocks)
+    }
+
+    pub fn push_block(&mut self, effects: BlockEffects) {
+        self.memory.push_back(effects);
+    }
+
+    /// Moves the oldest blocks, which are in the ledger order of `dag`, to the store while memory is
+    /// above its limit. The limit is lower once their pivot time exceeds `overdue_time`.
+    pub fn spill_blocks(&mut self, dag: &Dag, overdue_time: Duration) -> StoreResult<()> {
+        while self.memory.get_byte_count() > self.memory_limit / OVERDUE_MEMORY_DIVISOR {
+            let oldest = self.memory.iter_blocks().next().expect("only blocks use memory");
+            if self.memory.get_byte_count() <= self.memory_limit
+                && dag.get_pivot_time(&oldest.pivot.hash)? <= Some(overdue_time)
+            {
+                break;
+            }
+            self.stored.push_back(self.memory.pop_front().expect("the oldest block exists"))?;
+        }
+        Ok(())
+    }
+
+    /// Undoes blocks until the last one completes an epoch whose pivot block satisfies `is_kept`, and
+    /// returns that block.
+    pub fn undo_blocks(
+        &mut self,
+        changes: &mut LatestChanges,
+        is_kept: impl Fn(BlockId) -> StoreResult<bool>,
+    ) -> StoreResult<Option<BlockId>> {
+        let get_pivot = |block: &BlockEffects| block.is_pivot().then_some(block.pivot);
+        loop {
+            let pivot = match self.memory.iter_blocks().next_back() {
+                Some(last) => get_pivot(last),
+                None => self.stored.load_last_block()?.as_ref().and_then(get_pivot),
+            };
+            if pivot.map_or(Ok(false), &is_kept)? {
+                return Ok(pivot);
+            }
+            let undone = match self.memory.pop_back() {
+                None => self.stored.pop_back()?,
+                undone => undone,
+            };
+            let Some(undone) = undone else { return Ok(None) };
+            changes.add_addresses(undone.iter_addresses());
+            changes.undone_blocks.push(undone.block_hash);
+        }
+    }
+
+    /// Removes the epochs up to `pivot_height`, which `batch` makes final.
+    pub fn prune_epochs(&mut self, pivot_height: u64, batch: &mut Batch) -> StoreResult<()> {
+        self.stored.prune_epochs(pivot_height, batch)?;
+        while self.memory.iter_blocks().next().is_some_and(|it| it.pivot.height <= pivot_height) {
+            self.memory.pop_front();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,210 @@
+//! The mempool: verified transactions that have not taken effect in the latest state.
+
+mod admission;
+mod client_queue;
+mod eviction;
+mod overflow_table;
+mod pending_set;
+mod pool;
+mod query;
+mod rebroadcast;
+mod selection;
+mod sender_queue;
+mod sharding;
+mod submission;
+
+use std::{mem, sync::Arc};
+
+use pawl_certificate::Hash;
+use pawl_store::{Batch, Store, StoreResult};
+pub use submission::{AdmissionLimit, AdmissionResult, Submission, VerifiedSubmission};
+
+use self::{
+    pool::Pool, rebroadcast::RebroadcastCursor, sharding::Sharding, submission::SubmissionTracker,
+};
+use crate::{
+    Transaction, TransactionError,
+    dag::{BlockTemplate, Dag},
+    ledger::{LatestChanges, Ledger},
+    verifier::{UnverifiedBody, VerifiedBody},
+};
+
+/// The memory that a node gives pending transactions, which count 500 bytes per transfer.
+pub const MEMPOOL_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionState {
+    Pending,
+    /// Took effect in the latest state.
+    Mined {
+        block_hash: Hash,
+    },
+    /// Took effect in the final state. Only a transfer has a receipt.
+    Final {
+        checkpoint_height: u64,
+        receipt_index: Option<u32>,
+    },
+    /// Can never take effect, because another final transaction used its nonce.
+    Failed,
+}
+
+/// The mempool's answer to a transaction that it does not refuse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// New to this node; the caller relays it.
+    Added,
+    /// Already pending, mined or final; or from a peer, and already being verified.
+    Known,
+}
+
+/// Where a transaction came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// A client of this node. Written to the store until it is final or failed, and reloaded at start.
+    Client,
+    Peer,
+}
+
+pub struct Mempool {
+    pool: Pool,
+    submissions: SubmissionTracker,
+    sharding: Sharding,
+    rebroadcast: RebroadcastCursor,
+    /// Whether the transactions of the side branches have been recovered since the start.
+    has_recovered_branches: bool,
+}
+
+impl Mempool {
+    /// Opens the tables of the mempool in `store`. Pending transactions get `byte_limit` of memory.
+    pub fn open(store: Arc<dyn Store>, byte_limit: usize) -> StoreResult<Self> {
+        Ok(Self {
+            pool: Pool::open(store, byte_limit)?,
+            submissions: SubmissionTracker::default(),
+            sharding: Sharding::default(),
+            rebroadcast: RebroadcastCursor::default(),
+            has_recovered_branches: false,
+        })
+    }
+
+    /// Brings the latest state of `ledger`, and then the mempool, in line with the pivot chain. O(1)
+    /// if that is unchanged. Called before `Dag::discard_dead_blocks` and before any use of the
+    /// latest state. Rules L13 and L15.
+    pub fn update(&mut self, dag: &Dag, ledger: &mut Ledger) -> StoreResult<()> {
+        self.sharding.advance_time(dag.get_time(), self.pool.get_pending().get_next_sequence());
+        let changes = ledger.update_latest(dag)?;
+        if let Some(changes) = &changes {
+            self.apply_changes(dag, ledger, changes)?;
+        }
+        self.pool.reload_client_transactions(ledger)?;
+        if changes.is_some_and(|changes| changes.has_new_checkpoint) {
+            self.pool.prune_client_queue(ledger)?;
+        }
+        Ok(())
+    }
+
+    fn apply_changes(
+        &mut self,
+        dag: &Dag,
+        ledger: &Ledger,
+        changes: &LatestChanges,
+    ) -> StoreResult<()> {
+        self.sharding.record_blocks(dag.get_time(), changes.counts);
+        let is_expiry_due = self.pool.set_tip_height(dag.get_tip().height);
+        self.pool.remove_inapplicable_transactions(ledger, changes.get_addresses())?;
+        let mut blocks = Vec::new();
+        for hash in changes.undone_blocks.iter().rev() {
+            if !ledger.is_latest_block(hash)? {
+                blocks.push(*hash);
+            }
+        }
+        blocks.extend(&changes.blocks_with_skips);
+        if !mem::replace(&mut self.has_recovered_branches, true) {
+            // The mempool of the previous process held the transactions of the side branches.
+            blocks.extend(selection::list_merged_blocks(dag, ledger, &dag.create_template()?)?);
+        }
+        for hash in blocks {
+            // After a restart, the latest state may name blocks that were recovered and discarded since.
+            self.pool.recover_transactions(ledger, &dag.get_body(&hash)?.unwrap_or_default())?;
+        }
+        self.pool.rebalance_capacity(ledger, is_expiry_due)
+    }
+
+    /// Makes every check except those of signatures, so that a refused transaction costs none. Beyond
+    /// `limit`, it refuses new transactions without reading their accounts. Rule L14.
+    pub fn prepare_submission(
+        &mut self,
+        ledger: &Ledger,
+        transactions: &[Transaction],
+        origin: Origin,
+        limit: AdmissionLimit,
+    ) -> StoreResult<Submission> {
+        self.submissions.prepare_submission(&mut self.pool, ledger, transactions, origin, limit)
+    }
+
+    /// Admits the valid transactions that are still admissible. Returns one result for each
+    /// transaction that was passed to [`Self::prepare_submission`].
+    pub fn complete_submission(
+        &mut self,
+        ledger: &Ledger,
+        submission: VerifiedSubmission,
+    ) -> StoreResult<Vec<AdmissionResult>> {
+        self.submissions.complete_submission(&mut self.pool, ledger, submission)
+    }
+
+    /// Checks the limits of a block's body (rule L5), and leaves for the verifier only the
+    /// transactions that are not pending, in a recent block, mined or final.
+    pub fn prepare_body(
+        &self,
+        dag: &Dag,
+        ledger: &Ledger,
+        transactions: Vec<Transaction>,
+    ) -> Result<UnverifiedBody, TransactionError> {
+        UnverifiedBody::new(transactions, |hash| {
+            // A failed read only costs a verification; the next write reports the failure.
+            self.pool.get_pending().contains(hash)
+                || dag.has_recent_transaction(hash)
+                || ledger.has_taken_effect(hash).unwrap_or(false)
+        })
+    }
+
+    /// Takes the transactions of a block that was just stored and is not about to be finalized, so
+    /// that they are mined again if that block is never ordered.
+    pub fn observe_body(&mut self, ledger: &Ledger, body: &VerifiedBody) -> StoreResult<()> {
+        self.pool.recover_transactions(ledger, body.get_transactions())
+    }
+
+    /// Returns the transactions for a block on `template`, within the limits of a body. `seed` is
+    /// random for each block. Rule L16.
+    pub fn select_transactions(
+        &mut self,
+        dag: &Dag,
+        ledger: &mut Ledger,
+        template: &BlockTemplate,
+        seed: u64,
+    ) -> StoreResult<Vec<Transaction>> {
+        self.update(dag, ledger)?;
+        let filter = self.sharding.create_filter(seed);
+        selection::select_transactions(self.pool.get_pending(), dag, ledger, template, &filter)
+    }
+
+    /// Returns the transactions that have moved from the overflow table to memory since the last
+    /// call. The caller relays them, because its peers have evicted or refused them too.
+    pub fn take_restored_transactions(&mut self) -> Vec<Transaction> {
+        self.pool.take_restored_transactions()
+    }
+
+    /// Returns up to `limit` transactions that were also pending at the previous call: the ready ones
+    /// by rank, then the others in rotation. The caller relays them again every few seconds.
+    pub fn collect_stale_transactions(&mut self, limit: usize) -> Vec<Transaction> {
+        self.rebroadcast.collect_stale_transactions(self.pool.get_pending(), limit)
+    }
+
+    /// As [`Self::collect_stale_transactions`], of any age. The caller sends them on a new link.
+    pub fn collect_pending_transactions(&mut self, limit: usize) -> Vec<Transaction> {
+        self.rebroadcast.collect_transactions(self.pool.get_pending(), u64::MAX, limit)
+    }
+}
+
+fn write_batch(store: &dyn Store, batch: Batch) -> StoreResult<()> {
+    if batch.writes.is_empty() { Ok(()) } else { store.write(batch) }
+}

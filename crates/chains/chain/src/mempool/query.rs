@@ -1,0 +1,113 @@
+//! Queries of transactions, which read the mempool and the ledger.
+
+use std::collections::HashSet;
+
+use pawl_certificate::{Address, Hash};
+use pawl_store::StoreResult;
+
+use super::{Mempool, TransactionState, sender_queue::Entry};
+use crate::{
+    Action, Transaction,
+    dag::Dag,
+    ledger::{FinalPosition, Ledger, StateView, load_body},
+};
+
+/// Upper bounds on what one search for unfinalized transfers reads.
+const MAX_SEARCHED_BLOCKS: usize = 1024;
+const MAX_SEARCHED_TRANSACTIONS: usize = 32_768;
+
+impl Mempool {
+    /// Returns the first nonce after the account's mined and consecutively pending transactions. If
+    /// the next pending one is a stake transaction that cannot take effect, returns its nonce, so that
+    /// a new transaction replaces it.
+    pub fn get_next_nonce(&self, ledger: &Ledger, address: &Address) -> StoreResult<u64> {
+        let nonce = ledger.get_account(address, StateView::Latest)?.nonce;
+        let queue = self.pool.get_pending().get_queue(address);
+        if let Some(Entry { transaction, .. }) = queue.and_then(|queue| queue.get_entry(nonce))
+            && !transaction.get_body().action.is_transfer()
+            && !ledger.can_take_effect(transaction)?
+        {
+            return Ok(nonce);
+        }
+        let nonce = queue.map_or(nonce, |queue| queue.find_gap(nonce));
+        let nonce = self.pool.get_overflow_table().find_gap(address, nonce)?;
+        Ok(queue.map_or(nonce, |queue| queue.find_gap(nonce)))
+    }
+
+    /// Returns a transaction whose hash starts with `short_id`, big-endian, and that is pending, in
+    /// a recent block, or being verified.
+    pub fn find_by_short_id(&self, dag: &Dag, short_id: u64) -> Option<Transaction> {
+        let pending = self.pool.get_pending().find_by_short_id(short_id);
+        pending
+            .or_else(|| dag.find_recent_transaction(short_id))
+            .or_else(|| self.submissions.verifying.find_by_short_id(short_id))
+            .cloned()
+    }
+
+    /// Rule L17.
+    pub fn get_transaction_state(
+        &self,
+        ledger: &Ledger,
+        hash: &Hash,
+    ) -> StoreResult<Option<TransactionState>> {
+        if let Some(position) = ledger.get_final_reader().get_position(hash)? {
+            let FinalPosition { checkpoint_height, receipt_index } = position;
+            return Ok(Some(TransactionState::Final { checkpoint_height, receipt_index }));
+        }
+        if let Some(block_hash) = ledger.get_mining_block(hash)? {
+            return Ok(Some(TransactionState::Mined { block_hash }));
+        }
+        if self.pool.get_pending().contains(hash) {
+            return Ok(Some(TransactionState::Pending));
+        }
+        let Some((sender, nonce)) = self.pool.load_displacement(hash)? else { return Ok(None) };
+        Ok(Some(match nonce < ledger.get_account(&sender, StateView::Final)?.nonce {
+            true => TransactionState::Failed,
+            false => TransactionState::Pending,
+        }))
+    }
+
+    /// Returns up to `limit` pending or mined transfers to `recipient`: the pending ones, then those
+    /// of the newest blocks that changed its account.
+    pub fn get_unfinalized_transfers(
+        &self,
+        dag: &Dag,
+        ledger: &Ledger,
+        recipient: &Address,
+        limit: usize,
+    ) -> StoreResult<Vec<(TransactionState, Transaction)>> {
+        let is_match = |transaction: &&Transaction| {
+            let action = &transaction.get_body().action;
+            matches!(action, Action::Transfer { recipient: address, .. } if address == recipient)
+        };
+        let mut transfers = Vec::new();
+        if self.pool.get_pending().get_total_credit(recipient).is_some() {
+            let entries = self.pool.get_pending().iter_sorted_entries();
+            let pending = entries.map(|entry| &entry.transaction).filter(is_match).take(limit);
+            transfers.extend(pending.map(|pending| (TransactionState::Pending, pending.clone())));
+        }
+        let (mut searched_count, mut listed_hashes) = (0, HashSet::new());
+        for block_hash in ledger.list_blocks_of(recipient, MAX_SEARCHED_BLOCKS)? {
+            if transfers.len() >= limit || searched_count >= MAX_SEARCHED_TRANSACTIONS {
+                break;
+            }
+            let body = load_body(dag, &block_hash)?;
+            searched_count += body.len();
+            for transaction in body.iter().rev().filter(is_match) {
+                let hash = transaction.get_hash();
+                if ledger.get_mining_block(&hash)? == Some(block_hash) && listed_hashes.insert(hash)
+                {
+                    transfers.push((TransactionState::Mined { block_hash }, transaction.clone()));
+                }
+            }
+        }
+        transfers.truncate(limit);
+        Ok(transfers)
+    }
+
+    /// Returns the number of transactions in the mempool and its overflow table.
+    pub fn count_pending_transactions(&self) -> usize {
+        self.pool.get_pending().count_transactions()
+            + self.pool.get_overflow_table().count_rows() as usize
+    }
+}

@@ -1,0 +1,166 @@
+//! Chooses the pending transactions for a new block. Rule L16.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, HashSet},
+};
+
+use pawl_certificate::{Address, Hash, PublicKey};
+use pawl_store::StoreResult;
+
+use super::{
+    pending_set::PendingSet,
+    sender_queue::{SenderQueue, compute_rank},
+    sharding::ShardFilter,
+};
+use crate::{
+    MAX_BLOCK_TRANSACTION_BYTES, Parameters, Transaction,
+    dag::{BlockStatus, BlockTemplate, Dag},
+    ledger::{
+        Account, Ledger, Stake,
+        epoch_quota::load_quota,
+        execution::{Changes, Executor, State},
+        load_body, require_stored,
+    },
+    verifier::MAX_BLOCK_PAIRING_TRANSACTIONS,
+};
+
+/// The size of a transfer without a memo. No transaction is shorter.
+const MIN_TRANSACTION_BYTES: usize = 151;
+
+/// The state on which a new body executes. An account without pending transactions reads as empty,
+/// which changes the outcome of no pending transaction and spares a read for each recipient.
+struct SenderState<'a> {
+    ledger: &'a Ledger,
+    pending: &'a PendingSet,
+    /// What the referenced blocks do.
+    merged: Changes,
+}
+
+impl State for SenderState<'_> {
+    fn get_account(&self, address: &Address) -> StoreResult<Account> {
+        let queued = || self.pending.get_queue(address).map(|queue| queue.account);
+        Ok(self.merged.accounts.get(address).copied().or_else(queued).unwrap_or_default())
+    }
+
+    fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
+        self.merged.stakes.get(key).or_else(|| State::get_stake(self.ledger, key))
+    }
+
+    fn get_term(&self) -> u64 {
+        self.ledger.get_term()
+    }
+
+    fn get_parameters(&self) -> &Parameters {
+        self.ledger.get_parameters()
+    }
+}
+
+/// Transactions that take effect one after the other, within the limits of a body.
+struct BodyBuilder<'a> {
+    executor: Executor<'a>,
+    transactions: Vec<Transaction>,
+    quota: usize,
+    free_bytes: usize,
+    pairing_count: usize,
+}
+
+impl BodyBuilder<'_> {
+    fn is_full(&self) -> bool {
+        self.transactions.len() >= self.quota || self.free_bytes < MIN_TRANSACTION_BYTES
+    }
+
+    /// Returns whether `transaction` fits and takes effect.
+    fn add_transaction(&mut self, transaction: &Transaction) -> StoreResult<bool> {
+        let body = transaction.get_body();
+        let pairing_count = self.pairing_count + usize::from(body.action.needs_pairing());
+        let is_added = !self.is_full()
+            && transaction.get_byte_count() <= self.free_bytes
+            && pairing_count <= MAX_BLOCK_PAIRING_TRANSACTIONS
+            && self.executor.apply(body)?;
+        if is_added {
+            self.free_bytes -= transaction.get_byte_count();
+            self.pairing_count = pairing_count;
+            self.transactions.push(transaction.clone());
+        }
+        Ok(is_added)
+    }
+}
+
+/// Returns the transactions for a block on `template`: first those without a nonce, then those that
+/// `filter` accepts, by rank and age. `pending` is in line with the latest state.
+pub(super) fn select_transactions(
+    pending: &PendingSet,
+    dag: &Dag,
+    ledger: &Ledger,
+    template: &BlockTemplate,
+    filter: &ShardFilter,
+) -> StoreResult<Vec<Transaction>> {
+    if pending.count_transactions() == 0 {
+        return Ok(Vec::new());
+    }
+    // What the referenced blocks do is not repeated. Under a censoring miner they are many.
+    let merged_blocks = list_merged_blocks(dag, ledger, template)?;
+    // The new body's length is not known yet. This bound can only repeat more transactions.
+    let quota = load_quota(dag, &merged_blocks, pending.count_transactions())?;
+    let mut executor = Executor::new(ledger);
+    for block_hash in &merged_blocks {
+        for transaction in load_body(dag, block_hash)?.iter().take(quota) {
+            executor.apply(transaction.get_body())?;
+        }
+    }
+    let state = SenderState { ledger, pending, merged: executor.into_changes() };
+    let mut body = BodyBuilder {
+        executor: Executor::new(&state),
+        transactions: Vec::new(),
+        quota,
+        free_bytes: MAX_BLOCK_TRANSACTION_BYTES,
+        pairing_count: 0,
+    };
+    for entry in pending.iter_nonceless() {
+        body.add_transaction(&entry.transaction)?;
+    }
+
+    let queues = Vec::from_iter(pending.iter_queues());
+    // Sequence numbers are distinct, so the order of `queues` decides nothing.
+    let create_head = |queue_index: usize, nonce| {
+        let (sender, queue): (_, &SenderQueue) = queues[queue_index];
+        let entry = queue.get_entry(nonce).filter(|it| filter.accepts(sender, it.sequence))?;
+        Some(Reverse((compute_rank(queue.account, nonce), entry.sequence, queue_index, nonce)))
+    };
+    let create_first_head = |(queue_index, (sender, queue)): (_, &(&Address, &SenderQueue))| {
+        create_head(queue_index, state.merged.accounts.get(*sender).unwrap_or(&queue.account).nonce)
+    };
+    let mut heads = BinaryHeap::from_iter(queues.iter().enumerate().filter_map(create_first_head));
+    while !body.is_full()
+        && let Some(Reverse((_, _, queue_index, nonce))) = heads.pop()
+    {
+        let entry = queues[queue_index].1.get_entry(nonce).expect("heads come from entries");
+        if body.add_transaction(&entry.transaction)? {
+            heads.extend(create_head(queue_index, nonce + 1));
+        }
+    }
+    Ok(body.transactions)
+}
+
+/// Returns, in a topological order, the blocks that a block on `template` adds to the ledger order.
+pub(super) fn list_merged_blocks(
+    dag: &Dag,
+    ledger: &Ledger,
+    template: &BlockTemplate,
+) -> StoreResult<Vec<Hash>> {
+    let (mut blocks, mut visited) = (Vec::new(), HashSet::new());
+    let mut stack: Vec<_> = template.references.iter().map(|hash| (*hash, false)).collect();
+    while let Some((hash, is_expanded)) = stack.pop() {
+        if is_expanded {
+            blocks.push(hash);
+        } else if visited.insert(hash) && !ledger.is_latest_block(&hash)? {
+            let summary = require_stored(dag.get_summary(&hash)?, "block", hash)?;
+            if summary.status != BlockStatus::Final {
+                stack.push((hash, true));
+                stack.extend(summary.header.iter_dependencies().map(|hash| (*hash, false)));
+            }
+        }
+    }
+    Ok(blocks)
+}

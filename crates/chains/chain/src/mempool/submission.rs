@@ -1,0 +1,230 @@
+//! A batch of transactions from a client or a peer, on its way through three steps: the checks that
+//! read state, the signatures, and the insertion. The second step can run on any thread.
+
+use std::{collections::HashMap, time::Duration};
+
+use pawl_store::{Batch, StoreResult};
+
+use super::{
+    Admission, Origin,
+    admission::{Decision, Projection, Projections, check_admission},
+    pool::Pool,
+};
+use crate::{
+    Transaction, TransactionError,
+    ledger::{Account, Ledger},
+    transaction_map::TransactionMap,
+    verifier::{Verifier, check_format, estimate_cost},
+};
+
+/// Upper bound on the transactions that cost pairings in one submission.
+const MAX_PAIRING_TRANSACTIONS: usize = 64;
+/// Upper bound on the transactions that await verification: 16 MiB of transfers, or 1.2 s of work.
+const MAX_VERIFYING_TRANSACTIONS: usize = 1 << 16;
+/// The estimated time of the checks of a transaction that is not pending, which may read the store.
+const CHECK_COST: Duration = Duration::from_micros(3);
+
+pub type AdmissionResult = Result<Admission, TransactionError>;
+
+/// How many new transactions a node has time for. Rule L14.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AdmissionLimit {
+    pub transaction_count: usize,
+    /// The hint in the [`TransactionError::Overloaded`] of each further transaction.
+    pub retry_after: Duration,
+}
+
+impl AdmissionLimit {
+    pub const UNLIMITED: Self =
+        Self { transaction_count: usize::MAX, retry_after: Duration::from_secs(1) };
+}
+
+enum Slot {
+    Decided(AdmissionResult),
+    /// The next transaction of `Submission::unverified`.
+    Unverified,
+    /// Repeats the transaction at this index.
+    Repeated(usize),
+}
+
+/// Transactions that have been through every check except those of signatures.
+#[must_use = "the mempool regards its transactions as being verified until it is completed"]
+pub struct Submission {
+    origin: Origin,
+    slots: Vec<Slot>,
+    unverified: Vec<Transaction>,
+    check_count: u32,
+}
+
+/// A [`Submission`] with the verdicts on its signatures.
+#[must_use = "the mempool regards its transactions as being verified until it is completed"]
+pub struct VerifiedSubmission {
+    submission: Submission,
+    /// For a prefix of `submission.unverified`.
+    verdicts: Vec<Result<(), TransactionError>>,
+}
+
+impl Submission {
+    /// Returns the number of new transactions, which is what counts toward an [`AdmissionLimit`].
+    pub fn count_unverified(&self) -> usize {
+        self.unverified.len()
+    }
+
+    /// Returns the estimated time of all three steps, which is mostly that of [`Self::verify`].
+    pub fn estimate_cost(&self) -> Duration {
+        CHECK_COST * self.check_count + estimate_cost(&self.unverified)
+    }
+
+    pub fn verify(self, verifier: &Verifier) -> VerifiedSubmission {
+        let mut verdicts = Vec::with_capacity(self.unverified.len());
+        for verdict in verifier.verify_transactions(&self.unverified) {
+            // An invalid transaction closes a peer's link, so nothing that follows it is verified.
+            let is_last = verdict.is_err() && self.origin == Origin::Peer;
+            verdicts.push(verdict);
+            if is_last {
+                break;
+            }
+        }
+        VerifiedSubmission { submission: self, verdicts }
+    }
+}
+
+/// The transactions of the submissions that are prepared and not yet completed.
+#[derive(Default)]
+pub(super) struct SubmissionTracker {
+    pub verifying: TransactionMap<()>,
+}
+
+impl SubmissionTracker {
+    pub fn prepare_submission(
+        &mut self,
+        pool: &mut Pool,
+        ledger: &Ledger,
+        transactions: &[Transaction],
+        origin: Origin,
+        limit: AdmissionLimit,
+    ) -> StoreResult<Submission> {
+        let is_client = origin == Origin::Client;
+        let mut checker = BatchChecker::default();
+        let (mut slots, mut batch) = (Vec::with_capacity(transactions.len()), Batch::default());
+        let (mut first_indexes, mut check_count) = (HashMap::new(), 0);
+        for (index, transaction) in transactions.iter().enumerate() {
+            let hash = transaction.get_hash();
+            // A client needs the verdict on a transaction that is being verified; a peer does not.
+            if is_client && *first_indexes.entry(hash).or_insert(index) < index {
+                slots.push(Slot::Repeated(first_indexes[&hash]));
+                continue;
+            }
+            let is_overloaded = checker.accepted.len() >= limit.transaction_count
+                || self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS;
+            let decision = if pool.get_pending().contains(&hash)
+                || (!is_client && self.verifying.contains(&hash))
+            {
+                Decision::Known
+            } else if is_overloaded && !pool.get_pending().is_urgent(transaction.get_body()) {
+                match is_client && ledger.has_taken_effect(&hash)? {
+                    true => Decision::Known,
+                    false => Decision::Refuse(TransactionError::Overloaded {
+                        retry_after: limit.retry_after,
+                    }),
+                }
+            } else {
+                check_count += 1;
+                checker.check_transaction(pool, ledger, transaction, is_client)?
+            };
+            slots.push(match decision {
+                Decision::Admit(placement) => {
+                    self.verifying.insert(transaction.clone(), ());
+                    checker.accepted.push((transaction.clone(), placement.account));
+                    Slot::Unverified
+                }
+                Decision::Known => {
+                    if is_client {
+                        pool.store_client_transaction(ledger, transaction, &mut batch)?;
+                    }
+                    Slot::Decided(Ok(Admission::Known))
+                }
+                Decision::Refuse(error) => Slot::Decided(Err(error)),
+            });
+        }
+        pool.write_batch(batch)?;
+        let unverified = checker.accepted.into_iter().map(|(transaction, _)| transaction).collect();
+        Ok(Submission { origin, slots, unverified, check_count })
+    }
+
+    pub fn complete_submission(
+        &mut self,
+        pool: &mut Pool,
+        ledger: &Ledger,
+        VerifiedSubmission { submission, verdicts }: VerifiedSubmission,
+    ) -> StoreResult<Vec<AdmissionResult>> {
+        let Submission { origin, slots, unverified, .. } = submission;
+        let (mut transactions, mut verdicts) = (unverified.iter(), verdicts.into_iter());
+        let mut results = Vec::<AdmissionResult>::with_capacity(slots.len());
+        let mut batch = Batch::default();
+        for slot in slots {
+            results.push(match slot {
+                Slot::Decided(result) => result,
+                Slot::Repeated(index) => results[index].clone().map(|_| Admission::Known),
+                Slot::Unverified => {
+                    let transaction =
+                        transactions.next().expect("each such slot has a transaction");
+                    self.verifying.remove(&transaction.get_hash());
+                    match verdicts.next() {
+                        Some(Ok(())) => {
+                            pool.admit_transaction(ledger, transaction, origin, &mut batch)?
+                        }
+                        Some(Err(error)) => Err(error),
+                        None => Err(TransactionError::Inapplicable(
+                            "it follows an invalid transaction from the same peer".into(),
+                        )),
+                    }
+                }
+            });
+        }
+        self.verifying.shrink_table(self.verifying.count_transactions() + unverified.len());
+        pool.write_batch(batch)?;
+        Ok(results)
+    }
+}
+
+/// Checks the transactions of one submission, of which a later one may depend on the earlier ones.
+#[derive(Default)]
+struct BatchChecker {
+    accepted: Vec<(Transaction, Account)>,
+    /// Those of the first `projected_count` of `accepted`. Only a refusal needs them.
+    projections: Projections,
+    projected_count: usize,
+    pairing_count: usize,
+}
+
+impl BatchChecker {
+    fn check_transaction(
+        &mut self,
+        pool: &Pool,
+        ledger: &Ledger,
+        transaction: &Transaction,
+        is_retained: bool,
+    ) -> StoreResult<Decision> {
+        if let Err(error) = check_format(transaction) {
+            return Ok(Decision::Refuse(error));
+        }
+        let (pending, body) = (pool.get_pending(), transaction.get_body());
+        let check = |it: Projection| check_admission(pending, ledger, transaction, is_retained, it);
+        let mut decision = check(Projection::default())?;
+        if matches!(decision, Decision::Refuse(_)) && !self.accepted.is_empty() {
+            for (earlier, account) in &self.accepted[self.projected_count..] {
+                self.projections.add_transaction(pending, earlier.get_body(), *account);
+            }
+            self.projected_count = self.accepted.len();
+            decision = check(self.projections.get_projection(&body.sender))?;
+        }
+        if matches!(decision, Decision::Admit(_)) && body.action.needs_pairing() {
+            self.pairing_count += 1;
+            if self.pairing_count > MAX_PAIRING_TRANSACTIONS {
+                return Ok(Decision::Refuse(TransactionError::MempoolFull));
+            }
+        }
+        Ok(decision)
+    }
+}
