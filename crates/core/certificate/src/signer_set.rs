@@ -93,7 +93,24 @@ impl Serialize for SignerSet {
 
 impl<'de> Deserialize<'de> for SignerSet {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let indexes = <Vec<u64> as Deserialize>::deserialize(deserializer)?;
-        Self::from_indexes(&indexes).map_err(de::Error::custom)
+        struct IndexVisitor;
+
+        impl<'de> de::Visitor<'de> for IndexVisitor {
+            type Value = SignerSet;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                formatter.write_str("a list of member indexes")
+            }
+
+            fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<SignerSet, A::Error> {
+                // A longer list has a repeated or oversized index among these elements.
+                let elements = std::iter::from_fn(|| list.next_element().transpose());
+                let indexes =
+                    elements.take(MAX_SEATS as usize + 1).collect::<Result<Vec<_>, _>>()?;
+                SignerSet::from_indexes(&indexes).map_err(de::Error::custom)
+            }
+        }
+
+        deserializer.deserialize_seq(IndexVisitor)
     }
 }

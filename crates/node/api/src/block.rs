@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use pawl_certificate::{Hash, Header};
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::flattened::deserialize_flattened;
 
 /// In JSON: a hash, a pivot height, `"latest"` or `"finalized"`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,18 +45,19 @@ impl Serialize for BlockSelector {
 
 impl<'de> Deserialize<'de> for BlockSelector {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let selector = match Value::deserialize(deserializer)? {
-            Value::String(text) if text == "latest" => Some(Self::Latest),
-            Value::String(text) if text == "finalized" => Some(Self::Finalized),
-            Value::String(text) => text.parse().ok().map(Self::Hash),
-            value => value.as_u64().map(Self::PivotHeight),
+        let json = Box::<RawValue>::deserialize(deserializer)?;
+        let selector = match String::deserialize(&*json).as_deref() {
+            Ok("latest") => Some(Self::Latest),
+            Ok("finalized") => Some(Self::Finalized),
+            Ok(text) => text.parse().ok().map(Self::Hash),
+            Err(_) => json.get().parse().ok().map(Self::PivotHeight),
         };
         let reason = r#"expected a block hash, a pivot height, "latest" or "finalized""#;
         selector.ok_or_else(|| de::Error::custom(reason))
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct BlockInfo {
     pub hash: Hash,
     #[serde(flatten)]
@@ -64,6 +67,22 @@ pub struct BlockInfo {
     /// The checkpoint that made it final.
     pub checkpoint_height: Option<u64>,
     pub transaction_count: u32,
+}
+
+impl<'de> Deserialize<'de> for BlockInfo {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Fields {
+            hash: Hash,
+            is_final: bool,
+            is_pivot: bool,
+            checkpoint_height: Option<u64>,
+            transaction_count: u32,
+        }
+        let (header, Fields { hash, is_final, is_pivot, checkpoint_height, transaction_count }) =
+            deserialize_flattened(deserializer)?;
+        Ok(Self { hash, header, is_final, is_pivot, checkpoint_height, transaction_count })
+    }
 }
 
 /// An announced chain that does not pass through the checkpoint.

@@ -3,20 +3,32 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Certificate, CommitteeRecord, Hash, Receipt, encode};
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::FinalityState;
+use crate::{FinalityState, flattened::deserialize_flattened};
 
 const CURSOR_VERSION: u8 = 1;
 
 /// A final transfer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Deposit {
     #[serde(flatten)]
     pub receipt: Receipt,
     pub checkpoint_height: u64,
     /// Position among the receipts of its checkpoint.
     pub index: u32,
+}
+
+impl<'de> Deserialize<'de> for Deposit {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Position {
+            checkpoint_height: u64,
+            index: u32,
+        }
+        let (receipt, Position { checkpoint_height, index }) = deserialize_flattened(deserializer)?;
+        Ok(Self { receipt, checkpoint_height, index })
+    }
 }
 
 /// A position in the final ledger, valid on every node of its chain. An opaque string in JSON.

@@ -4,6 +4,7 @@ mod account;
 mod block;
 mod error;
 mod feed;
+mod flattened;
 pub mod limits;
 pub mod methods;
 mod status;

@@ -4,17 +4,18 @@ use std::{fs::File, io::Read, path::Path, sync::Arc};
 
 use pawl_api::{CheckpointEntry, ConflictEvidence};
 use pawl_certificate::{
-    Certificate, Committee, CommitteeRecord, DepositProof, Hash, Header, SignerSet, StakeTable,
+    Certificate, Committee, CommitteeRecord, DepositProof, Hash, Header, MAX_SEATS, SignerSet,
+    StakeTable,
 };
-use serde::{Serialize, de::DeserializeOwned};
-use serde_json::Value;
+use serde::de::DeserializeOwned;
 
-use crate::{
-    Refusal,
-    strict_json::{UnambiguousValue, has_positional_fields},
-};
+use crate::{Refusal, duplicate_fields::check_duplicate_fields, strict_json::StrictJson};
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
+/// Arrays, responses and pages around an object. Each level scans its text again.
+const MAX_NESTING_DEPTH: usize = 16;
+/// The deepest `signers` list is that of `certificate.checkpoint.participation`.
+const MAX_SIGNERS_DEPTH: usize = 3;
 
 /// An object and the name of the file that held it.
 pub(crate) type Sourced<T> = (Arc<str>, T);
@@ -53,6 +54,7 @@ impl Evidence {
         let mut text = String::new();
         let mut byte_count = file.metadata().map_err(refuse)?.len();
         if byte_count <= MAX_FILE_BYTES {
+            text.reserve_exact(byte_count as usize);
             byte_count =
                 file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text).map_err(refuse)? as u64;
         }
@@ -67,12 +69,11 @@ impl Evidence {
     /// result, a JSON-RPC response or notification, or an array of those.
     pub fn add_text(&mut self, source: &str, text: &str) -> Result<usize, Refusal> {
         let (source, mut object_count) = (Arc::<str>::from(source), 0);
-        for value in
-            serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}')).into_iter()
-        {
-            let UnambiguousValue(value) =
-                value.map_err(|error| Refusal::for_unreadable(&source, error))?;
-            object_count += self.add_value(&source, &value)?;
+        let text = text.trim_start_matches('\u{feff}');
+        let refuse = |error| Refusal::for_unreadable(&source, error);
+        check_duplicate_fields(text).map_err(refuse)?;
+        for value in serde_json::Deserializer::from_str(text).into_iter() {
+            object_count += self.add_value(&source, value.map_err(refuse)?, 0)?;
         }
         if object_count == 0 {
             return Err(Refusal::for_unreadable(&source, "there is nothing to verify"));
@@ -80,21 +81,35 @@ impl Evidence {
         Ok(object_count)
     }
 
-    fn add_value(&mut self, source: &Arc<str>, value: &Value) -> Result<usize, Refusal> {
-        let has_field = |name| value.get(name).is_some_and(|field| !field.is_null());
-        if let Value::Array(values) = value {
-            return values.iter().map(|value| self.add_value(source, value)).sum();
-        } else if let Some(result) = value.get("result").or(value.pointer("/params/result")) {
-            return self.add_value(source, result);
-        } else if has_field("error") {
-            let reason = format!("it holds a JSON-RPC error: {}", value["error"]);
+    fn add_value(
+        &mut self,
+        source: &Arc<str>,
+        value: StrictJson,
+        depth: usize,
+    ) -> Result<usize, Refusal> {
+        if depth > MAX_NESTING_DEPTH {
+            let reason =
+                format!("arrays and responses are nested beyond {MAX_NESTING_DEPTH} levels");
             return Err(Refusal::for_unreadable(source, reason));
+        }
+        let fields = value.list_fields();
+        let get_field = |name: &str| fields.get(name).copied().filter(|field| !field.is_null());
+        let has_field = |name| get_field(name).is_some();
+        let get_notified_result = || get_field("params")?.list_fields().remove("result");
+        if value.is_array() {
+            let mut object_count = 0;
+            value.try_for_each_element(|element| {
+                self.add_value(source, element, depth + 1).map(|count| object_count += count)
+            })?;
+            return Ok(object_count);
+        } else if let Some(result) = fields.get("result").copied().or_else(get_notified_result) {
+            return self.add_value(source, result, depth + 1);
+        } else if let Some(error) = get_field("error") {
+            let reason = format!("it holds a JSON-RPC error: {:.1000}", error.get_text());
+            return Err(Refusal::for_unreadable(source, reason.replace(char::is_control, " ")));
         } else if has_field("checkpoints") {
-            let fields = [&value["checkpoints"], &value["committee"]].into_iter();
-            return fields
-                .filter(|field| !field.is_null())
-                .map(|field| self.add_value(source, field))
-                .sum();
+            let parts = ["checkpoints", "committee"].into_iter().filter_map(get_field);
+            return parts.map(|part| self.add_value(source, part, depth + 1)).sum();
         }
 
         if has_field("receipt") || has_field("path") {
@@ -118,8 +133,11 @@ impl Evidence {
         } else if has_field("transactions_root") {
             let header: Header = parse_object(source, value)?;
             let hash = header.compute_hash();
-            if has_field("hash") && parse_object::<Hash>(source, &value["hash"])? != hash {
-                let reason = format!("hash is {}, but the header's is {hash}", value["hash"]);
+            if let Some(field) = get_field("hash")
+                && let stated_hash = parse_object::<Hash>(source, field)?
+                && stated_hash != hash
+            {
+                let reason = format!("hash is {stated_hash}, but the header's is {hash}");
                 return Err(Refusal::for_invalid(source, reason));
             }
             self.headers.push((source.clone(), header));
@@ -139,33 +157,34 @@ impl Evidence {
     }
 }
 
-fn parse_object<T: DeserializeOwned + Serialize>(
-    source: &str,
-    value: &Value,
-) -> Result<T, Refusal> {
-    let object =
-        serde_path_to_error::deserialize(value).map_err(|error| {
-            match find_signer_error(value) {
-                Some(reason) => Refusal::for_invalid(source, reason),
-                None => Refusal::for_unreadable(source, error),
-            }
-        })?;
-    if has_positional_fields(value, &serde_json::json!(object)) {
-        return Err(Refusal::for_unreadable(source, "a structure is an array; expected an object"));
-    }
-    Ok(object)
+fn parse_object<T: DeserializeOwned>(source: &str, value: StrictJson) -> Result<T, Refusal> {
+    serde_path_to_error::deserialize(value).map_err(|error| match find_signer_error(value, 0) {
+        Some(reason) => Refusal::for_invalid(source, reason),
+        None => Refusal::for_unreadable(source, error),
+    })
 }
 
 /// Finds a `signers` list of numbers that is no set of member indexes. It is well-formed JSON
 /// that makes a false claim, although a [`SignerSet`] cannot represent it.
-fn find_signer_error(value: &Value) -> Option<String> {
-    let check_list =
-        |list: &Vec<Value>| match list.iter().map(Value::as_u64).collect::<Option<Vec<_>>>() {
-            Some(indexes) => SignerSet::from_indexes(&indexes).err().map(|error| error.to_string()),
-            None => {
-                list.iter().all(Value::is_number).then(|| "a signer index is out of range".into())
-            }
-        };
-    let own_error = value.get("signers").and_then(Value::as_array).and_then(check_list);
-    own_error.or_else(|| value.as_object()?.values().find_map(find_signer_error))
+fn find_signer_error(value: StrictJson, depth: usize) -> Option<String> {
+    let fields = value.list_fields();
+    let list = fields.get("signers").filter(|list| list.is_array());
+    let mut children = fields.values().filter(|_| depth < MAX_SIGNERS_DEPTH);
+    list.and_then(|list| check_signer_list(*list))
+        .or_else(|| children.find_map(|child| find_signer_error(*child, depth + 1)))
+}
+
+fn check_signer_list(list: StrictJson) -> Option<String> {
+    let mut indexes = Vec::new();
+    let add_index = |element: StrictJson| {
+        let number: serde_json::Number = element.get_text().parse()?;
+        // A longer list has an error among these elements.
+        indexes.extend((indexes.len() <= MAX_SEATS as usize).then_some(number.as_u64()));
+        serde_json::Result::Ok(())
+    };
+    list.try_for_each_element(add_index).ok()?;
+    match indexes.into_iter().collect::<Option<Vec<_>>>() {
+        Some(indexes) => SignerSet::from_indexes(&indexes).err().map(|error| error.to_string()),
+        None => Some("a signer index is out of range".into()),
+    }
 }

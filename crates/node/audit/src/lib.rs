@@ -1,6 +1,7 @@
 //! Offline verification of what a node's RPC returns, from one trusted committee record.
 
 mod audit;
+mod duplicate_fields;
 mod input;
 mod report;
 mod strict_json;

@@ -1,75 +1,151 @@
-//! Refuses JSON that `serde_json` accepts and another reader may understand differently (rule F3).
+//! Parses JSON text by rule F3 without building a tree, which takes up to 90 times the text's size.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
-use serde::de::{Deserialize, Deserializer, Error, MapAccess, SeqAccess, Visitor};
-use serde_json::{Map, Value};
+use serde::de::{
+    Deserialize, DeserializeSeed, Deserializer, Error as _, IntoDeserializer, SeqAccess,
+    Unexpected, Visitor, value::MapDeserializer,
+};
+use serde_json::{Error, Value, value::RawValue};
 
-/// A value in which no object has two different values for one field. Some parsers keep the first
-/// and some the last, so an exchange could credit another `amount` than the one that was verified.
-pub(crate) struct UnambiguousValue(pub Value);
+/// Bounds the error messages that quote a string. No valid field is nearly this long.
+const MAX_SCALAR_BYTES: usize = 1 << 20;
 
-struct ValueVisitor;
+pub(crate) type Fields<'a> = BTreeMap<String, StrictJson<'a>>;
 
-impl<'de> Deserialize<'de> for UnambiguousValue {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ValueVisitor).map(Self)
+/// The text of a value that has passed [`crate::duplicate_fields::check_duplicate_fields`].
+///
+/// Unlike `serde_json`, it reads a structure from an object that repeats a field, and never from an array.
+#[derive(Clone, Copy, serde::Deserialize)]
+#[serde(transparent)]
+pub(crate) struct StrictJson<'a>(#[serde(borrow)] &'a RawValue);
+
+impl<'a> StrictJson<'a> {
+    pub fn get_text(self) -> &'a str {
+        self.0.get()
+    }
+
+    pub fn is_null(self) -> bool {
+        self.get_text() == "null"
+    }
+
+    pub fn is_array(self) -> bool {
+        self.get_text().starts_with('[')
+    }
+
+    /// The result is empty unless the value is an object.
+    pub fn list_fields(self) -> Fields<'a> {
+        let object = self.get_text().starts_with('{').then_some(self.0);
+        object.and_then(|object| Fields::deserialize(object).ok()).unwrap_or_default()
+    }
+
+    /// Calls `visit` for each element until it fails. The value must be an array.
+    pub fn try_for_each_element<E>(
+        self,
+        visit: impl FnMut(Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.0.deserialize_seq(ElementVisitor(visit)).expect("the value is a valid array")
     }
 }
 
-macro_rules! visit_scalars {
-    ($($method:ident: $type:ty),*) => {$(
-        fn $method<E>(self, scalar: $type) -> Result<Value, E> {
-            Ok(scalar.into())
-        }
-    )*};
-}
+struct ElementVisitor<F>(F);
 
-impl<'de> Visitor<'de> for ValueVisitor {
-    type Value = Value;
+impl<'a, E, F: FnMut(StrictJson<'a>) -> Result<(), E>> Visitor<'a> for ElementVisitor<F> {
+    type Value = Result<(), E>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a JSON value")
+        formatter.write_str("an array")
     }
 
-    visit_scalars!(visit_bool: bool, visit_i64: i64, visit_u64: u64, visit_f64: f64, visit_str: &str);
-
-    fn visit_unit<E>(self) -> Result<Value, E> {
-        Ok(Value::Null)
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut access: A) -> Result<Value, A::Error> {
-        let mut elements = Vec::new();
-        while let Some(UnambiguousValue(element)) = access.next_element()? {
-            elements.push(element);
+    fn visit_seq<A: SeqAccess<'a>>(mut self, mut access: A) -> Result<Self::Value, A::Error> {
+        let mut result = Ok(());
+        while let Some(element) = access.next_element()? {
+            result = result.and_then(|()| self.0(element));
         }
-        Ok(Value::Array(elements))
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut access: A) -> Result<Value, A::Error> {
-        let mut fields = Map::new();
-        while let Some((name, UnambiguousValue(value))) = access.next_entry::<String, _>()? {
-            if fields.get(&name).is_some_and(|earlier| *earlier != value) {
-                return Err(A::Error::custom(format!("field {name:?} has two different values")));
-            }
-            fields.insert(name, value);
-        }
-        Ok(Value::Object(fields))
+        Ok(result)
     }
 }
 
-/// Whether `input` has an array where `canonical`, its parsed and rewritten form, has an object.
-/// Derived deserializers read a structure from either.
-pub(crate) fn has_positional_fields(input: &Value, canonical: &Value) -> bool {
-    match (input, canonical) {
-        (Value::Array(_), Value::Object(_)) => true,
-        (Value::Array(inputs), Value::Array(elements)) => inputs
-            .iter()
-            .zip(elements)
-            .any(|(input, element)| has_positional_fields(input, element)),
-        (_, Value::Object(fields)) => {
-            fields.iter().any(|(name, field)| has_positional_fields(&input[name], field))
+impl<'a> Deserializer<'a> for StrictJson<'a> {
+    type Error = Error;
+
+    fn deserialize_any<V: Visitor<'a>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.get_text().as_bytes() {
+            [b'{', ..] => visitor.visit_map(MapDeserializer::new(self.list_fields().into_iter())),
+            [b'[', ..] => self.0.deserialize_seq(StrictElements(visitor)),
+            text if text.len() > MAX_SCALAR_BYTES => {
+                Err(Error::custom(format!("the value exceeds {MAX_SCALAR_BYTES} bytes")))
+            }
+            _ => Value::deserialize(self.0)?.deserialize_any(visitor),
         }
-        _ => false,
+    }
+
+    fn deserialize_option<V: Visitor<'a>>(self, visitor: V) -> Result<V::Value, Error> {
+        if self.is_null() { visitor.visit_none() } else { visitor.visit_some(self) }
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'a>>(
+        self,
+        _name: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_struct<V: Visitor<'a>>(
+        self,
+        _name: &'static str,
+        _fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        if self.is_array() {
+            return Err(Error::invalid_type(Unexpected::Other("array"), &"an object"));
+        }
+        self.deserialize_any(visitor)
+    }
+
+    serde::forward_to_deserialize_any! {
+        <V: Visitor<'a>>
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf unit
+        unit_struct seq tuple tuple_struct map enum identifier
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'a>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_unit()
+    }
+}
+
+impl<'a> IntoDeserializer<'a, Error> for StrictJson<'a> {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
+    }
+}
+
+/// Wraps a visitor, and then its `SeqAccess`, so that each element is parsed as [`StrictJson`].
+struct StrictElements<T>(T);
+
+impl<'a, V: Visitor<'a>> Visitor<'a> for StrictElements<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.expecting(formatter)
+    }
+
+    fn visit_seq<A: SeqAccess<'a>>(self, access: A) -> Result<V::Value, A::Error> {
+        self.0.visit_seq(StrictElements(access))
+    }
+}
+
+impl<'a, A: SeqAccess<'a>> SeqAccess<'a> for StrictElements<A> {
+    type Error = A::Error;
+
+    fn next_element_seed<S: DeserializeSeed<'a>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, A::Error> {
+        let element = self.0.next_element::<StrictJson>()?;
+        element.map(|element| seed.deserialize(element).map_err(A::Error::custom)).transpose()
     }
 }

@@ -8,7 +8,7 @@ use jsonrpsee::{
         client::{ClientT, Error, SubscriptionClientT},
         traits::ToRpcParams,
     },
-    http_client::HttpClient,
+    http_client::{HttpClient, RpcLogger, RpcService},
     ws_client::{WsClient, WsClientBuilder},
 };
 use pawl_api::{limits::MAX_RESPONSE_BYTES, methods::*, *};
@@ -18,7 +18,10 @@ use pawl_certificate::{
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::SecretUrl;
+use crate::id_check::IdCheckService;
 
+/// Exceeds the largest notification, a page of 100 deposits.
+const MAX_NOTIFICATION_BYTES: u32 = 1 << 20;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -69,7 +72,7 @@ impl<M: Method> ToRpcParams for NamedParameters<M> {
 #[derive(Clone)]
 pub struct Client {
     url: SecretUrl,
-    transport: Arc<HttpClient>,
+    transport: Arc<HttpClient<RpcLogger<RpcService<IdCheckService>>>>,
 }
 
 impl Client {
@@ -80,8 +83,10 @@ impl Client {
 
     /// As [`Self::new`], with a `timeout` for each call.
     pub fn with_timeout(url: &str, timeout: Duration) -> Result<Self, ClientError> {
-        let builder =
-            HttpClient::builder().max_response_size(MAX_RESPONSE_BYTES).request_timeout(timeout);
+        let builder = HttpClient::builder()
+            .set_http_middleware(tower::ServiceBuilder::new().layer_fn(IdCheckService))
+            .max_response_size(MAX_RESPONSE_BYTES)
+            .request_timeout(timeout);
         let transport = builder.build(url).map_err(|error| ClientError::Transport {
             url: SecretUrl::new(url),
             reason: format!("expected a URL such as http://127.0.0.1:7401: {error}"),
@@ -106,7 +111,7 @@ impl Client {
         parameters: M,
     ) -> Result<Notifications<M::Output>, ClientError> {
         let convert = |error| convert_error(&self.url, error);
-        let builder = WsClientBuilder::new().max_response_size(MAX_RESPONSE_BYTES);
+        let builder = WsClientBuilder::new().max_response_size(MAX_NOTIFICATION_BYTES);
         let connection =
             builder.build(self.get_url().replacen("http", "ws", 1)).await.map_err(convert)?;
         let request =

@@ -4,6 +4,7 @@ mod client;
 mod conflict_monitor;
 mod conflict_proof;
 mod cursor;
+mod id_check;
 mod secret_url;
 mod stream;
 

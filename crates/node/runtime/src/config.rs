@@ -1,7 +1,6 @@
 //! The node's TOML file. `docs/configuration.md` is its reference.
 
 use std::{
-    fs,
     net::{Ipv4Addr, SocketAddr},
     num::NonZeroU64,
     path::{self, Component, Path, PathBuf},
@@ -13,7 +12,7 @@ use pawl_certificate::Hash;
 use pawl_engine::{CheckpointId, EngineConfig, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{BootstrapAddress, bootstrap::is_dialable};
+use crate::{BootstrapAddress, bootstrap::is_dialable, json_file::read_text_file};
 
 pub const CONFIG_VERSION: u32 = 1;
 pub const DEFAULT_RPC_ADDRESS: SocketAddr = get_loopback_address(7401);
@@ -177,7 +176,7 @@ impl NodeConfig {
     pub fn load(path: &Path) -> Result<Self> {
         let load = || {
             let path = path::absolute(path)?;
-            let mut config = Self::parse_toml(&fs::read_to_string(&path)?)?;
+            let mut config = Self::parse_toml(&read_text_file(&path)?)?;
             config.resolve_paths(&path)?;
             anyhow::Ok(config)
         };

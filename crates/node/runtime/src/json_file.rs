@@ -1,27 +1,53 @@
 //! Reads the JSON files that users supply.
 
-use std::{fs, path::Path};
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read},
+    path::Path,
+};
 
 use anyhow::{Context, Result};
+use pawl_chain::Genesis;
 use serde::de::DeserializeOwned;
 
-/// Reads a UTF-8 file, without the byte order mark that some editors write.
-pub(crate) fn read_text_file(path: &Path) -> std::io::Result<String> {
-    let mut text = fs::read_to_string(path)?;
-    if text.starts_with('\u{feff}') {
-        text.remove(0);
+/// Upper bound on a config, keystore, password, registration, account or guard export file.
+const MAX_FILE_BYTES: u64 = 1 << 20;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// Opens a file, and skips the byte order mark that some editors write.
+fn open_text_file(path: &Path) -> io::Result<BufReader<File>> {
+    let mut reader = BufReader::new(File::open(path)?);
+    if reader.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        reader.consume(BYTE_ORDER_MARK.len());
+    }
+    Ok(reader)
+}
+
+/// Reads a UTF-8 file of at most [`MAX_FILE_BYTES`].
+pub(crate) fn read_text_file(path: &Path) -> io::Result<String> {
+    let text = io::read_to_string(open_text_file(path)?.take(MAX_FILE_BYTES + 1))?;
+    if text.len() as u64 > MAX_FILE_BYTES {
+        return Err(io::Error::other(format!("the file exceeds {MAX_FILE_BYTES} bytes")));
     }
     Ok(text)
 }
 
-/// Parses the file at `path`. An error names the file and the field.
+/// Parses a file of at most 1 MiB. An error names the file and the field.
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || {
-        let text = read_text_file(path)?;
-        let mut deserializer = serde_json::Deserializer::from_str(&text);
+    parse_json(path, read_text_file(path).map(io::Cursor::new))
+}
+
+/// Parses a genesis of any size, without holding its text in memory.
+pub fn read_genesis_file(path: &Path) -> Result<Genesis> {
+    parse_json(path, open_text_file(path))
+}
+
+fn parse_json<T: DeserializeOwned>(path: &Path, reader: io::Result<impl Read>) -> Result<T> {
+    let parse = || {
+        let mut deserializer = serde_json::Deserializer::from_reader(reader?);
         let value = serde_path_to_error::deserialize(&mut deserializer)?;
         deserializer.end()?;
         anyhow::Ok(value)
     };
-    read().with_context(|| format!("cannot read {}", path.display()))
+    parse().with_context(|| format!("cannot read {}", path.display()))
 }

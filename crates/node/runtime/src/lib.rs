@@ -19,7 +19,7 @@ mod suspend;
 pub use bootstrap::BootstrapAddress;
 pub use config::NodeConfig;
 pub use hooks::{NoHooks, NodeHooks, StartContext};
-pub use json_file::read_json_file;
+pub use json_file::{read_genesis_file, read_json_file};
 pub use line_writer::{EXIT_FLUSH_TIMEOUT, LineWriter, STANDARD_ERROR};
 pub use logging::{format_state, initialize_logging};
 pub use startup::run_node;

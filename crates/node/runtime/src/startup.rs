@@ -8,7 +8,6 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use pawl_certificate::{Bls, Hash};
-use pawl_chain::Genesis;
 use pawl_disk::{DiskStore, SqliteGuardStore, migrate_data_directory};
 use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Resources};
 use pawl_network::{Limits, Network};
@@ -26,7 +25,7 @@ use crate::{
     logging::{Logger, initialize_logging},
     metrics::Metrics,
     migration::verify_rows,
-    read_json_file,
+    read_genesis_file,
     signer_files::unlock_keystore,
 };
 
@@ -58,7 +57,7 @@ async fn start_node<H: NodeHooks>(
     mut hooks: H,
 ) -> Result<EventLoop<H>> {
     let signals = Signals::install()?;
-    let genesis: Genesis = read_json_file(&config.genesis_file).context("genesis_file")?;
+    let genesis = read_genesis_file(&config.genesis_file).context("genesis_file")?;
     genesis.validate().context("genesis_file")?;
     let chain_id = genesis.compute_chain_id();
     if let Some(expected) = config.chain_id {

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Address, Amount, Bls, FORMAT_VERSION};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
-use pawl_node::{read_json_file, signer_files::write_private_file};
+use pawl_node::{read_genesis_file, signer_files::write_private_file};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::account::RegistrationFile;
@@ -92,7 +92,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             genesis
         }
         Command::Check { genesis_file } => {
-            let genesis: Genesis = read_json_file(&genesis_file)?;
+            let genesis = read_genesis_file(&genesis_file)?;
             let result =
                 genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
             result.with_context(|| genesis_file.display().to_string())?;
