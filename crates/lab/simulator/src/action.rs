@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Conditions, Partition};
+use crate::{Conditions, Hardware, Partition};
 
 /// An action that does not apply, such as killing a stopped node, has no effect and is not counted.
 #[derive(Clone, Debug)]
@@ -35,6 +35,11 @@ pub enum Action {
     Pause {
         node: usize,
         duration: Duration,
+    },
+    /// Sets the speed of the node's CPU and disk.
+    SetHardware {
+        node: usize,
+        hardware: Hardware,
     },
     /// Sets the wall clock, as the Unix time at monotonic time zero.
     SetWallClock {

@@ -21,8 +21,8 @@ pub struct Config {
     pub site_delays: Vec<Vec<Duration>>,
     /// The conditions at the start, which `Action::Heal` restores.
     pub conditions: Conditions,
-    /// How long each sync of a disk or guard delays the frames that follow it.
-    pub sync_latency: Duration,
+    /// The hardware at the start, which `Action::Heal` restores. A malicious miner's is unlimited.
+    pub hardware: Hardware,
     pub signatures: Signatures,
     /// Whether frames pass through the wire encoding, which also counts their bytes.
     pub encodes_frames: bool,
@@ -32,6 +32,23 @@ pub struct Config {
     pub max_faulty_seats: Option<u32>,
     /// How long the healed phase may take.
     pub heal_timeout: Duration,
+}
+
+/// The speed of one machine.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Hardware {
+    /// The share of one core that the node gets; above zero.
+    pub cpu_share: f64,
+    /// The duration of each sync of the store or the guard.
+    pub sync_latency: Duration,
+    /// Each job waits a random part of this for its thread, which reorders the completions.
+    pub job_jitter: Duration,
+}
+
+impl Hardware {
+    /// Computation and syncs take no time.
+    pub const UNLIMITED: Self =
+        Self { cpu_share: f64::INFINITY, sync_latency: Duration::ZERO, job_jitter: Duration::ZERO };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,7 +141,7 @@ impl Config {
             nodes: vec![NodeConfig::create_signer(100, 2.0 / signer_count as f64); signer_count],
             site_delays: vec![vec![Duration::from_millis(40)]],
             conditions: Conditions::default(),
-            sync_latency: Duration::ZERO,
+            hardware: Hardware::UNLIMITED,
             signatures: Signatures::Fake,
             encodes_frames: false,
             traffic: Traffic {
@@ -135,6 +152,13 @@ impl Config {
             },
             max_faulty_seats: None,
             heal_timeout: Duration::from_secs(120) + 10 * confirmation_delay,
+        }
+    }
+
+    pub(crate) fn get_hardware(&self, node: usize) -> Hardware {
+        match self.nodes[node].role {
+            Role::MaliciousMiner(_) => Hardware::UNLIMITED,
+            _ => self.hardware,
         }
     }
 

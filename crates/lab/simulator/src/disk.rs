@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use pawl_signer::GuardStore;
@@ -12,7 +13,10 @@ use pawl_store::{
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::{DiskFault, DiskFaultKind, Trigger};
+use crate::{
+    DiskFault, DiskFaultKind, Trigger,
+    cost::{self, CpuMeter},
+};
 
 /// The operating system writes back older batches by itself.
 const MAX_UNSYNCED_BATCHES: usize = 1024;
@@ -36,7 +40,10 @@ pub(crate) struct DiskState {
     phantom_batch_count: usize,
     /// Whether the next power loss undoes every unsynced batch.
     pub is_loss_total: bool,
-    pub sync_count: u64,
+    /// The number of batches written so far.
+    pub write_position: u64,
+    pub uncharged_sync_count: u32,
+    meter: CpuMeter,
     /// Reads, scanned entries and writes.
     pub operation_count: u64,
     rng: ChaCha8Rng,
@@ -47,7 +54,7 @@ pub(crate) fn is_injected(error: &str) -> bool {
 }
 
 impl Disk {
-    pub fn new(guard: Option<Vec<u8>>, rng: ChaCha8Rng) -> Self {
+    pub fn new(guard: Option<Vec<u8>>, meter: CpuMeter, rng: ChaCha8Rng) -> Self {
         Self(Arc::new(Mutex::new(DiskState {
             tables: MemoryTables::default(),
             undo_log: VecDeque::new(),
@@ -58,7 +65,9 @@ impl Disk {
             struck_fault: None,
             phantom_batch_count: 0,
             is_loss_total: false,
-            sync_count: 0,
+            write_position: 0,
+            uncharged_sync_count: 0,
+            meter,
             operation_count: 0,
             rng,
         })))
@@ -95,6 +104,12 @@ impl DiskState {
         }
     }
 
+    fn charge_operations(&mut self, unit_cost: Duration, count: usize, byte_count: usize) {
+        self.operation_count += count as u64;
+        self.meter.add_cost(unit_cost, count);
+        self.meter.add_cost(cost::STORE_BYTE, byte_count);
+    }
+
     /// Undoes a random suffix of the unsynced batches, often all, and returns their number.
     pub fn cut_power(&mut self) -> usize {
         let real_count = self.undo_log.len() - std::mem::take(&mut self.phantom_batch_count);
@@ -105,6 +120,16 @@ impl DiskState {
         }
         self.undo_log.clear();
         real_count - kept_count
+    }
+
+    /// Makes the batches before `write_position` durable, and no later one.
+    pub fn sync_to(&mut self, write_position: u64) -> StoreResult<()> {
+        let later_count = (self.write_position - write_position) as usize;
+        let batch_count = self.undo_log.len().saturating_sub(later_count);
+        if batch_count > 0 && self.start_operation(Trigger::Sync)? {
+            self.undo_log.drain(..batch_count);
+        }
+        Ok(())
     }
 
     /// Makes all writes durable, unless the disk is failing. Returns whether it did.
@@ -136,15 +161,17 @@ impl StoreReader for Disk {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         let mut state = self.lock_state();
         state.start_operation(Trigger::Read)?;
-        state.operation_count += 1;
-        state.tables.get(table, key)
+        let value = state.tables.get(table, key)?;
+        state.charge_operations(cost::STORE_READ, 1, value.as_ref().map_or(0, Vec::len));
+        Ok(value)
     }
 
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
         let mut state = self.lock_state();
         state.start_operation(Trigger::Read)?;
         let entries = state.tables.scan(table, start, limit)?;
-        state.operation_count += 1 + entries.len() as u64;
+        let byte_count = entries.iter().map(|(_, value)| value.len()).sum();
+        state.charge_operations(cost::STORE_READ, 1 + entries.len(), byte_count);
         Ok(entries)
     }
 }
@@ -153,10 +180,12 @@ impl Store for Disk {
     fn write(&self, batch: Batch) -> StoreResult<()> {
         let mut state = self.lock_state();
         let is_real = state.start_operation(Trigger::Write)?;
-        state.operation_count += batch.writes.len() as u64;
+        let byte_count = batch.writes.iter().flat_map(|write| &write.value).map(Vec::len).sum();
+        state.charge_operations(cost::STORE_WRITE, batch.writes.len(), byte_count);
         let inverse =
             batch.writes.into_iter().map(|write| state.tables.apply_write(write)).collect();
         state.undo_log.push_back(inverse);
+        state.write_position += 1;
         state.phantom_batch_count += usize::from(!is_real);
         if is_real && state.undo_log.len() > MAX_UNSYNCED_BATCHES {
             state.undo_log.pop_front();
@@ -166,11 +195,9 @@ impl Store for Disk {
 
     fn sync(&self) -> StoreResult<()> {
         let mut state = self.lock_state();
-        if !state.undo_log.is_empty() && state.start_operation(Trigger::Sync)? {
-            state.sync_count += 1;
-            state.undo_log.clear();
-        }
-        Ok(())
+        state.uncharged_sync_count += u32::from(!state.undo_log.is_empty());
+        let write_position = state.write_position;
+        state.sync_to(write_position)
     }
 
     fn create_snapshot(&self) -> Snapshot {
@@ -188,7 +215,7 @@ impl GuardStore for Disk {
         let result = state.start_operation(Trigger::GuardSave);
         // After an error the store holds either record.
         if result.clone().unwrap_or_else(|_| state.rng.random()) {
-            state.sync_count += 1;
+            state.uncharged_sync_count += 1;
             state.guard = Some(record.to_vec());
         }
         result.map(drop)
@@ -197,7 +224,7 @@ impl GuardStore for Disk {
 
 #[cfg(test)]
 mod tests {
-    use std::{collections::BTreeSet, time::Duration};
+    use std::collections::BTreeSet;
 
     use rand::SeedableRng;
 
@@ -205,7 +232,7 @@ mod tests {
 
     /// Writes batches 0 to 4, each of two keys, with a sync after the first two.
     fn write_batches(seed: u64, armed_fault: Option<DiskFault>) -> Disk {
-        let disk = Disk::new(None, ChaCha8Rng::seed_from_u64(seed));
+        let disk = Disk::new(None, CpuMeter::default(), ChaCha8Rng::seed_from_u64(seed));
         disk.lock_state().armed_fault = armed_fault;
         for index in 0..5_u8 {
             let mut batch = Batch::default();
@@ -235,6 +262,15 @@ mod tests {
     #[test]
     fn a_power_loss_keeps_any_prefix_that_includes_the_synced_batches() {
         assert_eq!(list_surviving_counts(None), [2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn a_sync_does_not_cover_batches_that_were_written_after_its_request() {
+        let disk = write_batches(0, None);
+        let mut state = disk.lock_state();
+        state.sync_to(3).unwrap();
+        state.is_loss_total = true;
+        assert_eq!(state.cut_power(), 2);
     }
 
     #[test]

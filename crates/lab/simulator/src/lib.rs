@@ -16,16 +16,20 @@
 //! ```
 //!
 //! A random run is a [`Scenario`] drawn from a seed; [`run_campaign`] runs many in parallel.
-//! Computation takes no simulated time.
+//! Computation and syncs take simulated time, according to [`Hardware`].
 
 mod action;
 mod attack;
 mod campaign;
 mod config;
+mod cost;
+mod cpu;
 mod disk;
+mod input_queue;
 mod network;
 mod node;
 mod outcome;
+mod overload;
 mod queue;
 mod recorder;
 mod scenario;
@@ -36,9 +40,10 @@ mod vote_loss;
 pub use action::{Action, DiskFault, DiskFaultKind, Medium, Trigger};
 pub use attack::Attack;
 pub use campaign::{Campaign, FailedSeed, run_campaign};
-pub use config::{Config, NodeConfig, Role, Signatures, Traffic};
+pub use config::{Config, Hardware, NodeConfig, Role, Signatures, Traffic};
 pub use network::{Conditions, FrameFilter, Partition};
 pub use outcome::{Counters, Outcome};
+pub use overload::{Overload, OverloadResult};
 pub use scenario::{Scale, Scenario};
 pub use simulation::{Simulation, Trace};
 pub use vote_loss::{Step, VoteLoss};

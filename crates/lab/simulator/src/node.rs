@@ -1,17 +1,26 @@
-//! One simulated machine: its clock, disk and process.
+//! One simulated machine: its clock, CPU, disk and process.
 
 use std::{
+    collections::{BTreeMap, HashSet},
     net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
 
 use pawl_adversary::Participant;
-use pawl_engine::{Engine, Input, NodeId};
+use pawl_certificate::Hash;
+use pawl_chain::Transaction;
+use pawl_engine::{Engine, NodeId, SubmissionId};
 use pawl_observer::NodeObserver;
 use pawl_signer::{GuardRecord, SecretKey};
 
-use crate::disk::Disk;
+use crate::{
+    Hardware,
+    cost::{self, CpuMeter},
+    cpu::Cpu,
+    disk::Disk,
+    input_queue::InputQueue,
+};
 
 /// Addresses are in 10.0.0.0/8. No socket is ever opened.
 const FIRST_ADDRESS: u32 = 10 << 24;
@@ -69,14 +78,21 @@ pub(crate) struct Node {
     pub incarnation: u32,
     /// Whether the machine answers a connection to a stopped process with a reset.
     pub has_power: bool,
-    /// While paused: when it resumes, and the inputs so far.
-    pub pause: Option<(Duration, Vec<Input>)>,
+    pub hardware: Hardware,
+    pub meter: CpuMeter,
+    pub cpu: Cpu,
+    pub paused_until: Option<Duration>,
+    pub inputs: InputQueue,
+    /// The clients' requests that the engine has yet to answer.
+    pub submissions: BTreeMap<SubmissionId, Vec<usize>>,
+    /// The transactions whose verification has been charged.
+    pub charged_transactions: HashSet<Hash>,
+    /// The time of the one turn event that is not obsolete.
+    pub turn_at: Option<Duration>,
     /// The time of the one timer event that is not obsolete.
     pub timer_at: Option<Duration>,
-    /// The time of the newest timer input, and the number of them at that time.
-    pub timer_streak: (Duration, u32),
-    /// `sync_count` of the disk when the process last became idle.
-    pub settled_sync_count: u64,
+    /// Consecutive timer inputs after which the deadline was in the past.
+    pub timer_streak: u32,
     /// The newest height that the node has reported final on its current disk.
     pub final_height: u64,
 }
@@ -93,6 +109,31 @@ impl Node {
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.process.is_some() && self.pause.is_none()
+        self.process.is_some() && self.paused_until.is_none()
+    }
+
+    /// Returns when the next turn can start.
+    pub fn get_ready_time(&self) -> Duration {
+        self.cpu.busy_until.max(self.paused_until.unwrap_or_default())
+    }
+
+    /// Returns the clock's reading for a call at `now`. An observer's query does not queue, and so
+    /// reads the end of the turn in progress.
+    pub fn read_clock(&self, now: Duration) -> Duration {
+        self.clock.read_time(now.max(self.cpu.busy_until))
+    }
+
+    pub fn charge_transactions(&mut self, transactions: &[Transaction]) {
+        let hashes = transactions.iter().map(Transaction::get_hash);
+        let new_count = hashes.filter(|&hash| self.charged_transactions.insert(hash)).count();
+        self.meter.add_cost(cost::TRANSACTION, new_count);
+    }
+
+    /// Extends the current turn by the uncharged CPU time and syncs, and returns its end.
+    pub fn finish_turn(&mut self, now: Duration) -> Duration {
+        let sync_count = std::mem::take(&mut self.disk.lock_state().uncharged_sync_count);
+        self.cpu.run_foreground(now, self.meter.take_cost(), self.hardware.cpu_share);
+        self.cpu.busy_until += self.hardware.sync_latency * sync_count;
+        self.cpu.busy_until
     }
 }

@@ -41,7 +41,7 @@ impl Generator {
     }
 
     /// Draws a node other than a malicious miner, whose attack a restart would discard.
-    fn draw_victim(&mut self) -> usize {
+    pub(super) fn draw_fault_target(&mut self) -> usize {
         let node = self.draw_node();
         if matches!(self.config.nodes[node].role, Role::MaliciousMiner(_)) { 0 } else { node }
     }
@@ -118,7 +118,7 @@ impl Generator {
     }
 
     fn add_pause(&mut self, start: Duration) {
-        let (node, duration) = (self.draw_victim(), self.draw_duration(0.1..60.0));
+        let (node, duration) = (self.draw_fault_target(), self.draw_duration(0.1..60.0));
         self.add_action(start, Action::Pause { node, duration });
     }
 
@@ -133,13 +133,13 @@ impl Generator {
     }
 
     fn add_restart(&mut self, start: Duration) {
-        let (node, downtime) = (self.draw_victim(), self.draw_duration(0.01..90.0));
+        let (node, downtime) = (self.draw_fault_target(), self.draw_duration(0.01..90.0));
         self.add_stop(start, node);
         self.add_action(start + downtime, Action::start_intact(node));
     }
 
     fn add_replaced_media(&mut self, start: Duration) {
-        let (node, downtime) = (self.draw_victim(), self.draw_duration(0.01..30.0));
+        let (node, downtime) = (self.draw_fault_target(), self.draw_duration(0.01..30.0));
         let backup_time = start.saturating_sub(self.draw_duration(0.1..300.0));
         self.add_action(backup_time, Action::TakeBackup { node });
         self.add_stop(start, node);
@@ -150,7 +150,7 @@ impl Generator {
 
     /// Adds a series of crashes of one node, each at a random operation.
     fn add_disk_faults(&mut self, mut time: Duration) {
-        let node = self.draw_victim();
+        let node = self.draw_fault_target();
         for _ in 0..self.draw_item(&[1, 3, 10]) {
             use {DiskFaultKind::*, Trigger::*};
             let (kind, trigger) = self.draw_item(&[
@@ -202,7 +202,7 @@ impl Generator {
                 Medium::Backup,
             ]),
         };
-        let node = self.draw_victim();
+        let node = self.draw_fault_target();
         self.add_action(start, Action::ArmDiskFault { node, fault });
     }
 

@@ -2,6 +2,7 @@
 
 mod adversaries;
 mod faults;
+mod hardware;
 mod network;
 
 use std::{
@@ -86,6 +87,7 @@ impl Scenario {
         generator.add_malicious_signers();
         generator.add_malicious_miner();
         generator.add_faults();
+        generator.add_slow_hardware();
         let Generator { config, mut actions, duration, .. } = generator;
         actions.sort_by_key(|&(time, _)| time);
         Self { config, actions, duration }

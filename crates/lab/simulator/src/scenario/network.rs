@@ -99,7 +99,7 @@ impl Generator {
             node.site = self.rng.random_range(0..site_count);
         }
         self.config.conditions.jitter = self.draw_duration(0.001..0.05);
-        self.config.sync_latency = Duration::from_millis(self.draw_item(&[0, 1, 10]));
+        self.config.hardware.sync_latency = Duration::from_millis(self.draw_item(&[0, 1, 10]));
     }
 
     fn draw_traffic(&mut self) {

@@ -85,7 +85,7 @@ impl Simulation {
     }
 
     /// Returns whether the key of `owner` can be faulty in `term`, in addition to those that are.
-    fn has_room(&self, term: &Term, owner: usize) -> bool {
+    fn is_within_budget(&self, term: &Term, owner: usize) -> bool {
         let seats = self.count_faulty_seats(term) + self.count_seats(term, &[owner]);
         self.config.max_faulty_seats.is_none_or(|limit| seats <= limit)
     }
@@ -95,7 +95,7 @@ impl Simulation {
         let mut term = self.budget.terms.pop().expect("there is always a current term");
         for (owner, node) in self.nodes.iter().enumerate() {
             let is_owner = node.key.is_some() && self.config.get_key_owner(owner) == owner;
-            if is_owner && !node.is_honest && self.has_room(&term, owner) {
+            if is_owner && !node.is_honest && self.is_within_budget(&term, owner) {
                 term.malicious_owners.insert(owner);
             }
         }
@@ -106,11 +106,16 @@ impl Simulation {
         self.budget.terms.push(term);
     }
 
-    /// Follows the committees of `node`, which is the first to finalize its height.
+    /// Follows the committees of `node`, if it is the first to execute its height.
     pub(super) fn update_budget(&mut self, node: usize) {
         let Some(election) = self.nodes[node].get_engine().map(|it| it.get_election()) else {
             return;
         };
+        let height = election.get_context().parent.height;
+        if height <= self.executed_height {
+            return;
+        }
+        self.executed_height = height;
         let current = election.get_context().committee.clone();
         let committees = [Some(current.clone()), election.get_upcoming_committee().cloned()];
         let owners = Vec::from_iter((0..self.nodes.len()).map(|it| self.config.get_key_owner(it)));
@@ -193,7 +198,7 @@ impl Simulation {
         let mut terms =
             self.budget.past_terms.iter().filter(|term| is_exposed(term)).chain(&self.budget.terms);
         if self.budget.lost_guards.contains_key(&node)
-            || !terms.all(|term| self.has_room(term, node))
+            || !terms.all(|term| self.is_within_budget(term, node))
         {
             return;
         }
@@ -201,8 +206,8 @@ impl Simulation {
             term.malicious_owners.insert(node);
         }
         self.nodes[node].disk.lock_state().guard = replacement;
-        // The key may have voted at the two heights after the newest that any node has reported.
-        self.budget.lost_guards.insert(node, self.final_height + 2);
+        // The key may have voted at the two heights after the newest that any node has executed.
+        self.budget.lost_guards.insert(node, self.executed_height + 2);
         self.outcome.faults.increment(if is_rollback { "old_guard" } else { "missing_guard" });
         if is_rollback {
             self.recorder

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pawl_certificate::{Address, Amount, PublicKey, hash_value};
 use pawl_chain::{AccountKey, Action, Transaction, ledger::StateView, mempool::TransactionState};
+use pawl_engine::Engine;
 use pawl_history::{Event, Id, Submission};
 use pawl_observer::describe_transfer;
 use pawl_signer::create_registration;
@@ -11,18 +12,20 @@ use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Simulation, Task, setup::get_stake_account};
-use crate::Role;
+use crate::{Role, cost, input_queue::Turn};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Request {
     pub transaction: Transaction,
+    /// The time of the first attempt, from which its wait counts.
+    created_at: Duration,
     /// The node that accepted it, and must not lose it while its disk is intact.
     accepting_node: Option<usize>,
     /// Whether another transaction with the same nonce exists.
     pub is_double_spent: bool,
     /// Whether it is the second of a double spend, which is sent only once.
-    is_rival: bool,
+    is_conflicting: bool,
 }
 
 pub(super) struct Clients {
@@ -82,21 +85,22 @@ impl Simulation {
         }
     }
 
-    /// Sends a deposit from test account `sender`, and a rival with its nonce if `has_rival`.
-    pub fn send_deposit(&mut self, sender: u64, has_rival: bool) {
+    /// Sends a deposit from test account `sender`, and a second one with its nonce if `is_double_spent`.
+    pub fn send_deposit(&mut self, sender: u64, is_double_spent: bool) {
         let is_attacked = self.config.nodes.iter().any(|node| {
             matches!(&node.role, Role::MaliciousMiner(miner) if matches!(&miner.strategy,
                 pawl_adversary::Strategy::PrivateFork(fork) if fork.double_spend_accounts.contains(&sender)))
         });
-        for is_rival in [false, true].into_iter().take(1 + usize::from(has_rival)) {
+        for is_conflicting in [false, true].into_iter().take(1 + usize::from(is_double_spent)) {
             let index = self.clients.requests.len() as u64;
             let recipient = Address(hash_value("pawl/simulated-recipient", &(index % 16)).0);
             let amount = Amount(self.clients.rng.random_range(1..1_000_000));
             let action = Action::Transfer { recipient, amount, memo: index.to_string() };
-            self.clients.nonces[sender as usize] -= u64::from(is_rival);
+            self.clients.nonces[sender as usize] -= u64::from(is_conflicting);
             let index = self.create_request(sender, action);
             let request = &mut self.clients.requests[index];
-            (request.is_double_spent, request.is_rival) = (has_rival || is_attacked, is_rival);
+            (request.is_double_spent, request.is_conflicting) =
+                (is_double_spent || is_attacked, is_conflicting);
             self.submit_request(index);
         }
     }
@@ -109,9 +113,10 @@ impl Simulation {
         *nonce += 1;
         requests.push(Request {
             transaction,
+            created_at: self.now,
             accepting_node: None,
             is_double_spent: false,
-            is_rival: false,
+            is_conflicting: false,
         });
         requests.len() - 1
     }
@@ -145,33 +150,60 @@ impl Simulation {
 
     /// Sends the request to a random node, and retries until one accepts it or its nonce is final.
     pub(super) fn submit_request(&mut self, index: usize) {
-        let transaction = self.clients.get_transaction(index);
-        let body = transaction.get_body();
-        let node = self.draw_responsive_node();
-        let answer = node.and_then(|node| {
-            self.call_process(node, |process, reading| {
-                process
-                    .get_engine()
-                    .submit_transactions(reading, std::slice::from_ref(&transaction))
-            })?;
-            self.call_process(node, |process, _| {
-                let engine = process.get_engine();
-                let (_, results) = engine.poll_submission().expect("jobs take no time");
-                let account = engine.get_ledger().get_account(&body.sender, StateView::Final)?;
-                Ok((results[0].is_ok(), account.nonce > body.nonce))
-            })
-        });
-        let (is_accepted, is_nonce_final) = answer.unwrap_or_default();
+        match self.draw_responsive_node() {
+            Some(node) => self.request_turn(node, Turn::Submissions(vec![index])),
+            None => self.finish_request(index, 0, false),
+        }
+    }
+
+    pub(super) fn deliver_requests(&mut self, node: usize, requests: &[usize]) {
+        let transactions =
+            Vec::from_iter(requests.iter().map(|&index| self.clients.get_transaction(index)));
+        self.nodes[node].meter.add_cost(cost::SUBMISSION, transactions.len());
+        self.nodes[node].charge_transactions(&transactions);
+        let reading = self.nodes[node].read_clock(self.now);
+        let engine = self.nodes[node].get_engine().expect("only a running process has turns");
+        let result = engine.submit_transactions(reading, &transactions);
+        match result {
+            Ok(id) => drop(self.nodes[node].submissions.insert(id, requests.to_vec())),
+            Err(_) => requests.iter().for_each(|&index| self.finish_request(index, node, false)),
+        }
+        self.call_process(node, |_, _| result);
+    }
+
+    pub(super) fn collect_submission_results(&mut self, node: usize) {
+        while let Some((id, results)) =
+            self.nodes[node].get_engine().and_then(Engine::poll_submission)
+        {
+            let requests =
+                self.nodes[node].submissions.remove(&id).expect("each id has one result");
+            assert_eq!(requests.len(), results.len(), "submission {id} of node {node}");
+            for (index, result) in requests.into_iter().zip(results) {
+                self.finish_request(index, node, result.is_ok());
+            }
+        }
+    }
+
+    /// Records the answer of `node`, or its failure to answer, and schedules the retry.
+    pub(super) fn finish_request(&mut self, index: usize, node: usize, is_accepted: bool) {
         let request = &mut self.clients.requests[index];
-        request.accepting_node = node.filter(|_| is_accepted);
-        if !is_accepted && !is_nonce_final && !request.is_rival {
+        request.accepting_node = is_accepted.then_some(node);
+        let body = request.transaction.get_body();
+        let is_nonce_final = |engine: &mut Engine| {
+            let account = engine.get_ledger().get_account(&body.sender, StateView::Final);
+            account.is_ok_and(|account| account.nonce > body.nonce)
+        };
+        if !is_accepted
+            && !request.is_conflicting
+            && !self.nodes[node].get_engine().is_some_and(is_nonce_final)
+        {
             self.queue.push(self.now + RETRY_INTERVAL, Task::Submit { request: index });
         }
-        if let Some(transfer) = describe_transfer(node.unwrap_or_default(), &transaction) {
+        if let Some(transfer) = describe_transfer(node, &request.transaction) {
             let is_double_spent = request.is_double_spent;
             let submission =
                 Submission { is_deposit: true, is_accepted, is_double_spent, ..transfer };
-            self.recorder.record_event(self.now, Event::Submitted(submission));
+            self.recorder.record_event(request.created_at, Event::Submitted(submission));
         }
     }
 

@@ -36,11 +36,18 @@ impl Simulation {
                 disk.armed_fault = Some(fault).filter(|_| disk.struck_fault.is_none());
             }
             Action::Pause { node, duration } if self.nodes[node].is_responsive() => {
-                self.nodes[node].pause = Some((self.now + duration, Vec::new()));
+                self.nodes[node].paused_until = Some(self.now + duration);
                 self.queue.push(self.now + duration, Task::Resume { node });
                 return Some("pause");
             }
             Action::Pause { .. } => {}
+            Action::SetHardware { node, hardware } => {
+                self.nodes[node].hardware = hardware;
+                let (normal, faults) = (self.config.get_hardware(node), &mut self.outcome.faults);
+                faults.add_count("slow_cpu", (hardware.cpu_share < normal.cpu_share).into());
+                faults.add_count("slow_jobs", (hardware.job_jitter > normal.job_jitter).into());
+                faults.add_count("slow_disk", (hardware.sync_latency > normal.sync_latency).into());
+            }
             Action::SetWallClock { node, origin } => {
                 self.nodes[node].get_engine()?.set_unix_time_origin(origin);
                 return Some("wall_clock_step");
@@ -136,10 +143,9 @@ impl Simulation {
         for node in 0..self.nodes.len() {
             self.nodes[node].disk.lock_state().armed_fault = None;
             self.stop_failing_node(node);
-            if let Some((end, _)) = &mut self.nodes[node].pause {
-                *end = self.now;
-                self.resume_node(node);
-            }
+            self.nodes[node].hardware = self.config.get_hardware(node);
+            self.nodes[node].paused_until = None;
+            self.schedule_turn(node);
             self.start_node(node, Medium::Intact, Medium::Intact);
         }
     }

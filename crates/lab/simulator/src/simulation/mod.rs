@@ -6,10 +6,12 @@ mod consumers;
 mod corruption;
 mod faults;
 mod healing;
+mod jobs;
 mod observation;
 mod process;
 mod setup;
 mod transport;
+mod turns;
 
 use std::{io::Write, ops::Range, sync::Arc, time::Duration};
 
@@ -19,8 +21,8 @@ use pawl_engine::{Engine, Input};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Action, Config, FrameFilter, Outcome, network::Network, node::Node, queue::Queue,
-    recorder::Recorder,
+    Action, Config, FrameFilter, Outcome, input_queue::Turn, network::Network, node::Node,
+    queue::Queue, recorder::Recorder,
 };
 
 /// Time between the observer's status queries, and the consumers' checks of their nodes.
@@ -43,6 +45,11 @@ enum Task {
     Timer {
         node: usize,
     },
+    /// The node may be idle, and has a queued input.
+    Turn {
+        node: usize,
+    },
+    RunJob(Box<jobs::ScheduledJob>),
     Resume {
         node: usize,
     },
@@ -83,8 +90,8 @@ pub struct Simulation {
     trace: Option<Trace>,
     /// The greatest height that any node has finalized.
     final_height: u64,
-    /// The node that has just raised `final_height`.
-    leading_node: Option<usize>,
+    /// The greatest height that any node has executed, which may not be durable yet.
+    executed_height: u64,
 }
 
 impl Simulation {
@@ -145,10 +152,14 @@ impl Simulation {
         match task {
             Task::Deliver { node, incarnation, input } => {
                 if self.nodes[node].incarnation == incarnation {
-                    self.deliver_input(node, input);
+                    self.request_turn(node, Turn::Input(input));
+                } else if let Input::Completed(_) = input {
+                    self.outcome.faults.increment("crash_before_job_completion");
                 }
             }
             Task::Timer { node } => self.fire_timer(node),
+            Task::Turn { node } => self.run_queued_turn(node),
+            Task::RunJob(job) => self.run_job(*job),
             Task::Resume { node } => self.resume_node(node),
             Task::Connect { dialer, incarnation, acceptor } => {
                 self.complete_dial(dialer, incarnation, acceptor)
@@ -195,6 +206,11 @@ impl Simulation {
     /// Returns the reads, scanned entries and writes of the node's store so far.
     pub fn count_disk_operations(&self, node: usize) -> u64 {
         self.nodes[node].disk.lock_state().operation_count
+    }
+
+    /// Returns the CPU time that the node has used so far.
+    pub fn get_cpu_time(&self, node: usize) -> Duration {
+        self.nodes[node].cpu.total_time
     }
 
     fn report_error(&mut self, checker: &str, node: usize, error: impl std::fmt::Display) {

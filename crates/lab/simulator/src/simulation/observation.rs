@@ -25,9 +25,15 @@ impl Simulation {
     pub(super) fn observe_event(&mut self, node: usize, event: Event) {
         let is_honest = self.nodes[node].is_honest;
         for event in self.nodes[node].observer.describe_event(&event) {
-            self.recorder.record_event(self.now, event);
+            // A block exists from the end of the turn that mines it, and its delay starts no earlier.
+            let is_block = matches!(event, HistoryEvent::BlockMined { .. });
+            let time = if is_block { self.nodes[node].cpu.busy_until } else { self.now };
+            self.recorder.record_event(time.max(self.now), event);
         }
         match event {
+            Event::BlockMined { transaction_count, .. } => {
+                self.outcome.coverage.add_count("mined_transactions", transaction_count as u64);
+            }
             Event::BlockReceived { hash, .. } if !self.is_malicious_miner(node) => {
                 self.recorder.record_receipt(self.now, &hash)
             }
@@ -46,7 +52,7 @@ impl Simulation {
                     self.recorder.record_certificate(self.now, &certificate, &committee);
                 }
                 if certificate.checkpoint.height > self.final_height {
-                    self.observe_new_checkpoint(node, &certificate);
+                    self.observe_new_checkpoint(&certificate);
                 }
             }
             Event::Signed { .. } => {
@@ -76,7 +82,7 @@ impl Simulation {
         matches!(self.config.nodes[node].role, Role::MaliciousMiner(_))
     }
 
-    fn observe_new_checkpoint(&mut self, node: usize, certificate: &Certificate) {
+    fn observe_new_checkpoint(&mut self, certificate: &Certificate) {
         let checkpoint = &certificate.checkpoint;
         self.final_height = checkpoint.height;
         let max_block_count = self.config.parameters.max_epoch_blocks;
@@ -90,14 +96,10 @@ impl Simulation {
         for (name, is_present) in properties {
             self.outcome.coverage.add_count(name, is_present.into());
         }
-        self.leading_node = Some(node);
     }
 
     /// Runs after the outputs of an input with which `node` finalized a checkpoint.
     pub(super) fn handle_new_finality(&mut self, node: usize) {
-        if self.leading_node.take_if(|leader| *leader == node).is_some() {
-            self.update_budget(node);
-        }
         if self.nodes[node].is_honest {
             self.record_final_locks(node);
             self.credit_deposits(node);
@@ -163,15 +165,14 @@ impl Simulation {
     /// Asks a node for its status, as a client would. `None` if it is stopped or paused.
     pub fn query_status(&mut self, node: usize) -> Option<Status> {
         self.nodes[node].is_responsive().then_some(())?;
-        self.call_process(node, |process, reading| process.get_engine().query(reading).map(drop))?;
-        let status = self
-            .call_process(node, |process, reading| process.get_engine().report_status(reading))?;
+        let status = self.call_process(node, |process, reading| {
+            let engine = process.get_engine();
+            let status = engine.query(reading)?.map(|queries| queries.status);
+            status.map_or_else(|| engine.report_status(reading), Ok)
+        })?;
         self.nodes[node].final_height = status.checkpoint_height;
-        if status.checkpoint_height > self.final_height {
-            // A crash omitted the event.
-            self.final_height = status.checkpoint_height;
-            self.update_budget(node);
-        }
+        // A crash may have omitted the event.
+        self.final_height = self.final_height.max(status.checkpoint_height);
         if self.nodes[node].is_honest {
             let event = self.nodes[node].observer.describe_status(&status);
             self.recorder.record_event(self.now, event);

@@ -1,22 +1,20 @@
-//! The host of each node: starts and stops its process, gives it inputs and performs its outputs.
+//! The host of each node: starts and stops its process, calls it and performs its outputs.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use pawl_adversary::{MaliciousMiner, MaliciousSigner, Participant, Setup};
-use pawl_engine::{
-    Engine, EngineConfig, EngineError, Event, Input, JobRunner, Output, Protocol, Resources,
-};
+use pawl_engine::{Engine, EngineConfig, EngineError, Event, Output, Protocol, Resources};
 use pawl_signer::Signer;
 use rand::RngExt;
 
-use super::{Simulation, Task};
+use super::Simulation;
 use crate::{
-    Action, DiskFault, DiskFaultKind, Medium, Role, Trigger, disk::is_injected,
+    Action, DiskFault, DiskFaultKind, Medium, Role, Trigger,
+    cost::{self, MeteredScheme},
+    disk::is_injected,
     node::compute_address,
 };
 
-/// More timer inputs than this at one instant are a busy loop.
-const MAX_TIMER_STREAK: u32 = 20_000;
 const BOOTSTRAP_ADDRESS_COUNT: usize = 3;
 
 impl Simulation {
@@ -52,9 +50,10 @@ impl Simulation {
         let open_signer = |key| Signer::open(key, Box::new(machine.disk.clone()), self.chain_id);
         let signer = machine.key.clone().map(open_signer).transpose()?;
         let store = Arc::new(machine.disk.clone());
-        let resources = Resources { store, scheme: self.scheme.clone(), signer };
-        let engine =
-            Engine::open(config, &self.genesis, resources, machine.clock.read_time(self.now))?;
+        let scheme =
+            Arc::new(MeteredScheme { scheme: self.scheme.clone(), meter: machine.meter.clone() });
+        let resources = Resources { store, scheme, signer };
+        let engine = Engine::open(config, &self.genesis, resources, machine.read_clock(self.now))?;
         let setup = Setup { origin: machine.clock.origin, random_seed: self.rng.random() };
         Ok(match settings.role.clone() {
             Role::MaliciousMiner(mut attack) => {
@@ -87,13 +86,17 @@ impl Simulation {
         }
         let machine = &mut self.nodes[node];
         machine.incarnation += 1;
-        (machine.pause, machine.timer_at, machine.has_power) = (None, None, !is_power_loss);
+        (machine.paused_until, machine.timer_at, machine.has_power) = (None, None, !is_power_loss);
         let mut disk = machine.disk.lock_state();
         let struck_fault = disk.struck_fault.take();
         if is_power_loss || struck_fault.is_some_and(|it| it.kind == DiskFaultKind::PowerLoss) {
             self.outcome.coverage.add_count("unsynced_batches_lost", disk.cut_power() as u64);
         }
         drop(disk);
+        let submitted = mem::take(&mut machine.submissions).into_values().flatten();
+        for request in submitted.chain(mem::take(&mut machine.inputs).take_submissions()) {
+            self.finish_request(request, node, false);
+        }
         self.close_connections_of(node);
         self.record_quorum_change();
     }
@@ -124,6 +127,13 @@ impl Simulation {
         if let Some(fault) = struck_fault {
             self.crash_node(node, fault);
         }
+    }
+
+    /// Stops the process if an operation of its disk has met a power loss, and returns whether so.
+    pub(super) fn stop_after_power_loss(&mut self, node: usize) -> bool {
+        let struck_fault = self.nodes[node].disk.lock_state().struck_fault;
+        let power_loss = struck_fault.filter(|fault| fault.kind == DiskFaultKind::PowerLoss);
+        power_loss.inspect(|&fault| self.crash_node(node, fault)).is_some()
     }
 
     fn crash_node(&mut self, node: usize, fault: DiskFault) {
@@ -163,7 +173,7 @@ impl Simulation {
         call: impl FnOnce(&mut dyn Protocol, Duration) -> Result<T, EngineError>,
     ) -> Option<T> {
         let machine = &mut self.nodes[node];
-        let reading = machine.clock.read_time(self.now);
+        let reading = machine.read_clock(self.now);
         match call(machine.process.as_mut()?.get_protocol_mut(), reading) {
             Ok(value) => self.settle_node(node).then_some(value),
             Err(error) => {
@@ -173,38 +183,14 @@ impl Simulation {
         }
     }
 
-    pub(super) fn deliver_input(&mut self, node: usize, input: Input) {
-        if let Some((_, backlog)) = &mut self.nodes[node].pause {
-            return backlog.push(input);
-        }
-        if let Input::Received { connection, .. } | Input::Disconnected { connection } = input {
-            if !self.transport.is_open(connection) {
-                return;
-            }
-            if matches!(input, Input::Disconnected { .. }) {
-                self.transport.remove_endpoint(connection);
-            }
-        }
-        self.print_trace(node, &input);
-        self.recorder.update_fingerprint(self.now.as_nanos() as u64 ^ (node as u64) << 48);
-        self.call_process(node, |process, reading| process.handle_input(reading, input));
-    }
-
     /// Performs the outputs and sets the timer. Returns whether the process is still running.
     fn settle_node(&mut self, node: usize) -> bool {
-        let machine = &mut self.nodes[node];
-        let (sync_count, struck_fault) = {
-            let disk = machine.disk.lock_state();
-            (disk.sync_count, disk.struck_fault)
-        };
-        if let Some(fault) = struck_fault.filter(|fault| fault.kind == DiskFaultKind::PowerLoss) {
-            self.crash_node(node, fault);
+        if self.stop_after_power_loss(node) {
             return false;
         }
-        let new_syncs = sync_count - std::mem::replace(&mut machine.settled_sync_count, sync_count);
-        let send_time = self.now + self.config.sync_latency * new_syncs as u32;
+        let machine = &mut self.nodes[node];
+        let send_time = machine.finish_turn(self.now);
         let (final_height, mut has_event) = (machine.final_height, false);
-        let mut jobs = Vec::new();
         self.collect_adversary_reports(node);
         while let Some(output) = self.nodes[node]
             .process
@@ -214,6 +200,7 @@ impl Simulation {
             self.print_trace(node, &output);
             match output {
                 Output::Send { connection, messages } => {
+                    self.nodes[node].meter.add_frame(&messages);
                     self.send_frame(send_time, connection, messages)
                 }
                 Output::Dial { address } => self.start_dial(node, address),
@@ -221,9 +208,11 @@ impl Simulation {
                     self.observe_disconnect(node, connection, &reason);
                     self.close_connection(connection);
                 }
-                Output::Job(job) => jobs.push(job),
+                Output::Job(job) => self.schedule_job(node, job),
                 Output::Event(event) => {
                     has_event = true;
+                    let is_signature = matches!(event, Event::Signed { .. });
+                    self.nodes[node].meter.add_cost(cost::BLS_SIGNATURE, is_signature.into());
                     self.observe_event(node, event);
                 }
             }
@@ -235,63 +224,13 @@ impl Simulation {
             self.crash_node(node, DiskFault { kind: DiskFaultKind::PowerLoss, ..fault });
             return false;
         }
+        self.nodes[node].finish_turn(self.now);
         self.set_timer(node);
-        let incarnation = self.nodes[node].incarnation;
-        for job in jobs {
-            let completion = JobRunner::new(Arc::new(self.nodes[node].disk.clone())).run_job(job);
-            self.deliver_input(node, Input::Completed(completion));
-            if self.nodes[node].incarnation != incarnation {
-                return false;
-            }
-        }
+        self.collect_submission_results(node);
+        self.update_budget(node);
         if self.nodes[node].final_height > final_height {
             self.handle_new_finality(node);
         }
         self.nodes[node].process.is_some()
-    }
-
-    fn compute_deadline(&mut self, node: usize) -> Option<Duration> {
-        let machine = &mut self.nodes[node];
-        let reading = machine.process.as_mut()?.get_protocol_mut().get_deadline();
-        Some(machine.clock.find_time(reading).max(self.now))
-    }
-
-    /// Queues a timer event, unless one that is no later is queued already.
-    fn set_timer(&mut self, node: usize) {
-        let Some(deadline) = self.compute_deadline(node) else { return };
-        if self.nodes[node].timer_at.is_none_or(|timer_at| deadline < timer_at) {
-            self.nodes[node].timer_at = Some(deadline);
-            self.queue.push(deadline, Task::Timer { node });
-        }
-    }
-
-    pub(super) fn fire_timer(&mut self, node: usize) {
-        let (machine, now) = (&mut self.nodes[node], self.now);
-        if machine.timer_at.take_if(|timer_at| *timer_at == now).is_none()
-            || machine.pause.is_some()
-        {
-            return;
-        }
-        if self.compute_deadline(node) != Some(now) {
-            return self.set_timer(node);
-        }
-        let streak = &mut self.nodes[node].timer_streak;
-        *streak = (now, if streak.0 == now { streak.1 + 1 } else { 0 });
-        if streak.1 > MAX_TIMER_STREAK {
-            return self.report_error("BusyLoop", node, "the deadline does not advance");
-        }
-        self.deliver_input(node, Input::Timer);
-    }
-
-    /// Ends a pause that is over. The timer fires before or after the backlog is read.
-    pub(super) fn resume_node(&mut self, node: usize) {
-        let now = self.now;
-        let Some((_, mut backlog)) = self.nodes[node].pause.take_if(|(end, _)| *end <= now) else {
-            return;
-        };
-        backlog.insert(self.rng.random_range(0..=backlog.len()), Input::Timer);
-        for input in backlog {
-            self.deliver_input(node, input);
-        }
     }
 }

@@ -15,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use super::{Simulation, Task, budget::Budget, clients::Clients, consumers::Consumer};
 use crate::{
     Action, Config, Outcome, Signatures,
+    cost::CpuMeter,
     disk::Disk,
     network::Network,
     node::{Clock, Node},
@@ -40,20 +41,27 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
         }
     });
     let guard = key.as_ref().map(|key| Signer::create_guard_record(&key.get_public_key()));
+    let meter = CpuMeter::default();
     Node {
         is_honest: config.is_honest(index),
         node_id: NodeId(key.as_ref().map_or(seed, |key| key.derive_transport_seed())),
         observer: NodeObserver::new(index, key.as_ref().map(|key| key.get_public_key())),
         key,
-        disk: Disk::new(guard, ChaCha8Rng::from_rng(rng)),
+        disk: Disk::new(guard, meter.clone(), ChaCha8Rng::from_rng(rng)),
         clock: Clock { origin: Duration::ZERO, drift_ppm: config.nodes[index].clock_drift_ppm },
         process: None,
         incarnation: 0,
         has_power: true,
-        pause: None,
+        hardware: config.get_hardware(index),
+        meter,
+        cpu: Default::default(),
+        submissions: Default::default(),
+        paused_until: None,
+        inputs: Default::default(),
+        charged_transactions: Default::default(),
+        turn_at: None,
         timer_at: None,
-        timer_streak: (Duration::ZERO, 0),
-        settled_sync_count: 0,
+        timer_streak: 0,
         final_height: 0,
     }
 }
@@ -118,7 +126,7 @@ impl Simulation {
             outcome: Outcome::default(),
             trace: None,
             final_height: 0,
-            leading_node: None,
+            executed_height: 0,
             config,
             genesis,
             scheme,

@@ -1,0 +1,97 @@
+//! What waits for a node that is busy or paused.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
+
+use pawl_engine::Input;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+
+/// One call of the engine.
+pub(crate) enum Turn {
+    Input(Input),
+    /// Indexes of clients' requests.
+    Submissions(Vec<usize>),
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Timer,
+    Clients,
+    Jobs,
+    Network,
+}
+
+/// Like the runtime's event loop, it serves its sources at random and its connections round-robin.
+#[derive(Default)]
+pub(crate) struct InputQueue {
+    is_timer_due: bool,
+    submissions: Vec<usize>,
+    completions: VecDeque<Input>,
+    /// By connection id; no queue is empty.
+    network_inputs: BTreeMap<u64, VecDeque<Input>>,
+    next_connection: u64,
+}
+
+impl InputQueue {
+    pub fn is_empty(&self) -> bool {
+        self.iter_ready_sources().next().is_none()
+    }
+
+    pub fn push_turn(&mut self, turn: Turn) {
+        match turn {
+            Turn::Submissions(requests) => self.submissions.extend(requests),
+            Turn::Input(Input::Timer) => self.is_timer_due = true,
+            Turn::Input(input @ Input::Completed(_)) => self.completions.push_back(input),
+            Turn::Input(input) => {
+                let key = match input {
+                    Input::Connected { connection, .. }
+                    | Input::Received { connection, .. }
+                    | Input::Disconnected { connection } => connection.0,
+                    _ => u64::MAX,
+                };
+                self.network_inputs.entry(key).or_default().push_back(input);
+            }
+        }
+    }
+
+    pub fn pop_turn(&mut self, rng: &mut ChaCha8Rng) -> Option<Turn> {
+        match self.iter_ready_sources().choose(rng)? {
+            Source::Timer => {
+                self.is_timer_due = false;
+                Some(Turn::Input(Input::Timer))
+            }
+            Source::Clients => Some(Turn::Submissions(self.take_submissions())),
+            Source::Jobs => self.completions.pop_front().map(Turn::Input),
+            Source::Network => self.pop_network_input().map(Turn::Input),
+        }
+    }
+
+    pub fn take_submissions(&mut self) -> Vec<usize> {
+        mem::take(&mut self.submissions)
+    }
+
+    fn iter_ready_sources(&self) -> impl Iterator<Item = Source> + use<> {
+        let sources = [
+            self.is_timer_due.then_some(Source::Timer),
+            (!self.submissions.is_empty()).then_some(Source::Clients),
+            (!self.completions.is_empty()).then_some(Source::Jobs),
+            (!self.network_inputs.is_empty()).then_some(Source::Network),
+        ];
+        sources.into_iter().flatten()
+    }
+
+    fn pop_network_input(&mut self) -> Option<Input> {
+        let queues = &mut self.network_inputs;
+        let key = *queues.range(self.next_connection..).chain(&*queues).next()?.0;
+        self.next_connection = key.wrapping_add(1);
+        let queue = queues.get_mut(&key)?;
+        let input = queue.pop_front();
+        if queue.is_empty() {
+            queues.remove(&key);
+        }
+        input
+    }
+}

@@ -1,0 +1,63 @@
+//! Runs the engines' jobs. A job has its effect halfway to its completion, so that a crash can come
+//! before or after the effect.
+
+use std::{sync::Arc, time::Duration};
+
+use pawl_engine::{Completion, Input, Job, JobRunner, Priority};
+use rand::RngExt;
+
+use super::{Simulation, Task};
+
+pub(super) struct ScheduledJob {
+    node: usize,
+    incarnation: u32,
+    job: Job,
+    /// The number of batches that were written before the job.
+    write_position: u64,
+    completion_time: Duration,
+}
+
+impl Simulation {
+    /// Starts `job` at the end of the turn that requested it.
+    pub(super) fn schedule_job(&mut self, node: usize, job: Job) {
+        let machine = &mut self.nodes[node];
+        let (hardware, start) = (machine.hardware, machine.finish_turn(self.now));
+        let jitter = self.rng.random_range(Duration::ZERO..=hardware.job_jitter);
+        let completion_time = match &job {
+            Job::Persist => start + jitter + hardware.sync_latency,
+            Job::Verify(verification) => {
+                let (cpu, cost) = (&mut machine.cpu, verification.cost);
+                let end = match verification.priority {
+                    Priority::Vote => cpu.run_foreground(start, cost, hardware.cpu_share),
+                    Priority::Chain => cpu.run_background(start, cost, hardware.cpu_share),
+                };
+                end + jitter
+            }
+        };
+        let (incarnation, write_position) =
+            (machine.incarnation, machine.disk.lock_state().write_position);
+        let job = ScheduledJob { node, incarnation, job, write_position, completion_time };
+        self.queue.push((start + completion_time) / 2, Task::RunJob(Box::new(job)));
+    }
+
+    pub(super) fn run_job(&mut self, job: ScheduledJob) {
+        let ScheduledJob { node, incarnation, job, write_position, completion_time } = job;
+        let machine = &mut self.nodes[node];
+        if machine.incarnation != incarnation {
+            return self.outcome.faults.increment("crash_before_job_effect");
+        }
+        let uncharged_cost = machine.meter.take_cost();
+        let completion = match job {
+            Job::Persist => {
+                Completion::Persisted(machine.disk.lock_state().sync_to(write_position))
+            }
+            job => JobRunner::new(Arc::new(machine.disk.clone())).run_job(job),
+        };
+        // `schedule_job` has charged the job.
+        machine.meter.take_cost();
+        machine.meter.add_cost(uncharged_cost, 1);
+        let input = Input::Completed(completion);
+        self.queue.push(completion_time, Task::Deliver { node, incarnation, input });
+        self.stop_after_power_loss(node);
+    }
+}
