@@ -35,7 +35,15 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is behind the network or has no peer."
+          summary: "{{ $labels.instance }} is behind the network, or cannot tell."
+
+      # Also covers a node that loses its lease repeatedly, which resets the timers above.
+      - alert: PawlNodeNotCurrent
+        expr: avg_over_time(pawl_current[10m]) < 0.9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} often answers 1001. Check its disk, CPU and peers."
 
       - alert: PawlSignerFailed
         expr: pawl_signer_state{state="failed"} == 1

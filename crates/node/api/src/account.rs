@@ -20,6 +20,9 @@ pub struct AccountInfo {
     /// The total of `stakes`, without forfeited ones.
     pub stake: Amount,
     pub stakes: Vec<StakeInfo>,
+    /// The newest checkpoint, for which this answer holds.
+    #[serde(default)]
+    pub checkpoint_height: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -33,6 +36,9 @@ pub struct StakeInfo {
     pub is_forfeited: bool,
     /// After `unlock_stake`: the term at whose start it is free, if it wins no further seat.
     pub release_term: Option<u64>,
+    /// The newest checkpoint, for which this answer holds.
+    #[serde(default)]
+    pub checkpoint_height: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]
@@ -52,6 +58,8 @@ pub struct TransactionInfo {
     pub block_hash: Option<Hash>,
     /// Once `final`.
     pub checkpoint_height: Option<u64>,
+    /// While `pending` or `mined`: the newest checkpoint, as of which it is not final.
+    pub unfinalized_at_height: Option<u64>,
 }
 
 /// A transfer that is not final and must not be credited. Its fields differ from a deposit's on purpose.
@@ -62,6 +70,9 @@ pub struct UnfinalizedTransfer {
     pub recipient: Address,
     pub unconfirmed_amount: Amount,
     pub memo: String,
+    /// The newest checkpoint, as of which it is not final.
+    #[serde(default)]
+    pub unfinalized_at_height: u64,
 }
 
 /// A transaction that the node has stored durably and will relay.

@@ -66,6 +66,8 @@ pub struct BlockInfo {
     pub is_pivot: bool,
     /// The checkpoint that made it final.
     pub checkpoint_height: Option<u64>,
+    /// Unless final: the newest checkpoint, as of which it is not.
+    pub unfinalized_at_height: Option<u64>,
     pub transaction_count: u32,
 }
 
@@ -102,4 +104,7 @@ pub struct DagView {
     pub blocks: Vec<BlockInfo>,
     /// The most recently refused forks, oldest first.
     pub refused_forks: Vec<RefusedFork>,
+    /// The newest checkpoint, for which this answer holds.
+    #[serde(default)]
+    pub checkpoint_height: u64,
 }

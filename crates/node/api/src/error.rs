@@ -13,7 +13,7 @@ pub enum ErrorCode {
     InvalidParams = -32602,
     /// The node is stopping.
     Unavailable = -32603,
-    /// The node is catching up and cannot tell. Retry, or ask another node.
+    /// The node may be behind and cannot tell. Retry, or ask another node.
     Syncing = 1001,
     /// The cursor is ahead of this node. Retry, or ask another node.
     BehindCursor = 1002,
@@ -45,6 +45,9 @@ pub struct RpcError {
 /// The `data` of an error.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ErrorData {
+    /// With codes 1001 to 1005 and 1011: the newest checkpoint that the node reports final.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint_height: Option<u64>,
     /// With code 1006.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<Cursor>,

@@ -59,6 +59,8 @@ define_methods! {
         pub height: Option<u64>,
         /// The number of pivot heights; 100 by default.
         pub limit: Option<usize>,
+        /// Returns the node's own view even if it may be behind.
+        pub allow_stale: Option<bool>,
     } -> DagView;
 
     /// Returns the certificate of a final checkpoint.

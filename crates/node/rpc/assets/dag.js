@@ -161,7 +161,9 @@ export async function updateDag(status) {
   const key = [status.tip_hash, status.checkpoint_height, width, Math.floor(performance.now() / 10_000)].join();
   if (key === view.key) return view.blocks;
   const ranges = selectRanges(status, Math.floor(width / COLUMN_WIDTH - 0.5));
-  const results = await Promise.all(ranges.map(({ height, limit }) => callRpc("pawl_getDag", { height, limit })));
+  const results = await Promise.all(
+    ranges.map(({ height, limit }) => callRpc("pawl_getDag", { height, limit, allow_stale: true })),
+  );
   const blocks = results.flatMap((result) => result.blocks);
   const forks = results[0].refused_forks;
   // The blocks can be newer than `status`, and the line must agree with their colors.

@@ -13,44 +13,18 @@ use pawl_chain::{
 use pawl_engine::Queries;
 use pawl_store::StoreError;
 
-use crate::engine_handle::{QueryError, QueryResult};
+use crate::{
+    engine_handle::{QueryError, QueryResult},
+    freshness::{create_state_error, require_current},
+};
 
 const DEFAULT_DAG_HEIGHTS: usize = 100;
 /// No further epoch joins a result of `pawl_getDag` that has this many blocks.
 const MAX_DAG_BLOCKS: usize = 2000;
 
-pub(crate) fn create_syncing_error(status: &Status) -> RpcError {
-    let Status { checkpoint_height, reason, .. } = status;
-    let message = format!("the node is syncing, at checkpoint {checkpoint_height}: {reason}");
-    RpcError::new(ErrorCode::Syncing, message)
-}
-
-/// Fails if the node may be behind the network.
-fn require_synced(status: &Status) -> Result<(), RpcError> {
-    if status.finality == FinalityState::Syncing {
-        return Err(create_syncing_error(status));
-    }
-    Ok(())
-}
-
-/// Fails unless the absence of final data on this node means that there is none.
-pub(crate) fn require_current_finality(status: &Status) -> Result<(), RpcError> {
-    if status.finality == FinalityState::Conflict {
-        let message = format!("the node reports no new finality: {}", status.reason);
-        return Err(RpcError::new(ErrorCode::Conflict, message));
-    }
-    require_synced(status)?;
-    if status.is_partitioned {
-        let Status { checkpoint_height, reason, .. } = status;
-        let message = format!("checkpoints above {checkpoint_height} may exist: {reason}");
-        return Err(RpcError::new(ErrorCode::Syncing, message));
-    }
-    Ok(())
-}
-
 /// Returns the error `code` for missing data, unless the node cannot tell that it is missing.
 pub(crate) fn report_absence(status: &Status, code: ErrorCode, message: String) -> QueryError {
-    require_current_finality(status).err().unwrap_or(RpcError::new(code, message)).into()
+    create_state_error(status, code, message).into()
 }
 
 /// Returns the error for final data that the store must hold and does not.
@@ -113,6 +87,8 @@ fn load_block(queries: &Queries, hash: Hash) -> QueryResult<BlockInfo> {
         is_final: summary.status == BlockStatus::Final,
         is_pivot: summary.is_pivot,
         checkpoint_height: summary.checkpoint_height,
+        unfinalized_at_height: (summary.status != BlockStatus::Final)
+            .then_some(status.checkpoint_height),
         transaction_count: summary.transaction_count,
     })
 }
@@ -130,10 +106,14 @@ pub(crate) fn get_block(queries: &Queries, parameters: GetBlock) -> QueryResult<
     let hash = match parameters.block {
         BlockSelector::Hash(hash) => hash,
         BlockSelector::PivotHeight(height) => load_pivot_hash(queries, height)?,
-        BlockSelector::Latest => require_synced(status).map(|()| status.tip_hash)?,
-        BlockSelector::Finalized => require_synced(status).map(|()| status.finalized_hash)?,
+        BlockSelector::Latest => require_current(status).map(|_| status.tip_hash)?,
+        BlockSelector::Finalized => require_current(status).map(|_| status.finalized_hash)?,
     };
-    load_block(queries, hash)
+    let block = load_block(queries, hash)?;
+    if !block.is_final {
+        require_current(status)?;
+    }
+    Ok(block)
 }
 
 pub(crate) fn get_headers(queries: &Queries, parameters: GetHeaders) -> QueryResult<Vec<Header>> {
@@ -153,7 +133,10 @@ pub(crate) fn get_headers(queries: &Queries, parameters: GetHeaders) -> QueryRes
 
 pub(crate) fn get_dag(queries: &Queries, parameters: GetDag) -> QueryResult<DagView> {
     let limit = resolve_limit(parameters.limit.or(Some(DEFAULT_DAG_HEIGHTS)), MAX_DAG_HEIGHTS)?;
-    let tip_height = queries.status.tip_height;
+    if parameters.allow_stale != Some(true) {
+        require_current(&queries.status)?;
+    }
+    let Status { tip_height, checkpoint_height, .. } = queries.status;
     let first = parameters.height.unwrap_or((tip_height + 1).saturating_sub(limit as u64));
     let mut blocks = Vec::new();
     for height in (first..=tip_height).take(limit) {
@@ -165,7 +148,7 @@ pub(crate) fn get_dag(queries: &Queries, parameters: GetDag) -> QueryResult<DagV
             break;
         }
     }
-    Ok(DagView { blocks, refused_forks: queries.refused_forks.to_vec() })
+    Ok(DagView { blocks, refused_forks: queries.refused_forks.to_vec(), checkpoint_height })
 }
 
 pub(crate) fn get_certificate(
@@ -175,7 +158,7 @@ pub(crate) fn get_certificate(
     let status = &queries.status;
     let height = match parameters.height {
         Some(height) => height,
-        None => require_synced(status).map(|()| status.checkpoint_height.max(1))?,
+        None => require_current(status).map(|_| status.checkpoint_height.max(1))?,
     };
     load_certificate(queries, height)
 }
@@ -206,7 +189,7 @@ pub(crate) fn get_committee(
     let (status, current) = (&queries.status, &queries.election.get_context().committee);
     let height = match parameters.height {
         Some(height) => height,
-        None => require_synced(status).map(|()| status.checkpoint_height + 1)?,
+        None => require_current(status).map(|_| status.checkpoint_height + 1)?,
     };
     if current.covers_height(height) {
         return Ok(current.get_record().clone());
@@ -294,10 +277,16 @@ pub(crate) fn get_transaction(
         _ => (None, None),
     };
     let status = get_transaction_status(state);
-    if matches!(status, TransactionStatus::Pending | TransactionStatus::Mined) {
-        require_synced(&queries.status)?;
-    }
-    Ok(TransactionInfo { transaction_hash, status, block_hash, checkpoint_height })
+    let is_unfinalized = matches!(status, TransactionStatus::Pending | TransactionStatus::Mined);
+    let unfinalized_at_height =
+        is_unfinalized.then(|| require_current(&queries.status)).transpose()?;
+    Ok(TransactionInfo {
+        transaction_hash,
+        status,
+        block_hash,
+        checkpoint_height,
+        unfinalized_at_height,
+    })
 }
 
 pub(crate) fn get_unfinalized_transfers(
@@ -305,7 +294,7 @@ pub(crate) fn get_unfinalized_transfers(
     parameters: GetUnfinalizedTransfers,
 ) -> QueryResult<Vec<UnfinalizedTransfer>> {
     let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
-    require_synced(&queries.status)?;
+    let unfinalized_at_height = require_current(&queries.status)?;
     let transfers = queries.mempool.get_unfinalized_transfers(
         queries.dag,
         queries.ledger,
@@ -322,13 +311,14 @@ pub(crate) fn get_unfinalized_transfers(
             recipient: *recipient,
             unconfirmed_amount: *amount,
             memo: memo.clone(),
+            unfinalized_at_height,
         })
     });
     Ok(transfers.collect())
 }
 
 fn select_state(queries: &Queries, block: Option<StateSelector>) -> QueryResult<StateView> {
-    require_synced(&queries.status)?;
+    require_current(&queries.status)?;
     Ok(if block == Some(StateSelector::Latest) { StateView::Latest } else { StateView::Final })
 }
 
@@ -344,6 +334,7 @@ fn describe_stake(queries: &Queries, stake: &Stake) -> StakeInfo {
         is_suspended: stake.suspended_term.is_some(),
         is_forfeited: stake.is_forfeited,
         release_term: queries.ledger.compute_release_term(stake),
+        checkpoint_height: queries.status.checkpoint_height,
     }
 }
 
@@ -358,6 +349,7 @@ pub(crate) fn get_account(queries: &Queries, parameters: GetAccount) -> QueryRes
         next_nonce: queries.mempool.get_next_nonce(queries.ledger, address)?,
         stake: Amount(held_stakes.map(|stake| stake.amount.0).sum()),
         stakes: stakes.iter().map(|stake| describe_stake(queries, stake)).collect(),
+        checkpoint_height: queries.status.checkpoint_height,
     })
 }
 

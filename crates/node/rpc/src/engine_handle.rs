@@ -6,7 +6,7 @@ use pawl_engine::Queries;
 use pawl_store::{StoreError, StoreResult};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::answers::require_current_finality;
+use crate::freshness::require_current;
 
 /// Why a query has no result.
 #[derive(Debug, thiserror::Error)]
@@ -59,7 +59,7 @@ impl EngineHandle {
     ) -> Result<T, RpcError> {
         self.run_unchecked_query(|queries| {
             if !queries.certificates.is_trusted() {
-                require_current_finality(&queries.status)?;
+                require_current(&queries.status)?;
             }
             answer(queries)
         })

@@ -18,9 +18,10 @@ use tokio::{
 };
 
 use crate::{
-    answers::{self, load_certificate, report_absence, require_current_finality, resolve_limit},
+    answers::{self, load_certificate, report_absence, resolve_limit},
     budget::Meter,
     engine_handle::{EngineHandle, QueryResult},
+    freshness::require_current,
     methods::reject_subscription,
 };
 
@@ -122,7 +123,7 @@ impl DepositScan {
             next_cursor = Cursor::new(&chain_id, height, &hash, receipt_count);
         }
         if is_complete && deposits.is_empty() {
-            require_current_finality(&queries.status)?;
+            require_current(&queries.status)?;
         }
         Ok((
             DepositPage { deposits, next_cursor, checkpoint_height: newest, finality },
@@ -162,7 +163,7 @@ fn read_checkpoints(queries: &Queries, parameters: &GetCheckpoints) -> QueryResu
                 format!("the node is at checkpoint {checkpoint_height}, behind height {first}");
             return Err(report_absence(&queries.status, ErrorCode::BehindCursor, message));
         }
-        require_current_finality(&queries.status)?;
+        require_current(&queries.status)?;
         return Ok(page);
     }
     let mut receipt_count = 0;
@@ -282,7 +283,7 @@ pub(crate) async fn send_certificates(
     let find_first_height = move |queries: &Queries| match parameters.height {
         Some(height) => Ok(height.max(1)),
         None => {
-            require_current_finality(&queries.status)?;
+            require_current(&queries.status)?;
             Ok(queries.status.checkpoint_height + 1)
         }
     };

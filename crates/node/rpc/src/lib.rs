@@ -20,6 +20,7 @@ mod budget;
 mod dispatch;
 mod engine_handle;
 mod feed;
+mod freshness;
 mod http;
 mod methods;
 mod openrpc;

@@ -2,7 +2,7 @@
 
 use http::{StatusCode, header};
 use jsonrpsee::server::HttpResponse;
-use pawl_api::{FinalityState, RpcError, Status};
+use pawl_api::{RpcError, Status};
 use serde_json::json;
 
 use crate::{engine_handle::EngineHandle, page};
@@ -19,12 +19,15 @@ pub(crate) async fn serve_path(
             let status = handle.get_status().await?;
             report_check(status.peer_count > 0, &status)
         }
-        // A pause affects every node at once, so it must not take them out of a load balancer.
         "/ready" => {
             let status = handle.get_status().await?;
-            let is_ready =
-                !matches!(status.finality, FinalityState::Syncing | FinalityState::Conflict);
-            report_check(is_ready, &status)
+            report_check(status.is_current(), &status)
+        }
+        // A pause can end every node's lease at once, which must not empty a load balancer's pool.
+        "/serving" => {
+            let status = handle.get_status().await?;
+            let has_final_data = status.is_partitioned && status.checkpoint_height > 0;
+            report_check(status.is_current() || has_final_data, &status)
         }
         _ => match page::find_asset(path) {
             Some((content_type, text)) => {
@@ -42,6 +45,7 @@ fn report_check(has_passed: bool, status: &Status) -> HttpResponse {
         "reason": status.reason,
         "checkpoint_height": status.checkpoint_height,
         "checkpoint_age_ms": status.checkpoint_age_ms,
+        "staleness_ms": status.staleness_ms,
         "peer_count": status.peer_count,
     });
     let code = if has_passed { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };

@@ -12,8 +12,8 @@ use tokio::{
 };
 
 use crate::{
-    answers::create_syncing_error,
     engine_handle::{EngineHandle, Read, Submission},
+    freshness::create_state_error,
     http::accept_connections,
 };
 
@@ -48,7 +48,7 @@ pub struct RpcServer {
     submission_queue: mpsc::Receiver<Submission>,
     reads: Vec<Read>,
     submissions: Vec<Submission>,
-    outstanding_groups: BTreeMap<SubmissionId, Vec<Submission>>,
+    outstanding_groups: BTreeMap<SubmissionId, (Status, Vec<Submission>)>,
     /// Whether `reads` wait for a checkpoint to become durable.
     are_reads_deferred: bool,
     finality_changes: watch::Sender<()>,
@@ -109,7 +109,7 @@ impl RpcServer {
         now: Duration,
         mut render_metrics: impl FnMut(&Status) -> String,
     ) -> Result<(), EngineError> {
-        self.answer_submissions(engine, now)?;
+        self.answer_submissions(engine);
         self.submit_group(engine, now)?;
         let waiting_reads = std::iter::from_fn(|| self.read_queue.try_recv().ok());
         self.reads.extend(waiting_reads.take(MAX_READS_PER_TURN.saturating_sub(self.reads.len())));
@@ -150,49 +150,35 @@ impl RpcServer {
         if self.submissions.is_empty() {
             return Ok(());
         }
+        // A refusal may come from any state from now on, so the node must be current now.
+        let status = engine.report_status(now)?;
         let id = engine.submit_transactions(now, &transactions)?;
-        self.outstanding_groups.insert(id, std::mem::take(&mut self.submissions));
+        self.outstanding_groups.insert(id, (status, std::mem::take(&mut self.submissions)));
         Ok(())
     }
 
     /// Replies to the submissions whose transactions are durable.
-    pub fn answer_submissions(
-        &mut self,
-        engine: &mut Engine,
-        now: Duration,
-    ) -> Result<(), EngineError> {
+    pub fn answer_submissions(&mut self, engine: &mut Engine) {
         while let Some((id, results)) = engine.poll_submission() {
-            let group = self.outstanding_groups.remove(&id).unwrap_or_default();
-            Self::answer_group(engine, now, group, results)?;
+            if let Some((status, group)) = self.outstanding_groups.remove(&id) {
+                Self::answer_group(&status, group, results);
+            }
         }
-        Ok(())
     }
 
     fn answer_group(
-        engine: &mut Engine,
-        now: Duration,
+        status: &Status,
         group: Vec<Submission>,
         results: Vec<Result<(), TransactionError>>,
-    ) -> Result<(), EngineError> {
-        let status = if results.iter().any(Result::is_err) {
-            Some(engine.report_status(now)?)
-        } else {
-            None
-        };
-        let convert_error = |error: TransactionError| match (&error, &status) {
-            // A stale state may refuse a transaction that the current one accepts.
-            (TransactionError::Inapplicable(_), Some(status))
-                if status.finality == FinalityState::Syncing =>
-            {
-                create_syncing_error(status)
+    ) {
+        let convert_error = |error: TransactionError| match &error {
+            TransactionError::Inapplicable(_) => {
+                create_state_error(status, ErrorCode::InapplicableTransaction, error.to_string())
             }
-            (TransactionError::Inapplicable(_), _) => {
-                RpcError::new(ErrorCode::InapplicableTransaction, error.to_string())
-            }
-            (TransactionError::Invalid(_), _) => {
+            TransactionError::Invalid(_) => {
                 RpcError::new(ErrorCode::InvalidTransaction, error.to_string())
             }
-            (TransactionError::MempoolFull | TransactionError::Overloaded { .. }, _) => {
+            TransactionError::MempoolFull | TransactionError::Overloaded { .. } => {
                 RpcError::new(ErrorCode::MempoolFull, error.to_string())
             }
         };
@@ -200,6 +186,5 @@ impl RpcServer {
         for Submission { transactions, reply } in group {
             drop(reply.send(results.by_ref().take(transactions.len()).collect()));
         }
-        Ok(())
     }
 }

@@ -63,12 +63,14 @@ fn add_status(registry: &mut Registry, status: &Status) {
         ("peers", "Connected peers", status.peer_count as u64),
         ("unfinalized_blocks", "Blocks above the checkpoint", status.unfinalized_block_count),
         ("pending_transactions", "Mempool size", status.pending_transaction_count as u64),
+        ("current", "1 while the node passes /ready", status.is_current().into()),
         ("requirement_open", "1 while a block is required", status.required_block.is_some().into()),
     ] {
         add_gauge(registry, name, help, value as f64);
     }
     for (name, help, milliseconds) in [
         ("checkpoint_age_seconds", "Time since the last checkpoint", status.checkpoint_age_ms),
+        ("finality_lag_seconds", "Time by which finality trails the delay", status.finality_lag_ms),
         ("confirmation_delay_seconds", "The network's delay", status.confirmation_delay_ms),
     ] {
         add_gauge(registry, name, help, Duration::from_millis(milliseconds).as_secs_f64());

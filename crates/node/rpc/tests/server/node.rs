@@ -265,7 +265,7 @@ async fn run_event_loop(
             server.serve_requests(&mut engine, NOW, render_metrics).unwrap();
             engine.run_jobs(NOW).unwrap();
         }
-        server.answer_submissions(&mut engine, NOW).unwrap();
+        server.answer_submissions(&mut engine);
         while let Some(output) = engine.poll_output() {
             if let Output::Event(event) = output {
                 server.handle_event(&event);

@@ -41,7 +41,7 @@ async fn send_http(
     (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
 }
 
-async fn get_path(node: &TestNode, path: &str) -> (u16, String) {
+pub async fn get_path(node: &TestNode, path: &str) -> (u16, String) {
     send_http(node, &format!("GET {path}"), 0, "").await
 }
 
@@ -52,6 +52,10 @@ async fn post_json(node: &TestNode, request: Value) -> Value {
 
 fn create_call(method: &str, parameters: Value) -> Value {
     json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": parameters })
+}
+
+pub async fn call_method(node: &TestNode, method: &str, parameters: Value) -> Value {
+    post_json(node, create_call(method, parameters)).await
 }
 
 fn encode_transfer(node: &TestNode, nonce: u64) -> String {
