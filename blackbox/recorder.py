@@ -159,7 +159,8 @@ class Recorder:
             block_hash = status and status["tip_hash"]
             fetched = []
             while block_hash and block_hash not in self.known_blocks:
-                block = (await client.call_method("pawl_getBlock", block=block_hash)).get("result")
+                call = await client.call_method("pawl_getBlock", block=block_hash, allow_stale=True)
+                block = call.get("result")
                 fetched.append(block_hash)
                 block_hash = block and block["parent_hash"]
             if block_hash:
@@ -220,6 +221,7 @@ class Recorder:
                 ("pawl_getTransaction", {"transaction_hash": transaction_hash}),
                 ("pawl_getDeposits", {"cursor": self.random.choice(self.cursors), "limit": 3}),
                 ("pawl_getCertificate", {"height": height}),
+                ("pawl_getCertificate", {"height": self.checkpoint_height}),
                 ("pawl_getBlock", {"block": self.random.choice([height, "finalized"])}),
             ]
             for method, params in self.random.sample(probes, 3):

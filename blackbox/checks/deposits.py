@@ -7,9 +7,7 @@ from collections.abc import Iterator
 from ..encoding import Json, compute_merkle_root, fold_path, hash_receipt
 from .record import RECEIPT_FIELDS, Record, describe_call
 
-PEER_SILENCE_TIMEOUT_S = 12  # R4
-STATUS_INTERVAL_S = 2  # S1
-MAX_HEIGHT_LAG = 2  # R4
+MAX_STALENESS_S = 5  # R5
 RETRYABLE_CODES = (-32603, 1001, 1002, 1003, 1012)
 
 
@@ -103,36 +101,46 @@ def check_error_codes(record: Record) -> Iterator[str]:
                 yield f"unexpected error {call['error']}: {describe_call(call)}"
 
 
+def get_asserted_height(record: Record, call: Json) -> int | None:
+    """Return the greatest height that can be the newest, if the answer to `call` limits it."""
+    method, result, error = call["method"], call.get("result"), call.get("error")
+    heights = []
+    if error and error["code"] in (1002, 1003, 1004, 1011):
+        heights.append(error.get("data", {}).get("checkpoint_height", 0))
+    elif not isinstance(result, dict) or call["params"].get("allow_stale"):
+        return None
+    elif result.get("unfinalized_at_height") is not None:
+        heights.append(result["unfinalized_at_height"])
+    elif (
+        method == "pawl_getAccount"
+        or (method == "pawl_getStatus" and result["finality"] in ("advancing", "waiting"))
+        or call["params"].get("block") == "finalized"
+        or [] in (result.get("deposits"), result.get("checkpoints"))
+    ):
+        heights.append(result["checkpoint_height"] or 0)
+    if heights and (deposit := record.deposits.get(call["params"].get("transaction_hash"))):
+        heights.append(deposit["checkpoint_height"] - 1)
+    return min(heights, default=None)
+
+
 def iter_negative_answers(record: Record) -> Iterator[tuple[Json, int]]:
-    """Yield each empty page and each "not found" for a final transfer, with the node's height."""
+    """Yield each answer that denies the existence of a checkpoint above some height, with it."""
     for call in record.calls:
-        if call["method"] == "pawl_getDeposits" and "result" in call:
-            if not call["result"]["deposits"]:
-                yield call, call["result"]["checkpoint_height"]
-        elif call.get("error", {}).get("code") == 1004 and (
-            deposit := record.deposits.get(call["params"].get("transaction_hash"))
-        ):
-            yield call, deposit["checkpoint_height"] - 1
+        if (height := get_asserted_height(record, call)) is not None:
+            yield call, height
 
 
 def measure_staleness(record: Record, call: Json, height: int) -> float:
-    """Return for how long another node had been more than `MAX_HEIGHT_LAG` above `height`."""
-    return float(call["start"] - record.network_height.get_first_time(height + MAX_HEIGHT_LAG + 1))
+    """Return for how long some node had been above `height` when `call` started."""
+    return float(call["start"] - record.network_height.get_first_time(height + 1))
 
 
 def check_stale_answers(record: Record) -> Iterator[str]:
-    """By rule R4, a node knows that it is behind unless its only peers are behind as well."""
-    timeout_s = PEER_SILENCE_TIMEOUT_S + STATUS_INTERVAL_S
+    """By rule R5, no fault makes an answer staler than `MAX_STALENESS_S`."""
     for call, height in iter_negative_answers(record):
         if call.get("result", {}).get("finality") == "syncing":
             yield f"an empty page from a syncing node: {describe_call(call)}"
-        staleness_s = measure_staleness(record, call, height)
-        if staleness_s > timeout_s and not any(
-            outage.kind == "partition"
-            and outage.start < call["end"] < outage.end + outage.margin_s + timeout_s
-            and any(call["node"] in side and len(side) > 1 for side in outage.sides)
-            for outage in record.outages
-        ):
+        if (staleness_s := measure_staleness(record, call, height)) > MAX_STALENESS_S:
             yield f"a negative answer {staleness_s:.1f} s behind: {describe_call(call)}"
 
 

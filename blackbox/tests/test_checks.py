@@ -274,6 +274,23 @@ def deny_old_deposit(record):
     replace_with_error(call, 1004)
 
 
+def backdate_result(record, call):
+    """Give the result the newest height that was superseded more than 5 s before `call`."""
+    height = record.network_height.get_value_before(call["start"] - 5.01)
+    call["result"]["checkpoint_height"] = height - 1
+
+
+@rejected_by("stale_answers", "a negative answer")
+def report_advancing_while_behind(record):
+    call = find_last(record, "getStatus", lambda status: status["finality"] == "advancing")
+    backdate_result(record, call)
+
+
+@rejected_by("stale_answers", "a negative answer")
+def report_stale_balance(record):
+    backdate_result(record, find_last(record, "getAccount"))
+
+
 @rejected_by("proofs", "does not lead to receipts_root")
 def change_proof_recipient(record):
     find_last(record, "getDepositProof")["result"]["receipt"]["recipient"] = OTHER_HASH

@@ -79,11 +79,29 @@ impl<'de> Deserialize<'de> for BlockInfo {
             is_final: bool,
             is_pivot: bool,
             checkpoint_height: Option<u64>,
+            unfinalized_at_height: Option<u64>,
             transaction_count: u32,
         }
-        let (header, Fields { hash, is_final, is_pivot, checkpoint_height, transaction_count }) =
-            deserialize_flattened(deserializer)?;
-        Ok(Self { hash, header, is_final, is_pivot, checkpoint_height, transaction_count })
+        let (
+            header,
+            Fields {
+                hash,
+                is_final,
+                is_pivot,
+                checkpoint_height,
+                unfinalized_at_height,
+                transaction_count,
+            },
+        ) = deserialize_flattened(deserializer)?;
+        Ok(Self {
+            hash,
+            header,
+            is_final,
+            is_pivot,
+            checkpoint_height,
+            unfinalized_at_height,
+            transaction_count,
+        })
     }
 }
 

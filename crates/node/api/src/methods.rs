@@ -44,7 +44,11 @@ define_methods! {
     "pawl_getStatus" GetStatus {} -> Status;
 
     /// Returns a block's header and whether it is final.
-    "pawl_getBlock" GetBlock { pub block: BlockSelector } -> BlockInfo;
+    "pawl_getBlock" GetBlock {
+        pub block: BlockSelector,
+        /// Returns an unfinalized block by hash or height even if the node may be behind.
+        pub allow_stale: Option<bool>,
+    } -> BlockInfo;
 
     /// Returns the headers of consecutive final pivot blocks, in ascending order.
     "pawl_getHeaders" GetHeaders {

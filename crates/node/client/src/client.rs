@@ -125,7 +125,7 @@ impl Client {
     }
 
     pub async fn get_block(&self, block: BlockSelector) -> Result<BlockInfo, ClientError> {
-        self.call(GetBlock { block }).await
+        self.call(GetBlock { block, allow_stale: None }).await
     }
 
     pub async fn get_certificate(&self, height: u64) -> Result<Certificate, ClientError> {

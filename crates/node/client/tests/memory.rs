@@ -36,7 +36,10 @@ fn check_memory(parameters: impl Method + Clone, fields: &str) {
 fn dense_response_takes_less_than_eight_times_its_size() {
     check_memory(GetStatus {}, r#""id":@,"result":0"#);
     check_memory(GetStatus {}, r#""id":0,"error":{"code":1,"message":"","data":{"unknown":@}}"#);
-    check_memory(GetBlock { block: BlockSelector::Latest }, r#""id":0,"result":{"unknown":@}"#);
+    check_memory(
+        GetBlock { block: BlockSelector::Latest, allow_stale: None },
+        r#""id":0,"result":{"unknown":@}"#,
+    );
     check_memory(GetCertificate { height: None }, r#""id":0,"result":{"signers":@}"#);
     let parameters = GetDeposits { cursor: None, addresses: None, limit: None };
     check_memory(parameters, r#""id":0,"result":{"deposits":[{"unknown":@}]}"#);

@@ -110,7 +110,7 @@ pub(crate) fn get_block(queries: &Queries, parameters: GetBlock) -> QueryResult<
         BlockSelector::Finalized => require_current(status).map(|_| status.finalized_hash)?,
     };
     let block = load_block(queries, hash)?;
-    if !block.is_final {
+    if !block.is_final && parameters.allow_stale != Some(true) {
         require_current(status)?;
     }
     Ok(block)

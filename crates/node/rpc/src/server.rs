@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use pawl_api::{ErrorCode, FinalityState, RpcError, Status};
+use pawl_api::{ErrorCode, RpcError, Status};
 use pawl_chain::TransactionError;
 use pawl_engine::{Engine, EngineError, Event, SubmissionId};
 use tokio::{

@@ -45,7 +45,8 @@ fn node_serves_only_history_that_leads_to_its_trusted_checkpoint() {
     assert_eq!((hidden.finality, hidden.checkpoint_height), (FinalityState::Syncing, 0));
     assert!(hidden.reason.contains("trusted_checkpoint"), "{}", hidden.reason);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let request = GetBlock { block: BlockSelector::Hash(status.finalized_hash) };
+        let request =
+            GetBlock { block: BlockSelector::Hash(status.finalized_hash), allow_stale: None };
         let result = Client::new(&node.rpc_url).unwrap().call(request).await;
         assert!(result.unwrap_err().has_code(ErrorCode::Syncing));
     });

@@ -81,6 +81,7 @@ async fn node_without_a_lease_serves_final_data_and_accepts_transactions() {
         ("pawl_getDeposits", json!({})),
         ("pawl_getDepositProof", final_transfer.clone()),
         ("pawl_getTransaction", final_transfer),
+        ("pawl_getBlock", json!({ "block": 2, "allow_stale": true })),
         ("pawl_getDag", json!({ "allow_stale": true })),
     ] {
         let response = call_method(&node, method, parameters).await;
