@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use pawl_certificate::{Committee, PublicKey};
 
-use super::VoterMessage;
+use crate::VoterMessage;
 
 const MAX_MESSAGES_PER_SENDER: usize = 12;
 /// Senders outside the current committee, who may be members of the next.
 const MAX_OTHER_SENDERS: usize = 300;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct FutureMessages {
+pub(crate) struct FutureMessages {
     queues: BTreeMap<PublicKey, VecDeque<VoterMessage>>,
     other_sender_count: usize,
 }

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{Certificate, DoubleSignEvidence, Hash, PublicKey, VerifiedCertificate};
-
-use super::VoterMessage;
+use pawl_certificate::{
+    Certificate, Checkpoint, DoubleSignEvidence, Hash, PublicKey, VerifiedCertificate, VerifyError,
+};
 use pawl_finality::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
+use pawl_signer::{SignRequest, SignResponse, Statement};
+
+use crate::{RequestId, VerifyRequest, VerifyResponse, VoterMessage};
 
 /// Local timing. No setting affects safety.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -37,8 +40,44 @@ pub enum VoteKind {
     Sign,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// What no honest signer sends.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misbehavior {
+    #[error("sent a vote at height {height} whose signature does not verify")]
+    InvalidShare { height: u64 },
+    #[error("sent an invalid quorum or proposal: {0}")]
+    InvalidSignatures(VerifyError),
+    #[error("sent a quorum for round {round}")]
+    RoundOutOfRange { round: u32 },
+    #[error("sent a checkpoint that its quorum on {statement:?} does not support")]
+    MismatchedQuorum { statement: Statement },
+    #[error("proposed in round {round} with an inapplicable quorum of round {quorum_round}")]
+    InapplicableQuorum { round: u32, quorum_round: u32 },
+    #[error("proposed a checkpoint with invalid {field} in round {round}")]
+    InvalidProposalField { round: u32, field: &'static str },
+    #[error("sent Sign for two checkpoints at height {height}")]
+    ConflictingSignVotes { height: u64 },
+    #[error("answered with a forged signature of this key")]
+    ForgedAnswer,
+}
+
+/// The result of a request, for [`crate::Voter::handle_completion`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum VoterCompletion {
+    Signed(SignResponse),
+    Persisted,
+    Verified(VerifyResponse),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VoterOutput {
+    /// The host passes `request` to the guard, and completes it with `Signed`.
+    Sign { id: RequestId, request: SignRequest },
+    /// The host makes durable the certificate of the parent of `checkpoint`, and what it holds of the
+    /// past of its pivot block and of its required block. It then completes this with `Persisted`.
+    Persist { id: RequestId, checkpoint: Box<Checkpoint> },
+    /// The host runs `request`, and completes it with `Verified`.
+    Verify { id: RequestId, request: VerifyRequest },
     /// Best effort: the message may be lost, duplicated or reordered. Never addressed to the voter itself.
     Send { recipients: Vec<PublicKey>, message: VoterMessage },
     /// A certificate that this voter aggregated. The node stores it and sends it to all members.
@@ -52,11 +91,11 @@ pub enum VoterOutput {
     /// The node fetches this block and its past, from `source` first. Repeated while it is needed.
     FetchBlock { hash: Hash, source: Option<PublicKey> },
     /// `member` sent something that no honest signer sends. The voter ignores it.
-    Misbehavior { member: PublicKey, reason: String },
+    Misbehavior { member: PublicKey, reason: Misbehavior },
     /// Evidence to submit as a transaction. It is not verified, so that a collector spends no
     /// pairings on it during a round. A member can cause up to six, of which any may be valid.
     DoubleSigned(Box<DoubleSignEvidence>),
-    /// A signature left the guard. `round` is `None` for Sign.
+    /// The voter has received a signature from the guard, and will send it. `round` is `None` for Sign.
     Signed { kind: VoteKind, height: u64, round: Option<u32>, checkpoint_hash: Hash },
 }
 

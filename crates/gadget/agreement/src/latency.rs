@@ -18,7 +18,7 @@ const ROUNDS_WITHOUT_BACKOFF: u32 = 2;
 
 /// The newest samples. Their median ignores one pause, and follows a lasting change within a height.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct LatencyEstimate {
+pub(crate) struct LatencyEstimate {
     samples: [Duration; 5],
     /// The round trip of the newest answered ping, or a shorter sample since.
     ping_time: Duration,
@@ -48,7 +48,7 @@ impl LatencyEstimate {
         self.ping_time = self.round_trip;
     }
 
-    pub fn is_ping_time_suspect(&self) -> bool {
+    pub fn is_ping_time_outlier(&self) -> bool {
         self.ping_time > SLOW_NETWORK_LATENCY.max(2 * self.get_median())
     }
 

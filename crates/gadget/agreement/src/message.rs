@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Certificate, Checkpoint, Signature};
-use pawl_signer::{Evidence, Quorum, Vote};
+use pawl_signer::{Evidence, Phase, Quorum, Statement, Vote};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoterMessage {
@@ -52,8 +52,7 @@ pub enum VoterMessage {
 pub struct Proposal {
     pub round: u32,
     pub checkpoint: Checkpoint,
-    /// The proposer's Prepare vote for `checkpoint` in `round`. Absent until the pivot block is
-    /// eligible for the proposer.
+    /// The proposer's Prepare vote for `checkpoint` in `round`. Only a retransmission has it.
     pub signature: Option<Signature>,
     /// The timeout quorum of `round - 1`, unless `round` is 0.
     pub timeout_quorum: Option<Quorum>,
@@ -88,6 +87,32 @@ pub struct Answer {
 }
 
 impl VoterMessage {
+    /// Returns the sender's Prepare, Commit or Timeout vote in this message, if any.
+    pub(crate) fn get_vote(&self) -> Option<Vote> {
+        match self {
+            Self::Vote { vote, .. } => Some(*vote),
+            Self::Proposal(proposal) => proposal.signature.map(|signature| {
+                let Proposal { round, checkpoint, .. } = &**proposal;
+                Vote {
+                    statement: Statement::for_checkpoint(Phase::Prepare, *round, checkpoint),
+                    signature,
+                }
+            }),
+            _ => None,
+        }
+    }
+
+    /// Returns the least height that an honest sender of this message has executed.
+    pub(crate) fn infer_executed_height(&self) -> u64 {
+        // Reports and timeouts are sent one height in advance.
+        let distance = match self {
+            Self::Report { .. } => 2,
+            Self::Vote { vote, .. } if vote.statement.phase == Phase::Timeout => 2,
+            _ => 1,
+        };
+        self.get_height().unwrap_or(0).saturating_sub(distance)
+    }
+
     /// Returns the height that the recipient must have reached to use this message, if any.
     pub fn get_height(&self) -> Option<u64> {
         match self {

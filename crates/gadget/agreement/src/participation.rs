@@ -2,37 +2,56 @@
 //!
 //! All members sign the same checkpoint, so one aggregate credits them however late each one is.
 
-use pawl_certificate::{Certificate, MemberIndex, Participation, Signature};
+use std::{collections::BTreeMap, task::Poll};
+
+use pawl_certificate::{MemberIndex, Participation, Signature, VerifiedCertificate};
+use pawl_signer::SignRequest;
 use pawl_store::StoreResult;
 
-use super::{
-    Step, VoteKind, VoterMessage, VoterOutput,
-    shares::{Shares, Verifier},
+use crate::{
+    VerifyResponse, VoterMessage,
+    outbox::Outbox,
+    requests::Purpose,
+    shares::Shares,
+    verification::{Check, Verified},
+    view::View,
 };
 
 /// The proposers of this many final heights of the term get every share, for the slowest members.
 const FINAL_HEIGHT_COUNT: u64 = 4;
 
-impl Step<'_> {
+/// The participation shares of one term.
+#[derive(Debug, Default)]
+pub(crate) struct ParticipationTracker {
+    /// Verified only if this voter has to sign it.
+    first_certificate: Option<Box<VerifiedCertificate>>,
+    own_share: Option<Signature>,
+    /// The newest height at which `own_share` was sent.
+    sent_height: u64,
+    /// The shares that members have sent, not yet verified.
+    shares: BTreeMap<MemberIndex, Signature>,
+    /// A height, and the `participation` of this voter's proposals at it.
+    aggregate: Option<(u64, Option<Participation>)>,
+}
+
+impl ParticipationTracker {
     /// Sends this voter's share, once per height, until a checkpoint credits it.
-    pub fn send_participation(&mut self) -> StoreResult<()> {
-        let (record, height) = (self.committee.get_record(), self.instance.height);
-        let Some(own_index) = self.term.own_index else { return Ok(()) };
-        if self.instance.has_sent_participation || !self.may_sign() {
-            return Ok(());
-        }
-        self.instance.has_sent_participation = true;
-        let parent_certificate = self.instance.parent_certificate.as_ref();
+    pub fn send_own_share(&mut self, view: &View, outbox: &mut Outbox) -> StoreResult<()> {
+        let (record, height) = (view.committee.get_record(), view.height);
+        let Some(own_index) = view.own_index else { return Ok(()) };
         let is_about_to_be_credited = height == record.first_height + 1
-            && parent_certificate.is_some_and(|parent| parent.signers.contains(own_index));
-        if height == record.first_height
+            && view.parent_certificate.is_some_and(|parent| parent.signers.contains(own_index));
+        if self.sent_height == height
+            || !view.may_sign()
+            || height == record.first_height
             || is_about_to_be_credited
-            || self.context.credited_members.contains(own_index)
-            || self.certificates.get_newest().height >= record.last_height
+            || view.context.credited_members.contains(own_index)
+            || view.certificates.get_newest().height >= record.last_height
         {
             return Ok(());
         }
-        let Some(signature) = self.sign_participation()? else { return Ok(()) };
+        let Some(signature) = self.own_share else { return self.request_own_share(view, outbox) };
+        self.sent_height = height;
         // This voter's own delay is unknown, so the distances double.
         let distances = (0..u64::BITS).map(|exponent| (1 << exponent) - 1);
         let upcoming_heights = distances.map(|distance: u64| height.saturating_add(distance));
@@ -41,87 +60,83 @@ impl Step<'_> {
         let proposers: Vec<_> = upcoming_heights
             .take_while(|&height| height <= record.last_height)
             .chain(final_heights)
-            .map(|height| self.term.schedule.get_proposer(height, 0))
+            .map(|height| view.schedule.get_proposer(height, 0))
             .collect();
         let message = VoterMessage::Participation { height: record.first_height, signature };
-        self.send_message(&proposers, message);
+        outbox.send_message(view, &proposers, message);
         Ok(())
     }
 
-    fn sign_participation(&mut self) -> StoreResult<Option<Signature>> {
-        if self.term.own_participation.is_none()
-            && let Some(certificate) = self.get_first_certificate()?
-            && let Ok(certificate) = certificate.verify(self.scheme, self.committee)
-            && let Ok(signature) = self.signer.sign_participation(&certificate, self.committee)
-        {
-            self.term.own_participation = Some(signature);
-            self.outputs.push_back(VoterOutput::Signed {
-                kind: VoteKind::Sign,
-                height: certificate.checkpoint.height,
-                round: None,
-                checkpoint_hash: certificate.checkpoint_hash,
+    fn request_own_share(&self, view: &View, outbox: &mut Outbox) -> StoreResult<()> {
+        let first_height = view.committee.get_record().first_height;
+        if let Some(certificate) = &self.first_certificate {
+            let checkpoint_hash = certificate.checkpoint_hash;
+            let purpose = Purpose::OwnParticipation { first_height, checkpoint_hash };
+            outbox.request_signature(view, purpose, || SignRequest::Participation {
+                certificate: certificate.clone(),
+                committee: view.context.committee.clone(),
             });
+        } else if let Some(certificate) = view.get_first_certificate()? {
+            let purpose = Purpose::FirstCertificate { first_height };
+            outbox.request_verification(view, purpose, || Check::Certificate(certificate));
         }
-        Ok(self.term.own_participation)
+        Ok(())
     }
 
-    pub fn receive_participation(
+    pub fn set_first_certificate(&mut self, certificate: Box<VerifiedCertificate>) {
+        self.first_certificate = Some(certificate);
+    }
+
+    pub fn set_own_share(&mut self, signature: Signature) {
+        self.own_share = Some(signature);
+    }
+
+    pub fn add_share(&mut self, view: &View, member: MemberIndex, height: u64, share: Signature) {
+        if height == view.committee.get_record().first_height && !view.is_excluded(member) {
+            self.shares.insert(member, share);
+        }
+    }
+
+    /// Returns a verified aggregate that credits at least one more member, if there is one.
+    pub fn poll_aggregate(
         &mut self,
-        member: MemberIndex,
-        height: u64,
-        signature: Signature,
-    ) {
-        if height == self.committee.get_record().first_height
-            && !self.peers.culprits.contains_key(&self.get_key(member))
+        view: &View,
+        outbox: &mut Outbox,
+    ) -> StoreResult<Poll<Option<Participation>>> {
+        if let Some((height, aggregate)) = &self.aggregate
+            && *height == view.height
         {
-            self.term.participation_shares.insert(member, signature);
+            return Ok(Poll::Ready(aggregate.clone()));
         }
-    }
-
-    /// Returns an aggregate that credits at least one more member, if there is one.
-    pub fn create_participation(&mut self) -> StoreResult<Option<Participation>> {
-        let credited_members = &self.context.credited_members;
-        self.term.participation_shares.retain(|&member, _| !credited_members.contains(member));
-        let Some(certificate) = self.get_first_certificate()? else { return Ok(None) };
+        let credited_members = &view.context.credited_members;
+        self.shares.retain(|&member, _| !credited_members.contains(member));
+        let Some(certificate) = view.get_first_certificate()? else { return Ok(Poll::Ready(None)) };
         let mut shares = Shares::default();
         if certificate.signers.iter().any(|member| !credited_members.contains(member)) {
             shares =
-                Shares::from_verified(self.committee, certificate.signers, certificate.signature);
+                Shares::from_verified(view.committee, certificate.signers, certificate.signature);
         }
-        for (&member, &signature) in &self.term.participation_shares {
-            shares.add_share(self.committee, member, signature);
+        for (&member, &signature) in &self.shares {
+            shares.add_share(view.committee, member, signature);
         }
-        let message = certificate.checkpoint_hash;
-        let verifier = Verifier { scheme: self.scheme, committee: self.committee, message };
-        let culprits = shares.remove_invalid(&verifier);
-        self.term.participation_shares.retain(|member, _| !culprits.contains(member));
-        self.report_invalid_shares(culprits);
-        let height = certificate.checkpoint.height;
-        let sum = shares.compute_sum(self.scheme);
-        let Some((signers, signature)) = sum else { return Ok(None) };
-        // Valid shares have an invalid sum if their keys add up to the identity. No honest key is
-        // among such keys, and proposing the sum would make this voter a culprit (rule A9).
-        let participation = Participation { height, signers, signature };
-        Ok(self.verify_participation(&participation)?.then_some(participation))
+        if shares.get_seats() == 0 {
+            return Ok(Poll::Ready(None));
+        }
+        let (height, checkpoint_hash) =
+            (certificate.checkpoint.height, certificate.checkpoint_hash);
+        let check = Check::ParticipationShares { height, checkpoint_hash, shares };
+        let purpose = Purpose::ParticipationShares { height: view.height };
+        outbox.request_verification(view, purpose, || check);
+        Ok(Poll::Pending)
     }
 
-    pub fn verify_participation(&self, participation: &Participation) -> StoreResult<bool> {
-        let Participation { height, signers, signature } = participation;
-        Ok(self.get_first_certificate()?.is_some_and(|certificate| {
-            let message = &certificate.checkpoint_hash;
-            *height == certificate.checkpoint.height
-                && signers.iter().any(|member| !self.context.credited_members.contains(member))
-                && self.committee.verify_aggregate(self.scheme, signers, message, signature).is_ok()
-        }))
-    }
-
-    /// Returns `None` at the first height of the term.
-    fn get_first_certificate(&self) -> StoreResult<Option<Certificate>> {
-        let first_height = self.committee.get_record().first_height;
-        if self.instance.height > first_height {
-            self.certificates.get_certificate(first_height)
-        } else {
-            Ok(None)
-        }
+    /// Takes the result of [`Self::poll_aggregate`] at `height`.
+    pub fn complete_aggregate(&mut self, height: u64, response: VerifyResponse) {
+        self.shares.retain(|member, _| !response.invalid_members.contains(member));
+        let aggregate = match response.result {
+            Ok(Verified::Participation(aggregate)) => Some(*aggregate),
+            _ => None,
+        };
+        self.aggregate = Some((height, aggregate));
     }
 }

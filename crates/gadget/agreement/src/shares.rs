@@ -11,7 +11,7 @@ use pawl_certificate::{
 const GROUP_SIZE: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Shares {
+pub(crate) struct Shares {
     verified_signers: SignerSet,
     /// Together these are the signature of `verified_signers`.
     verified_sums: Vec<Signature>,
@@ -22,7 +22,7 @@ pub(super) struct Shares {
 }
 
 /// What shares are verified against.
-pub(super) struct Verifier<'a> {
+pub(crate) struct Verifier<'a> {
     pub scheme: &'a dyn SignatureScheme,
     pub committee: &'a Committee,
     pub message: Hash,
@@ -62,6 +62,26 @@ impl Shares {
         self.seats
     }
 
+    /// Returns whether the shares have the weight of a quorum, and their sum has not been tried.
+    pub fn is_unverified_quorum(&self, committee: &Committee) -> bool {
+        self.seats >= committee.get_quorum() && !self.unverified.is_empty()
+    }
+
+    /// Takes the result of [`Self::remove_invalid`] on an earlier copy, and keeps the shares that
+    /// have arrived since.
+    pub fn merge_verified(
+        &mut self,
+        committee: &Committee,
+        valid: &Self,
+        invalid_members: &[MemberIndex],
+    ) {
+        for (member, signature) in std::mem::replace(self, valid.clone()).unverified {
+            if !invalid_members.contains(&member) {
+                self.add_share(committee, member, signature);
+            }
+        }
+    }
+
     /// Returns the sum of all shares, or `None` if there is none or one is not a curve point.
     pub fn compute_sum(&self, scheme: &dyn SignatureScheme) -> Option<(SignerSet, Signature)> {
         let parts = self.verified_sums.iter().chain(&self.unverified_sums);
@@ -84,8 +104,8 @@ impl Shares {
             .map(|(&member, &share)| (member, (&records[usize::from(member)].public_key, share)))
             .unzip();
         let indexes = verifier.scheme.find_invalid_shares(&shares, &verifier.message);
-        let culprits = Vec::from_iter(indexes.into_iter().map(|index| members[index]));
-        for member in &culprits {
+        let invalid_members = Vec::from_iter(indexes.into_iter().map(|index| members[index]));
+        for member in &invalid_members {
             unverified.remove(member);
             self.seats -= get_seats(verifier.committee, *member);
         }
@@ -94,7 +114,7 @@ impl Shares {
         let signatures = Vec::from_iter(unverified.into_values());
         let sum = verifier.scheme.aggregate_signatures(&signatures);
         self.verified_sums.extend(sum.map_or(signatures, |sum| vec![sum]));
-        culprits
+        invalid_members
     }
 }
 

@@ -1,15 +1,19 @@
-//! Start-up, recovery without a guard, and detection of a stale guard. Rules G6 to G8.
+//! The state of the guard: start-up, recovery and detection of a stale guard. Rules G6 to G8.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use pawl_certificate::{Certificate, Hash, PublicKey, Seats, Signature};
-use pawl_signer::Signer;
+use pawl_certificate::{Certificate, MemberIndex, PublicKey, Seats};
+use pawl_signer::{GuardRecord, GuardState, SignRequest};
 use pawl_store::StoreResult;
+use tracing::{debug, info, warn};
 
-use super::{Answer, Step, VoterMessage, VoterOutput, VoterState, peers::count_seats};
+use crate::{
+    Answer, Misbehavior, VoterMessage, VoterOutput, VoterState, members::count_seats,
+    outbox::Outbox, requests::Purpose, verification::Check, view::View, vote_log::VoteLog,
+};
 
 /// A signer with a guard waits this long for a quorum of answers.
 const START_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,7 +25,7 @@ const LATE_QUERY_DURATION: Duration = Duration::from_secs(10);
 const OTHER_PROCESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The parts of an answer that decide whether it counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug)]
 struct AnswerSummary {
     has_guard: bool,
     certified_height: u64,
@@ -37,10 +41,26 @@ impl AnswerSummary {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Startup {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// The guard is stale, and has not yet recorded that.
+    MarkingStale,
+    /// Collecting answers, with or without a usable guard.
+    Querying,
+    /// The guard was recovered, and has cast no Prepare or Commit since.
+    Provisional,
+    /// The same, while more than a third of the seats report another process. That is no proof that
+    /// the guard is stale, and a large member could not recover again, so it only suspends voting.
+    Suspended,
+    Resumed,
+}
+
+#[derive(Debug)]
+pub(crate) struct Startup {
+    /// The guard as of its newest response.
+    guard: GuardState,
+    stage: Stage,
     started_at: Duration,
-    pub has_resumed: bool,
     /// Answers by members of the current committee, to queries since `started_at`.
     answers: BTreeMap<PublicKey, AnswerSummary>,
     next_query_time: Duration,
@@ -48,24 +68,26 @@ pub(super) struct Startup {
     progress: (Seats, Seats),
     /// The seats whose answers show another process with this key.
     other_process_seats: Seats,
-    /// Whether the guard was recovered and has cast no Prepare or Commit since.
-    is_provisional: bool,
     /// The newest certificate that was compared with the guard.
     checked_height: Option<u64>,
 }
 
 impl Startup {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(guard: GuardState, now: Duration) -> Self {
         Self {
+            guard,
+            stage: Stage::Querying,
             started_at: now,
-            has_resumed: false,
             answers: BTreeMap::new(),
             next_query_time: now,
             progress: (0, 0),
             other_process_seats: 0,
-            is_provisional: false,
             checked_height: None,
         }
+    }
+
+    pub fn restart_at(&mut self, now: Duration) {
+        *self = Self::new(self.guard.clone(), now);
     }
 
     /// No answer outlives its link, so the nonce need only differ within one process.
@@ -73,25 +95,35 @@ impl Startup {
         self.started_at.as_nanos() as u64
     }
 
-    pub fn get_state(&self, signer: &Signer, height: u64) -> VoterState {
-        match signer.get_record() {
-            _ if signer.get_failure().is_some() => VoterState::Failed,
+    pub fn get_public_key(&self) -> PublicKey {
+        self.guard.public_key
+    }
+
+    /// Returns the guard's record, unless it is missing or stale.
+    pub fn get_record(&self) -> Option<&GuardRecord> {
+        self.guard.record.as_deref().filter(|_| self.stage != Stage::MarkingStale)
+    }
+
+    pub fn get_state(&self, height: u64) -> VoterState {
+        match self.get_record() {
+            _ if self.guard.failure.is_some() => VoterState::Failed,
             None => VoterState::Recovering,
-            Some(_) if !self.has_resumed => VoterState::Starting,
+            Some(_) if self.stage == Stage::Suspended => VoterState::Recovering,
+            Some(_) if self.stage == Stage::Querying => VoterState::Starting,
             Some(record) if height <= record.sign_only_height => VoterState::SignOnly,
             Some(_) => VoterState::Active,
         }
     }
 
-    pub fn explain_state(&self, state: VoterState, signer: &Signer) -> Option<String> {
+    pub fn explain_state(&self, state: VoterState) -> Option<String> {
         let (seats, quorum) = self.progress;
         match state {
             VoterState::Active => None,
-            VoterState::Failed => signer.get_failure().map(String::from),
+            VoterState::Failed => self.guard.failure.clone(),
             VoterState::Starting => Some("asking the members for their newest certificate".into()),
             VoterState::Recovering if self.other_process_seats > 0 => Some(format!(
-                "the guard is missing or stale, and members with {} seats have heard another process \
-                 with this key within {OTHER_PROCESS_TIMEOUT:?}; stop one of the two processes",
+                "members with {} seats have heard another process with this key within \
+                 {OTHER_PROCESS_TIMEOUT:?}, so recovery waits; stop one of the two processes",
                 self.other_process_seats
             )),
             VoterState::Recovering => Some(format!(
@@ -102,214 +134,272 @@ impl Startup {
             VoterState::SignOnly => Some(format!(
                 "the guard was recovered, so this signer casts only Sign up to height {}; until then \
                  the other members must reach the quorum without it",
-                signer.get_record()?.sign_only_height
+                self.get_record()?.sign_only_height
             )),
         }
     }
-}
 
-impl Step<'_> {
-    pub fn run_startup(&mut self) -> StoreResult<()> {
-        self.compare_certificates_with_guard()?;
-        let has_voted = self.signer.get_record().is_some_and(|record| {
-            record.height > record.sign_only_height && record.get_position().is_some()
-        });
-        self.startup.is_provisional &= !has_voted;
-        if self.get_state() == VoterState::Failed
-            || self.startup.has_resumed && !self.startup.is_provisional
-        {
-            self.startup.answers.clear();
+    /// Takes the state from a response of the guard.
+    pub fn update_guard(&mut self, guard: GuardState, outbox: &mut Outbox) {
+        assert_eq!(guard.public_key, self.guard.public_key, "the guard has another key");
+        match (&self.guard.record, &guard.record) {
+            (Some(_), None) => self.stage = Stage::Querying,
+            (None, Some(record)) => {
+                info!(sign_only_height = record.sign_only_height, "recovered the guard");
+                self.stage = Stage::Provisional;
+                outbox.requests.clear_refusals();
+            }
+            _ => {}
+        }
+        self.guard = guard;
+    }
+
+    /// Stops voting at once and starts recovery. `source` names what shows the guard to be stale.
+    pub fn discard_stale_guard(&mut self, now: Duration, source: &str) {
+        if self.get_record().is_none() {
+            return;
+        }
+        warn!(source, "the guard is stale, or another process uses this key; starting recovery");
+        // Earlier answers predate the signatures of whichever process also holds this key.
+        self.restart_at(now.max(self.started_at + Duration::from_nanos(1)));
+        (self.stage, self.next_query_time) = (Stage::MarkingStale, now);
+    }
+
+    pub fn advance_stage(&mut self, view: &View, outbox: &mut Outbox) -> StoreResult<()> {
+        self.compare_certificates_with_guard(view, outbox)?;
+        if self.stage == Stage::Resumed || self.guard.failure.is_some() {
             return Ok(());
         }
-        let quorum = self.committee.get_quorum();
-        let answers =
-            self.startup.answers.iter().filter(|(_, answer)| answer.shows_other_process());
-        self.startup.other_process_seats = count_seats(self.committee, answers.map(|(key, _)| key));
-        if self.startup.is_provisional
-            && self.startup.other_process_seats > self.committee.get_total_seats() - quorum
-        {
-            self.discard_stale_guard();
+        let answers = self.answers.iter().filter(|(_, answer)| answer.shows_other_process());
+        self.other_process_seats = count_seats(view.committee, answers.map(|(key, _)| key));
+        let mut recipients = view.list_members();
+        match (self.stage, self.get_record()) {
+            (Stage::Querying, None) => self.try_recovery(view, outbox),
+            (Stage::Querying, Some(_)) => {
+                let counted_members = self.try_resuming(view, outbox);
+                recipients.retain(|&member| !counted_members.contains(&view.get_key(member)));
+            }
+            (Stage::Provisional, Some(record))
+                if record.height > record.sign_only_height && record.get_position().is_some() =>
+            {
+                self.stage = Stage::Resumed;
+            }
+            (Stage::Provisional | Stage::Suspended, _) => {
+                let is_key_in_use = self.other_process_seats > view.get_max_faulty_seats();
+                self.stage = if is_key_in_use { Stage::Suspended } else { Stage::Provisional };
+            }
+            _ => {}
         }
-        let state = self.get_state();
-        let counted_members = self.list_counted_members(state);
-        let seats = count_seats(self.committee, counted_members.iter());
-        self.startup.progress = (seats, quorum);
-        let start_deadline = self.startup.started_at + START_TIMEOUT;
-        if state == VoterState::Starting {
-            self.startup.has_resumed = seats >= quorum || self.now >= start_deadline;
-        } else if state == VoterState::Recovering
-            && seats >= quorum
-            && self.certificates.get_newest().height < self.instance.height
-        {
-            let newest = self.instance.parent_certificate.as_ref();
-            self.startup.has_resumed = self.signer.recover_guard(newest).is_ok();
+        match self.stage {
+            Stage::Resumed => {
+                self.answers.clear();
+                return Ok(());
+            }
+            Stage::MarkingStale => {
+                outbox.request_signature(view, Purpose::MarkStale, || SignRequest::MarkStale);
+            }
+            Stage::Querying | Stage::Provisional | Stage::Suspended => {}
         }
-        self.startup.is_provisional |= self.get_state() == VoterState::SignOnly;
-        if self.startup.has_resumed && !self.startup.is_provisional {
-            self.startup.answers.clear();
-            return Ok(());
+        // Recovery renews even the answers that count, because another process can connect later.
+        if view.now >= self.next_query_time {
+            self.next_query_time = view.now + QUERY_INTERVAL;
+            recipients.retain(|&member| view.is_reachable(member));
+            outbox.send_to_others(
+                view,
+                &recipients,
+                VoterMessage::Query { nonce: self.get_nonce() },
+            );
         }
-        if self.now >= self.startup.next_query_time {
-            self.startup.next_query_time = self.now + QUERY_INTERVAL;
-            let mut members = self.list_members();
-            // Recovery renews every answer, because another process can connect at any time.
-            members.retain(|&member| {
-                self.is_reachable(member)
-                    && !(state == VoterState::Starting
-                        && counted_members.contains(&self.get_key(member)))
-            });
-            self.send_to_others(&members, VoterMessage::Query { nonce: self.startup.get_nonce() });
-        }
-        self.schedule_wakeup(self.startup.next_query_time);
-        if !self.startup.has_resumed && state == VoterState::Starting {
-            self.schedule_wakeup(start_deadline);
-        }
+        outbox.schedule_wakeup(self.next_query_time);
         Ok(())
     }
 
-    /// Returns the members whose answers show that no certificate is unknown to this node.
-    fn list_counted_members(&self, state: VoterState) -> BTreeSet<PublicKey> {
-        let (height, is_starting) = (self.instance.height, state == VoterState::Starting);
-        // If the last height of a term may be certified, the next committee may be any distance
-        // ahead without this one knowing.
-        let is_last_of_term = height == self.committee.get_record().last_height;
-        let is_counted = |answer: &AnswerSummary| {
-            let may_have_handed_off = is_last_of_term && answer.last_signed_height >= height;
-            answer.certified_height < height
-                && (is_starting
-                    || answer.has_guard && !may_have_handed_off && !answer.shows_other_process())
-        };
-        let answers = self.startup.answers.iter().filter(|(_, answer)| is_counted(answer));
-        let own_key = is_starting.then(|| self.signer.get_public_key());
-        answers.map(|(key, _)| *key).chain(own_key).collect()
+    /// Rule G6. Returns the members whose answers show no certificate that this node lacks.
+    fn try_resuming(&mut self, view: &View, outbox: &mut Outbox) -> BTreeSet<PublicKey> {
+        let answers =
+            self.answers.iter().filter(|(_, answer)| answer.certified_height < view.height);
+        let members =
+            BTreeSet::from_iter(answers.map(|(key, _)| *key).chain([self.get_public_key()]));
+        let seats = count_seats(view.committee, members.iter());
+        let deadline = self.started_at + START_TIMEOUT;
+        if seats < view.committee.get_quorum() && view.now < deadline {
+            outbox.schedule_wakeup(deadline);
+        } else if !is_staleness_check_pending(view, outbox) {
+            debug!(height = view.height, answered_seats = seats, "resumed voting");
+            let is_sign_only =
+                self.get_record().is_some_and(|record| view.height <= record.sign_only_height);
+            self.stage = if is_sign_only { Stage::Provisional } else { Stage::Resumed };
+        }
+        members
     }
 
-    pub fn query_new_links(&mut self, keys: &BTreeSet<PublicKey>) {
-        // Otherwise `run_startup` is about to query every link.
-        let has_queried = self.startup.has_resumed || self.now < self.startup.next_query_time;
-        let is_recent = self.now < self.startup.started_at + LATE_QUERY_DURATION;
-        if has_queried && (is_recent || !self.startup.has_resumed) {
-            let members: Vec<_> =
-                keys.iter().filter_map(|key| self.committee.find_member(key)).collect();
-            self.send_to_others(&members, VoterMessage::Query { nonce: self.startup.get_nonce() });
+    /// Rule G7.
+    fn try_recovery(&mut self, view: &View, outbox: &mut Outbox) {
+        // If the last height of a term may be certified, the next committee may be any distance
+        // ahead without this one knowing.
+        let is_last_of_term = view.height == view.committee.get_record().last_height;
+        let answers = self.answers.iter().filter(|(_, answer)| {
+            let may_have_handed_off = is_last_of_term && answer.last_signed_height >= view.height;
+            answer.certified_height < view.height
+                && answer.has_guard
+                && !may_have_handed_off
+                && !answer.shows_other_process()
+        });
+        let seats = count_seats(view.committee, answers.map(|(key, _)| key));
+        self.progress = (seats, view.committee.get_quorum());
+        if seats >= view.committee.get_quorum()
+            && view.certificates.get_newest().height < view.height
+        {
+            let newest = view.parent_certificate.cloned();
+            outbox.request_signature(view, Purpose::Recover, || SignRequest::Recover { newest });
         }
     }
 
-    pub fn answer_query(&mut self, sender: PublicKey, nonce: u64) -> StoreResult<()> {
-        let record = self.signer.get_record();
-        let certified_height = self.certificates.get_newest().height;
-        let certificate = match self.get_guard_certificate() {
+    pub fn query_new_links(&self, view: &View, members: &[MemberIndex], outbox: &mut Outbox) {
+        let end_time = match self.stage {
+            Stage::Resumed => self.started_at + LATE_QUERY_DURATION,
+            // From then on, `advance_stage` is about to query every link.
+            _ => self.next_query_time,
+        };
+        if view.now < end_time {
+            outbox.send_to_others(view, members, VoterMessage::Query { nonce: self.get_nonce() });
+        }
+    }
+
+    pub fn create_answer(
+        &self,
+        view: &View,
+        vote_log: &VoteLog,
+        recipient: &PublicKey,
+        nonce: u64,
+    ) -> StoreResult<Answer> {
+        let record = self.get_record();
+        let certificate = match self.get_guard_certificate(view) {
             Some(certificate) => Some(certificate.clone()),
-            None => self.certificates.get_certificate(certified_height)?,
+            None => view.certificates.get_certificate(view.certificates.get_newest().height)?,
         };
         // A recovered guard cannot tell which of its Sign-only heights the key has signed before.
         let last_signed_height =
             record.map_or(0, |record| record.get_last_signed_height().max(record.sign_only_height));
-        let answer = Answer {
+        Ok(Answer {
             nonce,
             has_guard: record.is_some(),
             last_signed_height,
             certificate,
-            vote: self.peers.newest_votes.get(&sender).copied(),
-            sign_vote: self
-                .peers
-                .newest_signs
-                .get(&sender)
-                .and_then(|votes| votes.first().cloned()),
+            vote: vote_log.get_vote(recipient),
+            sign_vote: vote_log.get_sign_vote(recipient).cloned(),
             other_process_idle_ms: None,
-        };
-        let message = VoterMessage::Answer(Box::new(answer));
-        self.outputs.push_back(VoterOutput::Send { recipients: vec![sender], message });
-        Ok(())
+        })
     }
 
-    pub fn receive_answer(&mut self, sender: PublicKey, answer: Answer) {
-        let Some(member) = self.committee.find_member(&sender) else { return };
-        if answer.nonce != self.startup.get_nonce() || self.peers.culprits.contains_key(&sender) {
+    pub fn receive_answer(
+        &mut self,
+        view: &View,
+        member: MemberIndex,
+        answer: Answer,
+        outbox: &mut Outbox,
+    ) {
+        let (sender, nonce) = (view.get_key(member), self.get_nonce());
+        if answer.nonce != nonce || view.is_excluded(member) {
             return;
         }
-        if let Some((message, signature)) = self.find_unrecorded_signature(&answer) {
-            if self.scheme.verify_signature(&self.signer.get_public_key(), &message.0, &signature) {
-                return self.discard_stale_guard();
-            }
-            return self.report_misbehavior(member, "answered with a forged signature".into());
+        if let Some(check) = self.find_unrecorded_signature(view, &answer) {
+            let purpose = Purpose::UnrecordedSignature { sender, nonce };
+            return outbox.request_verification(view, purpose, || check);
         }
-        let Answer { has_guard, last_signed_height, certificate, .. } = answer;
-        let certified_height = certificate.as_ref().map_or(0, |value| value.checkpoint.height);
-        if !self.startup.has_resumed || self.startup.is_provisional {
+        let certified_height =
+            answer.certificate.as_ref().map_or(0, |value| value.checkpoint.height);
+        if self.stage != Stage::Resumed {
             let idle_time =
                 answer.other_process_idle_ms.map_or(Duration::MAX, Duration::from_millis);
-            let previous = self.startup.answers.get(&sender);
-            let other_process_until = (self.now + OTHER_PROCESS_TIMEOUT)
+            let previous = self.answers.get(&sender);
+            let other_process_until = (view.now + OTHER_PROCESS_TIMEOUT)
                 .saturating_sub(idle_time)
                 .max(previous.map_or(Duration::ZERO, |previous| previous.other_process_until));
             let summary = AnswerSummary {
-                has_guard,
+                has_guard: answer.has_guard,
                 certified_height,
-                last_signed_height,
+                last_signed_height: answer.last_signed_height,
                 other_process_until,
-                received_at: self.now,
+                received_at: view.now,
             };
-            self.startup.answers.retain(|key, _| self.committee.find_member(key).is_some());
-            self.startup.answers.insert(sender, summary);
+            self.answers.retain(|key, _| view.committee.find_member(key).is_some());
+            self.answers.insert(sender, summary);
         }
-        if let Some(certificate) = certificate
-            && certified_height > self.certificates.get_newest().height
+        if let Some(certificate) = answer.certificate
+            && certified_height > view.certificates.get_newest().height
         {
-            self.outputs
-                .push_back(VoterOutput::CertificateSeen { source: Some(sender), certificate });
+            outbox.push_output(VoterOutput::CertificateSeen { source: Some(sender), certificate });
         }
     }
 
-    /// Returns a message and signature in `answer` that, if this key made it, the guard lacks.
-    fn find_unrecorded_signature(&self, answer: &Answer) -> Option<(Hash, Signature)> {
-        let (record, chain_id) = (self.signer.get_record()?, &self.context.parent.chain_id);
+    /// Returns the check of a signature in `answer` that, if this key made it, the guard lacks.
+    fn find_unrecorded_signature(&self, view: &View, answer: &Answer) -> Option<Check> {
+        let (record, chain_id) = (self.get_record()?, &view.context.parent.chain_id);
         let vote = answer.vote.filter(|vote| record.lacks_vote(&vote.statement));
         let sign_vote = answer.sign_vote.as_ref().filter(|vote| {
             vote.checkpoint.chain_id == *chain_id && record.lacks_sign(vote.checkpoint.height)
         });
-        vote.map(|vote| (vote.statement.compute_signing_hash(chain_id), vote.signature))
-            .or(sign_vote.map(|vote| (vote.checkpoint.compute_hash(), vote.signature)))
+        let (message, signature) = vote
+            .map(|vote| (vote.statement.compute_signing_hash(chain_id), vote.signature))
+            .or(sign_vote.map(|vote| (vote.checkpoint.compute_hash(), vote.signature)))?;
+        Some(Check::Signature { key: self.get_public_key(), message, signature })
+    }
+
+    /// Takes the result for [`Purpose::UnrecordedSignature`].
+    pub fn complete_signature_check(
+        &mut self,
+        view: &View,
+        (sender, nonce): (PublicKey, u64),
+        is_valid: bool,
+        outbox: &mut Outbox,
+    ) {
+        if is_valid && nonce == self.get_nonce() {
+            self.discard_stale_guard(view.now, "an answer");
+        } else if !is_valid && let Some(member) = view.committee.find_member(&sender) {
+            outbox.report_misbehavior(member, Misbehavior::ForgedAnswer);
+        }
     }
 
     /// Returns the guard's certificate, if it is newer than all of the node's.
-    fn get_guard_certificate(&self) -> Option<&Certificate> {
-        let certificate = self.signer.get_record()?.parent_certificate.as_ref()?;
-        (certificate.checkpoint.height > self.certificates.get_newest().height)
+    fn get_guard_certificate(&self, view: &View) -> Option<&Certificate> {
+        let certificate = self.get_record()?.parent_certificate.as_ref()?;
+        (certificate.checkpoint.height > view.certificates.get_newest().height)
             .then_some(certificate)
     }
 
     /// Once per newest certificate: offers the guard's certificate to a node that lacks it, and
     /// looks for a signature of this key that the guard lacks.
-    fn compare_certificates_with_guard(&mut self) -> StoreResult<()> {
-        let height = self.certificates.get_newest().height;
-        let previous_height = self.startup.checked_height.replace(height);
+    fn compare_certificates_with_guard(
+        &mut self,
+        view: &View,
+        outbox: &mut Outbox,
+    ) -> StoreResult<()> {
+        let height = view.certificates.get_newest().height;
+        let previous_height = self.checked_height.replace(height);
         if previous_height == Some(height) {
             return Ok(());
         }
-        if let Some(certificate) = self.get_guard_certificate()
+        if let Some(certificate) = self.get_guard_certificate(view).cloned()
             && (previous_height.is_none() || certificate.checkpoint.height == height + 1)
         {
-            let output =
-                VoterOutput::CertificateSeen { source: None, certificate: certificate.clone() };
-            self.outputs.push_back(output);
+            outbox.push_output(VoterOutput::CertificateSeen { source: None, certificate });
         }
-        if self.signer.get_record().is_some_and(|record| record.lacks_sign(height))
-            && let Some(committee) = self.certificates.get_committee(height)?
-            && let Some(own_index) = committee.find_member(&self.signer.get_public_key())
-            && let Some(certificate) = self.certificates.get_certificate(height)?
+        if self.get_record().is_some_and(|record| record.lacks_sign(height))
+            && let Some(committee) = view.certificates.get_committee(height)?
+            && let Some(own_index) = committee.find_member(&self.get_public_key())
+            && let Some(certificate) = view.certificates.get_certificate(height)?
             && certificate.signers.contains(own_index)
         {
-            self.discard_stale_guard();
+            self.discard_stale_guard(view.now, "a certificate");
         }
         Ok(())
     }
+}
 
-    pub fn discard_stale_guard(&mut self) {
-        if self.signer.mark_stale().is_ok() {
-            // Earlier answers predate the signatures of whichever process also holds this key.
-            let now = self.now.max(self.startup.started_at + Duration::from_nanos(1));
-            *self.startup = Startup { next_query_time: self.now, ..Startup::new(now) };
-        }
-    }
+/// Returns whether a signature that would make the guard stale is being verified. No vote is
+/// requested until the result is known.
+pub(crate) fn is_staleness_check_pending(view: &View, outbox: &Outbox) -> bool {
+    let is_check = |purpose: &Purpose| matches!(purpose, Purpose::UnrecordedSignature { .. });
+    outbox.requests.has_pending(view.now, is_check)
 }

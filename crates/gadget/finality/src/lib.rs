@@ -8,4 +8,4 @@ pub mod sortition;
 pub mod trusted_history;
 mod work_chain;
 
-pub use work_chain::{BlockState, Execution, WorkChain};
+pub use work_chain::{BlockState, ExecutionSummary, WorkChain};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Checkpoint, Hash};
+use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
 /// A block as seen from the newest executed checkpoint.
@@ -19,7 +19,7 @@ pub enum BlockState {
 
 /// The outcome of executing the blocks that a checkpoint would finalize.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Execution {
+pub struct ExecutionSummary {
     pub block_count: u32,
     pub receipt_count: u32,
     pub receipts_root: Hash,
@@ -50,7 +50,7 @@ pub trait WorkChain {
     fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>>;
 
     /// Executes up to `pivot`, which is live and within [`Self::limit_checkpoint`].
-    fn execute(&mut self, pivot: &Hash) -> StoreResult<Execution>;
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionSummary>;
 
     /// Returns whether the held block `hash` is final once `pivot` is.
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool>;
@@ -76,8 +76,4 @@ pub trait WorkChain {
     /// Returns the part of `failed_round_time` that still counts after a checkpoint, because that
     /// checkpoint has left old blocks unfinalized.
     fn limit_failed_time(&self, failed_round_time: Duration) -> StoreResult<Duration>;
-
-    /// Makes durable the certificate of the parent of `checkpoint`, and what is held of the past of
-    /// its pivot block and of its required block.
-    fn make_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()>;
 }

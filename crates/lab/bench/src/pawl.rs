@@ -4,7 +4,9 @@
 use std::{collections::HashMap, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
-use pawl_agreement::{Environment, Voter, VoterConfig, VoterMessage, VoterOutput};
+use pawl_agreement::{
+    Environment, RequestId, Voter, VoterCompletion, VoterConfig, VoterMessage, VoterOutput,
+};
 use pawl_certificate::{
     Amount, Bls, Certificate, Committee, Hash, PublicKey, StakeEntry, StakeTable, hash_value,
 };
@@ -36,9 +38,15 @@ enum Event {
     Timer,
 }
 
+enum Input {
+    Message(PublicKey, VoterMessage),
+    Completion(RequestId, VoterCompletion),
+}
+
 struct Node {
     key: PublicKey,
     voter: Voter,
+    signer: Signer,
     certificates: CertificateChain,
     election: Election,
     deadline: Option<Duration>,
@@ -46,6 +54,7 @@ struct Node {
 
 struct Network<'a> {
     workload: &'a Workload,
+    scheme: Arc<Bls>,
     nodes: Vec<Node>,
     indexes: HashMap<PublicKey, usize>,
     now: Duration,
@@ -54,10 +63,12 @@ struct Network<'a> {
 }
 
 pub fn measure_pawl(workload: &Workload, config: &VoterConfig) -> Result<Measurement> {
-    let nodes = create_nodes(workload.voter_count, config)?;
+    let scheme = Arc::new(Bls::default());
+    let nodes = create_nodes(workload.voter_count, config, &scheme)?;
     let mut network = Network {
         workload,
         indexes: nodes.iter().enumerate().map(|(index, node)| (node.key, index)).collect(),
+        scheme,
         nodes,
         now: Duration::ZERO,
         events: EventQueue::default(),
@@ -85,7 +96,7 @@ pub fn measure_pawl(workload: &Workload, config: &VoterConfig) -> Result<Measure
 }
 
 /// Returns members with one seat each, linked to each other, in a term that outlasts the run.
-fn create_nodes(voter_count: usize, config: &VoterConfig) -> Result<Vec<Node>> {
+fn create_nodes(voter_count: usize, config: &VoterConfig, scheme: &Arc<Bls>) -> Result<Vec<Node>> {
     let create_key = |index| BlsSecretKey::from_seed(&hash_value("pawl/bench-key", &index).0);
     let mut keys: Vec<_> = (0..voter_count as u64).map(create_key).collect();
     keys.sort_by_key(SecretKey::get_public_key);
@@ -98,18 +109,18 @@ fn create_nodes(voter_count: usize, config: &VoterConfig) -> Result<Vec<Node>> {
     let chain_id = Hash(compute_block_hash(0));
     let committee: Arc<Committee> =
         create_genesis_committee(chain_id, &parameters, &stake_table).into();
-    let scheme = Arc::new(Bls::default());
     let create_node = |secret_key: BlsSecretKey| {
         let key = secret_key.get_public_key();
         let guard = Box::new(MemoryGuard(Signer::create_guard_record(&key)));
         let signer = Signer::open(Arc::new(secret_key), guard, chain_id)?;
-        let mut voter = Voter::new(config.clone(), signer, scheme.clone(), Duration::ZERO);
+        let mut voter =
+            Voter::new(config.clone(), signer.get_state(), scheme.clone(), Duration::ZERO);
         public_keys.iter().for_each(|&member| voter.set_reachable(member, true));
         let store = Arc::new(MemoryStore::default());
         let certificates =
             CertificateChain::open(store.clone(), scheme.clone(), committee.clone())?;
         let election = Election::open(store, parameters, committee.clone(), &stake_table)?;
-        Ok(Node { key, voter, certificates, election, deadline: None })
+        Ok(Node { key, voter, signer, certificates, election, deadline: None })
     };
     keys.into_iter().map(create_node).collect()
 }
@@ -118,7 +129,7 @@ impl Network<'_> {
     fn handle_event(&mut self, index: usize, event: Event) -> Result<()> {
         match event {
             Event::Message(sender, message) => {
-                self.run_voter(index, Some((sender, Rc::unwrap_or_clone(message))))
+                self.run_voter(index, Some(Input::Message(sender, Rc::unwrap_or_clone(message))))
             }
             Event::Certificate(certificate) => {
                 let certificate = Rc::unwrap_or_clone(certificate);
@@ -147,14 +158,19 @@ impl Network<'_> {
         self.run_voter(index, None)
     }
 
-    fn run_voter(&mut self, index: usize, input: Option<(PublicKey, VoterMessage)>) -> Result<()> {
+    fn run_voter(&mut self, index: usize, input: Option<Input>) -> Result<()> {
         let (node, now) = (&mut self.nodes[index], self.now);
         let (context, certificates) = (node.election.get_context(), &node.certificates);
         let final_height = context.parent.pivot_height;
         let chain = &mut LinearChain { workload: self.workload, now, final_height };
         let environment = &mut Environment { now, chain, context, certificates };
         match input {
-            Some((sender, message)) => node.voter.handle_message(environment, sender, message)?,
+            Some(Input::Completion(id, completion)) => {
+                node.voter.handle_completion(environment, id, completion)?
+            }
+            Some(Input::Message(sender, message)) => {
+                node.voter.handle_message(environment, sender, message)?
+            }
             None => node.voter.advance(environment)?,
         }
         let deadline = node.voter.get_deadline();
@@ -172,6 +188,18 @@ impl Network<'_> {
     fn handle_output(&mut self, index: usize, output: VoterOutput) -> Result<()> {
         let arrival = self.now + LINK_DELAY;
         match output {
+            VoterOutput::Sign { id, request } => {
+                let completion =
+                    VoterCompletion::Signed(self.nodes[index].signer.handle_request(&request));
+                self.run_voter(index, Some(Input::Completion(id, completion)))?;
+            }
+            VoterOutput::Persist { id, .. } => {
+                self.run_voter(index, Some(Input::Completion(id, VoterCompletion::Persisted)))?;
+            }
+            VoterOutput::Verify { id, request } => {
+                let completion = VoterCompletion::Verified(request.run(&*self.scheme));
+                self.run_voter(index, Some(Input::Completion(id, completion)))?;
+            }
             VoterOutput::Send { recipients, message } => {
                 let size = borsh::object_length(&message)?;
                 self.measurement.count_messages(self.now, recipients.len(), size);

@@ -79,12 +79,14 @@ impl Engine {
             ChainState::open(genesis, store, scheme.clone(), config.trusted_checkpoint, now)?;
         let mut miner = Miner::new(state.parameters.difficulty, config.unix_time_origin, &mut rng);
         miner.set_hash_rate(now, config.hash_rate);
-        let create_voter = |signer| Voter::new(config.voter.clone(), signer, scheme, now);
+        let create_signing = |signer: pawl_signer::Signer| {
+            Signing::new(Voter::new(config.voter.clone(), signer.get_state(), scheme, now), signer)
+        };
         let mut engine = Self {
             peers: Peers::default(),
             sync: Synchronizer::default(),
             finalizer: Finalizer::new(signer.is_some(), &state),
-            signing: signer.map(create_voter).map(Signing::new),
+            signing: signer.map(create_signing),
             started_at: now,
             transaction_batch_delay: config.transaction_batch_delay,
             transaction_push_count: config.transaction_push_count,
@@ -410,7 +412,7 @@ impl Engine {
         }
         let required_signers =
             signing.map(|signing| signing.list_required_signers(&self.state)).unwrap_or_default();
-        let signer = signing.map(|signing| signing.voter.get_signer());
+        let signer = signing.map(|signing| &signing.signer);
         self.links.handle_tick(now, &mut self.peers, &self.state, signer, &required_signers)?;
         self.tick_at =
             now + if self.links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };

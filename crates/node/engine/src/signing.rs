@@ -6,10 +6,13 @@ use std::{
     time::Duration,
 };
 
-use pawl_agreement::{Answer, Environment, Voter, VoterMessage, VoterOutput, VoterState};
+use pawl_agreement::{
+    Answer, Environment, RequestId, Voter, VoterCompletion, VoterMessage, VoterOutput, VoterState,
+};
 use pawl_certificate::{Certificate, DoubleSignEvidence, PublicKey, hash_value};
 use pawl_chain::{AccountKey, Action, Transaction, ledger::StateView};
 use pawl_finality::certificate_chain::Outcome;
+use pawl_signer::Signer;
 use pawl_store::StoreResult;
 
 use crate::{
@@ -30,6 +33,7 @@ const MAX_PENDING_EVIDENCE: usize = 6;
 
 pub(crate) struct Signing {
     pub voter: Voter,
+    pub signer: Signer,
     /// Whether the voter's environment has changed since it last ran.
     pub is_stale: bool,
     /// Transactions that this signer has created, for the node to submit.
@@ -43,9 +47,10 @@ pub(crate) struct Signing {
 }
 
 impl Signing {
-    pub fn new(voter: Voter) -> Self {
+    pub fn new(voter: Voter, signer: Signer) -> Self {
         Self {
             voter,
+            signer,
             is_stale: true,
             transactions: Vec::new(),
             resume_at: Duration::ZERO,
@@ -59,7 +64,7 @@ impl Signing {
     pub fn list_required_signers(&self, state: &ChainState) -> BTreeSet<PublicKey> {
         let is_starting =
             matches!(self.voter.get_status().state, VoterState::Starting | VoterState::Recovering);
-        if !is_starting && !state.is_member(&self.voter.get_signer().get_public_key()) {
+        if !is_starting && !state.is_member(&self.voter.get_public_key()) {
             return BTreeSet::new();
         }
         let members = state.iter_committees().flat_map(|committee| &committee.get_record().members);
@@ -127,6 +132,29 @@ impl Signing {
         if std::mem::take(&mut self.is_start_deferred) {
             self.voter.set_start_time(context.now);
         }
+        self.call_voter(context, call)?;
+        while let Some(output) = self.voter.poll_output() {
+            self.perform_output(context, sync, output)?;
+        }
+        Ok(())
+    }
+
+    fn complete_request(
+        &mut self,
+        context: &mut Context<'_>,
+        id: RequestId,
+        completion: VoterCompletion,
+    ) -> StoreResult<()> {
+        self.call_voter(context, |voter, environment| {
+            voter.handle_completion(environment, id, completion)
+        })
+    }
+
+    fn call_voter(
+        &mut self,
+        context: &mut Context<'_>,
+        call: impl FnOnce(&mut Voter, &mut Environment<'_>) -> StoreResult<()>,
+    ) -> StoreResult<()> {
         let (mut chain, height_context, certificates) = context.state.split_for_voter();
         let mut environment = Environment {
             now: context.now,
@@ -134,11 +162,7 @@ impl Signing {
             context: height_context,
             certificates,
         };
-        call(&mut self.voter, &mut environment)?;
-        while let Some(output) = self.voter.poll_output() {
-            self.perform_output(context, sync, output)?;
-        }
-        Ok(())
+        call(&mut self.voter, &mut environment)
     }
 
     fn perform_output(
@@ -151,6 +175,18 @@ impl Signing {
             member.and_then(|member| context.peers.get_signer_links(&member).last().copied())
         };
         match output {
+            VoterOutput::Sign { id, request } => {
+                let response = self.signer.handle_request(&request);
+                self.complete_request(context, id, VoterCompletion::Signed(response))?;
+            }
+            VoterOutput::Persist { id, checkpoint } => {
+                context.state.split_for_voter().0.make_durable(&checkpoint)?;
+                self.complete_request(context, id, VoterCompletion::Persisted)?;
+            }
+            VoterOutput::Verify { id, request } => {
+                let response = request.run(&*context.state.scheme);
+                self.complete_request(context, id, VoterCompletion::Verified(response))?;
+            }
             VoterOutput::Send { recipients, message: VoterMessage::Answer(answer) } => {
                 for recipient in &recipients {
                     send_answer(context.now, context.peers, recipient, &answer);
@@ -196,7 +232,7 @@ impl Signing {
             }
             VoterOutput::Misbehavior { member, reason } => {
                 // The link stays open: both ends would redial it, at the cost of a handshake.
-                context.peers.emit(Event::MemberIgnored { member, reason });
+                context.peers.emit(Event::MemberIgnored { member, reason: reason.to_string() });
             }
             VoterOutput::DoubleSigned(evidence) => {
                 let (key, mut committees) = (evidence.public_key, context.state.iter_committees());
@@ -228,7 +264,7 @@ impl Signing {
             return Ok(());
         }
         self.resume_at = now + RESUME_INTERVAL;
-        let signer = self.voter.get_signer();
+        let signer = &self.signer;
         let public_key = signer.get_public_key();
         let stake = state.ledger.get_stake(&public_key, StateView::Final)?;
         if let Some(suspended_term) = stake.and_then(|stake| stake.suspended_term)

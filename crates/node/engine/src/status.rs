@@ -100,7 +100,7 @@ impl Engine {
             ));
         }
         // A vote at one height follows the certificate of the height before.
-        let voted_height = self.signing.as_ref()?.voter.get_signer().get_record()?.height;
+        let voted_height = self.signing.as_ref()?.voter.get_guard_record()?.height;
         (voted_height > height + 1).then(|| {
             format!(
                 "at checkpoint {height}; this signer has already voted at height {voted_height}"
@@ -192,7 +192,7 @@ pub(crate) fn create_lease_context<'a>(
         matches!(voter.get_status().state, VoterState::Active | VoterState::SignOnly)
             && !state.is_halted()
     });
-    let attestation = voter.and_then(|voter| voter.get_signer().get_record()).map(|record| {
+    let attestation = voter.and_then(|voter| voter.get_guard_record()).map(|record| {
         let signed_height = record.get_last_signed_height().max(record.sign_only_height);
         let certified_height = state.get_certified_height().max(record.height.saturating_sub(1));
         (record.public_key, signed_height.max(certified_height))
@@ -206,7 +206,7 @@ pub(crate) fn create_lease_context<'a>(
 }
 
 fn create_signer_status(voter: &Voter, state: &ChainState, peers: &Peers) -> SignerStatus {
-    let (status, public_key) = (voter.get_status(), voter.get_signer().get_public_key());
+    let (status, public_key) = (voter.get_status(), voter.get_public_key());
     let (mut seats, mut reachable_seats) = (0, 0);
     for member in &state.election.get_context().committee.get_record().members {
         if member.public_key == public_key {

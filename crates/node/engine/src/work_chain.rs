@@ -7,7 +7,7 @@ use pawl_chain::{
     dag::{BlockStatus, Dag},
     ledger::{self, Ledger},
 };
-use pawl_finality::{BlockState, Execution, WorkChain};
+use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
 use pawl_gadget::WritePosition;
 use pawl_store::{Store, StoreResult};
 
@@ -55,10 +55,10 @@ impl WorkChain for ChainAdapter<'_> {
         self.dag.limit_checkpoint(hash)
     }
 
-    fn execute(&mut self, pivot: &Hash) -> StoreResult<Execution> {
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionSummary> {
         let ledger::ExecutionSummary { block_count, receipt_count, receipts_root } =
             self.ledger.execute(self.dag, pivot)?;
-        Ok(Execution { block_count, receipt_count, receipts_root })
+        Ok(ExecutionSummary { block_count, receipt_count, receipts_root })
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
@@ -88,8 +88,11 @@ impl WorkChain for ChainAdapter<'_> {
     fn limit_failed_time(&self, failed_round_time: Duration) -> StoreResult<Duration> {
         self.dag.limit_failed_time(failed_round_time)
     }
+}
 
-    fn make_durable(&mut self, checkpoint: &Checkpoint) -> StoreResult<()> {
+impl ChainAdapter<'_> {
+    /// Carries out `VoterOutput::Persist`.
+    pub fn make_durable(&self, checkpoint: &Checkpoint) -> StoreResult<()> {
         let WritePosition { checkpoint_height, arrival_index_end } = self.durable_position;
         let mut is_durable = checkpoint.height <= checkpoint_height + 1;
         for hash in [checkpoint.pivot_hash].iter().chain(&checkpoint.required_block) {

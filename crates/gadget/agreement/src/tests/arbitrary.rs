@@ -170,10 +170,10 @@ proptest! {
         while network.now < to_seconds(8) {
             let message = Generator { network: &network, random: &mut random }.draw_message();
             let recipient = *[0, 2, 3].choose(&mut random).unwrap();
-            // A culprit is ignored, which would hide most handlers from the later messages.
-            let peers = &mut network.nodes[recipient].voter.state.peers;
-            peers.culprits.clear();
-            peers.newest_signs.remove(&network.signers.get_key(MALICIOUS_INDEX));
+            // An excluded member is ignored, which would hide most handlers from the later messages.
+            let voter = &mut network.nodes[recipient].voter;
+            voter.source.members.expire_exclusions(std::time::Duration::MAX);
+            voter.vote_log = Default::default();
             network.inject_message(MALICIOUS_INDEX, recipient, message);
             network.run_for(to_millis(10));
         }

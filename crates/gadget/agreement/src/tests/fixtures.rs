@@ -210,6 +210,10 @@ impl GuardStore for SharedGuard {
 pub struct Node {
     pub index: usize,
     pub voter: Voter,
+    signer: Signer,
+    scheme: Arc<dyn SignatureScheme>,
+    /// Selects the requests that are returned with the other outputs. The rest complete at once.
+    pub is_deferred: fn(&VoterOutput) -> bool,
     pub guard: SharedGuard,
     pub chain: ToyChain,
     pub certificates: CertificateChain,
@@ -221,8 +225,19 @@ impl Node {
         let guard = SharedGuard::default();
         guard.lock_disk().record = Some(Signer::create_guard_record(&signers.get_key(index)));
         let (certificates, election) = open_empty_data(signers);
-        let voter = create_voter(signers, index, &guard, Duration::ZERO);
-        Self { index, voter, guard, chain, certificates, election }
+        let (voter, signer) = create_voter(signers, index, &guard, Duration::ZERO);
+        let scheme = signers.scheme.clone();
+        Self {
+            index,
+            voter,
+            signer,
+            scheme,
+            is_deferred: |_| false,
+            guard,
+            chain,
+            certificates,
+            election,
+        }
     }
 
     /// Returns a node that has finished starting and holds `block_count` eligible blocks.
@@ -234,7 +249,14 @@ impl Node {
     }
 
     pub fn restart_voter(&mut self, signers: &Signers) {
-        self.voter = create_voter(signers, self.index, &self.guard, self.chain.now);
+        (self.voter, self.signer) = create_voter(signers, self.index, &self.guard, self.chain.now);
+    }
+
+    /// Replaces the guard's record while the voter keeps running.
+    pub fn replace_guard_record(&mut self, signers: &Signers, record: Option<Vec<u8>>) {
+        self.guard.lock_disk().record = record;
+        (_, self.signer) = create_voter(signers, self.index, &self.guard, self.chain.now);
+        self.voter.startup.update_guard(self.signer.get_state(), &mut self.voter.outbox);
     }
 
     pub fn erase_data(&mut self, signers: &Signers) {
@@ -259,6 +281,35 @@ impl Node {
         self.call_voter(|voter, environment| voter.handle_message(environment, sender, message))
     }
 
+    /// Does what a host does for `request`, and returns its completion.
+    pub fn execute_request(&mut self, request: VoterOutput) -> (RequestId, VoterCompletion) {
+        match request {
+            VoterOutput::Sign { id, request } => {
+                (id, VoterCompletion::Signed(self.signer.handle_request(&request)))
+            }
+            VoterOutput::Persist { id, .. } => {
+                self.chain.durable_count += 1;
+                (id, VoterCompletion::Persisted)
+            }
+            VoterOutput::Verify { id, request } => {
+                (id, VoterCompletion::Verified(request.run(&*self.scheme)))
+            }
+            output => panic!("{output:?} is no request"),
+        }
+    }
+
+    pub fn deliver_completion(
+        &mut self,
+        (id, completion): (RequestId, VoterCompletion),
+    ) -> Vec<VoterOutput> {
+        self.call_voter(|voter, environment| voter.handle_completion(environment, id, completion))
+    }
+
+    pub fn complete_request(&mut self, request: VoterOutput) -> Vec<VoterOutput> {
+        let completion = self.execute_request(request);
+        self.deliver_completion(completion)
+    }
+
     fn call_voter(
         &mut self,
         call: impl FnOnce(&mut Voter, &mut Environment) -> StoreResult<()>,
@@ -268,7 +319,13 @@ impl Node {
             Environment { now, chain: &mut self.chain, context, certificates: &self.certificates };
         call(&mut self.voter, &mut environment).unwrap();
         assert!(self.voter.get_deadline().is_none_or(|deadline| deadline > now));
-        std::iter::from_fn(|| self.voter.poll_output()).collect()
+        let (requests, mut outputs): (Vec<_>, Vec<_>) =
+            std::iter::from_fn(|| self.voter.poll_output())
+                .partition(|output| is_request(output) && !(self.is_deferred)(output));
+        for request in requests {
+            outputs.extend(self.complete_request(request));
+        }
+        outputs
     }
 
     /// Executes `certificate` if it is the next, and returns the members that it suspends.
@@ -292,10 +349,15 @@ impl Node {
     }
 }
 
-fn create_voter(signers: &Signers, index: usize, guard: &SharedGuard, now: Duration) -> Voter {
+fn create_voter(
+    signers: &Signers,
+    index: usize,
+    guard: &SharedGuard,
+    now: Duration,
+) -> (Voter, Signer) {
     let signer =
         Signer::open(signers.keys[index].clone(), Box::new(guard.clone()), CHAIN_ID).unwrap();
-    Voter::new(VoterConfig::default(), signer, signers.scheme.clone(), now)
+    (Voter::new(VoterConfig::default(), signer.get_state(), signers.scheme.clone(), now), signer)
 }
 
 fn open_empty_data(signers: &Signers) -> (CertificateChain, Election) {
@@ -313,4 +375,21 @@ pub fn list_signed(outputs: &[VoterOutput]) -> Vec<VoteKind> {
         _ => None,
     };
     outputs.iter().filter_map(get_kind).collect()
+}
+
+pub fn is_request(output: &VoterOutput) -> bool {
+    matches!(
+        output,
+        VoterOutput::Sign { .. } | VoterOutput::Persist { .. } | VoterOutput::Verify { .. }
+    )
+}
+
+/// Returns whether `output` is a sync of the store or a vote that the guard records.
+pub fn is_disk_request(output: &VoterOutput) -> bool {
+    use pawl_signer::SignRequest::{Checkpoint, Commit, Prepare};
+    matches!(
+        output,
+        VoterOutput::Persist { .. }
+            | VoterOutput::Sign { request: Prepare { .. } | Commit { .. } | Checkpoint { .. }, .. }
+    )
 }

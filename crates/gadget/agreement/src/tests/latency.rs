@@ -26,9 +26,7 @@ fn forecast_block_that_leaves_the_pivot_chain_is_never_prepared() {
         node.chain.eligible_times = vec![eligible_time];
     }
     network.run_for(eligible_time - to_millis(1));
-    assert!(network.nodes.iter().any(|node| {
-        node.voter.state.current.as_ref().is_some_and(|(_, instance)| instance.candidate.is_some())
-    }));
+    assert!(network.nodes.iter().any(|node| { node.voter.instance.rounds.candidate.is_some() }));
     for node in &mut network.nodes {
         (node.chain.branch, node.chain.eligible_times) = (1, vec![to_seconds(20)]);
     }
@@ -61,7 +59,7 @@ fn unsolicited_pong_changes_no_timeout() {
     node.advance_to(to_seconds(20));
     for sent_at_ns in [0, 1, u64::MAX] {
         node.deliver_message(signers.get_key(1), VoterMessage::Pong { sent_at_ns });
-        assert!(!node.voter.state.latency.is_slow());
+        assert!(!node.voter.source.latency.is_slow());
     }
 }
 
@@ -72,7 +70,7 @@ pub fn measure_overload(member_count: usize, phase_time: Duration) -> (u64, Dura
     network.message_cost = phase_time / member_count.pow(2) as u32;
     network.jitter = to_seconds(5);
     network.run_for(to_seconds(60));
-    let is_slow = |node: &Node| node.voter.state.latency.is_slow();
+    let is_slow = |node: &Node| node.voter.source.latency.is_slow();
     assert!(network.nodes.iter().filter(|node| is_slow(node)).count() > member_count / 2);
     network.jitter = Duration::ZERO;
     assert!(network.run_until(to_seconds(1000), |network| !network.nodes.iter().any(is_slow)));

@@ -2,9 +2,11 @@
 
 mod agreement;
 mod arbitrary;
+mod completions;
 mod fixtures;
 mod latency;
 mod model;
+mod model_memory;
 mod network;
 mod overload;
 mod participation;

@@ -2,7 +2,9 @@
 //!
 //! The adversary holds the malicious keys and the network. It can deliver any honest proposal, and
 //! any quorum that the released votes and its own keys allow, to any signer, in any order and any
-//! number of times; change any signer's round at will; and crash any signer any number of times.
+//! number of times; change any signer's round at will; and crash any signer any number of times. It
+//! delays each sync, recorded vote and verification of a message for any time, and can lose the
+//! completion of a vote after the guard has recorded it.
 //!
 //! Four reductions keep the model small:
 //! - Time stands still. Timeout quorums are always available, which includes all that timers cause.
@@ -10,22 +12,26 @@
 //!   since only its weight affects agreement.
 //! - Votes and reports that completed no quorum are dropped. They can be delivered again.
 //! - An action is any sequence of inputs to one signer that ends with its first new signature.
-//!   Inputs stay available and other signers see only signatures, so no order is lost.
+//!   Inputs stay available and other signers see only signatures, so no order is lost. For the same
+//!   reason, an action is omitted if further inputs lead to its state from that of an equal action.
 //!
 //! The larger bound:
 //! `cargo test --release -p pawl-agreement --lib three_rounds -- --ignored --nocapture`.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     hash::Hash,
     sync::{Arc, Mutex, RwLock},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use pawl_certificate::Checkpoint;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::fixtures::*;
+use super::{
+    fixtures::*,
+    model_memory::{DelayedRequests, Memory},
+};
 use crate::*;
 
 const SIGNER_COUNT: usize = 4;
@@ -68,11 +74,16 @@ enum Input {
     Timeouts {
         round: u8,
     },
+    /// Carries out the pending request at `index`. If `is_lost`, it times out without its completion.
+    Complete {
+        index: u8,
+        is_lost: bool,
+    },
     Crash,
 }
 
 /// One signer: its index, its memory and its guard record.
-type LocalState = (usize, State, Option<Vec<u8>>);
+type LocalState = (usize, Memory, Option<Vec<u8>>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct GlobalState {
@@ -94,6 +105,7 @@ struct AgreementModel {
     signers: Signers,
     honest_signers: Vec<usize>,
     round_count: u8,
+    delayed_requests: DelayedRequests,
     locals: Mutex<LocalStates>,
     /// A voter is deterministic, so each of its transitions runs once.
     transitions: Cache<(u32, Input), Transition>,
@@ -102,7 +114,7 @@ struct AgreementModel {
 
 impl AgreementModel {
     /// The malicious signers are the proposers of `malicious_rounds`.
-    fn new(round_count: u8, malicious_rounds: &[u32]) -> Self {
+    fn new(round_count: u8, malicious_rounds: &[u32], delayed_requests: DelayedRequests) -> Self {
         let signers = Signers::new(&[1; SIGNER_COUNT], 100);
         let mut honest_signers = Vec::from_iter(0..SIGNER_COUNT);
         honest_signers.retain(|&index| {
@@ -112,6 +124,7 @@ impl AgreementModel {
             signers,
             honest_signers,
             round_count,
+            delayed_requests,
             locals: Mutex::default(),
             transitions: Cache::default(),
             signing_transitions: Cache::default(),
@@ -229,7 +242,7 @@ impl AgreementModel {
                     signers.create_quorum(&others, Statement::for_timeout(1, round.into()));
                 vec![(others[0], VoterMessage::TimeoutQuorum(Box::new(quorum)))]
             }
-            Input::Reports { .. } | Input::Crash => Vec::new(),
+            Input::Reports { .. } | Input::Complete { .. } | Input::Crash => Vec::new(),
         }
     }
 
@@ -237,24 +250,38 @@ impl AgreementModel {
     fn run_voter(
         &self,
         index: usize,
-        memory: Option<State>,
+        memory: Option<Memory>,
         record: Option<Vec<u8>>,
         input: Input,
     ) -> Transition {
-        let mut node = Node::new(&self.signers, index, create_eligible_chain(2));
-        node.guard.lock_disk().record = record;
-        node.restart_voter(&self.signers);
-        if let Some(memory) = memory {
-            node.voter.state = memory;
+        let (mut node, mut outputs) = match memory {
+            Some(memory) => memory.into_node(&self.signers, index, record),
+            None => {
+                let mut node = Node::new(&self.signers, index, create_eligible_chain(2));
+                node.guard.lock_disk().record = record;
+                node.restart_voter(&self.signers);
+                // Verifies the recorded quorums.
+                node.advance_to(Duration::ZERO);
+                (node, Vec::new())
+            }
+        };
+        node.is_deferred = self.delayed_requests.to_predicate();
+        if let Input::Complete { index, is_lost } = input {
+            let (id, completion) = node.execute_request(outputs.remove(index.into()));
+            if is_lost {
+                node.voter.outbox.requests.complete_request(id);
+            } else {
+                outputs.extend(node.deliver_completion((id, completion)));
+            }
         }
-        let mut outputs = node.advance_to(to_seconds(1));
+        outputs.extend(node.advance_to(to_seconds(1)));
         for (sender, message) in self.create_messages(index, input) {
             outputs.extend(node.deliver_message(self.signers.get_key(sender), message));
         }
         assert_eq!(node.voter.get_status().state, VoterState::Active);
         let releases =
             outputs.iter().filter_map(|output| self.parse_output(index as u8, output)).collect();
-        let memory = normalize_memory(node.voter.state);
+        let memory = Memory::from_node(&mut node, &outputs);
         let local = Arc::new((index, memory, node.guard.lock_disk().record.clone()));
         let LocalStates { states, indexes } = &mut *self.locals.lock().unwrap();
         let local_index = *indexes.entry(local.clone()).or_insert_with(|| {
@@ -301,31 +328,55 @@ impl AgreementModel {
 
     fn get_transition(&self, local_index: u32, input: Input) -> Transition {
         get_or_compute(&self.transitions, (local_index, input), || {
-            let local = self.locals.lock().unwrap().states[local_index as usize].clone();
-            let (index, memory, record) = (*local).clone();
+            let (index, memory, record) = (*self.get_local(local_index)).clone();
             self.run_voter(index, (input != Input::Crash).then_some(memory), record, input)
         })
     }
 
-    /// Returns the transitions that sign, from all states that `inputs` reach without a guard write.
-    fn list_signing_transitions(&self, start: u32, inputs: &[Input]) -> BTreeSet<Transition> {
-        let get_record = |index: u32| self.locals.lock().unwrap().states[index as usize].2.clone();
-        let (record, mut transitions) = (get_record(start), BTreeSet::new());
-        let (mut visited, mut pending) = (BTreeSet::from([start]), vec![start]);
-        while let Some(local_index) = pending.pop() {
-            for &input in inputs {
+    /// Extends `visited` by the states that `inputs` and completions reach from `start` without
+    /// releasing a vote that the guard has not recorded before. Returns the transitions from those
+    /// states that release something, nearest first.
+    fn explore_states(
+        &self,
+        start: u32,
+        inputs: &[Input],
+        visited: &mut HashSet<u32>,
+    ) -> Vec<Transition> {
+        let mut transitions = Vec::new();
+        let mut queue = VecDeque::from_iter(visited.insert(start).then_some(start));
+        while let Some(local_index) = queue.pop_front() {
+            let local = self.get_local(local_index);
+            let completions = (0..local.1.count_requests() as u8)
+                .flat_map(|index| [false, true].map(|is_lost| Input::Complete { index, is_lost }));
+            for input in completions.chain(inputs.iter().copied()) {
                 let (next_index, releases) = self.get_transition(local_index, input);
-                if !visited.contains(&next_index) && get_record(next_index) == record {
+                if !visited.contains(&next_index)
+                    && (releases.is_empty() || self.get_local(next_index).2 == local.2)
+                {
                     visited.insert(next_index);
-                    pending.push(next_index);
+                    queue.push_back(next_index);
                 }
-                assert!(visited.contains(&next_index) || !releases.is_empty());
-                if !releases.is_empty() {
-                    transitions.insert((next_index, releases));
-                }
+                transitions.extend((!releases.is_empty()).then_some((next_index, releases)));
             }
         }
         transitions
+    }
+
+    /// Returns the actions of a signer in the state `start`.
+    fn list_signing_transitions(&self, start: u32, inputs: &[Input]) -> BTreeSet<Transition> {
+        let mut covered_states = HashMap::<Vec<Release>, HashSet<u32>>::new();
+        let transitions = self.explore_states(start, inputs, &mut HashSet::new());
+        let is_uncovered = |(next_index, releases): &Transition| {
+            let covered = covered_states.entry(releases.clone()).or_default();
+            let is_covered = covered.contains(next_index);
+            self.explore_states(*next_index, inputs, covered);
+            !is_covered
+        };
+        transitions.into_iter().filter(is_uncovered).collect()
+    }
+
+    fn get_local(&self, index: u32) -> Arc<LocalState> {
+        self.locals.lock().unwrap().states[index as usize].clone()
     }
 }
 
@@ -340,18 +391,6 @@ fn get_or_compute<K: Eq + Hash, V: Clone>(
         cache.write().unwrap().insert(key, value.clone());
         value
     })
-}
-
-/// Keeps the round, the proposal, the quorums and the signer's own votes. The rest feeds timers,
-/// queries and incomplete quorums.
-fn normalize_memory(memory: State) -> State {
-    let (term, old) = memory.current.unwrap();
-    let mut instance = Instance::new(1, None, to_seconds(1));
-    instance.start_round(old.round, old.timeout_quorum, to_seconds(1));
-    let Instance { candidate, prepared, decided, own_vote, own_sign, .. } = old;
-    let instance = Instance { candidate, prepared, decided, own_vote, own_sign, ..instance };
-    let (peers, latency) = Default::default();
-    State { current: Some((term, instance)), peers, latency, deadline: None, ..memory }
 }
 
 /// Returns whether any two releases satisfy `is_match`.
@@ -447,8 +486,9 @@ impl Model for AgreementModel {
     }
 }
 
-fn check_model(round_count: u8, malicious_round: u32) {
-    let (model, start) = (AgreementModel::new(round_count, &[malicious_round]), Instant::now());
+fn check_model(round_count: u8, malicious_round: u32, delayed: DelayedRequests) {
+    let (model, start) =
+        (AgreementModel::new(round_count, &[malicious_round], delayed), Instant::now());
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let checker = model
         .checker()
@@ -457,8 +497,8 @@ fn check_model(round_count: u8, malicious_round: u32) {
         .spawn_dfs()
         .join();
     println!(
-        "{round_count} rounds, malicious proposer of round {malicious_round}: {} states, {} transitions, \
-         {} voter states, {:.1?}",
+        "{round_count} rounds, malicious proposer of round {malicious_round}, {delayed:?} delayed: \
+         {} states, {} transitions, {} voter states, {:.1?}",
         checker.unique_state_count(),
         checker.state_count(),
         checker.model().locals.lock().unwrap().states.len(),
@@ -469,19 +509,30 @@ fn check_model(round_count: u8, malicious_round: u32) {
 
 #[test]
 fn two_rounds_are_safe_with_one_malicious_signer() {
-    (0..3).for_each(|malicious_round| check_model(2, malicious_round));
+    (0..3).for_each(|malicious_round| check_model(2, malicious_round, DelayedRequests::None));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn three_rounds_are_safe_with_one_malicious_signer() {
-    (0..4).for_each(|malicious_round| check_model(3, malicious_round));
+    (0..4).for_each(|malicious_round| check_model(3, malicious_round, DelayedRequests::None));
 }
 
 #[test]
 fn two_malicious_signers_break_agreement() {
     let finish_condition = HasDiscoveries::AnyOf([AGREEMENT].into());
-    let checker =
-        AgreementModel::new(2, &[0, 1]).checker().finish_when(finish_condition).spawn_bfs().join();
+    let checker = AgreementModel::new(2, &[0, 1], DelayedRequests::None)
+        .checker()
+        .finish_when(finish_condition)
+        .spawn_bfs()
+        .join();
     println!("{:?}", checker.assert_any_discovery(AGREEMENT).into_actions());
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_rounds_are_safe_with_delayed_and_lost_completions() {
+    for delayed in [DelayedRequests::Verify, DelayedRequests::Sign, DelayedRequests::Persist] {
+        (0..3).for_each(|malicious_round| check_model(2, malicious_round, delayed));
+    }
 }

@@ -30,6 +30,17 @@ enum Event {
     Timer {
         index: usize,
     },
+    /// The host of process `start_count` of node `index` carries out a request.
+    Request {
+        index: usize,
+        start_count: u64,
+        request: Box<VoterOutput>,
+    },
+    Completion {
+        index: usize,
+        start_count: u64,
+        completion: Box<(RequestId, VoterCompletion)>,
+    },
     /// The periodic repair that an engine's status messages provide.
     Synchronize,
 }
@@ -58,6 +69,12 @@ pub struct Network {
     /// The time that one processor, shared by all nodes, takes to deliver a message.
     pub message_cost: Duration,
     processor_free_at: Duration,
+    /// The longest time that a host takes for a request.
+    request_delay: Duration,
+    pub completion_loss_rate: f64,
+    /// When each node's guard has answered all requests.
+    guard_free_times: Vec<Duration>,
+    start_counts: Vec<u64>,
     pub loss_rate: f64,
     pub duplication_rate: f64,
     pub rewrite: Option<Rewrite>,
@@ -104,6 +121,10 @@ impl Network {
             last_arrivals: HashMap::new(),
             message_cost: Duration::ZERO,
             processor_free_at: Duration::ZERO,
+            request_delay: Duration::ZERO,
+            completion_loss_rate: 0.0,
+            guard_free_times: vec![Duration::ZERO; node_count],
+            start_counts: vec![0; node_count],
             loss_rate: 0.0,
             duplication_rate: 0.0,
             rewrite: None,
@@ -151,6 +172,12 @@ impl Network {
         self.receive_delays = Some((0..self.nodes.len()).map(draw_delay).collect());
     }
 
+    /// Makes the requests that `is_deferred` selects take from half of `max_delay` to all of it.
+    pub fn delay_requests(&mut self, max_delay: Duration, is_deferred: fn(&VoterOutput) -> bool) {
+        self.request_delay = max_delay;
+        self.nodes.iter_mut().for_each(|node| node.is_deferred = is_deferred);
+    }
+
     pub fn stop_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
         self.stopped.extend(indexes);
         for node in &mut self.nodes {
@@ -166,6 +193,7 @@ impl Network {
         let indexes: Vec<_> = indexes.into_iter().collect();
         for &index in &indexes {
             self.stopped.remove(&index);
+            self.start_counts[index] += 1;
             self.nodes[index].chain.now = self.now;
             self.nodes[index].restart_voter(&self.signers);
         }
@@ -281,7 +309,22 @@ impl Network {
                 self.statistics.timer_count += 1;
                 self.run_node(index, |node| node.advance_to(node.chain.now));
             }
-            Event::Timer { .. } => {}
+            Event::Request { index, start_count, request }
+                if self.is_running(index, start_count) =>
+            {
+                // A constant delay keeps the guard's completions in order.
+                let completion = Box::new(self.nodes[index].execute_request(*request));
+                if !self.random.random_bool(self.completion_loss_rate) {
+                    let event = Event::Completion { index, start_count, completion };
+                    self.add_event(self.now + self.request_delay / 2, event);
+                }
+            }
+            Event::Completion { index, start_count, completion }
+                if self.is_running(index, start_count) =>
+            {
+                self.run_node(index, |node| node.deliver_completion(*completion));
+            }
+            Event::Timer { .. } | Event::Request { .. } | Event::Completion { .. } => {}
             Event::Synchronize => {
                 for recipient in 0..self.nodes.len() {
                     let sender = self.random.random_range(0..self.nodes.len());
@@ -292,6 +335,20 @@ impl Network {
                 self.add_event(self.now + to_seconds(2), Event::Synchronize);
             }
         }
+    }
+
+    fn is_running(&self, index: usize, start_count: u64) -> bool {
+        self.start_counts[index] == start_count && !self.stopped.contains(&index)
+    }
+
+    fn schedule_request(&mut self, index: usize, request: VoterOutput) {
+        let mut time = self.now + self.request_delay.mul_f64(self.random.random_range(0.0..0.5));
+        if matches!(request, VoterOutput::Sign { .. }) {
+            time = time.max(self.guard_free_times[index]);
+            self.guard_free_times[index] = time;
+        }
+        let (start_count, request) = (self.start_counts[index], Box::new(request));
+        self.add_event(time, Event::Request { index, start_count, request });
     }
 
     fn add_certificates(&mut self, index: usize, height: u64) {
@@ -330,6 +387,9 @@ impl Network {
 
     fn handle_output(&mut self, sender: usize, output: VoterOutput) {
         match output {
+            VoterOutput::Sign { .. } | VoterOutput::Persist { .. } | VoterOutput::Verify { .. } => {
+                self.schedule_request(sender, output)
+            }
             VoterOutput::Send { recipients, message } => {
                 self.send_message(sender, &recipients, message)
             }

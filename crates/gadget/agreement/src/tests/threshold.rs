@@ -188,21 +188,22 @@ fn start_answers_include_the_signer_itself() {
 #[test]
 fn invalid_shares_are_isolated_and_carry_no_weight() {
     check_threshold(|signers, node, senders, checkpoint| {
-        let is_culprit = |index: &usize| *index != node.index && !senders.contains(index);
-        let culprits: Vec<_> = (0..MEMBER_COUNT).filter(is_culprit).collect();
-        let outputs = deliver_twice(signers, node, &[&culprits, senders].concat(), |sender| {
-            let mut vote = Box::new(signers.create_sign_vote(sender, checkpoint));
-            if culprits.contains(&sender) {
-                vote.signature =
-                    [Signature::ZERO, signers.keys[sender].sign_message(b"other")][sender % 2];
-            }
-            VoterMessage::Sign { vote, commit_quorum: None }
-        });
+        let is_faulty = |index: &usize| *index != node.index && !senders.contains(index);
+        let faulty_members: Vec<_> = (0..MEMBER_COUNT).filter(is_faulty).collect();
+        let outputs =
+            deliver_twice(signers, node, &[&faulty_members, senders].concat(), |sender| {
+                let mut vote = Box::new(signers.create_sign_vote(sender, checkpoint));
+                if faulty_members.contains(&sender) {
+                    vote.signature =
+                        [Signature::ZERO, signers.keys[sender].sign_message(b"other")][sender % 2];
+                }
+                VoterMessage::Sign { vote, commit_quorum: None }
+            });
         let accused = outputs.iter().filter_map(|output| match output {
             VoterOutput::Misbehavior { member, .. } => Some(*member),
             _ => None,
         });
-        assert!(accused.eq(culprits.iter().map(|&index| signers.get_key(index))));
+        assert!(accused.eq(faulty_members.iter().map(|&index| signers.get_key(index))));
         outputs.iter().any(|output| matches!(output, VoterOutput::Certified(_)))
     });
 }
@@ -261,7 +262,7 @@ fn second_checkpoint_excludes_a_member_whose_sign_votes_are_at_the_limit() {
         outputs.iter().any(|output| matches!(output, VoterOutput::Misbehavior { .. }))
     };
     assert!(!(0..10).any(|signature_byte| is_excluded_by(1, signature_byte)));
-    // Otherwise each further checkpoint would take an entry in `Instance::signs`.
+    // Otherwise each further checkpoint would take an entry in `VoteCollector::signs`.
     assert!(is_excluded_by(2, 0));
 }
 
@@ -293,7 +294,7 @@ fn exclusion_expires_within_one_height() {
     let outputs = node.deliver_message(signers.get_key(1), create_timeouts(&[1]));
     assert!(matches!(outputs[..], [VoterOutput::Misbehavior { .. }]), "{outputs:?}");
     for (seconds, expected_round) in [(9, 0), (10, 1)] {
-        node.advance_to(peers::EXCLUSION_DURATION + to_seconds(seconds));
+        node.advance_to(members::EXCLUSION_DURATION + to_seconds(seconds));
         node.deliver_message(signers.get_key(1), create_timeouts(&[1, 2, 3]));
         assert_eq!(node.voter.get_status().round, expected_round);
     }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Checkpoint, Hash, hash_value};
+use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_store::StoreResult;
 
-use pawl_finality::{BlockState, Execution, WorkChain};
+use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
 
 /// The branch of blocks that no node holds.
 pub const UNKNOWN_BRANCH: u8 = u8::MAX;
@@ -102,9 +102,13 @@ impl WorkChain for ToyChain {
         Ok(Some(self.get_block(branch, height.min(max_height))))
     }
 
-    fn execute(&mut self, pivot: &Hash) -> StoreResult<Execution> {
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionSummary> {
         let block_count = (self.parse_pivot(pivot).1 - self.final_height) as u32;
-        Ok(Execution { block_count, receipt_count: 1, receipts_root: hash_value("toy", pivot) })
+        Ok(ExecutionSummary {
+            block_count,
+            receipt_count: 1,
+            receipts_root: hash_value("toy", pivot),
+        })
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
@@ -131,10 +135,5 @@ impl WorkChain for ToyChain {
 
     fn limit_failed_time(&self, _: Duration) -> StoreResult<Duration> {
         Ok(Duration::ZERO)
-    }
-
-    fn make_durable(&mut self, _: &Checkpoint) -> StoreResult<()> {
-        self.durable_count += 1;
-        Ok(())
     }
 }

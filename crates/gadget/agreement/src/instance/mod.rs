@@ -1,0 +1,554 @@
+//! Agreement on one height.
+//!
+//! Single votes go to the `VoteCollector`, and quorums and proposals to the `ClaimQueue`. What those
+//! have had verified changes the `RoundState`. The `VoteCaster`, `Proposer`, `Pacemaker` and
+//! `Retransmitter` read it and decide what to send.
+
+mod caster;
+mod claims;
+mod collector;
+mod fetcher;
+mod pacemaker;
+mod proposer;
+mod reports;
+mod request;
+mod restore;
+mod retransmitter;
+mod rounds;
+mod validator;
+
+use std::time::Duration;
+
+pub(crate) use caster::VoteCaster;
+use claims::{Claim, ClaimQueue};
+use collector::VoteCollector;
+use fetcher::{BlockFetcher, FETCH_INTERVAL};
+use pacemaker::Pacemaker;
+use pawl_certificate::{Checkpoint, MemberIndex, Signature};
+use pawl_finality::WorkChain;
+use pawl_signer::{Evidence, GuardRecord, Phase, Statement, VerifiedQuorum, Vote};
+use pawl_store::StoreResult;
+use proposer::Proposer;
+pub(crate) use request::InstanceRequest;
+use restore::Restoration;
+use retransmitter::{Retransmitter, retransmit_state};
+pub(crate) use rounds::RoundState;
+use rounds::{Candidate, Verdict, VerifiedEvidence};
+use tracing::{debug, warn};
+use validator::{Validity, is_held, is_requirement_due, validate_checkpoint};
+
+use crate::{
+    Misbehavior, Proposal, VerifyResponse, VoterMessage, VoterOutput,
+    hints::{HINT_INTERVAL, Hint, HintLimiter},
+    outbox::{Observation, Outbox},
+    participation::ParticipationTracker,
+    ping::Pinger,
+    verification::Verified,
+    view::View,
+};
+
+#[derive(Debug, Default)]
+pub(crate) struct Instance {
+    pub height: u64,
+    pub started_at: Duration,
+    pub rounds: RoundState,
+    pub caster: VoteCaster,
+    /// While present, messages are queued and no rule runs.
+    restoration: Option<Box<Restoration>>,
+    claims: ClaimQueue,
+    collector: VoteCollector,
+    proposer: Proposer,
+    pacemaker: Pacemaker,
+    retransmitter: Retransmitter,
+    fetcher: BlockFetcher,
+}
+
+impl Instance {
+    pub fn new(height: u64, now: Duration) -> Self {
+        Self { height, started_at: now, pacemaker: Pacemaker::new(now), ..Self::default() }
+    }
+
+    /// Takes over what `previous`, the instance of the preceding height, knows of time.
+    pub fn inherit_timing(
+        &mut self,
+        previous: Self,
+        checkpoint_interval: Duration,
+        chain: &dyn WorkChain,
+        outbox: &mut Outbox,
+    ) -> StoreResult<()> {
+        if let Some(sent_at) = previous.caster.get_sign_time() {
+            outbox.push_observation(Observation::LatencySample(
+                self.started_at.saturating_sub(sent_at),
+            ));
+        }
+        let failed_time = chain.limit_failed_time(previous.pacemaker.get_failed_round_time())?;
+        self.pacemaker.inherit_timing(&previous.pacemaker, checkpoint_interval, failed_time);
+        self.retransmitter = previous.retransmitter;
+        self.retransmitter.reset_timer();
+        Ok(())
+    }
+
+    /// Starts to resume from the guard's `record` of this height.
+    pub fn restore_votes(&mut self, view: &View, record: &GuardRecord) {
+        assert_eq!(record.height, view.height);
+        self.restoration = Some(Box::new(Restoration::new(record)));
+    }
+
+    /// Returns whether this voter is a member and knows no certificate for its height.
+    fn is_deciding(&self, view: &View) -> bool {
+        view.own_index.is_some()
+            && !self.rounds.is_certified
+            && view.certificates.get_newest().height < self.height
+            && view.certificates.get_conflict().is_none()
+    }
+
+    /// Takes a message for this height.
+    pub fn receive_message(
+        &mut self,
+        view: &View,
+        member: MemberIndex,
+        message: VoterMessage,
+        hints: &mut HintLimiter,
+        outbox: &mut Outbox,
+    ) {
+        let is_foreign_proposal = matches!(&message, VoterMessage::Proposal(proposal)
+            if member != view.get_proposer(proposal.round));
+        if !self.is_deciding(view) || view.is_excluded(member) || is_foreign_proposal {
+            return;
+        }
+        if let Some(vote) = message.get_vote() {
+            self.collector.add_vote(view, &self.rounds, member, vote);
+        }
+        let mut claims = Vec::new();
+        match message {
+            VoterMessage::Report { eligible, .. } => self.proposer.add_report(member, eligible),
+            VoterMessage::Proposal(proposal) => {
+                let Proposal { round, checkpoint, timeout_quorum, prepare_quorum, .. } = *proposal;
+                claims.extend(timeout_quorum.map(Box::new).map(Claim::Timeouts));
+                claims.push(Claim::for_proposal(round, checkpoint, prepare_quorum));
+            }
+            VoterMessage::Vote { vote, prepared } => {
+                claims.extend(prepared.map(Claim::Evidence));
+                // Shows a member that still votes in an earlier round why this voter has left it.
+                if vote.statement.round < self.rounds.round
+                    && view.now >= self.pacemaker.get_round_start() + HINT_INTERVAL
+                    && let Some(proof) = self.rounds.create_round_proof()
+                    && hints.take_hint(Hint::Behind, view.get_key(member), view.now)
+                {
+                    outbox.send_to_others(view, &[member], proof);
+                }
+            }
+            VoterMessage::Quorum(evidence) => {
+                if evidence.quorum.statement.phase == Phase::Commit {
+                    self.caster.add_sign_recipient(member);
+                }
+                claims.push(Claim::Evidence(evidence));
+            }
+            VoterMessage::TimeoutQuorum(quorum) => claims.push(Claim::Timeouts(quorum)),
+            VoterMessage::Sign { vote, commit_quorum } => {
+                claims.extend(commit_quorum.map(|quorum| {
+                    let checkpoint = vote.checkpoint.clone();
+                    Claim::Evidence(Box::new(Evidence { checkpoint, quorum: *quorum }))
+                }));
+                self.collector.add_sign_vote(view, member, *vote);
+            }
+            message => panic!("{message:?} belongs to no instance"),
+        }
+        for claim in claims {
+            self.claims.add_claim(view, &self.rounds, member, claim);
+        }
+    }
+
+    /// Runs each part once, until one changes what the others read. Returns whether one did.
+    pub fn apply_rules(
+        &mut self,
+        view: &View,
+        chain: &mut dyn WorkChain,
+        participation: &mut ParticipationTracker,
+        pinger: &mut Pinger,
+        outbox: &mut Outbox,
+    ) -> StoreResult<bool> {
+        if !self.is_deciding(view) {
+            return Ok(false);
+        }
+        if let Some(restoration) = &self.restoration {
+            let Some(rounds) = restoration.poll_state(view, outbox) else { return Ok(false) };
+            debug!(height = self.height, round = rounds.round, "resumed the votes of the guard");
+            self.enter_round(view, rounds.round, None, outbox);
+            (self.rounds, self.restoration) = (rounds, None);
+        }
+        self.claims.verify_next_claim(view, &self.rounds, outbox)?;
+        self.collector.aggregate_votes(view, &self.rounds, outbox);
+        if self.caster.send_sign_vote(view, &self.rounds, outbox)
+            || self.send_proposal(view, chain, participation, outbox)?
+        {
+            return Ok(true);
+        }
+        self.validate_candidate(view, chain, outbox)?;
+        if let Some(vote) = self.caster.select_vote(view, &self.rounds) {
+            // A vote on a quorum does not need the blocks, but the certificate will.
+            let pivot_hash = vote.1.pivot_hash;
+            if !is_held(chain, &pivot_hash)? {
+                self.fetcher.fetch_block(
+                    view,
+                    pivot_hash,
+                    view.get_proposer(self.rounds.round),
+                    outbox,
+                );
+            }
+            self.caster.request_vote(view, &self.rounds, vote, outbox);
+        }
+        self.run_timers(view, chain, pinger, outbox)
+    }
+
+    /// Rule A4. Returns whether this voter, as the round's proposer, has now sent its value.
+    fn send_proposal(
+        &mut self,
+        view: &View,
+        chain: &mut dyn WorkChain,
+        participation: &mut ParticipationTracker,
+        outbox: &mut Outbox,
+    ) -> StoreResult<bool> {
+        let Self { rounds, proposer, pacemaker, .. } = self;
+        let round = rounds.round;
+        if !view.is_own(view.get_proposer(round))
+            || round > 0 && rounds.timeout_quorum.is_none()
+            || rounds.is_round_prepared()
+            || !view.is_active()
+        {
+            return Ok(false);
+        }
+        let candidate = match (&rounds.candidate, &rounds.decided, &rounds.prepared) {
+            (Some(restored), None, _) if !restored.is_announced => restored.clone(),
+            (Some(_), ..) => return Ok(false),
+            (None, Some(decided), _) => {
+                // The commit quorum replaces a proposal: every member answers it with its Sign.
+                outbox.broadcast_message(view, VoterMessage::Quorum(decided.to_evidence()));
+                let candidate = Candidate::new(decided.checkpoint.clone(), None);
+                self.adopt_candidate(view, Candidate { verdict: Verdict::Rejected, ..candidate });
+                return Ok(true);
+            }
+            (None, None, Some(value)) => {
+                Candidate::new(value.checkpoint.clone(), Some(value.quorum.clone()))
+            }
+            (None, None, None) => {
+                match proposer.create_checkpoint(
+                    view,
+                    chain,
+                    round,
+                    pacemaker,
+                    participation,
+                    outbox,
+                )? {
+                    Some(checkpoint) => Candidate::new(checkpoint, None),
+                    None => return Ok(false),
+                }
+            }
+        };
+        let Checkpoint { height, pivot_height, required_block, .. } = candidate.checkpoint;
+        debug!(height, round, pivot_height, ?required_block, "proposing a checkpoint");
+        // The proposal travels while this voter's Prepare waits for the delay and the disk.
+        self.adopt_candidate(view, Candidate { is_announced: true, ..candidate });
+        let proposal = self.caster.create_proposal_message(&self.rounds);
+        outbox.broadcast_message(view, proposal.expect("the round has no prepare quorum"));
+        Ok(true)
+    }
+
+    /// Decides whether the round's proposal may be prepared. Rule A6.
+    fn validate_candidate(
+        &mut self,
+        view: &View,
+        chain: &mut dyn WorkChain,
+        outbox: &mut Outbox,
+    ) -> StoreResult<()> {
+        let (round, has_quorum) = (self.rounds.round, self.rounds.find_prepare_quorum().is_some());
+        let is_open = view.is_active()
+            && !self.rounds.is_round_prepared()
+            && self.rounds.decided.as_ref().is_none_or(|decided| decided.get_round() < round);
+        let is_pending =
+            |candidate: &&mut Candidate| is_open && candidate.verdict == Verdict::Pending;
+        let Some(candidate) = self.rounds.candidate.as_mut().filter(is_pending) else {
+            return Ok(());
+        };
+        let (parent, failed_time) = (&view.context.parent, self.pacemaker.get_failed_round_time());
+        let validity = match has_quorum {
+            true => Validity::Valid,
+            false => validate_checkpoint(chain, parent, &candidate.checkpoint, failed_time)?,
+        };
+        match validity {
+            Validity::Valid => candidate.verdict = Verdict::Accepted,
+            Validity::Invalid(reason) => {
+                warn!(height = self.height, round, %reason, "rejected a proposal");
+                candidate.verdict = Verdict::Rejected;
+            }
+            Validity::MissingBlock(hash) => {
+                self.fetcher.fetch_block(view, hash, view.get_proposer(round), outbox);
+                outbox.schedule_wakeup(view.now + FETCH_INTERVAL);
+            }
+            Validity::NotEligible(delay) => outbox.schedule_wakeup(view.now + delay),
+            Validity::UnjustifiedRequirement => {}
+        }
+        Ok(())
+    }
+
+    /// Sends what is due and starts the timers. Returns whether the round timer has expired.
+    fn run_timers(
+        &mut self,
+        view: &View,
+        chain: &dyn WorkChain,
+        pinger: &mut Pinger,
+        outbox: &mut Outbox,
+    ) -> StoreResult<bool> {
+        let Self { rounds, pacemaker, .. } = self;
+        let (round, mut eligible) = (rounds.round, None);
+        if view.is_active() {
+            let forecast_delay;
+            (eligible, forecast_delay) =
+                chain.forecast_eligible(pacemaker.compute_lead_time(view))?;
+            for delay in forecast_delay.into_iter().chain(chain.get_time_to_next_eligible()?) {
+                outbox.schedule_wakeup(view.now + delay);
+            }
+            let timeout_seats =
+                self.collector.count_seats(&Statement::for_timeout(view.height, round));
+            if timeout_seats > view.get_max_faulty_seats() {
+                pacemaker.join_timeouts(view, round, outbox);
+            }
+        }
+        let has_work = eligible.is_some()
+            || self.caster.has_voted()
+            || pacemaker.is_stalled()
+            || view.is_active()
+                && (rounds.prepared.is_some() || is_requirement_due(chain, &view.context.parent)?);
+        if !has_work || !view.may_sign() {
+            self.reset_timers();
+            return Ok(false);
+        }
+        if view.is_active() {
+            pacemaker.send_reports(view, rounds, eligible, outbox);
+            // This voter's own disk is no reason to replace the proposer.
+            let is_vote = |request: &_| {
+                matches!(request, InstanceRequest::Persist(_) | InstanceRequest::Vote(_))
+            };
+            if InstanceRequest::is_pending(view, outbox, is_vote) {
+                pacemaker.suspend_timer(view.now);
+            } else if pacemaker.run_timer(view, rounds, pinger, outbox) {
+                return Ok(true);
+            }
+        }
+        pinger.run_timer(view, round, pacemaker.get_round_timer(view), outbox);
+        let earliest_start = pacemaker.get_earliest_proposal_time();
+        if let Some(recipients) = self.retransmitter.run_timer(view, round, earliest_start, outbox)
+        {
+            self.send_state(view, &recipients, outbox);
+        }
+        Ok(false)
+    }
+
+    /// Rule A13.
+    pub fn send_state(&self, view: &View, members: &[MemberIndex], outbox: &mut Outbox) {
+        if self.is_deciding(view) && view.may_sign() {
+            retransmit_state(view, (&self.rounds, &self.caster, &self.pacemaker), members, outbox);
+        }
+    }
+
+    pub fn complete_persistence(&mut self, request: InstanceRequest) {
+        let InstanceRequest::Persist(vote) = request else {
+            panic!("{request:?} persists nothing")
+        };
+        self.caster.complete_persistence(&self.rounds, vote);
+    }
+
+    /// Takes a signature for this height, or a timeout for the next.
+    pub fn complete_signature(
+        &mut self,
+        view: &View,
+        height: u64,
+        request: InstanceRequest,
+        signature: Signature,
+        outbox: &mut Outbox,
+    ) {
+        let is_current = height == self.height;
+        let create_vote =
+            |round| Vote { statement: Statement::for_timeout(height, round), signature };
+        let prepared = self.rounds.create_prepare_evidence().filter(|_| is_current);
+        match request {
+            _ if is_current && !self.is_deciding(view) => {}
+            InstanceRequest::VrfProof => self.proposer.set_vrf_proof(signature),
+            InstanceRequest::Vote(vote) => {
+                if self.caster.complete_vote(view, &self.rounds, vote, signature, outbox) {
+                    self.retransmitter.reset_timer();
+                }
+            }
+            InstanceRequest::Timeout { round } => {
+                let proposer = [view.schedule.get_proposer(height, round.saturating_add(1))];
+                if is_current
+                    && let Some(message) = self.caster.create_sign_message(&self.rounds, true)
+                {
+                    outbox.send_to_others(view, &proposer, message);
+                }
+                let message = VoterMessage::Vote { vote: create_vote(round), prepared };
+                outbox.send_message(view, &proposer, message);
+            }
+            InstanceRequest::StallTimeout { round } if round < self.rounds.round => {}
+            InstanceRequest::StallTimeout { round } => {
+                let vote = create_vote(round);
+                self.pacemaker.set_stall_vote(vote);
+                let mut recipients = self.retransmitter.select_recipients(view, round);
+                recipients.extend(view.own_index);
+                outbox.send_message(view, &recipients, VoterMessage::Vote { vote, prepared });
+            }
+            request => panic!("{request:?} yields no signature"),
+        }
+    }
+
+    pub fn complete_verification(
+        &mut self,
+        view: &View,
+        request: InstanceRequest,
+        response: VerifyResponse,
+        outbox: &mut Outbox,
+    ) {
+        self.collector.remove_invalid_shares(view, &request, &response);
+        let quorum = match (response.result, &request) {
+            (Ok(Verified::Certificate(certificate)), _) => {
+                // Also after another certificate has arrived, because the two may conflict.
+                self.rounds.is_certified = true;
+                return outbox.push_output(VoterOutput::Certified(*certificate));
+            }
+            (Ok(Verified::Quorum(quorum)), _) => Some(*quorum),
+            (Err(error), InstanceRequest::Claim { member, .. }) => {
+                return outbox.report_misbehavior(*member, Misbehavior::InvalidSignatures(error));
+            }
+            _ => None,
+        };
+        match (request, quorum) {
+            (InstanceRequest::Claim { claim, .. }, quorum) => {
+                self.adopt_claim(view, claim, quorum, outbox)
+            }
+            (InstanceRequest::VoteShares { checkpoint, .. }, Some(quorum)) => {
+                self.adopt_aggregate(view, checkpoint, quorum, outbox);
+            }
+            (InstanceRequest::RecordedQuorum(recorded), quorum) => {
+                let restoration = self.restoration.as_mut().expect("it awaits this quorum");
+                restoration.complete_quorum(&recorded, quorum);
+            }
+            // The valid shares are no quorum yet.
+            _ => {}
+        }
+    }
+
+    /// Takes a valid `claim`. `quorum` is its quorum, unless it is the proposal of a new checkpoint.
+    fn adopt_claim(
+        &mut self,
+        view: &View,
+        claim: Claim,
+        quorum: Option<VerifiedQuorum>,
+        outbox: &mut Outbox,
+    ) {
+        let (proposed_round, checkpoint) = match claim {
+            Claim::Evidence(evidence) => (None, Some(evidence.checkpoint)),
+            Claim::Timeouts(_) => (None, None),
+            Claim::Proposal { round, checkpoint, .. } => (Some(round), Some(*checkpoint)),
+        };
+        if let Some(quorum) = &quorum {
+            if view.own_index.is_some_and(|index| quorum.signers.contains(index)) {
+                outbox.push_observation(Observation::OwnVote(quorum.statement));
+            }
+            self.adopt_quorum(view, checkpoint.clone(), quorum.clone(), outbox);
+        }
+        if proposed_round == Some(self.rounds.round)
+            && self.rounds.candidate.is_none()
+            && let Some(checkpoint) = checkpoint
+        {
+            self.adopt_candidate(view, Candidate::new(checkpoint, quorum));
+        }
+    }
+
+    /// Takes a quorum that this voter has aggregated, and sends it to all if it is a collector.
+    fn adopt_aggregate(
+        &mut self,
+        view: &View,
+        checkpoint: Option<Box<Checkpoint>>,
+        quorum: VerifiedQuorum,
+        outbox: &mut Outbox,
+    ) {
+        let (round, checkpoint) = (quorum.statement.round, checkpoint.map(|value| *value));
+        let (mut collectors, message);
+        if let Some(checkpoint) = checkpoint.clone() {
+            collectors = view.list_round_collectors(round, true);
+            if !view.latency.is_slow() {
+                collectors.extend(view.list_backup_collectors(round));
+            }
+            message =
+                VoterMessage::Quorum(Box::new(Evidence { checkpoint, quorum: quorum.to_quorum() }));
+        } else {
+            collectors = view.list_backup_collectors(self.rounds.round);
+            collectors.retain(|_| self.pacemaker.is_stalled());
+            message = VoterMessage::TimeoutQuorum(Box::new(quorum.to_quorum()));
+        }
+        if self.is_deciding(view) && collectors.into_iter().any(|member| view.is_own(member)) {
+            outbox.broadcast_message(view, message);
+        }
+        self.adopt_quorum(view, checkpoint, quorum, outbox);
+    }
+
+    /// Takes the first commit quorum, the highest prepare quorum, or timeouts, which have no
+    /// `checkpoint`. Rule A10.
+    fn adopt_quorum(
+        &mut self,
+        view: &View,
+        checkpoint: Option<Checkpoint>,
+        quorum: VerifiedQuorum,
+        outbox: &mut Outbox,
+    ) {
+        let statement @ Statement { phase, height, round, .. } = quorum.statement;
+        assert_eq!((height, checkpoint.is_none()), (self.height, phase == Phase::Timeout));
+        if !self.rounds.needs_quorum(&statement) {
+            return;
+        }
+        debug!(height, round, ?phase, "adopted a quorum");
+        let Some(checkpoint) = checkpoint else {
+            return self.enter_round(view, round.saturating_add(1), Some(quorum), outbox);
+        };
+        let evidence = Some(VerifiedEvidence::new(checkpoint, quorum));
+        if phase == Phase::Commit {
+            self.rounds.decided = evidence;
+        } else {
+            self.rounds.prepared = evidence;
+            self.enter_round(view, round, None, outbox);
+        }
+        if phase == Phase::Commit || round == self.rounds.round {
+            self.caster.observe_quorum(view, &statement, outbox);
+            self.reset_timers();
+        }
+    }
+
+    fn adopt_candidate(&mut self, view: &View, candidate: Candidate) {
+        self.rounds.candidate = Some(candidate);
+        self.pacemaker.observe_proposal(view, self.rounds.round);
+        self.reset_timers();
+    }
+
+    /// Moves to `round`, if it is later than the current one.
+    fn enter_round(
+        &mut self,
+        view: &View,
+        round: u32,
+        timeout_quorum: Option<VerifiedQuorum>,
+        outbox: &mut Outbox,
+    ) {
+        let rounds = &mut self.rounds;
+        if round > rounds.round {
+            (rounds.round, rounds.timeout_quorum, rounds.candidate) = (round, timeout_quorum, None);
+            self.collector.discard_rounds_before(rounds.get_oldest_round());
+            self.caster.start_round();
+            self.pacemaker.start_round(view, round, outbox);
+            self.retransmitter.reset_timer();
+        }
+    }
+
+    fn reset_timers(&mut self) {
+        self.pacemaker.reset_timer();
+        self.retransmitter.reset_timer();
+    }
+}

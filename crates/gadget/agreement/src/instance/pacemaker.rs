@@ -1,0 +1,315 @@
+//! Reports, the round timer and timeouts. Rules A4, A10 and A11.
+//!
+//! A timeout binds its sender to nothing: it votes in its round until it sees a quorum of timeouts.
+//! It can therefore time out several rounds ahead, or before a round starts, with one message each.
+
+use std::time::Duration;
+
+use pawl_certificate::BlockId;
+use pawl_signer::{SignRequest, Vote};
+use tracing::debug;
+
+use super::{
+    InstanceRequest,
+    rounds::{MAX_ROUNDS_AHEAD, RoundState},
+};
+use crate::{
+    VoterMessage,
+    outbox::{Observation, Outbox},
+    ping::Pinger,
+    view::{MAX_SKIPPED_ROUNDS, View},
+};
+
+/// Expirations without a round change after which the timeout goes to the backup collectors.
+const MAX_EXPIRATIONS: usize = 8;
+/// Timeouts of one round that count as failed time. A longer round includes a pause. Rule I8.
+const MAX_COUNTED_TIMEOUTS: u32 = 2;
+/// After more round changes at one height, a proposer risks no disagreement: it opens no requirement
+/// unless it has nothing else to propose (rule A12), and no block is reported before it is eligible.
+const MAX_OPTIMISTIC_ROUND_CHANGES: u32 = 2;
+/// How long an expired round timer waits for the answer to a ping.
+const MAX_PING_WAIT: Duration = Duration::from_secs(6);
+const MAX_LEAD_TIME: Duration = Duration::from_secs(8);
+
+/// What the proposers of one height have been sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ReportCursor {
+    /// The first round that this voter has not timed out.
+    pub awaited_round: u32,
+    pub reported_block: Option<BlockId>,
+}
+
+impl ReportCursor {
+    fn new(awaited_round: u32) -> Self {
+        Self { awaited_round, reported_block: None }
+    }
+}
+
+/// The part of the pacemaker that a round change resets.
+#[derive(Debug, Default)]
+struct RoundTimer {
+    round_started_at: Duration,
+    started_at: Option<Duration>,
+    suspended_at: Option<Duration>,
+    /// The rounds, from the current one on, for which the timer has expired.
+    expired_rounds: Vec<u32>,
+    /// Whether the timeout of the current round is retransmitted. The timer is then off.
+    is_stalled: bool,
+    /// That timeout, once it is signed.
+    stall_vote: Option<Vote>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Pacemaker {
+    cursor: ReportCursor,
+    next_height_cursor: ReportCursor,
+    timer: RoundTimer,
+    round_change_count: u32,
+    /// The total duration of the rounds that have ended, without pauses, plus what is carried over
+    /// from the previous height. Rule I8.
+    failed_round_time: Duration,
+    /// Before this time only a backlog is proposed.
+    earliest_proposal_time: Duration,
+    /// When the first proposal of this height was sent, by this voter's estimate.
+    proposed_at: Option<Duration>,
+}
+
+impl Pacemaker {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            timer: RoundTimer { round_started_at: now, ..RoundTimer::default() },
+            ..Self::default()
+        }
+    }
+
+    /// Takes over from the preceding height its proposal time and what it has sent in advance.
+    pub fn inherit_timing(
+        &mut self,
+        previous: &Self,
+        interval: Duration,
+        failed_round_time: Duration,
+    ) {
+        self.earliest_proposal_time =
+            previous.proposed_at.map_or(Duration::ZERO, |time| time + interval);
+        self.cursor = previous.next_height_cursor;
+        self.failed_round_time = failed_round_time;
+    }
+
+    pub fn get_cursor(&self) -> ReportCursor {
+        self.cursor
+    }
+
+    pub fn get_round_start(&self) -> Duration {
+        self.timer.round_started_at
+    }
+
+    pub fn get_failed_round_time(&self) -> Duration {
+        self.failed_round_time
+    }
+
+    pub fn get_earliest_proposal_time(&self) -> Duration {
+        self.earliest_proposal_time
+    }
+
+    pub fn get_stall_vote(&self) -> Option<Vote> {
+        self.timer.stall_vote
+    }
+
+    pub fn set_stall_vote(&mut self, vote: Vote) {
+        assert!(self.is_stalled(), "round {} is not stalled", vote.statement.round);
+        self.timer.stall_vote = Some(vote);
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.timer.is_stalled
+    }
+
+    pub fn is_optimistic(&self) -> bool {
+        self.round_change_count <= MAX_OPTIMISTIC_ROUND_CHANGES
+    }
+
+    pub fn compute_timeout(&self, view: &View) -> Duration {
+        view.latency.compute_timeout(self.round_change_count)
+    }
+
+    /// Returns the start and the length of the round timer, if it runs.
+    pub fn get_round_timer(&self, view: &View) -> Option<(Duration, Duration)> {
+        let start = self.timer.started_at.filter(|_| self.timer.suspended_at.is_none())?;
+        Some((start, self.compute_timeout(view)))
+    }
+
+    /// Returns how long before it is eligible a block is reported: the time that the report and the
+    /// proposal take. On a slow network a vote takes one network delay, and otherwise two. Rule A4.
+    pub fn compute_lead_time(&self, view: &View) -> Duration {
+        if !self.is_optimistic() {
+            return Duration::ZERO;
+        }
+        let factor = if view.latency.is_slow() { 2 } else { 1 };
+        (view.latency.get_estimate() * factor).min(MAX_LEAD_TIME)
+    }
+
+    /// Moves to `round`, which is later than the current one.
+    pub fn start_round(&mut self, view: &View, round: u32, outbox: &mut Outbox) {
+        for &failed_round in &self.timer.expired_rounds {
+            let member = view.get_proposer(failed_round);
+            if failed_round < round && !view.is_own(member) && view.is_reachable(member) {
+                outbox.push_observation(Observation::FailedProposer { member });
+            }
+        }
+        let duration = view.now.saturating_sub(self.timer.round_started_at);
+        self.failed_round_time += duration.min(MAX_COUNTED_TIMEOUTS * self.compute_timeout(view));
+        self.round_change_count = self.round_change_count.saturating_add(1);
+        self.cursor = ReportCursor::new(round);
+        self.timer = RoundTimer { round_started_at: view.now, ..RoundTimer::default() };
+    }
+
+    pub fn observe_proposal(&mut self, view: &View, round: u32) {
+        let is_remote = !view.is_own(view.get_proposer(round));
+        let transit_time = view.latency.get_median() / 2 * u32::from(is_remote);
+        self.proposed_at.get_or_insert(view.now.saturating_sub(transit_time));
+    }
+
+    /// The timer starts again at the next [`Self::run_timer`].
+    pub fn reset_timer(&mut self) {
+        (self.timer.started_at, self.timer.suspended_at) = (None, None);
+    }
+
+    /// Stops the timer until the next [`Self::run_timer`].
+    pub fn suspend_timer(&mut self, now: Duration) {
+        self.timer.suspended_at.get_or_insert(now);
+    }
+
+    /// Returns whether the timer has expired.
+    pub fn run_timer(
+        &mut self,
+        view: &View,
+        rounds: &RoundState,
+        pinger: &Pinger,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let (round, awaited_round) = (rounds.round, self.cursor.awaited_round);
+        assert!(awaited_round >= round, "round {round} is after awaited round {awaited_round}");
+        if self.is_stalled() {
+            self.stall_round(view, round, outbox);
+            return false;
+        }
+        let suspension = self.timer.suspended_at.take().map(|time| view.now.saturating_sub(time));
+        let start = match self.timer.started_at {
+            Some(start) => start + suspension.unwrap_or_default(),
+            None => view.now.max(self.earliest_proposal_time),
+        };
+        self.timer.started_at = Some(start);
+        let deadline = start + self.compute_timeout(view);
+        let mut is_disconnected = false;
+        if !(awaited_round == round && rounds.has_round_failed()) {
+            is_disconnected =
+                view.now >= deadline && !pinger.is_network_responsive(view, round, start);
+            let deadline = deadline + MAX_PING_WAIT * u32::from(is_disconnected);
+            if view.now < deadline {
+                outbox.schedule_wakeup(deadline);
+                return false;
+            }
+        }
+        debug!(
+            height = view.height,
+            round, awaited_round, is_disconnected, "the round timer expired"
+        );
+        self.reset_timer();
+        if is_disconnected
+            || self.timer.expired_rounds.len() == MAX_EXPIRATIONS
+            || awaited_round - round >= MAX_ROUNDS_AHEAD
+        {
+            self.stall_round(view, round, outbox);
+        } else {
+            self.timer.expired_rounds.push(awaited_round);
+            self.cursor = ReportCursor::new(awaited_round.saturating_add(1));
+            request_timeout(view, view.height, awaited_round, outbox);
+        }
+        true
+    }
+
+    /// Times out the current `round`, because more seats have than can be malicious.
+    pub fn join_timeouts(&mut self, view: &View, round: u32, outbox: &mut Outbox) {
+        if !view.is_own(view.get_proposer(round.saturating_add(1))) {
+            self.stall_round(view, round, outbox);
+        } else if self.cursor.awaited_round == round {
+            // The timeouts were addressed to this voter, so their senders need no reply.
+            request_timeout(view, view.height, round, outbox);
+            self.cursor.awaited_round = round.saturating_add(1);
+        }
+    }
+
+    fn stall_round(&mut self, view: &View, round: u32, outbox: &mut Outbox) {
+        self.timer.is_stalled = true;
+        if self.timer.stall_vote.is_none() {
+            let (height, request) = (view.height, InstanceRequest::StallTimeout { round });
+            outbox.request_signature(view, request.at_height(height), || SignRequest::Timeout {
+                height,
+                round,
+            });
+        }
+    }
+
+    /// Reports to the proposers of this height and, once this height has a value, of the next.
+    pub fn send_reports(
+        &mut self,
+        view: &View,
+        rounds: &RoundState,
+        eligible: Option<BlockId>,
+        outbox: &mut Outbox,
+    ) {
+        let (height, open_round) = (view.height, rounds.get_first_open_round());
+        self.cursor =
+            self.advance_cursor(view, (height, open_round), self.cursor, eligible, outbox);
+        let proposed_height = rounds.candidate.as_ref().map(|value| value.checkpoint.pivot_height);
+        if view.committee.covers_height(height + 1)
+            && eligible.zip(proposed_height).is_some_and(|(block, height)| block.height > height)
+        {
+            self.next_height_cursor = self.advance_cursor(
+                view,
+                (height + 1, 0),
+                self.next_height_cursor,
+                eligible,
+                outbox,
+            );
+        }
+    }
+
+    /// Skips proposers that are expected to fail, and reports `eligible` if it is new.
+    fn advance_cursor(
+        &self,
+        view: &View,
+        (height, first_open_round): (u64, u32),
+        mut cursor: ReportCursor,
+        eligible: Option<BlockId>,
+        outbox: &mut Outbox,
+    ) -> ReportCursor {
+        if cursor.awaited_round < first_open_round {
+            return cursor;
+        }
+        let expiration_count = self.timer.expired_rounds.len() as u32;
+        let round_limit =
+            first_open_round.saturating_add(MAX_SKIPPED_ROUNDS + 2 * expiration_count);
+        while cursor.awaited_round < round_limit
+            && view.should_skip_round(height, cursor.awaited_round)
+        {
+            let round = cursor.awaited_round;
+            if view.is_reachable(view.schedule.get_proposer(height, round + 1)) {
+                request_timeout(view, height, round, outbox);
+            }
+            cursor = ReportCursor::new(round + 1);
+        }
+        if let Some(eligible) = eligible.filter(|block| cursor.reported_block != Some(*block)) {
+            let proposers = view.list_proposers(height, first_open_round, cursor.awaited_round);
+            outbox.send_message(view, &proposers, VoterMessage::Report { height, eligible });
+            cursor.reported_block = Some(eligible);
+        }
+        cursor
+    }
+}
+
+/// A lost completion equals a lost message, so this request is not repeated.
+fn request_timeout(view: &View, height: u64, round: u32, outbox: &mut Outbox) {
+    let purpose = InstanceRequest::Timeout { round }.at_height(height);
+    outbox.request_signature(view, purpose, || SignRequest::Timeout { height, round });
+}

@@ -1,0 +1,96 @@
+//! The blocks that members have reported to a proposer. Rule A4.
+
+use std::collections::BTreeMap;
+
+use pawl_certificate::{BlockId, Hash, MemberIndex, Seats};
+use pawl_finality::{BlockState, WorkChain};
+use pawl_store::StoreResult;
+
+use super::fetcher::BlockFetcher;
+use crate::{outbox::Outbox, view::View};
+
+#[derive(Debug, Default)]
+pub(super) struct ReportTable {
+    /// Each member's newest report.
+    reports: BTreeMap<MemberIndex, BlockId>,
+    fetcher: BlockFetcher,
+}
+
+impl ReportTable {
+    pub fn add_report(&mut self, member: MemberIndex, block: BlockId) {
+        self.reports.insert(member, block);
+    }
+
+    /// Returns the newest block that is the reported block, or an ancestor of it, for a quorum.
+    pub fn find_covered_block(
+        &mut self,
+        view: &View,
+        chain: &dyn WorkChain,
+        outbox: &mut Outbox,
+    ) -> StoreResult<Option<BlockId>> {
+        let blocks = self.weigh_reported_blocks(view, chain, outbox)?;
+        let quorum = view.committee.get_quorum();
+        let mut seats = 0;
+        let reaches_quorum = |(_, block_seats): &(&BlockId, &Seats)| {
+            seats += **block_seats;
+            seats >= quorum
+        };
+        let Some((block, _)) = blocks.iter().rev().find(reaches_quorum) else { return Ok(None) };
+        // A binary search, since the parent of a covered block is covered. Without a fork among
+        // the reports, the first probe succeeds.
+        let (mut lowest, mut highest) = (view.context.parent.pivot_height + 1, block.height);
+        let (mut height, mut covered_block) = (highest, None);
+        while lowest <= highest {
+            let mut ancestor_seats = BTreeMap::<Hash, Seats>::new();
+            for (block, seats) in blocks.range(BlockId { height, hash: Hash::ZERO }..) {
+                if let Some(hash) = chain.get_ancestor(&block.hash, height)? {
+                    *ancestor_seats.entry(hash).or_default() += seats;
+                }
+            }
+            if let Some((hash, _)) = ancestor_seats.into_iter().find(|(_, seats)| *seats >= quorum)
+            {
+                covered_block = Some(BlockId { height, hash });
+                lowest = height + 1;
+            } else {
+                highest = height - 1;
+            }
+            height = lowest.midpoint(highest);
+        }
+        Ok(covered_block)
+    }
+
+    /// Returns the live reported blocks with their seats, once the reports have quorum weight.
+    fn weigh_reported_blocks(
+        &mut self,
+        view: &View,
+        chain: &dyn WorkChain,
+        outbox: &mut Outbox,
+    ) -> StoreResult<BTreeMap<BlockId, Seats>> {
+        let mut live_blocks = BTreeMap::new();
+        let reported_seats: Seats = self.reports.keys().map(|&member| view.get_seats(member)).sum();
+        if reported_seats < view.committee.get_quorum() {
+            return Ok(live_blocks);
+        }
+        let mut reported_blocks = BTreeMap::new();
+        for (&member, block) in &self.reports {
+            reported_blocks.entry(block.hash).or_insert((0, member)).0 += view.get_seats(member);
+        }
+        let mut missing_blocks = Vec::new();
+        for (hash, (seats, member)) in reported_blocks {
+            match chain.get_block_state(&hash)? {
+                BlockState::Live { height, .. } => {
+                    live_blocks.insert(BlockId { height, hash }, seats);
+                }
+                BlockState::Missing => missing_blocks.push((seats, hash, member)),
+                BlockState::NotLive => {}
+            }
+        }
+        let missing_seats: Seats = missing_blocks.iter().map(|(seats, ..)| seats).sum();
+        if missing_seats > view.get_max_faulty_seats()
+            && let Some((_, hash, member)) = missing_blocks.into_iter().max()
+        {
+            self.fetcher.fetch_block(view, hash, member, outbox);
+        }
+        Ok(live_blocks)
+    }
+}

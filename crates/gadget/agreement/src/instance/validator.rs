@@ -1,0 +1,147 @@
+//! Compares a checkpoint with this node's work chain. Rules A6 and A12. It keeps no state.
+
+use std::time::Duration;
+
+use pawl_certificate::{BlockId, Checkpoint, Hash};
+use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
+use pawl_store::StoreResult;
+
+use super::fetcher::FETCH_INTERVAL;
+
+/// If a block is eligible within this time, its checkpoint can open a requirement. The forecast
+/// limits it to a quarter of the delay, or a short delay would always have such a block.
+const MAX_ELIGIBLE_WAIT: Duration = Duration::from_secs(2);
+
+pub(super) enum Validity {
+    Valid,
+    Invalid(Rejection),
+    /// The result depends on this block.
+    MissingBlock(Hash),
+    /// The pivot block is eligible after this time at the earliest.
+    NotEligible(Duration),
+    /// The new requirement may become justified as blocks age.
+    UnjustifiedRequirement,
+}
+
+/// Why a checkpoint can never deserve this voter's Prepare.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Rejection {
+    #[error("pivot {0:?} is not a live block")]
+    PivotNotLive(BlockId),
+    #[error("pivot {pivot:?} is beyond the limit of one checkpoint, {limit:?}")]
+    OverLimit { pivot: BlockId, limit: Option<BlockId> },
+    #[error("it does not keep the open requirement for block {0}")]
+    RequirementDropped(Hash),
+    #[error("it requires block {0}, which it makes final")]
+    RequirementCovered(Hash),
+    #[error("it states {stated:?}, but execution gives {actual:?}")]
+    WrongExecution { stated: ExecutionSummary, actual: ExecutionSummary },
+}
+
+/// Rule A6.
+pub(super) fn validate_checkpoint(
+    chain: &mut dyn WorkChain,
+    parent: &Checkpoint,
+    checkpoint: &Checkpoint,
+    failed_round_time: Duration,
+) -> StoreResult<Validity> {
+    let pivot = checkpoint.get_pivot();
+    // Rule I6.
+    let is_repetition_allowed = pivot == parent.get_pivot()
+        && parent.required_block.is_none()
+        && checkpoint.required_block.is_some();
+    let remaining_delay = match chain.get_block_state(&pivot.hash)? {
+        _ if is_repetition_allowed => Duration::ZERO,
+        BlockState::Live { height, remaining_delay } if height == pivot.height => remaining_delay,
+        BlockState::Live { .. } | BlockState::NotLive => {
+            return Ok(Validity::Invalid(Rejection::PivotNotLive(pivot)));
+        }
+        BlockState::Missing => return Ok(Validity::MissingBlock(pivot.hash)),
+    };
+    if !remaining_delay.is_zero() {
+        // The timer of a block that is off the pivot chain stands still.
+        let on_pivot_delay = chain.get_time_to_next_eligible()?.unwrap_or(FETCH_INTERVAL);
+        return Ok(Validity::NotEligible(remaining_delay.max(on_pivot_delay)));
+    }
+    let limit = chain.limit_checkpoint(&pivot.hash)?;
+    if limit != Some(pivot) {
+        return Ok(Validity::Invalid(Rejection::OverLimit { pivot, limit }));
+    }
+    match validate_requirement(chain, parent, checkpoint, failed_round_time)? {
+        Validity::Valid => {}
+        validity => return Ok(validity),
+    }
+    let Checkpoint { block_count, receipt_count, receipts_root, .. } = *checkpoint;
+    let stated = ExecutionSummary { block_count, receipt_count, receipts_root };
+    Ok(match chain.execute(&pivot.hash)? {
+        actual if actual == stated => Validity::Valid,
+        actual => Validity::Invalid(Rejection::WrongExecution { stated, actual }),
+    })
+}
+
+/// Rule A12.
+fn validate_requirement(
+    chain: &dyn WorkChain,
+    parent: &Checkpoint,
+    checkpoint: &Checkpoint,
+    failed_round_time: Duration,
+) -> StoreResult<Validity> {
+    let pivot_hash = &checkpoint.pivot_hash;
+    let Some(required) = parent.required_block.or(checkpoint.required_block) else {
+        return Ok(Validity::Valid);
+    };
+    Ok(if !is_held(chain, &required)? {
+        Validity::MissingBlock(required)
+    } else if parent.required_block.is_some() {
+        let is_kept = checkpoint.required_block == get_open_requirement(chain, parent, pivot_hash)?
+            && keeps_required_block(chain, parent, checkpoint.get_pivot())?;
+        if is_kept {
+            Validity::Valid
+        } else {
+            Validity::Invalid(Rejection::RequirementDropped(required))
+        }
+    } else if chain.is_covered_by(&required, pivot_hash)? {
+        Validity::Invalid(Rejection::RequirementCovered(required))
+    } else if chain.check_required_block(pivot_hash, &required)?
+        || *pivot_hash == parent.pivot_hash
+            && chain.check_deadlock_block(&required, failed_round_time)?
+    {
+        Validity::Valid
+    } else {
+        Validity::UnjustifiedRequirement
+    })
+}
+
+/// Returns the required block of `parent`, unless it is final once the held `pivot_hash` is.
+pub(super) fn get_open_requirement(
+    chain: &dyn WorkChain,
+    parent: &Checkpoint,
+    pivot_hash: &Hash,
+) -> StoreResult<Option<Hash>> {
+    let Some(required) = parent.required_block else { return Ok(None) };
+    // The whole past of a held block is held, so it covers no missing block.
+    let is_covered = is_held(chain, &required)? && chain.is_covered_by(&required, pivot_hash)?;
+    Ok((!is_covered).then_some(required))
+}
+
+/// Returns whether the required block of `parent`, if any, is final or live once `pivot` is final.
+pub(super) fn keeps_required_block(
+    chain: &dyn WorkChain,
+    parent: &Checkpoint,
+    pivot: BlockId,
+) -> StoreResult<bool> {
+    let Some(required) = get_open_requirement(chain, parent, &pivot.hash)? else { return Ok(true) };
+    Ok(chain.get_ancestor(&required, pivot.height)? == Some(pivot.hash))
+}
+
+/// Rule I6. Returns whether blocks are overdue and no eligible block is in sight, so that a
+/// checkpoint should repeat the pivot of `parent` in order to open a requirement.
+pub(super) fn is_requirement_due(chain: &dyn WorkChain, parent: &Checkpoint) -> StoreResult<bool> {
+    Ok(parent.required_block.is_none()
+        && chain.forecast_eligible(MAX_ELIGIBLE_WAIT)?.0.is_none()
+        && chain.select_required_block(&parent.pivot_hash)?.is_some())
+}
+
+pub(super) fn is_held(chain: &dyn WorkChain, hash: &Hash) -> StoreResult<bool> {
+    Ok(chain.get_block_state(hash)? != BlockState::Missing)
+}

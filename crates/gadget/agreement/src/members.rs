@@ -1,0 +1,103 @@
+//! Which signers are reachable, excluded or skipped as proposers.
+
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use pawl_certificate::{Committee, MemberIndex, PublicKey, Seats};
+
+/// A failed proposer is skipped for about this many of its turns.
+const SKIPPED_TURN_COUNT: u64 = 8;
+/// Rule A9. A term does not end during a pause, so an exclusion also ends after this time.
+pub(crate) const EXCLUSION_DURATION: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+pub(crate) struct MemberTable {
+    reachable: BTreeSet<PublicKey>,
+    /// The part of `reachable` that the voter has not acted on.
+    new_links: BTreeSet<PublicKey>,
+    reachable_seats: OnceCell<Seats>,
+    /// Proposers whose round failed, oldest first, each with the height of its next attempt.
+    failed_proposers: VecDeque<(PublicKey, u64)>,
+    /// Members that have sent something invalid, each with the time at which its exclusion ends.
+    exclusions: BTreeMap<PublicKey, Duration>,
+}
+
+impl MemberTable {
+    pub fn set_reachable(&mut self, member: PublicKey, is_reachable: bool) {
+        self.reachable_seats.take();
+        for set in [&mut self.reachable, &mut self.new_links] {
+            if is_reachable {
+                set.insert(member);
+            } else {
+                set.remove(&member);
+            }
+        }
+    }
+
+    pub fn is_reachable(&self, member: &PublicKey) -> bool {
+        self.reachable.contains(member)
+    }
+
+    /// Returns the members of `committee` that have got a link since the last call.
+    pub fn take_new_links(&mut self, committee: &Committee) -> Vec<MemberIndex> {
+        let keys = std::mem::take(&mut self.new_links);
+        keys.iter().filter_map(|key| committee.find_member(key)).collect()
+    }
+
+    /// Counts the seats of the other members of the current committee that have a link.
+    pub fn count_reachable_seats(&self, committee: &Committee) -> Seats {
+        *self.reachable_seats.get_or_init(|| count_seats(committee, self.reachable.iter()))
+    }
+
+    /// Forgets those who are not in `committee`, which bounds every collection by its size.
+    pub fn enter_term(&mut self, committee: &Committee) {
+        self.reachable_seats.take();
+        self.failed_proposers.retain(|(key, _)| committee.find_member(key).is_some());
+        // A key that was compromised and then repaired must not stay excluded from every quorum.
+        self.exclusions.clear();
+    }
+
+    /// Excludes `member` from `now` on. Returns false if it is already excluded.
+    pub fn exclude_member(&mut self, member: PublicKey, now: Duration) -> bool {
+        let is_new = !self.is_excluded(&member);
+        self.exclusions.entry(member).or_insert(now + EXCLUSION_DURATION);
+        is_new
+    }
+
+    pub fn is_excluded(&self, member: &PublicKey) -> bool {
+        self.exclusions.contains_key(member)
+    }
+
+    pub fn expire_exclusions(&mut self, now: Duration) {
+        self.exclusions.retain(|_, expires_at| now < *expires_at);
+    }
+
+    pub fn is_failed_proposer(&self, member: &PublicKey, height: u64) -> bool {
+        let mut entries = self.failed_proposers.iter();
+        entries.any(|(key, retry_height)| key == member && height < *retry_height)
+    }
+
+    /// Records a failed round. The failed proposers hold less than a third of the seats: more
+    /// failures than that have another cause.
+    pub fn add_failed_proposer(&mut self, member: PublicKey, height: u64, committee: &Committee) {
+        let (entries, member_count) =
+            (&mut self.failed_proposers, committee.get_record().members.len() as u64);
+        entries.retain(|(key, retry_height)| *key != member && height < *retry_height);
+        entries.push_back((member, height + SKIPPED_TURN_COUNT * member_count));
+        let max_seats = committee.get_total_seats() - committee.get_quorum();
+        while count_seats(committee, entries.iter().map(|(key, _)| key)) > max_seats {
+            entries.pop_front();
+        }
+    }
+}
+
+pub(crate) fn count_seats<'a>(
+    committee: &Committee,
+    keys: impl Iterator<Item = &'a PublicKey>,
+) -> Seats {
+    let members = keys.filter_map(|key| committee.get_member(committee.find_member(key)?).ok());
+    members.map(|member| member.seats).sum()
+}
