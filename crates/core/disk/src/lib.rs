@@ -3,12 +3,10 @@
 mod chain_store;
 mod data_directory;
 mod directory;
-mod fjall_store;
 mod guard_store;
 mod migration;
 
 pub use chain_store::DiskStore;
 pub use directory::{create_private_directory, sync_directory};
-pub use fjall_store::FjallStore;
 pub use guard_store::SqliteGuardStore;
 pub use migration::migrate_data_directory;

@@ -67,12 +67,7 @@ async fn start_node<H: NodeHooks>(
     let (key, signer) =
         config.signer.as_ref().map(|signer| open_signer(signer, chain_id)).transpose()?.unzip();
     migrate_data_directory(&config.data_directory, |rows| verify_rows(rows, &genesis, chain_id))?;
-    let store: Arc<dyn pawl_store::Store> = match std::env::var_os("PAWL_FJALL") {
-        Some(_) => {
-            Arc::new(pawl_disk::FjallStore::open(&config.data_directory, 16 << 20, 32 << 20)?)
-        }
-        None => Arc::new(DiskStore::open(&config.data_directory)?),
-    };
+    let store = Arc::new(DiskStore::open(&config.data_directory)?);
     if config.chain_id.is_none() {
         verify_genesis_once(&genesis, chain_id, &*store)?;
     }
