@@ -4,7 +4,7 @@ import { stringify } from "lossless-json";
 import { createVectorCodec } from "./codec.js";
 import { type ConflictClaim, ConflictEvidence, type Position, TrustedTerms, verifyEvidence } from "./conflict-proof.js";
 import { ConflictError, InvalidError } from "./errors.js";
-import { Certificate, type Checkpoint, CommitteeRecord, hashRecord } from "./formats.js";
+import { Certificate, type Checkpoint, CommitteeRecord } from "./formats.js";
 import { redactUrl } from "./url.js";
 
 const CHECK_INTERVAL_MS = 1000;
@@ -56,6 +56,15 @@ export class ConflictMonitor {
       const waitMs = Math.min(this.#progressTime + ANSWER_TIMEOUT_MS, deadline) - performance.now();
       if (waitMs <= 0 || (await Promise.race([isComplete, setTimeout(waitMs, false, { ref: false })]))) return;
     }
+  }
+
+  /** Decides the open claims with the help of the node at `url`, before its verified `checkpoint` is delivered. */
+  async decideClaims(url: string, checkpoint: Checkpoint): Promise<void> {
+    this.#terms.initializeAncestor(checkpoint);
+    const downloads = [...this.#claims.values()].flatMap(({ claim }) =>
+      claim ? [this.#downloadAncestors(url, claim)] : [],
+    );
+    await Promise.race([Promise.allSettled(downloads), setTimeout(ANSWER_TIMEOUT_MS, undefined, { ref: false })]);
   }
 
   /** `position` follows the verified `checkpoint`. */
@@ -141,15 +150,18 @@ export class ConflictMonitor {
     }
     const claim = this.#claims.get(key)?.claim;
     // The next check repeats a failed download.
-    if (claim) await Promise.allSettled(this.urls.map((source) => this.#downloadAncestors(source, claim.checkpoint)));
+    if (claim) await Promise.allSettled(this.urls.map((source) => this.#downloadAncestors(source, claim)));
   }
 
   /** Follows parent hashes from the feed's start back to the parent of `disputed`. */
-  async #downloadAncestors(url: string, disputed: Checkpoint): Promise<void> {
+  async #downloadAncestors(url: string, { checkpoint: disputed, disputesHandoff }: ConflictClaim): Promise<void> {
     const targetHeight = disputed.height > 1n ? disputed.height - 1n : 1n;
     if (this.#terms.getAncestorHeight() < targetHeight) return;
-    // A forged record must not cause a long download from an honest node.
-    if (hashRecord(await this.#getRecord(url, disputed.height)) !== disputed.committee_hash) return;
+    // A false claim must not cause a long download from an honest node.
+    const { checkpoint: deciding, checkpoint_hash } = await this.#getCertificate(url, targetHeight);
+    const committeeHash = disputed.height === 1n ? deciding.committee_hash : deciding.next_committee_hash;
+    if (committeeHash !== disputed.committee_hash || (disputesHandoff && checkpoint_hash === disputed.parent_hash))
+      return;
     while (this.#terms.getAncestorHeight() >= targetHeight) {
       const lastHeight = this.#terms.getAncestorHeight();
       const remainingCount = lastHeight - targetHeight + 1n;

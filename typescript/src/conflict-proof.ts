@@ -58,9 +58,13 @@ export class TrustedTerms {
     this.#nextAncestor = { height: next_height - 1n, hash: parent_hash };
   }
 
+  /** Takes the hash that a trusted record lacks from the feed's first verified checkpoint. */
+  initializeAncestor(first: Checkpoint): void {
+    this.#nextAncestor.hash ??= first.parent_hash;
+  }
+
   /** Adds the next verified checkpoint of the feed. */
   appendCheckpoint(checkpoint: Checkpoint): void {
-    this.#nextAncestor.hash ??= checkpoint.parent_hash;
     if (checkpoint.next_committee_hash === checkpoint.committee_hash) return;
     this.#terms.push({ committeeHash: checkpoint.next_committee_hash, handoffHash: hashCheckpoint(checkpoint) });
     if (this.#terms.length > MAX_TERM_COUNT) this.#terms.shift();

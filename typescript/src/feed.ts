@@ -133,6 +133,7 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
         );
       }
       await runRequest((signal) => completeReceipts(url, entry, signal));
+      if (entry === page.checkpoints[0]) await monitor.decideClaims(url, checkpoint);
       // The monitor's requests need turns of the event loop, also within a long page.
       await setImmediate();
       controller.signal.throwIfAborted();

@@ -94,7 +94,7 @@ test("later proof about an earlier term stops a waiting feed", { timeout: 60_000
   let callCount = 0;
   const urls = [
     await startNode(context, {
-      pawl_getCommittee: () => trustedRecord,
+      pawl_getCertificate: ({ height }) => certificates.find(({ checkpoint }) => Number(checkpoint.height) === height),
       pawl_getCertificates: ({ height, limit }) =>
         certificates.filter(({ checkpoint }) => checkpoint.height >= Number(height)).slice(0, limit),
     }),

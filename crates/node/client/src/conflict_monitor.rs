@@ -12,11 +12,11 @@ use pawl_api::{
     limits::MAX_PAGE_SIZE,
     methods::{GetCertificate, GetCertificates, GetConflict},
 };
-use pawl_certificate::{Bls, Certificate, Checkpoint, Committee};
+use pawl_certificate::{Bls, Certificate, Checkpoint};
 use tokio::{
     sync::Notify,
     task::JoinSet,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A request on a broken connection must not postpone the next check for long.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the first delivery waits for a node that does not answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long it waits in total while the ancestors that decide a claim keep arriving.
@@ -139,13 +141,16 @@ impl ConflictMonitor {
     /// Logs only evidence that differs from `previous`. The stream's own polls report a failed call.
     async fn check_evidence(&self, node_index: usize, previous: &mut Option<ConflictEvidence>) {
         let client = &self.clients[node_index];
-        let Ok(Some(evidence)) = client.call(GetConflict {}).await else { return };
+        let Ok(Ok(Some(evidence))) = timeout(EVIDENCE_TIMEOUT, client.call(GetConflict {})).await
+        else {
+            return;
+        };
         let is_new = previous.replace(evidence.clone()).as_ref() != Some(&evidence);
         let (url, height) = (SecretUrl::new(client.get_url()), evidence.other.checkpoint.height);
         let claim = ConflictClaim::new(&self.scheme, evidence);
         if is_new {
-            let invalid_because = claim.as_ref().err().map(ToString::to_string);
-            tracing::warn!(%url, height, invalid_because, "a node claims a conflict");
+            let error = claim.as_ref().err().map(ToString::to_string);
+            tracing::warn!(%url, height, error, "a node claims a conflict");
         }
         if let Ok(claim) = claim {
             self.add_claim((node_index, node_index), claim).await;
@@ -184,31 +189,38 @@ impl ConflictMonitor {
 
     /// A claim about a later term is decided when the stream reaches that term.
     async fn add_claim(&self, node_indexes: (usize, usize), claim: ConflictClaim) {
-        let checkpoint = claim.certificate.checkpoint.clone();
-        self.lock_state().claims.insert(node_indexes, claim);
+        self.lock_state().claims.insert(node_indexes, claim.clone());
         self.state_changed.notify_one();
         // The next check repeats a failed download.
-        join_all(self.clients.iter().map(|client| self.download_ancestors(client, &checkpoint)))
-            .await;
+        join_all(self.clients.iter().map(|client| self.download_ancestors(client, &claim))).await;
     }
 
-    /// Follows parent hashes from the stream's start back to the parent of `disputed`.
+    /// `first` is the verified first checkpoint of a stream that starts at a trusted record.
+    pub fn record_first_checkpoint(&self, first: &Checkpoint) {
+        self.lock_state().terms.initialize_ancestor(first);
+    }
+
+    /// Decides the open claims with the help of a node that is about to deliver, and that may have
+    /// been unreachable when they were last checked.
+    pub async fn decide_claims(&self, client: &Client) {
+        let claims = Vec::from_iter(self.lock_state().claims.values().cloned());
+        let downloads = join_all(claims.iter().map(|claim| self.download_ancestors(client, claim)));
+        timeout(ANSWER_TIMEOUT, downloads).await.ok();
+    }
+
+    /// Follows parent hashes from the stream's start back to the deciding height of `claim`.
     async fn download_ancestors(
         &self,
         client: &Client,
-        disputed: &Checkpoint,
+        claim: &ConflictClaim,
     ) -> Result<(), ClientError> {
-        let target_height = disputed.height.saturating_sub(1).max(1);
+        let target_height = claim.get_deciding_height();
         let get_next_height = || {
             self.lock_state().terms.get_ancestor_height().filter(|&height| height >= target_height)
         };
-        // A forged record must not cause a long download from an honest node.
+        // A false claim must not cause a long download from an honest node.
         if get_next_height().is_none()
-            || client
-                .get_committee(disputed.height)
-                .await
-                .map(Committee::new)?
-                .is_ok_and(|committee| committee.get_hash() != disputed.committee_hash)
+            || !claim.holds_after(&client.get_certificate(target_height).await?.checkpoint)
         {
             return Ok(());
         }

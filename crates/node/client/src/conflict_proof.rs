@@ -20,6 +20,7 @@ pub(crate) enum EvidenceError {
 }
 
 /// Evidence that is valid under the record that it includes. Anyone can create such a record.
+#[derive(Clone)]
 pub(crate) struct ConflictClaim {
     pub certificate: Certificate,
     /// Whether `certificate` is the first of its term, and disputes the checkpoint before it.
@@ -46,6 +47,20 @@ impl ConflictClaim {
         }
         Ok(Self { certificate, disputes_handoff })
     }
+
+    /// Returns the height of the checkpoint that names the committee of this claim.
+    pub fn get_deciding_height(&self) -> u64 {
+        self.certificate.checkpoint.height.saturating_sub(1).max(1)
+    }
+
+    /// Returns whether this claim holds on a chain that has `deciding` at the deciding height.
+    pub fn holds_after(&self, deciding: &Checkpoint) -> bool {
+        let Checkpoint { height, committee_hash, parent_hash, .. } = self.certificate.checkpoint;
+        let expected =
+            if height == 1 { deciding.committee_hash } else { deciding.next_committee_hash };
+        committee_hash == expected
+            && (!self.disputes_handoff || parent_hash != deciding.compute_hash())
+    }
 }
 
 struct Term {
@@ -69,9 +84,14 @@ impl TrustedTerms {
         }
     }
 
+    /// Takes the hash that a trusted record lacks from `first`, the stream's first checkpoint.
+    pub fn initialize_ancestor(&mut self, first: &Checkpoint) {
+        self.next_ancestor.get_or_insert((first.height - 1, first.parent_hash));
+    }
+
     /// Adds the next verified checkpoint of the stream.
     pub fn append_checkpoint(&mut self, checkpoint: &Checkpoint) {
-        self.next_ancestor.get_or_insert((checkpoint.height - 1, checkpoint.parent_hash));
+        self.initialize_ancestor(checkpoint);
         if checkpoint.next_committee_hash != checkpoint.committee_hash {
             if self.terms.len() == MAX_TERM_COUNT {
                 self.terms.pop_front();

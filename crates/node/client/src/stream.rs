@@ -295,9 +295,9 @@ impl DepositStream {
             (self.scheme.clone(), self.cursor, self.get_current_committee());
         let node = &mut self.nodes[node_index];
         node.state = PollState::Running { start_time: Instant::now() };
-        let client = node.client.clone();
+        let (client, monitor) = (node.client.clone(), self.monitor.clone());
         self.polls.spawn(async move {
-            (node_index, download_page(&client, &scheme, cursor, committee).await)
+            (node_index, download_page(&client, &monitor, &scheme, cursor, committee).await)
         });
     }
 
@@ -350,6 +350,7 @@ fn verify_certificate(
 /// Downloads the checkpoints after `cursor`, and all receipts of a first one that exceeds a page.
 async fn download_page(
     client: &Client,
+    monitor: &ConflictMonitor,
     scheme: &Bls,
     cursor: StreamCursor,
     committee: Option<Arc<Committee>>,
@@ -366,13 +367,17 @@ async fn download_page(
         return Ok(page);
     };
     let receipt_count = certificate.checkpoint.receipt_count as usize;
-    if receipts.len() < receipt_count {
-        // Only a certified `receipt_count` may bound the download.
+    if receipts.len() < receipt_count || cursor.checkpoint_hash.is_none() {
+        // Only a certified `receipt_count` may bound the download, and only a certified
+        // `parent_hash` may authenticate earlier terms.
         let committee = committee
             .or_else(|| Committee::new(page.committee.clone()?).ok().map(Arc::new))
             .filter(|committee| committee.get_hash() == cursor.committee_hash)
             .ok_or("the committee record is missing or has another hash")?;
         verify_certificate(scheme, &committee, certificate.clone())?;
+        if certificate.checkpoint.height == height {
+            monitor.record_first_checkpoint(&certificate.checkpoint);
+        }
     }
     while receipts.len() < receipt_count {
         let parameters = GetReceipts { height, index: Some(receipts.len() as u32) };
@@ -385,5 +390,6 @@ async fn download_page(
         }
         receipts.extend(rest);
     }
+    monitor.decide_claims(client).await;
     Ok(page)
 }

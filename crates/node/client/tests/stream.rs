@@ -298,3 +298,33 @@ async fn nodes_on_two_chains_stop_the_stream_although_neither_reports_a_conflict
     forked_node.set_final_height(10);
     require_completion(stream.receive_checkpoint()).await.unwrap_err();
 }
+
+#[tokio::test]
+async fn proof_of_an_earlier_term_is_decided_before_a_late_node_delivers() {
+    let chain = TestChain::create_sample(10);
+    let (source, observer) =
+        (MockNode::start_honest(&chain).await, MockNode::start_honest(&chain).await);
+    observer.set_final_height(2);
+    observer.set_conflict(Some(chain.create_conflict(2)));
+    for cursor in [
+        StreamCursor::from_committee(&chain.committees[2]),
+        StreamCursor::from_checkpoint(&chain.get_certificate(7).checkpoint),
+    ] {
+        source.set_final_height(0);
+        let mut stream = DepositStream::new(&[&source.url, &observer.url], cursor).unwrap();
+        stream.check_for_conflict().await.unwrap();
+        source.set_final_height(10);
+        require_completion(stream.receive_checkpoint()).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn a_committee_whose_stake_may_be_released_cannot_stop_the_stream() {
+    let mut chain = TestChain::new("long", &[1], 1);
+    (0..340).for_each(|_| chain.append_checkpoint(Vec::new()));
+    for (height, is_proof) in [(3, false), (4, true)] {
+        let (mut stream, _nodes) =
+            start_with_evidence(&chain, 339, Some(chain.create_conflict(height))).await;
+        assert_eq!(require_completion(stream.receive_checkpoint()).await.is_err(), is_proof);
+    }
+}

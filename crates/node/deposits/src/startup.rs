@@ -43,7 +43,16 @@ pub(crate) fn initialize_database(
         schedule_rescan(config, request, &mut state)?;
     }
     if is_migration || is_repair {
+        let expected = state.credits.row_count;
         state.credits = store.summarize_table(CREDITS_TABLE)?;
+        let row_count = state.credits.row_count;
+        if row_count < expected {
+            tracing::warn!(
+                row_count,
+                expected,
+                "pawl_credits lacks rows; the rescan writes them again"
+            );
+        }
         state.internal_transfers = store.summarize_table(INTERNAL_TRANSFERS_TABLE)?;
     }
     store.check_last_rows(&state)?;
