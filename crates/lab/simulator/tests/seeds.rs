@@ -40,7 +40,12 @@ fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
     for name in expected_faults.split(' ') {
         assert!(campaign.faults.get_count(name) > 0, "no seed injected {name}");
     }
-    for name in ["handoffs", "checkpoints_after_round_change", "checkpoints_with_requirement"] {
+    for name in [
+        "handoffs",
+        "checkpoints_after_round_change",
+        "checkpoints_with_requirement",
+        "stale_answers_withheld",
+    ] {
         assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
     }
 }

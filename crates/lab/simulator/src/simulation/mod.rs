@@ -5,6 +5,7 @@ mod clients;
 mod consumers;
 mod corruption;
 mod faults;
+mod freshness;
 mod healing;
 mod jobs;
 mod observation;
@@ -90,6 +91,7 @@ pub struct Simulation {
     trace: Option<Trace>,
     /// The greatest height that any node has finalized.
     final_height: u64,
+    finality_times: freshness::FinalityTimes,
     /// The greatest height that any node has executed, which may not be durable yet.
     executed_height: u64,
 }

@@ -85,6 +85,7 @@ impl Simulation {
     fn observe_new_checkpoint(&mut self, certificate: &Certificate) {
         let checkpoint = &certificate.checkpoint;
         self.final_height = checkpoint.height;
+        self.finality_times.record_height(self.now, checkpoint.height);
         let max_block_count = self.config.parameters.max_epoch_blocks;
         let properties = [
             ("checkpoints", true),
@@ -165,14 +166,20 @@ impl Simulation {
     /// Asks a node for its status, as a client would. `None` if it is stopped or paused.
     pub fn query_status(&mut self, node: usize) -> Option<Status> {
         self.nodes[node].is_responsive().then_some(())?;
-        let status = self.call_process(node, |process, reading| {
+        let (status, is_durable) = self.call_process(node, |process, reading| {
             let engine = process.get_engine();
             let status = engine.query(reading)?.map(|queries| queries.status);
-            status.map_or_else(|| engine.report_status(reading), Ok)
+            let is_durable = status.is_some();
+            Ok((status.map_or_else(|| engine.report_status(reading), Ok)?, is_durable))
         })?;
         self.nodes[node].final_height = status.checkpoint_height;
         // A crash may have omitted the event.
         self.final_height = self.final_height.max(status.checkpoint_height);
+        self.finality_times.record_height(self.now, status.checkpoint_height);
+        // A client's query waits until the executed checkpoints are durable.
+        if is_durable && self.nodes[node].is_honest {
+            self.check_freshness(node, &status);
+        }
         if self.nodes[node].is_honest {
             let event = self.nodes[node].observer.describe_status(&status);
             self.recorder.record_event(self.now, event);

@@ -126,6 +126,7 @@ impl Simulation {
             outcome: Outcome::default(),
             trace: None,
             final_height: 0,
+            finality_times: Default::default(),
             executed_height: 0,
             config,
             genesis,
