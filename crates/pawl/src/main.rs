@@ -20,6 +20,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Credit deposits on a local network, then refuse a heavier fork that spends them again
+    #[cfg(feature = "lab")]
     Demo(commands::demo::Arguments),
     /// Run one node in the foreground
     Node(commands::node::Arguments),
@@ -38,8 +39,10 @@ enum Command {
     /// Build the genesis file of a network from public data
     Genesis(commands::genesis::Arguments),
     /// Create, run, load and attack test networks
+    #[cfg(feature = "lab")]
     Testnet(commands::testnet::Arguments),
     /// Check the promises in the deterministic simulator
+    #[cfg(feature = "lab")]
     Simulate(commands::simulate::Arguments),
 }
 
@@ -67,6 +70,7 @@ fn main() -> ExitCode {
         Err(help) => help.exit(),
     };
     let result = match arguments.command {
+        #[cfg(feature = "lab")]
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Node(arguments) => commands::node::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
@@ -76,7 +80,9 @@ fn main() -> ExitCode {
         Command::Key(arguments) => commands::key::run(arguments),
         Command::Stake(arguments) => commands::stake::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),
+        #[cfg(feature = "lab")]
         Command::Testnet(arguments) => commands::testnet::run(arguments),
+        #[cfg(feature = "lab")]
         Command::Simulate(arguments) => commands::simulate::run(arguments),
     };
     let exit_code = result.unwrap_or_else(|error| {

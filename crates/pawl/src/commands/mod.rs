@@ -1,14 +1,17 @@
 //! One module per subcommand.
 
 mod credit_output;
+#[cfg(feature = "lab")]
 pub mod demo;
 pub mod deposits;
 pub mod genesis;
 pub mod key;
 pub mod node;
+#[cfg(feature = "lab")]
 pub mod simulate;
 pub mod stake;
 pub mod status;
+#[cfg(feature = "lab")]
 pub mod testnet;
 pub mod verify;
 pub mod wallet;
