@@ -1,5 +1,7 @@
 //! Test networks of real processes: creation, launch, load, and fault scenarios.
 
+mod background;
+mod backoff;
 pub mod clock;
 mod digest;
 pub mod files;

@@ -155,7 +155,7 @@ pub async fn submit_trace(
         LoadSummary { accepted_count: 0, first_error: None, max_acceptance_time: Duration::ZERO };
     let (mut unwritten, mut written_count) = (BTreeMap::new(), 0);
     let write_outcomes = |outcomes: Vec<Outcome>| {
-        for Outcome { submission, result } in outcomes {
+        for Outcome { submission, result, .. } in outcomes {
             let (recipient, amount) =
                 get_transfer_fields(&submission.transaction).expect("a trace holds transfers");
             let line = OutputLine {

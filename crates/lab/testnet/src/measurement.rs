@@ -75,6 +75,15 @@ pub enum Measurement {
         host_index: usize,
     },
     Digest(Digest),
+    /// Stands for the events of background transfers in one short interval from this time.
+    BackgroundTransfers {
+        submitted_count: u32,
+        final_count: u32,
+    },
+    /// An overloaded node refused this many transfers before one accepted them.
+    TransfersDeferred {
+        deferred_count: u64,
+    },
     /// Fails the run.
     Failure {
         message: String,
@@ -98,6 +107,8 @@ pub struct Sample {
     /// Bytes of peer frames, without TLS and TCP overhead.
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// Bytes that the process has caused to be written to storage devices.
+    pub written_bytes: Option<u64>,
     /// The deepest reorg since the previous sample.
     pub reorg_depth: u64,
 }

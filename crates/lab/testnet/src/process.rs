@@ -10,7 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
+use rustix::{
+    process::{self, Pid, Signal, WaitId, WaitIdOptions},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// How long a process may take to stop on SIGTERM before it is killed.
@@ -85,6 +88,19 @@ impl Drop for Process {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// Confines the process that `command` starts to the last `core_count` cores that this one may use.
+#[allow(unsafe_code)]
+pub fn set_core_count(command: &mut Command, core_count: usize) -> Result<()> {
+    let (allowed, mut selected) = (sched_getaffinity(None)?, CpuSet::new());
+    let allowed_count = allowed.count() as usize;
+    ensure!(core_count <= allowed_count, "{core_count} cores exceed the {allowed_count} available");
+    let cores = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core));
+    cores.take(core_count).for_each(|core| selected.set(core));
+    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(move || Ok(sched_setaffinity(None, &selected)?)) };
+    Ok(())
 }
 
 /// Sends SIGTERM to all, and kills those that have not ended after [`STOP_TIMEOUT`].

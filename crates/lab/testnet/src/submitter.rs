@@ -7,11 +7,14 @@ use std::{collections::VecDeque, time::Duration};
 
 use anyhow::{Result, ensure};
 use pawl_api::{ErrorCode, RpcError, limits::MAX_SENT_TRANSACTIONS};
-use pawl_chain::Transaction;
+use pawl_chain::{Transaction, TransactionBody};
 use pawl_client::{Client, ClientError};
 use tokio::task::JoinSet;
 
-use crate::clock::{get_unix_time, sleep_until};
+use crate::{
+    backoff::Backoff,
+    clock::{get_unix_time, sleep_until},
+};
 
 /// A node that takes longer to answer counts as down until it answers a probe.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -36,6 +39,8 @@ pub struct Outcome {
     pub submission: Submission,
     /// The index of the node that accepted it, or the last error.
     pub result: Result<usize, String>,
+    /// Whether an overloaded node refused it first.
+    pub was_deferred: bool,
 }
 
 struct Attempt {
@@ -43,6 +48,7 @@ struct Attempt {
     /// The node to try next.
     node_index: usize,
     inapplicable_count: u32,
+    was_deferred: bool,
     /// Whether its outcome has been reported.
     was_accepted: bool,
 }
@@ -73,6 +79,7 @@ pub struct Submitter {
     timeout: Duration,
     requests: JoinSet<Response>,
     retries: VecDeque<(Duration, Attempt)>,
+    backoff: Backoff<Attempt>,
     probes: VecDeque<(Duration, usize)>,
     /// The nodes that may have something to send.
     ready_indexes: Vec<usize>,
@@ -99,6 +106,7 @@ impl Submitter {
             timeout,
             requests: JoinSet::new(),
             retries: VecDeque::new(),
+            backoff: Backoff::new(),
             probes: VecDeque::new(),
             ready_indexes: Vec::new(),
             open_count: 0,
@@ -118,9 +126,15 @@ impl Submitter {
             while let Some(submission) = submissions.next_if(|next| next.unix_time <= now) {
                 let node_index = submission.entry_node_index % self.nodes.len();
                 self.open_count += 1;
-                let attempt =
-                    Attempt { submission, node_index, inapplicable_count: 0, was_accepted: false };
-                self.route_attempt(now, attempt);
+                let &TransactionBody { sender, nonce, .. } = submission.transaction.get_body();
+                let attempt = Attempt {
+                    submission,
+                    node_index,
+                    inapplicable_count: 0,
+                    was_deferred: false,
+                    was_accepted: false,
+                };
+                self.backoff.add_item(sender, nonce, attempt);
             }
             self.start_requests(now);
             if !self.outcomes.is_empty() {
@@ -132,7 +146,10 @@ impl Submitter {
             }
             let retry_time = self.retries.front().map(|(time, _)| *time);
             let probe_time = self.probes.front().map(|(time, _)| *time);
-            let wake_time = [next_time, retry_time, probe_time].into_iter().flatten().min();
+            let wake_time = [next_time, retry_time, probe_time, self.backoff.get_deadline()]
+                .into_iter()
+                .flatten()
+                .min();
             tokio::select! {
                 Some(response) = self.requests.join_next() => self.handle_response(response?),
                 () = sleep_until(wake_time.unwrap_or(now + RELAY_TIME)) => {}
@@ -161,7 +178,7 @@ impl Submitter {
     }
 
     fn retry_attempt(&mut self, now: Duration, mut attempt: Attempt, error: String) {
-        if now.saturating_sub(attempt.submission.unix_time) > self.timeout {
+        if self.is_expired(now, &attempt) {
             return self.refuse_attempt(attempt, error);
         }
         attempt.node_index = (attempt.node_index + 1) % self.nodes.len();
@@ -170,13 +187,27 @@ impl Submitter {
 
     fn refuse_attempt(&mut self, attempt: Attempt, error: String) {
         self.open_count -= 1;
-        if !attempt.was_accepted {
-            self.outcomes.push(Outcome { submission: attempt.submission, result: Err(error) });
+        self.record_result(&attempt, Err(error));
+    }
+
+    fn record_result(&mut self, attempt: &Attempt, result: Result<usize, String>) {
+        let Attempt { ref submission, was_deferred, was_accepted, .. } = *attempt;
+        self.backoff.record_answer(submission.transaction.get_body().sender);
+        if !was_accepted {
+            let submission = submission.clone();
+            self.outcomes.push(Outcome { submission, result, was_deferred });
         }
+    }
+
+    fn is_expired(&self, now: Duration, attempt: &Attempt) -> bool {
+        now.saturating_sub(attempt.submission.unix_time) > self.timeout
     }
 
     fn start_requests(&mut self, now: Duration) {
         while let Some((_, attempt)) = self.retries.pop_front_if(|(time, _)| *time <= now) {
+            self.route_attempt(now, attempt);
+        }
+        for attempt in self.backoff.take_released(now) {
             self.route_attempt(now, attempt);
         }
         while let Some(node_index) = self.ready_indexes.pop() {
@@ -236,7 +267,7 @@ impl Submitter {
                 let attempts: Vec<_> =
                     unrelayed.chain(attempts).chain(node.queue.drain(..)).collect();
                 for attempt in attempts {
-                    if now.saturating_sub(attempt.submission.unix_time) > self.timeout {
+                    if self.is_expired(now, &attempt) {
                         self.refuse_attempt(attempt, error.clone());
                     } else {
                         self.route_attempt(now, attempt);
@@ -254,12 +285,16 @@ impl Submitter {
 
     fn handle_answer(&mut self, now: Duration, mut attempt: Attempt, error: Option<RpcError>) {
         let Some(error) = error else {
-            if !std::mem::replace(&mut attempt.was_accepted, true) {
-                let submission = attempt.submission.clone();
-                self.outcomes.push(Outcome { submission, result: Ok(attempt.node_index) });
-            }
+            self.record_result(&attempt, Ok(attempt.node_index));
+            attempt.was_accepted = true;
             return self.nodes[attempt.node_index].unrelayed.push_back((now, attempt));
         };
+        if error.has_code(ErrorCode::MempoolFull) && !self.is_expired(now, &attempt) {
+            attempt.was_deferred = true;
+            let delay = error.get_retry_delay().unwrap_or(RETRY_INTERVAL).min(self.timeout);
+            let &TransactionBody { sender, nonce, .. } = attempt.submission.transaction.get_body();
+            return self.backoff.defer_item(sender, nonce, attempt, now + delay);
+        }
         attempt.inapplicable_count += u32::from(error.has_code(ErrorCode::InapplicableTransaction));
         if error.has_code(ErrorCode::InvalidTransaction)
             || attempt.inapplicable_count >= MAX_INAPPLICABLE_COUNT

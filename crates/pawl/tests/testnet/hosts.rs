@@ -18,7 +18,8 @@ fn host_resumes_its_share_and_the_merged_history_passes() {
     let start_host = |index: usize| {
         let arguments = format!(
             "testnet run --hosts hosts.txt --host-index {index} --start-at {} --base-port {} \
-             --output-directory host-{index} --digest --set duration='30s'",
+             --output-directory host-{index} --digest --set duration='30s' \
+             --set traffic.background.transfers_per_s=20",
             start.as_secs(),
             ports.base_port
         );
@@ -57,6 +58,8 @@ fn host_resumes_its_share_and_the_merged_history_passes() {
     let report = read_json(&directory.join("merged/report.json"));
     assert_eq!(report["resume_count"], 1);
     assert!(report["credited_count"].as_u64() > Some(100), "{report}");
+    assert!(report["transfer_count"].as_u64() > report["deposit_count"].as_u64(), "{report}");
+    assert_eq!(report["unfinalized_transfer_count"], 0);
     assert!(check("host-0 host-1", 1).contains("the output of host 2 is missing"));
 
     let path = directory.join("host-1/measurements.jsonl");

@@ -41,6 +41,7 @@ define_scenario_tests!(
     split_votes,
     handoff_reorg,
     deep_fork,
+    peak_attack,
     shallow_fork,
     censor,
     signer_faults,
@@ -205,6 +206,8 @@ fn full_scenarios_resolve_at_full_size() {
             "standard" | "hour" | "machines" => (2000, 300),
             "ten-thousand" => (10_000, 300),
             "throughput" => (50, 30),
+            "overload-rate" | "overload-recovery" => (12, 4),
+            "transfer-cost" => (3, 1),
             _ => (1000, 300),
         };
         assert!(plan.nodes.len() >= node_count && signers.count() >= signer_count, "{path:?}");

@@ -45,6 +45,13 @@ pub struct Observer {
     tip: Option<(Hash, u64)>,
 }
 
+/// Returns the number that follows `name` in the `text` of a file of /proc.
+fn parse_field(text: &str, name: &str) -> io::Result<u64> {
+    let value = text.lines().find_map(|line| line.strip_prefix(name));
+    let value = value.and_then(|value| value.split_whitespace().next()?.parse().ok());
+    value.ok_or_else(|| io::Error::other(format!("/proc/self lacks the field {name}")))
+}
+
 impl Observer {
     pub fn new(mut recorder: Recorder, node_index: usize, key: Option<PublicKey>) -> Self {
         let history = NodeObserver::new(node_index, key);
@@ -135,16 +142,15 @@ impl Observer {
     pub fn record_sample(&mut self, time: Duration, status: &Status) -> io::Result<()> {
         self.recorder.record_event(time, self.history.describe_status(status));
         let process_status = fs::read_to_string("/proc/self/status")?;
-        let parse_kib = |name: &str| {
-            let value = process_status.lines().find_map(|line| line.strip_prefix(name));
-            let value = value.and_then(|value| value.split_whitespace().next()?.parse().ok());
-            value.ok_or_else(|| io::Error::other(format!("/proc/self/status lacks {name}")))
-        };
         let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
         let sample = Sample {
             cpu_us: cpu_time.tv_sec as u64 * 1_000_000 + cpu_time.tv_nsec as u64 / 1000,
-            rss_kib: parse_kib("VmRSS:")?,
-            peak_rss_kib: parse_kib("VmHWM:")?,
+            rss_kib: parse_field(&process_status, "VmRSS:")?,
+            peak_rss_kib: parse_field(&process_status, "VmHWM:")?,
+            // A kernel without I/O accounting has no such file.
+            written_bytes: fs::read_to_string("/proc/self/io")
+                .and_then(|text| parse_field(&text, "write_bytes:"))
+                .ok(),
             ..self.sample
         };
         self.recorder.record_measurement(time, Measurement::Sample(sample));

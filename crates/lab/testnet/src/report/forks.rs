@@ -133,7 +133,7 @@ impl Analysis<'_> {
             refusal_s: Percentiles::from_samples(refusal_times),
             double_spent_count: double_spends.clone().count(),
             double_spent_credited_count: (double_spends)
-                .filter(|id| observations.credited_transactions.contains(id))
+                .filter(|id| observations.credit_times_us.contains_key(id))
                 .count(),
             before_first_handoff_count: early_count,
             after_first_handoff_count: releases.len() - early_count,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use pawl_history::Percentiles;
 use serde::Serialize;
 
-use super::{Analysis, to_seconds};
+use super::{Analysis, to_seconds, transfers::OverloadReport};
 use crate::{measurement::Sample, scenario::Role};
 
 #[derive(Debug, Serialize)]
@@ -18,11 +18,16 @@ pub struct IntervalReport {
     pub excess_wait_s: Percentiles,
     /// For each pivot block published in the interval: that time plus the delay, to verified credit.
     pub pivot_wait_s: Percentiles,
+    /// Deposits and background transfers, by the time of their submission and of their credit.
+    pub submitted_transfers_per_s: f64,
+    pub final_transfers_per_s: f64,
     pub block_count: usize,
     pub checkpoint_count: usize,
     pub handoff_count: usize,
     /// The longest time without a new checkpoint, from the first delay onward; NaN before it.
     pub max_checkpoint_gap_s: f64,
+    /// The part of that which mining explains: the longest time in which no final pivot block came due.
+    pub max_pivot_gap_s: f64,
     /// On honest nodes that are not restored from an old disk. `None` without a sample.
     pub max_reorg_depth: Option<u64>,
     pub node_cpu_ms_per_s: Percentiles,
@@ -30,6 +35,9 @@ pub struct IntervalReport {
     pub node_memory_growth_mib: Percentiles,
     pub signers: Resources,
     pub non_signers: Resources,
+    /// For a window with a `capacity_per_s`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub overload: Option<OverloadReport>,
 }
 
 /// Percentiles over honest nodes.
@@ -42,6 +50,9 @@ pub struct Resources {
     pub memory_growth_mib: Percentiles,
     pub sent_kib_per_s: Percentiles,
     pub received_kib_per_s: Percentiles,
+    /// Over the transfers that became final in the interval.
+    pub cpu_us_per_transfer: Percentiles,
+    pub written_bytes_per_transfer: Percentiles,
     /// The data directory at the end of the run.
     pub disk_mib: Percentiles,
 }
@@ -53,6 +64,7 @@ struct Usage {
     cpu_us: u64,
     sent_bytes: u64,
     received_bytes: u64,
+    written_bytes: Option<u64>,
     first_rss_kib: Option<u64>,
     peak_rss_kib: u64,
     disk_bytes: Option<u64>,
@@ -77,13 +89,23 @@ fn sum_usage(samples: &[(u64, Sample)], range: &Range<u64>) -> Usage {
             usage.cpu_us += after.cpu_us.saturating_sub(before.cpu_us);
             usage.sent_bytes += after.sent_bytes.saturating_sub(before.sent_bytes);
             usage.received_bytes += after.received_bytes.saturating_sub(before.received_bytes);
+            if let Some((after, before)) = after.written_bytes.zip(before.written_bytes) {
+                *usage.written_bytes.get_or_insert(0) += after.saturating_sub(before);
+            }
             usage.reorg_depth = usage.reorg_depth.max(after.reorg_depth);
         }
     }
     usage
 }
 
-fn summarize_usage<'a>(nodes: impl Iterator<Item = &'a Usage> + Clone) -> Resources {
+fn summarize_usage<'a>(
+    nodes: impl Iterator<Item = &'a Usage> + Clone,
+    transfers_per_s: f64,
+) -> Resources {
+    let summarize_per_transfer = |get_total: fn(&Usage) -> Option<u64>| {
+        let divide = |it: &Usage| Some(get_total(it)? as f64 / it.duration_s / transfers_per_s);
+        Percentiles::from_samples(nodes.clone().filter_map(divide))
+    };
     let summarize =
         |get_value: fn(&Usage) -> f64| Percentiles::from_samples(nodes.clone().map(get_value));
     let disk_mib = nodes.clone().filter_map(|it| Some(it.disk_bytes? as f64 / f64::from(1 << 20)));
@@ -96,6 +118,8 @@ fn summarize_usage<'a>(nodes: impl Iterator<Item = &'a Usage> + Clone) -> Resour
         }),
         sent_kib_per_s: summarize(|it| it.sent_bytes as f64 / 1024.0 / it.duration_s),
         received_kib_per_s: summarize(|it| it.received_bytes as f64 / 1024.0 / it.duration_s),
+        cpu_us_per_transfer: summarize_per_transfer(|it| Some(it.cpu_us)),
+        written_bytes_per_transfer: summarize_per_transfer(|it| it.written_bytes),
         disk_mib: Percentiles::from_samples(disk_mib),
     }
 }
@@ -127,12 +151,11 @@ impl Analysis<'_> {
         waits
     }
 
-    fn measure_checkpoint_gap(&self, range: &Range<u64>) -> f64 {
+    fn measure_gap(&self, times: impl Iterator<Item = u64>, range: &Range<u64>) -> f64 {
         let start_us = range.start.max(self.start_us + self.get_delay_us());
         if start_us >= range.end {
             return f64::NAN;
         }
-        let times = self.observations.finality_times_us.values().copied();
         let mut times: Vec<_> = times.filter(|it| (start_us..range.end).contains(it)).collect();
         times.extend([start_us, range.end]);
         times.sort_unstable();
@@ -143,7 +166,8 @@ impl Analysis<'_> {
     pub(super) fn measure_nodes(&self, nodes: &[usize], range: &Range<u64>) -> Resources {
         let usages: Vec<_> =
             nodes.iter().filter_map(|&index| self.measure_node(index as u32, range)).collect();
-        summarize_usage(usages.iter())
+        let final_range = range.start..range.end.min(self.observations.end_us);
+        summarize_usage(usages.iter(), self.observations.final_transfers.compute_rate(final_range))
     }
 
     fn measure_node(&self, node: u32, range: &Range<u64>) -> Option<Usage> {
@@ -164,9 +188,11 @@ impl Analysis<'_> {
             Some((is_signer, self.measure_node(node, &range)?))
         };
         let usages: Vec<_> = observations.samples.keys().filter_map(measure_node).collect();
+        let final_transfers_per_s = observations.final_transfers.compute_rate(range.clone());
         let summarize = |role: Option<bool>| {
             summarize_usage(
                 usages.iter().filter(|it| role.is_none_or(|role| role == it.0)).map(|it| &it.1),
+                final_transfers_per_s,
             )
         };
         let select_waits = |waits: &[(u64, f64)]| -> Vec<f64> {
@@ -178,12 +204,15 @@ impl Analysis<'_> {
         };
         let (waits, all_nodes) =
             (select_waits(&observations.promises.excess_waits), summarize(None));
+        let due_times = self.pivot_waits.iter().map(|(time_us, _)| time_us + self.get_delay_us());
         IntervalReport {
             start_s: self.to_run_seconds(range.start),
             end_s: self.to_run_seconds(range.end),
             deposit_count: waits.len(),
             excess_wait_s: Percentiles::from_samples(waits),
             pivot_wait_s: Percentiles::from_samples(select_waits(&self.pivot_waits)),
+            submitted_transfers_per_s: observations.submitted_transfers.compute_rate(range.clone()),
+            final_transfers_per_s,
             block_count: observations
                 .blocks
                 .values()
@@ -195,13 +224,16 @@ impl Analysis<'_> {
                 .filter(|it| range.contains(it))
                 .count(),
             handoff_count: self.iter_handoff_times().filter(|it| range.contains(it)).count(),
-            max_checkpoint_gap_s: self.measure_checkpoint_gap(&range),
+            max_checkpoint_gap_s: self
+                .measure_gap(observations.finality_times_us.values().copied(), &range),
+            max_pivot_gap_s: self.measure_gap(due_times, &range),
             max_reorg_depth: usages.iter().map(|(_, usage)| usage.reorg_depth).max(),
             node_cpu_ms_per_s: all_nodes.cpu_ms_per_s,
             node_peak_rss_mib: all_nodes.peak_rss_mib,
             node_memory_growth_mib: all_nodes.memory_growth_mib,
             signers: summarize(Some(true)),
             non_signers: summarize(Some(false)),
+            overload: None,
         }
     }
 }

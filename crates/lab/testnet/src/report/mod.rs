@@ -8,6 +8,7 @@ mod interval;
 mod observations;
 mod series;
 mod summary;
+mod transfers;
 mod views;
 
 use std::{
@@ -58,6 +59,11 @@ pub struct Report {
     pub resume_count: usize,
     pub credited_count: u64,
     pub double_spent_count: u64,
+    /// Deposits and background transfers that got an answer; those that were not final at the end;
+    /// and those that an overloaded node refused at first.
+    pub transfer_count: u64,
+    pub unfinalized_transfer_count: u64,
+    pub deferred_transfer_count: u64,
     /// Unrecorded blocks and signatures, of which each restart explains at most one.
     pub unverified_count: usize,
     /// The sampled proofs that verified, and the latency of the calls that returned them.
@@ -193,13 +199,17 @@ impl Analysis<'_> {
         let windows = scenario.windows.iter().map(|(name, window)| {
             let [start_us, end_us] =
                 [window.start, window.end].map(|it| self.start_us + to_microseconds(it));
-            (name.clone(), self.measure_interval(start_us..end_us))
+            let overload =
+                window.capacity_per_s.map(|it| self.measure_overload(start_us..end_us, it));
+            (name.clone(), IntervalReport { overload, ..self.measure_interval(start_us..end_us) })
         });
         let faults = scenario.faults.keys().map(|name| {
             let occurrences =
                 plan.faults.iter().enumerate().filter(|(_, fault)| fault.name == *name);
             (name.clone(), self.measure_fault(&occurrences.collect::<Vec<_>>()))
         });
+        let transfer_count = observations.submitted_transfers.count_events(0..u64::MAX);
+        let final_count = observations.final_transfers.count_events(0..observations.end_us);
         let mut report = Report {
             version: REPORT_VERSION,
             passed: false,
@@ -212,6 +222,9 @@ impl Analysis<'_> {
             resume_count: observations.resume_count,
             credited_count: observations.promises.credited_count,
             double_spent_count: observations.promises.double_spent_count,
+            transfer_count,
+            unfinalized_transfer_count: transfer_count.saturating_sub(final_count),
+            deferred_transfer_count: observations.deferred_transfer_count,
             unverified_count: observations.promises.omissions.len(),
             proof_count: observations.proof_latencies_ms.len(),
             proof_latency_ms: Percentiles::from_samples(

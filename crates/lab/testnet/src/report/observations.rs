@@ -15,6 +15,7 @@ use pawl_history::{
     read_history,
 };
 
+use super::transfers::EventCounts;
 use crate::{
     digest::extend_digest,
     measurement::{Digest, DigestSource, Measurement, MeasurementRecord, Sample, View},
@@ -52,7 +53,13 @@ pub struct Observations {
     pub certificates: BTreeMap<u64, (u64, CertificateFacts)>,
     /// By term.
     pub committees: BTreeMap<u64, CommitteeFacts>,
-    pub credited_transactions: HashSet<Id>,
+    /// When the exchange credited each transaction.
+    pub credit_times_us: HashMap<Id, u64>,
+    /// Deposits and background transfers, without the adversaries' double spends.
+    pub submitted_transfers: EventCounts,
+    /// The exchange's credits of those.
+    pub final_transfers: EventCounts,
+    pub deferred_transfer_count: u64,
     pub samples: BTreeMap<NodeIndex, Vec<(u64, Sample)>>,
     pub proof_latencies_ms: Vec<f64>,
     pub disk_bytes: BTreeMap<NodeIndex, u64>,
@@ -78,6 +85,7 @@ struct Reader {
     /// What the exchange verified after the end; needed only for heights that were final before it.
     late_records: Vec<Record>,
     digests: Vec<(u64, Digest)>,
+    submission_times_us: HashMap<Id, u64>,
 }
 
 fn open_file(path: &Path) -> Result<BufReader<File>> {
@@ -142,7 +150,13 @@ impl Reader {
                 drop(observations.committees.insert(facts.term, facts.clone()))
             }
             Event::Credited { transaction, .. } => {
-                observations.credited_transactions.insert(transaction);
+                observations.credit_times_us.entry(transaction).or_insert(time_us);
+            }
+            Event::Submitted(ref submission)
+                if !submission.is_double_spent
+                    && !self.malicious_nodes.contains(&submission.node) =>
+            {
+                self.submission_times_us.entry(submission.transaction).or_insert(time_us);
             }
             _ => {}
         }
@@ -202,6 +216,14 @@ impl Reader {
                 _ = observations.ended_hosts.insert(host_index)
             }
             Measurement::Digest(digest) => self.digests.push((time_us, digest)),
+            Measurement::BackgroundTransfers { submitted_count, final_count } => {
+                observations.submitted_transfers.add_events(time_us, submitted_count);
+                observations.final_transfers.add_events(time_us, final_count);
+            }
+            Measurement::TransfersDeferred { deferred_count } => {
+                let total = &mut observations.deferred_transfer_count;
+                *total = total.saturating_add(deferred_count);
+            }
             Measurement::Failure { message } => observations.failures.push(message),
             Measurement::Note { message } => observations.notes.push(message),
             Measurement::Sample(_)
@@ -256,6 +278,12 @@ impl Reader {
         for (time_us, digest) in std::mem::take(&mut self.digests) {
             self.expand_digest(time_us, digest);
         }
+        for (transaction, &time_us) in &self.submission_times_us {
+            self.observations.submitted_transfers.add_events(time_us, 1);
+            if let Some(&credit_time_us) = self.observations.credit_times_us.get(transaction) {
+                self.observations.final_transfers.add_events(credit_time_us, 1);
+            }
+        }
         self.observations.releases.sort_by_key(|(time_us, ..)| *time_us);
         Observations { promises: self.checker.create_report(), ..self.observations }
     }
@@ -271,6 +299,7 @@ impl Observations {
             observations: Self::default(),
             late_records: Vec::new(),
             digests: Vec::new(),
+            submission_times_us: HashMap::new(),
         };
         for directory in directories {
             let [history, measurements] =

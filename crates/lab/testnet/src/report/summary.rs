@@ -17,6 +17,18 @@ fn write_interval(
          p99 {:.2} s, max {:.2} s; from the pivot block p99 {:.2} s",
         interval.start_s, interval.end_s, wait.p50, wait.p99, wait.max, pivot_wait.p99
     )?;
+    if let Some(overload) = &interval.overload {
+        writeln!(
+            formatter,
+            "  at {:.1} times the capacity, {:.0}% of it became final; recovery took {:.1} s, and \
+             the backlog of {} transfers needs {:.1} s",
+            overload.load_factor,
+            100.0 * overload.final_share_of_capacity,
+            overload.recovery_s,
+            overload.backlog_count,
+            overload.ideal_recovery_s
+        )?;
+    }
     let roles = [("signers", &interval.signers), ("non-signers", &interval.non_signers)];
     for (role, nodes) in roles.into_iter().filter(|(_, nodes)| nodes.node_count > 0) {
         let (cpu, memory) = (nodes.cpu_ms_per_s, nodes.peak_rss_mib);

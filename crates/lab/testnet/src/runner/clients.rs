@@ -58,7 +58,9 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
     let entry_nodes = list_entry_nodes(&shared);
     let record_outcomes = |outcomes: Vec<Outcome>| {
         let mut events = Vec::new();
-        for Outcome { submission, result } in outcomes {
+        let deferred_count = outcomes.iter().filter(|it| it.was_deferred).count();
+        journal.add_deferred_count(deferred_count as u64);
+        for Outcome { submission, result, .. } in outcomes {
             let entry_index = *result.as_ref().unwrap_or(&submission.entry_node_index);
             let node_index = entry_nodes[entry_index % entry_nodes.len()];
             let transfer = trace.get(submission.index);
@@ -84,6 +86,21 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
     submitter.submit_all(submissions, record_outcomes).await?;
     journal.finish_client_task();
     Ok(())
+}
+
+/// Records the deposits of the trace that no node has answered, so that their wait is infinite.
+pub(super) fn record_unanswered_deposits(shared: &Shared) -> Result<()> {
+    let Shared { plan, network, trace, journal, .. } = shared;
+    let submissions = Wallet::new(network.manifest.chain_id, trace)
+        .into_submissions(trace, plan.to_unix_time(Duration::ZERO));
+    let answered = journal.read_submissions()?;
+    let describe_deposit = |submission: Submission| {
+        let mut description = describe_transfer(0, &submission.transaction)?;
+        (description.is_deposit, description.is_accepted) = (true, false);
+        (trace[submission.index].is_deposit && !answered.contains(&description.transaction))
+            .then_some((submission.unix_time, Event::Submitted(description)))
+    };
+    journal.record_events(submissions.filter_map(describe_deposit))
 }
 
 /// Records the statuses of the stake transactions, until each is final or failed.

@@ -19,7 +19,7 @@ use crate::{
     files::{copy_directory, measure_directory, remove_directory},
     layout::get_node_directory,
     measurement::{Measurement, counter},
-    process::{Process, read_last_error, stop_processes},
+    process::{Process, read_last_error, set_core_count, stop_processes},
     recorder::Recorder,
     scenario::{Action, Plan, Restart, Storage},
 };
@@ -216,6 +216,9 @@ impl Injector {
         command.args(["testnet", "scenario-node"]).arg(&self.directory).arg(node_index.to_string());
         let Shared { plan, network, .. } = &*self.shared;
         let (node, scenario) = (&network.manifest.nodes[node_index], plan.get_scenario());
+        if let Some(core_count) = scenario.node_core_count {
+            set_core_count(&mut command, core_count.get()).context("node_core_count")?;
+        }
         let process = Process::spawn(command, &self.directory.join(&node.log_path))?;
         if node.public_key.is_none()
             && !plan.is_malicious(node_index)

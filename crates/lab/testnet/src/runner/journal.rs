@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Mutex, MutexGuard},
     time::Duration,
 };
@@ -25,6 +25,8 @@ pub struct Progress {
     pub submitted_count: u64,
     /// The part of `submitted_count` that is from the trace, and not from a fault.
     pub traffic_count: u64,
+    /// The transfers that an overloaded node refused before one accepted them.
+    pub deferred_count: u64,
     pub credited_count: u64,
     /// The newest checkpoint that the exchange has verified.
     pub checkpoint_height: u64,
@@ -60,6 +62,7 @@ struct State {
 }
 
 pub struct Journal {
+    history_path: PathBuf,
     past: Past,
     state: Mutex<State>,
 }
@@ -119,7 +122,8 @@ impl Journal {
             failures: Vec::new(),
         };
         let mut past = Past::default();
-        for Record { time_us, event } in read_records(&directory.join(HISTORY_FILE))? {
+        let history_path = directory.join(HISTORY_FILE);
+        for Record { time_us, event } in read_records(&history_path)? {
             state.count_event(time_us, &event);
             match event {
                 Event::Submitted(submission) => _ = past.submissions.insert(submission.transaction),
@@ -147,7 +151,7 @@ impl Journal {
                 _ => {}
             }
         }
-        Ok(Self { past, state: Mutex::new(state) })
+        Ok(Self { history_path, past, state: Mutex::new(state) })
     }
 
     pub fn get_past(&self) -> &Past {
@@ -196,6 +200,20 @@ impl Journal {
 
     pub fn list_failures(&self) -> Vec<String> {
         self.lock_state().failures.clone()
+    }
+
+    /// Returns the transactions that have a `Submitted` event.
+    pub fn read_submissions(&self) -> Result<HashSet<Id>> {
+        let records = read_records::<Record>(&self.history_path)?.into_iter();
+        let get_transaction = |record: Record| match record.event {
+            Event::Submitted(submission) => Some(submission.transaction),
+            _ => None,
+        };
+        Ok(records.filter_map(get_transaction).collect())
+    }
+
+    pub fn add_deferred_count(&self, count: u64) {
+        self.lock_state().progress.deferred_count += count;
     }
 
     pub fn finish_client_task(&self) {

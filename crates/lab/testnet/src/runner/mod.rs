@@ -134,10 +134,12 @@ impl Run {
         }
         self.end_run().await?;
         clients.shutdown().await;
-        // The history has only the transfers that got an answer, so no checker would miss the others.
-        let (accepted_count, transfer_count) =
-            (shared.journal.get_progress(&shared.plan).traffic_count, shared.trace.len());
+        let Progress { traffic_count: accepted_count, deferred_count, .. } =
+            shared.journal.get_progress(&shared.plan);
+        shared.journal.record_measurement(Measurement::TransfersDeferred { deferred_count })?;
+        let transfer_count = shared.trace.len();
         if host_index == CLIENT_HOST_INDEX && accepted_count < transfer_count as u64 {
+            clients::record_unanswered_deposits(&shared)?;
             let message = format!(
                 "nodes had accepted {accepted_count} of {transfer_count} transfers when the run ended"
             );

@@ -7,6 +7,7 @@ use pawl_history::{Record, write_header, write_record};
 
 use super::{RunOptions, Shared};
 use crate::{
+    background::compact_background,
     digest::compact_records,
     files::{create_file, write_bytes, write_json_line},
     layout::get_node_directory,
@@ -25,7 +26,8 @@ pub(super) fn write_output(shared: &Shared, options: &RunOptions) -> Result<()> 
     write_bytes(&output_directory.join(RUN_FILE), serde_json::to_vec(&plan.settings)?)?;
     let mut history = create_file(&output_directory.join(HISTORY_FILE))?;
     let mut measurements = create_file(&output_directory.join(MEASUREMENTS_FILE))?;
-    write_header(&mut history, &create_run_header(plan, network))?;
+    let header = create_run_header(plan, network);
+    write_header(&mut history, &header)?;
     let nodes = (0..plan.nodes.len())
         .filter(|&it| plan.settings.hosts.get_host_index(it) == options.host_index);
     let node_directories =
@@ -39,6 +41,11 @@ pub(super) fn write_output(shared: &Shared, options: &RunOptions) -> Result<()> 
             records.retain(|record| {
                 record.time_us <= end_us || directory == options.network_directory
             });
+            if directory == options.network_directory {
+                for record in compact_background(header.clone(), &mut records) {
+                    write_json_line(&mut measurements, &record)?;
+                }
+            }
             let (records, digests) = compact_records(records);
             records.iter().try_for_each(|record| write_record(&mut history, record))?;
             digests.iter().try_for_each(|digest| write_json_line(&mut measurements, digest))?;

@@ -1,6 +1,6 @@
 //! The scenario file. `docs/testnet.md` is its reference. Times count from the start of the run.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use pawl_chain::Parameters;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub struct Scenario {
     /// How often each node records its resource usage.
     #[serde(default = "get_default_sample_interval", with = "humantime_serde")]
     pub sample_interval: Duration,
+    /// Confines all nodes of a host to this many cores. The traffic and the exchange are not confined.
+    pub node_core_count: Option<NonZeroUsize>,
     #[serde(default)]
     pub chain: Chain,
     #[serde(default)]
@@ -152,6 +154,15 @@ pub struct Traffic {
     #[serde(default)]
     pub deposits_per_hour: f64,
     pub peak: Option<Peak>,
+    pub background: Option<Background>,
+}
+
+/// Transfers that are no deposits, between the same accounts and for the same duration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Background {
+    pub transfers_per_s: f64,
+    pub peak: Option<Peak>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,6 +193,8 @@ pub struct Window {
     pub start: Duration,
     #[serde(with = "humantime_serde")]
     pub end: Duration,
+    /// Marks an overload of a network that sustains this many transfers a second.
+    pub capacity_per_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use pawl_certificate::{Address, Amount, Hash, hash_value};
 use pawl_chain::{AccountKey, Transaction};
 use pawl_signer::{SecretKey, create_registration};
 
-use super::{Action, Branch, Plan, Scenario};
+use super::{Action, Branch, Peak, Plan, Scenario};
 use crate::{
     layout::{DEFAULT_STAKE, MAX_ACCOUNT_COUNT, derive_owner_key, derive_signing_key},
     trace::{Phase, Transfer, generate_trace, read_trace},
@@ -62,21 +62,30 @@ impl Scenario {
         Ok(Some(trace))
     }
 
+    /// Returns the deposits and the background transfers, sorted by time.
     pub fn generate_traffic(&self, seed: u64) -> Result<Vec<Transfer>> {
         let (traffic, account_count) = (&self.traffic, self.chain.account_count);
-        let (end, base_rate) = (traffic.duration, traffic.deposits_per_hour / 3600.0);
-        let (peak_start, peak_end, factor) = traffic
-            .peak
-            .as_ref()
-            .map_or((end, end, 1.0), |peak| (peak.start, peak.end, peak.factor));
+        let phases = self.list_phases(traffic.deposits_per_hour / 3600.0, traffic.peak.as_ref());
+        let mut trace = generate_trace(&phases, account_count, seed)?;
+        if let Some(background) = &traffic.background {
+            let phases = self.list_phases(background.transfers_per_s, background.peak.as_ref());
+            let transfers = generate_trace(&phases, account_count, !seed)?;
+            trace.extend(transfers.into_iter().map(|it| Transfer { is_deposit: false, ..it }));
+            trace.sort_by_key(|transfer| transfer.at_ms);
+        }
+        Ok(trace)
+    }
+
+    fn list_phases(&self, base_rate: f64, peak: Option<&Peak>) -> [Phase; 3] {
+        let end = self.traffic.duration;
+        let (peak_start, peak_end, factor) =
+            peak.map_or((end, end, 1.0), |peak| (peak.start, peak.end, peak.factor));
         let phases = [
             (Duration::ZERO, peak_start, base_rate),
             (peak_start, peak_end, base_rate * factor),
             (peak_end, end, base_rate),
         ];
-        let phases =
-            phases.map(|(start, end, transfers_per_s)| Phase { start, end, transfers_per_s });
-        generate_trace(&phases, account_count, seed)
+        phases.map(|(start, end, transfers_per_s)| Phase { start, end, transfers_per_s })
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pawl_adversary::Strategy;
 
-use super::{Action, Fault, Group, Role, Scenario, Storage, Target};
+use super::{Action, Fault, Group, Peak, Role, Scenario, Storage, Target};
 use crate::layout::MAX_NODE_COUNT;
 
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -47,6 +47,12 @@ impl Scenario {
         for (name, window) in &self.windows {
             ensure!(window.start < window.end, "windows.{name}: start is not before end");
             ensure!(window.end <= duration, "windows.{name}: end is after the run's duration");
+            if let Some(capacity) = window.capacity_per_s {
+                ensure!(
+                    capacity.is_finite() && capacity > 0.0,
+                    "windows.{name}: capacity_per_s is {capacity}, not a positive number"
+                );
+            }
         }
         for (path, bounds) in &self.expectations {
             ensure!(bounds.min.or(bounds.max).is_some(), "expectations.{path}: needs min or max");
@@ -111,14 +117,20 @@ impl Scenario {
             traffic.duration,
             self.duration
         );
-        if let Some(peak) = &traffic.peak {
-            require_range("peak.factor", peak.factor, 1e6)?;
-            ensure!(
-                peak.start < peak.end && peak.end <= traffic.duration,
-                "peak needs start < end <= duration"
-            );
+        if let Some(background) = &traffic.background {
+            require_range("background.transfers_per_s", background.transfers_per_s, 1e6)?;
+            self.validate_peak(background.peak.as_ref()).context("background")?;
         }
-        Ok(())
+        self.validate_peak(traffic.peak.as_ref())
+    }
+
+    fn validate_peak(&self, peak: Option<&Peak>) -> Result<()> {
+        let Some(peak) = peak else { return Ok(()) };
+        ensure!(
+            peak.start < peak.end && peak.end <= self.traffic.duration,
+            "peak needs start < end <= duration"
+        );
+        require_range("peak.factor", peak.factor, 1e6)
     }
 
     fn validate_target(&self, target: &Target) -> Result<()> {

@@ -6,6 +6,7 @@ mod check;
 mod init;
 mod load;
 mod run;
+mod trace;
 mod up;
 
 #[derive(clap::Args)]
@@ -26,6 +27,8 @@ enum Command {
     Run(run::Arguments),
     /// Merge and check the outputs of a scenario's hosts
     Check(check::Arguments),
+    /// Write a scenario's traffic as a trace
+    Trace(trace::Arguments),
     /// Run one node of a scenario; started by `run`
     #[command(hide = true)]
     ScenarioNode { network_directory: PathBuf, node_index: usize },
@@ -37,6 +40,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Up(arguments) => up::run(arguments),
         Command::Load(arguments) => load::run(arguments),
         Command::Run(arguments) => run::run(arguments),
+        Command::Trace(arguments) => trace::run(arguments),
         Command::Check(arguments) => check::run(arguments),
         Command::ScenarioNode { network_directory, node_index } => {
             pawl_testnet::node::run_scenario_node(&network_directory, node_index)?;
