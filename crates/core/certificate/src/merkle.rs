@@ -20,14 +20,29 @@ pub fn compute_root(mut leaves: Vec<Hash>) -> Hash {
 }
 
 /// Returns the siblings of leaf `index`, from the leaf level upward.
-pub fn compute_path(mut leaves: Vec<Hash>, mut index: usize) -> Vec<Hash> {
-    let mut path = Vec::new();
-    while leaves.len() > 1 {
-        path.extend(leaves.get(index ^ 1));
-        leaves = compute_parents(&leaves);
-        index /= 2;
+pub fn compute_path(leaves: Vec<Hash>, index: usize) -> Vec<Hash> {
+    MerkleTree::new(leaves).get_path(index)
+}
+
+/// All levels of a tree, from the leaves to the root, for many paths.
+pub struct MerkleTree(Vec<Vec<Hash>>);
+
+impl MerkleTree {
+    pub fn new(leaves: Vec<Hash>) -> Self {
+        let compute_level = |level: &Vec<Hash>| (level.len() > 1).then(|| compute_parents(level));
+        Self(std::iter::successors(Some(leaves), compute_level).collect())
     }
-    path
+
+    /// As [`compute_root`].
+    pub fn get_root(&self) -> Hash {
+        self.0.last().and_then(|level| level.first()).copied().unwrap_or(Hash::ZERO)
+    }
+
+    /// As [`compute_path`].
+    pub fn get_path(&self, index: usize) -> Vec<Hash> {
+        let levels = self.0.iter().enumerate();
+        levels.filter_map(|(depth, level)| level.get((index >> depth) ^ 1).copied()).collect()
+    }
 }
 
 /// Returns the root that `path` implies, or `None` if it does not fit `index` and `leaf_count`.

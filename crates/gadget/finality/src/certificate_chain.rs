@@ -7,10 +7,10 @@ use pawl_certificate::{
     Certificate, Checkpoint, Committee, CommitteeRecord, Member, Seats, SignatureScheme,
     Verification, VerifiedCertificate, VerifyError,
 };
-use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
+use pawl_store::{Batch, Snapshot, Store, StoreError, StoreResult, Table};
 
 use crate::{
-    election::restore_committee,
+    history_reader::HistoryReader,
     trusted_history::{CheckpointId, TrustedHistory},
 };
 
@@ -307,13 +307,17 @@ impl CertificateChain {
         if height == self.get_newest().height {
             return Ok(self.newest_certificate.clone());
         }
-        self.store.load(Table::Certificates, &height.to_be_bytes())
+        self.create_reader(self.store.clone()).get_certificate(height)
+    }
+
+    /// `snapshot` must be of this chain's store.
+    pub fn create_reader(&self, snapshot: Snapshot) -> HistoryReader {
+        HistoryReader { snapshot, genesis_committee: self.genesis_committee.clone() }
     }
 
     /// Returns up to `limit` consecutive certificates from `height`, which is at least 1.
     pub fn scan_certificates(&self, height: u64, limit: usize) -> StoreResult<Vec<Certificate>> {
-        let entries = self.store.scan(Table::Certificates, &height.to_be_bytes(), limit)?;
-        entries.iter().map(|(key, bytes)| decode_value(Table::Certificates, key, bytes)).collect()
+        self.create_reader(self.store.clone()).scan_certificates(height, limit)
     }
 
     /// Returns the committee for any checkpoint height in a term whose record is held. Height 0 is in term 0.
@@ -335,10 +339,7 @@ impl CertificateChain {
     }
 
     fn load_committee(&self, term: u64) -> StoreResult<Option<Arc<Committee>>> {
-        if term == 0 {
-            return Ok(Some(self.genesis_committee.clone()));
-        }
-        self.store.load(Table::Committees, &term.to_be_bytes())?.map(restore_committee).transpose()
+        self.create_reader(self.store.clone()).get_committee(term)
     }
 
     /// Returns the committee that must have signed `checkpoint`, or the outcome if no signature

@@ -4,6 +4,7 @@
 
 pub mod certificate_chain;
 pub mod election;
+pub mod history_reader;
 pub mod sortition;
 pub mod trusted_history;
 mod work_chain;

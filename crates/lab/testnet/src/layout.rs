@@ -184,7 +184,10 @@ impl Layout {
         }
         let hash_rate = node.blocks_per_s * self.parameters.difficulty as f64;
         config.miner = (hash_rate > 0.0).then_some(MinerConfig { hash_rate });
-        config.rpc = Some(RpcConfig { listen_address: get_listen_address(rpc_address) });
+        config.rpc = Some(RpcConfig {
+            listen_address: get_listen_address(rpc_address),
+            ..RpcConfig::default()
+        });
         config.signer = node.stake.map(|_| SignerConfig {
             keystore_file: "keystore.json".into(),
             password_file: Some("password.txt".into()),

@@ -22,7 +22,7 @@ pub enum ErrorCode {
     NotFound = 1004,
     /// The node has seen conflicting certificates and reports no new finality.
     Conflict = 1005,
-    /// A filtered scan found nothing in its time limit. Continue from `data.next_cursor`.
+    /// A scan found nothing in its time limit. Continue from `data.next_cursor`.
     ScanIncomplete = 1006,
     /// The transaction is invalid in every state.
     InvalidTransaction = 1010,

@@ -1,12 +1,23 @@
-//! How connection tasks reach the engine, which the node's event loop owns.
+//! How calls on the RPC thread reach the engine, which the node's event loop owns.
+
+use std::{sync::Arc, time::Instant};
 
 use pawl_api::{ErrorCode, RpcError, Status};
 use pawl_chain::Transaction;
 use pawl_engine::Queries;
-use pawl_store::{StoreError, StoreResult};
+use pawl_store::{Store, StoreError};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::freshness::require_current;
+use crate::{
+    read_queue::{Read, ReadContext},
+    receipt_cache::ReceiptCache,
+    submission::{Submission, SubmissionResults, Submitter},
+    transport::{Caller, Scheduler},
+    view::{NodeView, require_trusted_history},
+};
+
+/// Lookups that wait for the event loop. Further ones wait in the scheduler, in a fair order.
+pub(crate) const MAX_QUEUED_LOOKUPS: u32 = 64;
 
 /// Why a query has no result.
 #[derive(Debug, thiserror::Error)]
@@ -20,88 +31,179 @@ pub(crate) enum QueryError {
 }
 
 pub(crate) type QueryResult<T> = Result<T, QueryError>;
-pub(crate) type QueryFunction = Box<dyn FnOnce(&Queries) -> StoreResult<()> + Send>;
+type ViewRequest = oneshot::Sender<Arc<NodeView>>;
 
-pub(crate) enum Read {
-    Query(QueryFunction),
-    Metrics(oneshot::Sender<String>),
+/// The number of [`MAX_QUEUED_LOOKUPS`] that a lookup counts as.
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub(crate) enum LookupKind {
+    Point = 1,
+    /// Only one is queued at a time.
+    Scan = MAX_QUEUED_LOOKUPS / 2 + 1,
 }
 
-pub(crate) struct Submission {
-    pub transactions: Vec<Transaction>,
-    pub reply: oneshot::Sender<Vec<Result<(), RpcError>>>,
-}
-
-pub(crate) struct EngineHandle {
-    pub reads: mpsc::Sender<Read>,
+/// The senders of the event loop's queues.
+#[derive(Clone)]
+pub(crate) struct EngineChannels {
+    pub views: mpsc::Sender<Read>,
+    pub lookups: mpsc::Sender<Read>,
     pub submissions: mpsc::Sender<Submission>,
     /// Changes whenever a checkpoint becomes final or a conflict is found.
     pub finality_changes: watch::Receiver<()>,
 }
 
+/// What all calls share.
+pub(crate) struct EngineClient {
+    channels: EngineChannels,
+    view_requests: mpsc::Sender<ViewRequest>,
+    lookup_scheduler: Scheduler,
+    submitter: Submitter,
+}
+
+impl EngineClient {
+    /// Starts, on the current runtime, the tasks that merge concurrent requests.
+    pub fn start(channels: EngineChannels, store: Arc<dyn Store>) -> Arc<Self> {
+        let (view_requests, queue) = mpsc::channel(1024);
+        tokio::spawn(share_views(queue, channels.views.clone(), store));
+        let submitter = Submitter::start(channels.submissions.clone());
+        let lookup_scheduler = Scheduler::new(MAX_QUEUED_LOOKUPS);
+        Arc::new(Self { channels, view_requests, lookup_scheduler, submitter })
+    }
+
+    pub fn create_handle(self: &Arc<Self>, caller: Caller) -> EngineHandle {
+        EngineHandle { client: self.clone(), caller }
+    }
+}
+
+/// Answers all waiting requests with one view, which is created after each of them (rule R5).
+async fn share_views(
+    mut queue: mpsc::Receiver<ViewRequest>,
+    reads: mpsc::Sender<Read>,
+    store: Arc<dyn Store>,
+) {
+    let (mut requests, receipt_cache) = (Vec::new(), ReceiptCache::default());
+    while queue.recv_many(&mut requests, usize::MAX).await > 0 {
+        let (store, receipt_cache) = (store.clone(), receipt_cache.clone());
+        let create_view = move |context: &mut ReadContext| {
+            Arc::new(NodeView::new(context.queries, store.create_snapshot(), receipt_cache))
+        };
+        let Ok(view) = run_read(&reads, create_view).await else { return };
+        requests.drain(..).for_each(|reply| drop(reply.send(view.clone())));
+    }
+}
+
+pub(crate) fn create_shutdown_error() -> RpcError {
+    RpcError::new(ErrorCode::Unavailable, "the node is stopping")
+}
+
 /// Queues the request that `create_request` builds, and waits for its reply.
-async fn send_request<R, T>(
+pub(crate) async fn send_request<R, T>(
     queue: &mpsc::Sender<R>,
     create_request: impl FnOnce(oneshot::Sender<T>) -> R,
 ) -> Result<T, RpcError> {
     let (reply, receiver) = oneshot::channel();
     // A closed queue drops `reply`, which fails `receiver`.
     drop(queue.send(create_request(reply)).await);
-    receiver.await.map_err(|_| RpcError::new(ErrorCode::Unavailable, "the node is stopping"))
+    receiver.await.map_err(|_| create_shutdown_error())
+}
+
+/// Runs `read` on the event loop.
+async fn run_read<T: Send + 'static>(
+    queue: &mpsc::Sender<Read>,
+    read: impl FnOnce(&mut ReadContext) -> T + Send + 'static,
+) -> Result<T, RpcError> {
+    send_request(queue, |reply| Box::new(move |context| drop(reply.send(read(context))))).await
+}
+
+/// The engine, for one call. Every method charges its time to that call's client.
+pub(crate) struct EngineHandle {
+    client: Arc<EngineClient>,
+    pub caller: Caller,
 }
 
 impl EngineHandle {
-    /// As [`Self::run_unchecked_query`], but refused until the node's history is shown to lead to
-    /// its trusted checkpoint. Rule C13.
-    pub async fn run_query<T: Send + 'static>(
-        &self,
-        answer: impl FnOnce(&Queries) -> QueryResult<T> + Send + 'static,
-    ) -> Result<T, RpcError> {
-        self.run_unchecked_query(|queries| {
-            if !queries.certificates.is_trusted() {
-                require_current(&queries.status)?;
-            }
-            answer(queries)
-        })
-        .await
+    pub async fn get_view(&self) -> Result<Arc<NodeView>, RpcError> {
+        send_request(&self.client.view_requests, |reply| reply).await
     }
 
     pub async fn get_status(&self) -> Result<Status, RpcError> {
-        self.run_unchecked_query(|queries| Ok(queries.status.clone())).await
+        Ok(self.get_view().await?.status.clone())
     }
 
-    /// Runs `answer` on the event loop, which it blocks; it must do bounded work.
-    pub async fn run_unchecked_query<T: Send + 'static>(
+    /// Runs `answer` on a worker thread. Refused by rule C13 while the history is not trusted.
+    pub async fn read_view<T: Send + 'static>(
         &self,
+        answer: impl FnOnce(&NodeView) -> QueryResult<T> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let view = self.get_view().await?;
+        require_trusted_history(view.is_trusted, &view.status)?;
+        self.convert_result(self.caller.run_job(move || answer(&view)).await).await
+    }
+
+    /// Runs `answer` on the event loop, for the mempool and latest state, which are in no snapshot.
+    /// Refused by rule C13 while the history is not trusted.
+    pub async fn run_lookup<T: Send + 'static>(
+        &self,
+        kind: LookupKind,
         answer: impl FnOnce(&Queries) -> QueryResult<T> + Send + 'static,
     ) -> Result<T, RpcError> {
-        let create_request = |reply: oneshot::Sender<_>| {
-            Read::Query(Box::new(move |queries| {
-                match answer(queries) {
-                    Ok(value) => drop(reply.send(Ok(value))),
-                    Err(QueryError::Refused(error)) => drop(reply.send(Err(error))),
-                    Err(QueryError::Store(error)) => return Err(error),
-                }
-                Ok(())
-            }))
+        let read = |ReadContext { queries, .. }: &mut ReadContext| {
+            require_trusted_history(queries.certificates.is_trusted(), &queries.status)?;
+            answer(queries)
         };
-        send_request(&self.reads, create_request).await?
+        self.convert_result(self.run_charged_read(kind, read).await?).await
     }
 
     pub async fn render_metrics(&self) -> Result<String, RpcError> {
-        send_request(&self.reads, Read::Metrics).await
+        let read = |context: &mut ReadContext| (context.render_metrics)(&context.queries.status);
+        self.run_charged_read(LookupKind::Point, read).await
+    }
+
+    async fn run_charged_read<T: Send + 'static>(
+        &self,
+        kind: LookupKind,
+        read: impl FnOnce(&mut ReadContext) -> T + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let mut permit =
+            self.client.lookup_scheduler.acquire_permit(self.caller.flow, kind as u32).await;
+        let timed_read = move |context: &mut ReadContext| {
+            let (start_time, result) = (Instant::now(), read(context));
+            permit.used_time = Some(start_time.elapsed() / kind as u32);
+            (result, permit)
+        };
+        let (result, permit) = run_read(&self.client.channels.lookups, timed_read).await?;
+        self.caller.replace_permit(Some(permit));
+        Ok(result)
+    }
+
+    /// Passes a store error to the event loop, which stops the node.
+    async fn convert_result<T>(&self, result: QueryResult<T>) -> Result<T, RpcError> {
+        match result {
+            Ok(value) => Ok(value),
+            Err(QueryError::Refused(error)) => Err(error),
+            Err(QueryError::Store(error)) => {
+                drop(
+                    self.client
+                        .channels
+                        .views
+                        .send(Box::new(|context| context.fatal_error = Some(error)))
+                        .await,
+                );
+                Err(create_shutdown_error())
+            }
+        }
     }
 
     pub async fn submit_transactions(
         &self,
         transactions: Vec<Transaction>,
-    ) -> Result<Vec<Result<(), RpcError>>, RpcError> {
-        send_request(&self.submissions, |reply| Submission { transactions, reply }).await
+    ) -> Result<SubmissionResults, RpcError> {
+        self.client.submitter.submit_transactions(&self.caller, transactions).await
     }
 
     /// Returns a receiver that reports the changes of finality from now on.
     pub fn watch_finality(&self) -> watch::Receiver<()> {
-        let mut receiver = self.finality_changes.clone();
+        let mut receiver = self.client.channels.finality_changes.clone();
         receiver.mark_unchanged();
         receiver
     }

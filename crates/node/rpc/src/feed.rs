@@ -3,35 +3,35 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use jsonrpsee::{
-    core::SubscriptionResult,
-    server::{PendingSubscriptionSink, SubscriptionSink},
-};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pawl_api::{limits::*, methods::*, *};
-use pawl_certificate::Address;
-use pawl_engine::Queries;
-use serde::Serialize;
-use serde_json::value::to_raw_value;
+use pawl_certificate::{Address, Certificate};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
 };
 
 use crate::{
-    answers::{self, load_certificate, report_absence, resolve_limit},
-    budget::Meter,
-    engine_handle::{EngineHandle, QueryResult},
+    engine_handle::{EngineHandle, QueryResult, create_shutdown_error},
     freshness::require_current,
-    methods::reject_subscription,
+    history::{
+        get_committee, load_certificate, load_certificates, load_receipts, report_absence,
+        resolve_limit,
+    },
+    view::NodeView,
 };
 
-/// Work of one turn of the event loop, in receipts read: about 2 ms.
+/// Work of one job, in receipts and certificates read: a few milliseconds.
 const SCAN_BUDGET: usize = 4096;
+/// Certificates per read. A cursor also advances over this many checkpoints without receipts.
+const SCAN_STEP: usize = 64;
 /// The cost of reading one checkpoint, apart from its receipts.
 const CHECKPOINT_SCAN_COST: usize = 32;
-/// How long `pawl_getDeposits` scans for a first match of `addresses`.
+/// How long `pawl_getDeposits` scans for a first deposit.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
-/// Deposits or certificates that a subscription holds while its subscriber is slow.
+/// Certificates that a subscription holds while its subscriber is slow: 24 MiB for all 8,192.
+const SUBSCRIPTION_CERTIFICATES: usize = 4;
+/// Deposits in one notification.
 const SUBSCRIPTION_PAGE_SIZE: usize = 100;
 
 #[derive(Clone)]
@@ -61,14 +61,14 @@ impl DepositScan {
     /// Also returns whether the scan reached the end of the final ledger.
     async fn advance(&mut self, handle: &EngineHandle) -> Result<(DepositPage, bool), RpcError> {
         let scan = self.clone();
-        let (page, is_complete) = handle.run_query(move |queries| scan.read_page(queries)).await?;
+        let (page, is_complete) = handle.read_view(move |view| scan.read_page(view)).await?;
         self.cursor = Some(page.next_cursor);
         Ok((page, is_complete))
     }
 
     /// Checks the cursor, and returns the height and index of the first receipt after it.
-    fn locate_cursor(queries: &Queries, cursor: &Cursor) -> QueryResult<(u64, u32)> {
-        let Status { chain_id, checkpoint_height: newest, .. } = &queries.status;
+    fn locate_cursor(view: &NodeView, cursor: &Cursor) -> QueryResult<(u64, u32)> {
+        let Status { chain_id, checkpoint_height: newest, .. } = &view.status;
         let height = cursor.checkpoint_height;
         let refuse = |reason: &str| Err(RpcError::for_parameter("cursor", reason).into());
         if !chain_id.0.starts_with(&cursor.chain_prefix) {
@@ -77,12 +77,12 @@ impl DepositScan {
         if height > *newest {
             let message =
                 format!("the node is at checkpoint {newest}, behind the cursor at {height}");
-            return Err(report_absence(&queries.status, ErrorCode::BehindCursor, message));
+            return Err(report_absence(&view.status, ErrorCode::BehindCursor, message));
         }
         let (hash, receipt_count) = if height == 0 {
             (*chain_id, 0)
         } else {
-            let certificate = load_certificate(queries, height)?;
+            let certificate = load_certificate(view, height)?;
             (certificate.checkpoint_hash, certificate.checkpoint.receipt_count)
         };
         if !hash.0.starts_with(&cursor.checkpoint_prefix) || cursor.receipt_count > receipt_count {
@@ -92,38 +92,44 @@ impl DepositScan {
         Ok(if is_at_end { (height + 1, 0) } else { (height, cursor.receipt_count) })
     }
 
-    fn read_page(&self, queries: &Queries) -> QueryResult<(DepositPage, bool)> {
-        let Status { chain_id, checkpoint_height: newest, finality, .. } = queries.status;
+    fn read_page(&self, view: &NodeView) -> QueryResult<(DepositPage, bool)> {
+        let Status { chain_id, checkpoint_height: newest, finality, .. } = view.status;
         let mut next_cursor = self.cursor.unwrap_or(Cursor::new(&chain_id, 0, &chain_id, 0));
-        let (mut height, mut first_index) = Self::locate_cursor(queries, &next_cursor)?;
-        let (mut deposits, mut cost, mut is_complete) = (Vec::new(), 0, false);
-        // The height and count of the receipts that have been examined.
-        let mut position = None;
-        while deposits.len() < self.limit && cost < SCAN_BUDGET {
-            let entry = queries.ledger.scan_receipts(height, 1)?.pop();
-            let Some((checkpoint_height, receipts)) = entry.filter(|entry| entry.0 <= newest)
-            else {
-                is_complete = true;
-                break;
-            };
-            cost += CHECKPOINT_SCAN_COST + receipts.len();
-            for (index, receipt) in (0..).zip(receipts).skip(first_index as usize) {
-                position = Some((checkpoint_height, index + 1));
-                if self.addresses.as_ref().is_none_or(|set| set.contains(&receipt.recipient)) {
-                    deposits.push(Deposit { receipt, checkpoint_height, index });
-                    if deposits.len() == self.limit {
-                        break;
+        let (mut height, mut first_index) = Self::locate_cursor(view, &next_cursor)?;
+        let (mut deposits, mut cost) = (Vec::new(), 0);
+        // The certificates say which checkpoints have receipts, so a missing list is noticed.
+        'scan: while height <= newest {
+            for certificate in load_certificates(view, height, SCAN_STEP)? {
+                if cost >= SCAN_BUDGET {
+                    break 'scan;
+                }
+                let create_cursor =
+                    |count| Cursor::new(&chain_id, height, &certificate.checkpoint_hash, count);
+                let list = load_receipts(view, &certificate)?;
+                for (index, receipt) in (0..).zip(&list.receipts).skip(first_index as usize) {
+                    if self.addresses.as_ref().is_none_or(|set| set.contains(&receipt.recipient)) {
+                        deposits.push(Deposit {
+                            receipt: receipt.clone(),
+                            checkpoint_height: height,
+                            index,
+                        });
+                        if deposits.len() == self.limit {
+                            next_cursor = create_cursor(index + 1);
+                            break 'scan;
+                        }
                     }
                 }
+                let receipt_count = certificate.checkpoint.receipt_count;
+                if receipt_count > 0 || height - next_cursor.checkpoint_height >= SCAN_STEP as u64 {
+                    next_cursor = create_cursor(receipt_count);
+                    cost += CHECKPOINT_SCAN_COST + (receipt_count - first_index) as usize;
+                }
+                (height, first_index, cost) = (height + 1, 0, cost + 1);
             }
-            (height, first_index) = (checkpoint_height + 1, 0);
         }
-        if let Some((height, receipt_count)) = position {
-            let hash = load_certificate(queries, height)?.checkpoint_hash;
-            next_cursor = Cursor::new(&chain_id, height, &hash, receipt_count);
-        }
+        let is_complete = height > newest;
         if is_complete && deposits.is_empty() {
-            require_current(&queries.status)?;
+            require_current(&view.status)?;
         }
         Ok((
             DepositPage { deposits, next_cursor, checkpoint_height: newest, finality },
@@ -133,7 +139,7 @@ impl DepositScan {
 }
 
 pub(crate) async fn get_deposits(
-    handle: Arc<EngineHandle>,
+    handle: EngineHandle,
     parameters: GetDeposits,
 ) -> Result<DepositPage, RpcError> {
     let mut scan = DepositScan::new(parameters)?;
@@ -144,15 +150,15 @@ pub(crate) async fn get_deposits(
             return Ok(page);
         }
         if Instant::now() >= deadline {
-            let message = "no deposit matches `addresses` so far; continue from data.next_cursor";
+            let message = "the scan has found no deposit so far; continue from data.next_cursor";
             let data = Some(ErrorData { next_cursor: Some(page.next_cursor), ..<_>::default() });
             return Err(RpcError { data, ..RpcError::new(ErrorCode::ScanIncomplete, message) });
         }
     }
 }
 
-fn read_checkpoints(queries: &Queries, parameters: &GetCheckpoints) -> QueryResult<CheckpointPage> {
-    let Status { checkpoint_height, finality, .. } = queries.status;
+fn read_checkpoints(view: &NodeView, parameters: &GetCheckpoints) -> QueryResult<CheckpointPage> {
+    let Status { checkpoint_height, finality, .. } = view.status;
     let (first, limit) =
         (parameters.height, resolve_limit(parameters.limit, MAX_PAGE_CHECKPOINTS)?);
     let mut page =
@@ -161,30 +167,29 @@ fn read_checkpoints(queries: &Queries, parameters: &GetCheckpoints) -> QueryResu
         if first > checkpoint_height + 1 {
             let message =
                 format!("the node is at checkpoint {checkpoint_height}, behind height {first}");
-            return Err(report_absence(&queries.status, ErrorCode::BehindCursor, message));
+            return Err(report_absence(&view.status, ErrorCode::BehindCursor, message));
         }
-        require_current(&queries.status)?;
+        require_current(&view.status)?;
         return Ok(page);
     }
     let mut receipt_count = 0;
     for height in (first..=checkpoint_height).take(limit) {
-        let certificate = load_certificate(queries, height)?;
+        let certificate = load_certificate(view, height)?;
         let checkpoint = &certificate.checkpoint;
         let is_end_of_term = checkpoint.next_committee_hash != checkpoint.committee_hash;
         receipt_count += checkpoint.receipt_count as usize;
         if receipt_count > MAX_PAGE_RECEIPTS && height > first {
             break;
         }
-        let mut receipts = answers::load_receipts(queries, &certificate)?;
-        receipts.truncate(MAX_PAGE_RECEIPTS);
+        let list = load_receipts(view, &certificate)?;
+        let receipts = list.receipts.iter().take(MAX_PAGE_RECEIPTS).cloned().collect();
         page.checkpoints.push(CheckpointEntry { certificate, receipts });
         if is_end_of_term {
             break;
         }
     }
     if parameters.include_committee == Some(true) {
-        page.committee =
-            Some(answers::get_committee(queries, GetCommittee { height: Some(first) })?);
+        page.committee = Some(get_committee(view, GetCommittee { height: Some(first) })?);
     }
     Ok(page)
 }
@@ -196,14 +201,14 @@ fn is_temporary(error: &RpcError) -> bool {
 }
 
 pub(crate) async fn get_checkpoints(
-    handle: Arc<EngineHandle>,
+    handle: EngineHandle,
     parameters: GetCheckpoints,
 ) -> Result<CheckpointPage, RpcError> {
     let wait = Duration::from_millis(parameters.wait_ms.unwrap_or(0).min(MAX_WAIT_MS));
     let (deadline, mut changes) = (Instant::now() + wait, handle.watch_finality());
     loop {
         let parameters = parameters.clone();
-        let result = handle.run_query(move |queries| read_checkpoints(queries, &parameters)).await;
+        let result = handle.read_view(move |view| read_checkpoints(view, &parameters)).await;
         let can_improve =
             result.as_ref().map_or_else(is_temporary, |page| page.checkpoints.is_empty());
         if !can_improve || Instant::now() >= deadline {
@@ -214,95 +219,68 @@ pub(crate) async fn get_checkpoints(
     }
 }
 
-/// An accepted subscription.
-struct Subscriber {
-    sink: SubscriptionSink,
-    changes: watch::Receiver<()>,
-    meter: Meter,
+async fn wait_for_change(changes: &mut watch::Receiver<()>) -> Result<(), RpcError> {
+    changes.changed().await.map_err(|_| create_shutdown_error())
 }
 
-impl Subscriber {
-    /// Waits while the connection's buffer is full.
-    async fn send_item(&self, item: &impl Serialize) -> SubscriptionResult {
-        let json = to_raw_value(item)?;
-        let length = json.get().len();
-        self.meter.charge_message(length);
-        Ok(self.sink.send(json).await.inspect_err(|_| self.meter.release_messages(length))?)
-    }
-
-    async fn wait_for_change(&mut self) -> SubscriptionResult {
-        tokio::select! {
-            () = self.sink.closed() => Err("the subscription is closed".into()),
-            result = self.changes.changed() => Ok(result?),
-        }
-    }
-}
-
-pub(crate) async fn send_deposits(
-    handle: Arc<EngineHandle>,
+pub(crate) async fn stream_deposits(
+    handle: EngineHandle,
     SubscribeDeposits { cursor, addresses }: SubscribeDeposits,
-    pending: PendingSubscriptionSink,
-    meter: Meter,
-) -> SubscriptionResult {
-    let parameters = GetDeposits { cursor, addresses, limit: Some(SUBSCRIPTION_PAGE_SIZE) };
-    let mut scan = match DepositScan::new(parameters) {
-        Ok(scan) => scan,
-        Err(error) => return reject_subscription(pending, error).await,
-    };
+) -> Result<impl Stream<Item = Result<DepositPage, RpcError>>, RpcError> {
+    let mut scan =
+        DepositScan::new(GetDeposits { cursor, addresses, limit: Some(SUBSCRIPTION_PAGE_SIZE) })?;
     let changes = handle.watch_finality();
-    let mut result = scan.advance(&handle).await;
-    if let Err(error) = result {
-        return reject_subscription(pending, error).await;
-    }
-    let mut subscriber = Subscriber { sink: pending.accept().await?, changes, meter };
-    while !subscriber.sink.is_closed() {
-        match result {
-            Ok((page, is_complete)) => {
-                if !page.deposits.is_empty() {
-                    subscriber.send_item(&page).await?;
-                }
+    let (first_page, is_complete) = scan.advance(&handle).await?;
+    let state = (handle, scan, changes, is_complete);
+    let later_pages =
+        stream::try_unfold(state, |(handle, mut scan, mut changes, mut is_complete)| async move {
+            loop {
                 if is_complete {
-                    subscriber.wait_for_change().await?;
+                    wait_for_change(&mut changes).await?;
                 }
+                is_complete = match scan.advance(&handle).await {
+                    Ok((page, is_complete)) if page.deposits.is_empty() => is_complete,
+                    Ok((page, is_complete)) => {
+                        return Ok(Some((page, (handle, scan, changes, is_complete))));
+                    }
+                    Err(error) if is_temporary(&error) => true,
+                    Err(error) => return Err(error),
+                };
             }
-            Err(error) if is_temporary(&error) => subscriber.wait_for_change().await?,
-            Err(error) => return Err(error.into()),
-        }
-        result = scan.advance(&handle).await;
-    }
-    Ok(())
+        });
+    Ok(stream::iter((!first_page.deposits.is_empty()).then_some(Ok(first_page))).chain(later_pages))
 }
 
-pub(crate) async fn send_certificates(
-    handle: Arc<EngineHandle>,
+pub(crate) async fn stream_certificates(
+    handle: EngineHandle,
     parameters: SubscribeCertificates,
-    pending: PendingSubscriptionSink,
-    meter: Meter,
-) -> SubscriptionResult {
+) -> Result<impl Stream<Item = Result<Certificate, RpcError>>, RpcError> {
     let changes = handle.watch_finality();
-    let find_first_height = move |queries: &Queries| match parameters.height {
+    let find_first_height = move |view: &NodeView| match parameters.height {
         Some(height) => Ok(height.max(1)),
-        None => {
-            require_current(&queries.status)?;
-            Ok(queries.status.checkpoint_height + 1)
-        }
+        None => Ok(require_current(&view.status)? + 1),
     };
-    let mut height = match handle.run_query(find_first_height).await {
-        Ok(height) => height,
-        Err(error) => return reject_subscription(pending, error).await,
-    };
-    let mut subscriber = Subscriber { sink: pending.accept().await?, changes, meter };
-    loop {
-        let parameters = GetCertificates { height, limit: Some(SUBSCRIPTION_PAGE_SIZE) };
-        match handle.run_query(|queries| answers::get_certificates(queries, parameters)).await {
-            Ok(certificates) => {
-                for certificate in certificates {
-                    subscriber.send_item(&certificate).await?;
-                    height += 1;
+    let height = handle.read_view(find_first_height).await?;
+    let pages =
+        stream::try_unfold((handle, changes, height), |(handle, mut changes, height)| async move {
+            loop {
+                match handle
+                    .read_view(move |view| {
+                        load_certificates(view, height, SUBSCRIPTION_CERTIFICATES)
+                    })
+                    .await
+                {
+                    Ok(page) => {
+                        let next_height = height + page.len() as u64;
+                        return Ok(Some((
+                            stream::iter(page).map(Ok),
+                            (handle, changes, next_height),
+                        )));
+                    }
+                    Err(error) if is_temporary(&error) => wait_for_change(&mut changes).await?,
+                    Err(error) => return Err(error),
                 }
             }
-            Err(error) if is_temporary(&error) => subscriber.wait_for_change().await?,
-            Err(error) => return Err(error.into()),
-        }
-    }
+        });
+    Ok(pages.try_flatten())
 }

@@ -1,12 +1,13 @@
 //! The node's JSON-RPC server, with its metrics, health checks and page, on one port.
 //!
-//! Connections run as tasks on the caller's runtime. They reach the engine through bounded queues,
-//! which the node's event loop serves:
+//! Connections and reads run on the server's own threads. They get snapshots, lookups in the mempool
+//! and submissions through bounded queues, which the node's event loop serves:
 //!
 //! ```no_run
-//! # async fn run(mut engine: pawl_engine::Engine, now: std::time::Duration) {
+//! # async fn run(mut engine: pawl_engine::Engine, now: std::time::Duration,
+//! #     store: std::sync::Arc<dyn pawl_store::Store>) {
 //! let config = pawl_rpc::RpcConfig::new("127.0.0.1:8545".parse().unwrap());
-//! let mut server = pawl_rpc::RpcServer::start(&config).await.unwrap();
+//! let mut server = pawl_rpc::RpcServer::start(&config, store).await.unwrap();
 //! loop {
 //!     server.wait_for_requests().await; // One branch of the loop's `select!`.
 //!     server.serve_requests(&mut engine, now, |_status| String::new()).unwrap();
@@ -15,18 +16,22 @@
 //! # }
 //! ```
 
-mod answers;
-mod budget;
-mod dispatch;
+mod blocks;
 mod engine_handle;
 mod feed;
 mod freshness;
-mod http;
+mod history;
+mod lookups;
 mod methods;
 mod openrpc;
 mod page;
+mod read_queue;
+mod receipt_cache;
 mod routes;
 mod server;
-mod unsubscribe;
+mod submission;
+mod transport;
+mod view;
 
-pub use server::{RpcConfig, RpcServer};
+pub use server::RpcServer;
+pub use transport::{AllowedHost, AllowedOrigin, RpcConfig};

@@ -1,155 +1,129 @@
 //! Binds each method's name and parameters to its implementation.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    fmt::Display,
+    sync::{Arc, OnceLock},
+};
 
-use jsonrpsee::{
-    Extensions, Methods, RpcModule,
-    core::SubscriptionResult,
-    server::PendingSubscriptionSink,
-    types::{ErrorObjectOwned, Params},
-};
-use pawl_api::{
-    ErrorCode, RpcError, SendOutcome, SentTransaction, limits::MAX_SENT_TRANSACTIONS, methods::*,
-};
+use futures::Stream;
+use pawl_api::{RpcError, SendOutcome, SentTransaction, limits::MAX_SENT_TRANSACTIONS, methods::*};
 use pawl_chain::Transaction;
 use pawl_engine::Queries;
-use serde_json::value::to_raw_value;
+use serde::de::IgnoredAny;
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::{
-    answers,
-    budget::Meter,
-    engine_handle::{EngineHandle, QueryResult},
-    feed,
+    blocks,
+    engine_handle::{EngineClient, EngineHandle, LookupKind, QueryResult},
+    feed, history, lookups,
     openrpc::{DescribeMethod, create_document, describe_method, describe_subscription},
+    transport::Registry,
+    view::NodeView,
 };
 
-const UNIQUE_NAMES: &str = "each method is registered once";
+/// Fewer transactions are decoded in less time than it takes to wake a worker.
+const MIN_WORKER_TRANSACTIONS: usize = 64;
 
-pub(crate) fn create_methods(handle: Arc<EngineHandle>) -> Methods {
-    let mut registry = Registry { module: RpcModule::from_arc(handle), descriptions: Vec::new() };
-    registry.add_method(|handle, _: GetStatus| async move { handle.get_status().await });
-    registry.add_query(answers::get_block);
-    registry.add_query(answers::get_headers);
-    registry.add_query(answers::get_dag);
-    registry.add_query(answers::get_certificate);
-    registry.add_query(answers::get_certificates);
-    registry.add_method(feed::get_checkpoints);
-    registry.add_query(answers::get_receipts);
-    registry.add_query(answers::get_committee);
-    registry.add_query(answers::get_stake_table);
-    registry.add_method(|handle, parameters| async move {
-        handle.run_unchecked_query(|queries| answers::get_conflict(queries, parameters)).await
+pub(crate) fn create_registry(client: &Arc<EngineClient>) -> Registry {
+    let mut builder =
+        RegistryBuilder { client, registry: Registry::default(), descriptions: Vec::new() };
+    builder.add_method(|handle, _: GetStatus| async move { handle.get_status().await });
+    builder.add_read(blocks::get_block);
+    builder.add_read(blocks::get_headers);
+    builder.add_read(blocks::get_dag);
+    builder.add_read(history::get_certificate);
+    builder.add_read(history::get_certificates);
+    builder.add_method(feed::get_checkpoints);
+    builder.add_read(history::get_receipts);
+    builder.add_read(history::get_committee);
+    builder.add_read(history::get_stake_table);
+    builder.add_method(history::get_conflict);
+    builder.add_method(feed::get_deposits);
+    builder.add_method(history::get_deposit_proof);
+    builder.add_lookup(LookupKind::Scan, lookups::get_unfinalized_transfers);
+    builder.add_lookup(LookupKind::Point, lookups::get_transaction);
+    builder.add_lookup(LookupKind::Point, lookups::get_account);
+    builder.add_lookup(LookupKind::Point, lookups::get_stake);
+    builder.add_method(send_transaction);
+    builder.add_method(send_transactions);
+    builder.add_subscription(feed::stream_deposits);
+    builder.add_subscription(feed::stream_certificates);
+    let RegistryBuilder { mut registry, descriptions, .. } = builder;
+    // Concurrent sends share one sync.
+    registry.concurrent_method = SendTransaction::NAME;
+    let descriptions = Arc::new(descriptions);
+    let document = Arc::new(OnceLock::<Arc<RawValue>>::new());
+    registry.add_method("rpc.discover", move |_, _: IgnoredAny| {
+        let render_document =
+            || to_raw_value(&create_document(&descriptions)).expect("a Value is valid JSON").into();
+        std::future::ready(Ok(document.get_or_init(render_document).clone()))
     });
-    registry.add_method(feed::get_deposits);
-    registry.add_query(answers::get_deposit_proof);
-    registry.add_query(answers::get_unfinalized_transfers);
-    registry.add_query(answers::get_transaction);
-    registry.add_query(answers::get_account);
-    registry.add_query(answers::get_stake);
-    registry.add_method(send_transaction);
-    registry.add_method(send_transactions);
-    registry.add_subscription(feed::send_deposits);
-    registry.add_subscription(feed::send_certificates);
-    let Registry { mut module, descriptions } = registry;
-    let document = OnceLock::new();
-    let render_document =
-        move || to_raw_value(&create_document(&descriptions)).expect("a Value is valid JSON");
-    module
-        .register_method("rpc.discover", move |_, _, _| {
-            Ok::<_, ErrorObjectOwned>(document.get_or_init(&render_document).clone())
-        })
-        .expect(UNIQUE_NAMES);
-    module.into()
+    registry
 }
 
-struct Registry {
-    module: RpcModule<EngineHandle>,
+struct RegistryBuilder<'a> {
+    client: &'a Arc<EngineClient>,
+    registry: Registry,
     descriptions: Vec<DescribeMethod>,
 }
 
-impl Registry {
-    /// Adds a method that takes one turn of the event loop.
-    fn add_query<M: Method>(&mut self, answer: fn(&Queries, M) -> QueryResult<M::Output>) {
-        self.add_method(move |handle: Arc<EngineHandle>, parameters: M| async move {
-            handle.run_query(move |queries| answer(queries, parameters)).await
+impl RegistryBuilder<'_> {
+    /// Adds a method that a worker thread answers from a snapshot.
+    fn add_read<M: Method>(&mut self, answer: fn(&NodeView, M) -> QueryResult<M::Output>) {
+        self.add_method(move |handle: EngineHandle, parameters: M| async move {
+            handle.read_view(move |view| answer(view, parameters)).await
+        });
+    }
+
+    /// Adds a method that the event loop answers.
+    fn add_lookup<M: Method>(
+        &mut self,
+        kind: LookupKind,
+        answer: fn(&Queries, M) -> QueryResult<M::Output>,
+    ) {
+        self.add_method(move |handle: EngineHandle, parameters: M| async move {
+            handle.run_lookup(kind, move |queries| answer(queries, parameters)).await
         });
     }
 
     fn add_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + Send>(
         &mut self,
-        answer: impl Fn(Arc<EngineHandle>, M) -> F + Copy + Send + Sync + 'static,
+        answer: impl Fn(EngineHandle, M) -> F + Copy + Send + Sync + 'static,
     ) {
-        let callback = move |parameters: Params<'static>, handle, _| async move {
-            let parameters = parse_parameters(&parameters).map_err(convert_error)?;
-            answer(handle, parameters).await.map_err(convert_error)
-        };
+        let client = self.client.clone();
         self.descriptions.push(describe_method::<M>);
-        self.module.register_async_method(M::NAME, callback).expect(UNIQUE_NAMES);
+        self.registry.add_method(M::NAME, move |caller, parameters| {
+            answer(client.create_handle(caller), parameters)
+        });
     }
 
-    fn add_subscription<M: Subscription, F: Future<Output = SubscriptionResult> + Send>(
+    fn add_subscription<M, S, F>(
         &mut self,
-        run: impl Fn(Arc<EngineHandle>, M, PendingSubscriptionSink, Meter) -> F
-        + Copy
-        + Send
-        + Sync
-        + 'static,
-    ) {
-        let callback = move |parameters: Params<'static>,
-                             pending,
-                             handle,
-                             extensions: Extensions| async move {
-            let meter = extensions.get::<Meter>().ok_or("the connection has no meter")?.clone();
-            match parse_parameters(&parameters) {
-                Ok(parameters) => run(handle, parameters, pending, meter).await,
-                Err(error) => reject_subscription(pending, error).await,
-            }
-        };
+        open_stream: impl Fn(EngineHandle, M) -> F + Copy + Send + Sync + 'static,
+    ) where
+        M: Subscription,
+        S: Stream<Item = Result<M::Output, RpcError>> + Send + 'static,
+        F: Future<Output = Result<S, RpcError>> + Send,
+    {
+        let client = self.client.clone();
         self.descriptions.push(describe_subscription::<M>);
-        self.module
-            .register_subscription(M::NAME, NOTIFICATION_NAME, M::UNSUBSCRIBE_NAME, callback)
-            .expect(UNIQUE_NAMES);
+        self.registry.add_subscription(move |caller, parameters| {
+            open_stream(client.create_handle(caller), parameters)
+        });
     }
 }
 
-pub(crate) async fn reject_subscription(
-    pending: PendingSubscriptionSink,
-    error: RpcError,
-) -> SubscriptionResult {
-    pending.reject(convert_error(error)).await;
-    Ok(())
-}
-
-fn convert_error(error: RpcError) -> ErrorObjectOwned {
-    ErrorObjectOwned::owned(error.code, error.message, error.data)
-}
-
-fn parse_parameters<M: Method>(parameters: &Params) -> Result<M, RpcError> {
-    let text = match parameters.as_str() {
-        Some(text) if text.starts_with('{') => text,
-        _ if parameters.parse::<Option<[(); 0]>>().is_ok() => "{}",
-        _ => {
-            let message = "`params` must be an object: parameters are passed by name";
-            return Err(RpcError::new(ErrorCode::InvalidParams, message));
-        }
-    };
-    let mut deserializer = serde_json::Deserializer::from_str(text);
-    serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
-        let path = error.path().to_string();
-        RpcError::for_parameter(if path == "." { "params" } else { &path }, error.inner())
+fn decode_transaction(field: impl Display, text: &str) -> Result<Transaction, RpcError> {
+    let bytes = const_hex::decode(text).map_err(|error| {
+        RpcError::for_parameter(&field.to_string(), format!("expected hexadecimal: {error}"))
+    })?;
+    borsh::from_slice(&bytes).map_err(|error| {
+        RpcError::for_parameter(&field.to_string(), format!("not a transaction: {error}"))
     })
 }
 
-fn decode_transaction(field: &str, text: &str) -> Result<Transaction, RpcError> {
-    let bytes = const_hex::decode(text).map_err(|error| {
-        RpcError::for_parameter(field, format!("expected hexadecimal: {error}"))
-    })?;
-    borsh::from_slice(&bytes)
-        .map_err(|error| RpcError::for_parameter(field, format!("not a transaction: {error}")))
-}
-
 async fn send_transaction(
-    handle: Arc<EngineHandle>,
+    handle: EngineHandle,
     parameters: SendTransaction,
 ) -> Result<SentTransaction, RpcError> {
     let transaction = decode_transaction("transaction", &parameters.transaction)?;
@@ -159,7 +133,7 @@ async fn send_transaction(
 }
 
 async fn send_transactions(
-    handle: Arc<EngineHandle>,
+    handle: EngineHandle,
     parameters: SendTransactions,
 ) -> Result<Vec<SendOutcome>, RpcError> {
     let count = parameters.transactions.len();
@@ -167,9 +141,15 @@ async fn send_transactions(
         let reason = format!("{count} entries exceed the limit of {MAX_SENT_TRANSACTIONS}");
         return Err(RpcError::for_parameter("transactions", reason));
     }
-    let transactions = (parameters.transactions.iter().enumerate())
-        .map(|(index, text)| decode_transaction(&format!("transactions[{index}]"), text))
-        .collect::<Result<Vec<_>, _>>()?;
+    let decode_transactions = move || {
+        (parameters.transactions.iter().enumerate())
+            .map(|(index, text)| decode_transaction(format_args!("transactions[{index}]"), text))
+            .collect::<Result<Vec<_>, _>>()
+    };
+    let transactions = match count {
+        ..MIN_WORKER_TRANSACTIONS => decode_transactions()?,
+        _ => handle.caller.run_job(decode_transactions).await?,
+    };
     let results = handle.submit_transactions(transactions.clone()).await?;
     let create_outcome = |(transaction, result): (&Transaction, Result<(), RpcError>)| {
         SendOutcome { transaction_hash: transaction.get_hash(), error: result.err() }

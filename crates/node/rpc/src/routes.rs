@@ -1,18 +1,33 @@
 //! The routes that are not JSON-RPC.
 
-use http::{StatusCode, header};
-use jsonrpsee::server::HttpResponse;
+use http::{HeaderValue, StatusCode, header};
 use pawl_api::{RpcError, Status};
 use serde_json::json;
 
-use crate::{engine_handle::EngineHandle, page};
+use crate::{
+    engine_handle::EngineHandle,
+    page,
+    transport::{HttpResponse, create_response},
+};
 
 const METRICS_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-pub(crate) async fn serve_path(
-    path: &str,
-    handle: &EngineHandle,
-) -> Result<HttpResponse, RpcError> {
+pub(crate) async fn serve_path(path: String, handle: EngineHandle) -> HttpResponse {
+    let mut response = route_request(&path, &handle).await.unwrap_or_else(|error| {
+        create_response(StatusCode::SERVICE_UNAVAILABLE, "text/plain", error.message)
+    });
+    response.headers_mut().extend(
+        [
+            (header::CACHE_CONTROL, "no-store"),
+            (header::CONTENT_SECURITY_POLICY, page::CONTENT_SECURITY_POLICY),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        ]
+        .map(|(name, value)| (name, HeaderValue::from_static(value))),
+    );
+    response
+}
+
+async fn route_request(path: &str, handle: &EngineHandle) -> Result<HttpResponse, RpcError> {
     Ok(match path {
         "/metrics" => create_response(StatusCode::OK, METRICS_TYPE, handle.render_metrics().await?),
         "/healthy" => {
@@ -30,10 +45,8 @@ pub(crate) async fn serve_path(
             report_check(status.is_current() || has_final_data, &status)
         }
         _ => match page::find_asset(path) {
-            Some((content_type, text)) => {
-                create_response(StatusCode::OK, content_type, text.into())
-            }
-            None => create_response(StatusCode::NOT_FOUND, "text/plain", "not found\n".into()),
+            Some((content_type, text)) => create_response(StatusCode::OK, content_type, text),
+            None => create_response(StatusCode::NOT_FOUND, "text/plain", "not found\n"),
         },
     })
 }
@@ -50,19 +63,4 @@ fn report_check(has_passed: bool, status: &Status) -> HttpResponse {
     });
     let code = if has_passed { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     create_response(code, "application/json", format!("{body}\n"))
-}
-
-pub(crate) fn create_response(
-    code: StatusCode,
-    content_type: &'static str,
-    body: String,
-) -> HttpResponse {
-    HttpResponse::builder()
-        .status(code)
-        .header(header::CONTENT_TYPE, content_type)
-        .header(header::CACHE_CONTROL, "no-store")
-        .header(header::CONTENT_SECURITY_POLICY, page::CONTENT_SECURITY_POLICY)
-        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
-        .body(body.into())
-        .expect("the headers are constants")
 }

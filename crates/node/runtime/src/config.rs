@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use pawl_certificate::Hash;
 use pawl_engine::{CheckpointId, EngineConfig, NodeId};
+use pawl_rpc::{AllowedHost, AllowedOrigin};
 use serde::{Deserialize, Serialize};
 
 use crate::{BootstrapAddress, bootstrap::is_dialable, json_file::read_text_file};
@@ -109,11 +110,19 @@ pub struct SignerConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct RpcConfig {
     pub listen_address: SocketAddr,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_hosts: Vec<AllowedHost>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_origins: Vec<AllowedOrigin>,
 }
 
 impl Default for RpcConfig {
     fn default() -> Self {
-        Self { listen_address: DEFAULT_RPC_ADDRESS }
+        Self {
+            listen_address: DEFAULT_RPC_ADDRESS,
+            allowed_hosts: Vec::new(),
+            allowed_origins: Vec::new(),
+        }
     }
 }
 

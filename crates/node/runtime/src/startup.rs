@@ -79,7 +79,7 @@ async fn start_node<H: NodeHooks>(
         .with_context(|| format!("cannot listen on network.listen_address {listen_address}"))?;
     let listen_address = network.get_listen_address()?;
     let rpc = match &config.rpc {
-        Some(rpc) => Some(start_rpc_server(rpc).await?),
+        Some(rpc) => Some(start_rpc_server(rpc, store.clone()).await?),
         None => None,
     };
 
@@ -143,8 +143,14 @@ fn open_signer(config: &SignerConfig, chain_id: Hash) -> Result<(Arc<dyn SecretK
     Ok((key, signer))
 }
 
-async fn start_rpc_server(config: &RpcConfig) -> Result<RpcServer> {
+async fn start_rpc_server(
+    config: &RpcConfig,
+    store: Arc<dyn pawl_store::Store>,
+) -> Result<RpcServer> {
     let address = config.listen_address;
-    let server = RpcServer::start(&pawl_rpc::RpcConfig::new(address)).await;
+    let RpcConfig { allowed_hosts, allowed_origins, .. } = config.clone();
+    let config =
+        pawl_rpc::RpcConfig { allowed_hosts, allowed_origins, ..pawl_rpc::RpcConfig::new(address) };
+    let server = RpcServer::start(&config, store).await;
     server.with_context(|| format!("cannot listen on rpc.listen_address {address}"))
 }

@@ -8,6 +8,7 @@ mod fork_choice;
 mod inclusion;
 mod past_set;
 mod pivot_time;
+mod reader;
 mod recent_bodies;
 mod record;
 mod retention;
@@ -22,6 +23,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 
+pub use self::reader::{DagReader, StoredBlock};
 use self::{
     ancestry::PastQuery,
     bodies::BodyStore,

@@ -33,7 +33,7 @@ impl Default for Limits {
     }
 }
 
-fn create_missing_error(name: &str, key: u64) -> StoreError {
+pub(super) fn create_missing_error(name: &str, key: u64) -> StoreError {
     StoreError::corrupt("the block DAG", format!("{name} {key} is missing"))
 }
 

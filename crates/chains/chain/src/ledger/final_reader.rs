@@ -36,6 +36,10 @@ impl FinalReader {
         entries.iter().map(|(key, value)| decode_value(Table::Stakes, key, value)).collect()
     }
 
+    pub fn get_receipts(&self, checkpoint_height: u64) -> StoreResult<Vec<Receipt>> {
+        Ok(self.0.load(Table::Receipts, &checkpoint_height.to_be_bytes())?.unwrap_or_default())
+    }
+
     /// Returns the receipts of the first `limit` checkpoints at or above `height` that have any.
     pub fn scan_receipts(
         &self,

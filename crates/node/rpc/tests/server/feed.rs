@@ -166,7 +166,7 @@ async fn the_node_stops_reading_for_a_stalled_subscriber_and_then_leaves_no_gap(
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(1 << 16).unwrap();
     let stream = socket.connect(node.address).await.unwrap().compat();
-    let mut handshake = soketto::handshake::Client::new(stream, "test", "/");
+    let mut handshake = soketto::handshake::Client::new(stream, "localhost", "/");
     handshake.handshake().await.unwrap();
     let (mut sender, mut receiver) = handshake.into_builder().finish();
     for id in 0..16 {
@@ -175,7 +175,7 @@ async fn the_node_stops_reading_for_a_stalled_subscriber_and_then_leaves_no_gap(
     }
     sender.flush().await.unwrap();
 
-    let count_scans = || node.counters.receipt_scans.load(Ordering::Relaxed);
+    let count_scans = || node.counters.receipt_reads.load(Ordering::Relaxed);
     let mut scan_count = 0;
     while scan_count == 0 || scan_count != count_scans() {
         scan_count = count_scans();

@@ -19,12 +19,14 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_UNSENT_BYTES: usize = 4 << 20;
 /// `rpc.discover` calls whose results total between a quarter and half of `MAX_UNSENT_BYTES`.
 const CALL_COUNT: usize = 50;
+const UPLOAD_BYTES: usize = 500_000;
 
 type Socket = Compat<TcpStream>;
 
 async fn start_node(max_connections: u32) -> TestNode {
     let configure = |config: &mut RpcConfig| {
         (config.max_connections, config.max_unsent_bytes) = (max_connections, MAX_UNSENT_BYTES);
+        config.max_request_bytes = 3 * UPLOAD_BYTES;
     };
     let node = TestNode::start_without_peer("test", Box::<MemoryStore>::default(), configure).await;
     node.connect_peer();
@@ -38,9 +40,9 @@ async fn connect_socket(node: &TestNode) -> TcpStream {
 }
 
 /// Returns the HTTP status code of a refusal.
-async fn connect_websocket(node: &TestNode) -> Result<(Sender<Socket>, Receiver<Socket>), u16> {
+pub async fn connect_websocket(node: &TestNode) -> Result<(Sender<Socket>, Receiver<Socket>), u16> {
     let stream = connect_socket(node).await.compat();
-    let mut client = soketto::handshake::Client::new(stream, "test", "/");
+    let mut client = soketto::handshake::Client::new(stream, "localhost", "/");
     match client.handshake().await.unwrap() {
         ServerResponse::Rejected { status_code } => Err(status_code),
         _ => Ok(client.into_builder().finish()),
@@ -140,7 +142,7 @@ async fn http_responses_are_released_when_read_and_bounded_when_not() {
         let body = json!(create_batch(call_count)).to_string();
         let headers = format!("connection: {connection_header}\r\ncontent-length: {}", body.len());
         format!(
-            "POST / HTTP/1.1\r\nhost: test\r\ncontent-type: application/json\r\n{headers}\r\n\r\n{body}"
+            "POST / HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n{headers}\r\n\r\n{body}"
         )
     };
     let exchange_requests = async |requests: String| {
@@ -153,4 +155,62 @@ async fn http_responses_are_released_when_read_and_bounded_when_not() {
     let pipeline = create_request(CALL_COUNT, "keep-alive").repeat(9) + &create_request(1, "close");
     assert_eq!(exchange_requests(pipeline).await, 10);
     assert_eq!(exchange_requests(create_request(5 * CALL_COUNT, "close")).await, 0);
+}
+
+/// Sends `prefix` on eight connections, of which at least five must be closed before their timeout.
+async fn expect_eviction_of_uploads(prefix: &[u8]) {
+    let (node, mut uploads) = (start_node(64).await, tokio::task::JoinSet::new());
+    for _ in 0..8 {
+        let mut stream = connect_socket(&node).await;
+        drop(stream.write_all(prefix).await);
+        uploads.spawn(async move { drop(stream.read_to_end(&mut Vec::new()).await) });
+    }
+    for _ in 0..5 {
+        timeout(TIMEOUT, uploads.join_next()).await.expect("too many uploads are open");
+    }
+    node.client.get_status().await.unwrap();
+    while uploads.try_join_next().is_some() {}
+    assert!(!uploads.is_empty(), "uploads within the limit were closed");
+}
+
+#[tokio::test]
+async fn unfinished_http_uploads_are_bounded() {
+    let headers = format!("content-type: application/json\r\ncontent-length: {UPLOAD_BYTES}");
+    let body = " ".repeat(UPLOAD_BYTES - 1);
+    expect_eviction_of_uploads(format!("POST / HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes())
+        .await;
+}
+
+#[tokio::test]
+async fn websocket_frames_count_from_their_header() {
+    let headers = "connection: upgrade\r\nupgrade: websocket\r\nsec-websocket-version: 13\r\n\
+        sec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==";
+    let handshake = format!("GET / HTTP/1.1\r\nhost: localhost\r\n{headers}\r\n\r\n");
+    let length = (UPLOAD_BYTES as u64).to_be_bytes();
+    // A final text frame with a 64-bit length and a mask.
+    expect_eviction_of_uploads(&[handshake.as_bytes(), &[0x81, 0xff], &length, &[0; 4]].concat())
+        .await;
+}
+
+#[tokio::test]
+async fn running_calls_and_subscriptions_count_and_answered_calls_do_not() {
+    let node = start_node(8).await;
+    let create_request = |method, parameters| {
+        crate::transport::create_call(method, parameters).to_string() + &" ".repeat(UPLOAD_BYTES)
+    };
+    let long_poll =
+        create_request("pawl_getCheckpoints", json!({ "height": 1, "wait_ms": 30_000 }));
+    for request in [long_poll, create_request("pawl_subscribeDeposits", json!({}))] {
+        let (mut sender, mut receiver) = connect_websocket(&node).await.unwrap();
+        for _ in 0..8 {
+            sender.send_text(create_request("pawl_getStatus", json!({}))).await.unwrap();
+            receiver.receive_data(&mut Vec::new()).await.unwrap();
+        }
+        for _ in 0..4 {
+            drop(sender.send_text(&request).await);
+        }
+        let read_until_closed =
+            async { while receiver.receive_data(&mut Vec::new()).await.is_ok() {} };
+        timeout(TIMEOUT, read_until_closed).await.expect("the connection is still open");
+    }
 }

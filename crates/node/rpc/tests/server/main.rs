@@ -1,8 +1,11 @@
 //! The server on a loopback port, with a real engine whose blocks and certificates the test supplies.
 
+mod access;
 mod feed;
 mod freshness;
 mod limits;
 mod node;
+mod protocol;
 mod queries;
+mod snapshots;
 mod transport;

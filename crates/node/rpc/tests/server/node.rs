@@ -26,23 +26,34 @@ const PEER: ConnectionId = ConnectionId(1);
 #[derive(Default)]
 pub struct StoreCounters {
     pub syncs: AtomicUsize,
-    pub receipt_scans: AtomicUsize,
+    /// Reads by any thread but the server's workers.
+    pub event_loop_reads: AtomicUsize,
+    pub receipt_reads: AtomicUsize,
 }
 
-struct CountingStore(Box<dyn Store>, Arc<StoreCounters>);
+impl StoreCounters {
+    fn count_read(&self) {
+        let is_worker = std::thread::current().name() == Some("rpc-worker");
+        self.event_loop_reads.fetch_add(usize::from(!is_worker), Ordering::Relaxed);
+    }
+}
 
-impl StoreReader for CountingStore {
+struct CountingStore<T>(T, Arc<StoreCounters>);
+
+impl<T: std::ops::Deref<Target: StoreReader> + Send + Sync> StoreReader for CountingStore<T> {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        self.1.receipt_reads.fetch_add(usize::from(table == Table::Receipts), Ordering::Relaxed);
+        self.1.count_read();
         self.0.get(table, key)
     }
 
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
-        self.1.receipt_scans.fetch_add(usize::from(table == Table::Receipts), Ordering::Relaxed);
+        self.1.count_read();
         self.0.scan(table, start, limit)
     }
 }
 
-impl Store for CountingStore {
+impl Store for CountingStore<Box<dyn Store>> {
     fn write(&self, batch: Batch) -> StoreResult<()> {
         self.0.write(batch)
     }
@@ -53,7 +64,7 @@ impl Store for CountingStore {
     }
 
     fn create_snapshot(&self) -> Snapshot {
-        self.0.create_snapshot()
+        Arc::new(CountingStore(self.0.create_snapshot(), self.1.clone()))
     }
 }
 
@@ -61,10 +72,11 @@ pub struct TestNode {
     pub client: Client,
     pub address: SocketAddr,
     pub chain_id: Hash,
+    pub store: Arc<dyn Store>,
     pub counters: Arc<StoreCounters>,
     engine: Arc<Mutex<InlineEngine>>,
     has_outputs: Arc<Notify>,
-    _event_loop: JoinSet<()>,
+    pub event_loop: JoinSet<()>,
 }
 
 pub fn get_signing_key() -> BlsSecretKey {
@@ -111,20 +123,21 @@ impl TestNode {
         let (listen_address, counters) =
             (([127, 0, 0, 1], 0).into(), Arc::<StoreCounters>::default());
         let store = Arc::new(CountingStore(store, counters.clone()));
-        let resources = Resources { store, scheme: Arc::new(Bls::default()), signer: None };
+        let resources =
+            Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer: None };
         let mut config = EngineConfig::new(NodeId([0; 32]), listen_address, [0; 32]);
         config.outbound_peer_count = 0;
         let engine =
             Arc::new(Mutex::new(InlineEngine::open(config, &genesis, resources, NOW).unwrap()));
         let mut rpc_config = RpcConfig::new(listen_address);
         configure(&mut rpc_config);
-        let server = RpcServer::start(&rpc_config).await.unwrap();
+        let server = RpcServer::start(&rpc_config, store.clone()).await.unwrap();
         let (address, has_outputs) = (server.get_local_address(), Arc::<Notify>::default());
         let mut event_loop = JoinSet::new();
         event_loop.spawn(run_event_loop(server, engine.clone(), has_outputs.clone()));
         let client = Client::new(&format!("http://{address}")).unwrap();
         let chain_id = genesis.compute_chain_id();
-        Self { client, address, chain_id, counters, engine, has_outputs, _event_loop: event_loop }
+        Self { client, address, chain_id, store, counters, engine, has_outputs, event_loop }
     }
 
     fn handle_input(&self, input: Input) {

@@ -22,7 +22,7 @@ use tokio::{
 use crate::node::{TestNode, get_sender, get_signing_key};
 
 /// Returns the status code and body of the response.
-async fn send_http(
+pub async fn send_http(
     node: &TestNode,
     request_line: &str,
     length: usize,
@@ -30,7 +30,7 @@ async fn send_http(
 ) -> (u16, String) {
     let mut stream = TcpStream::connect(node.address).await.unwrap();
     let headers = format!(
-        "host: test\r\nconnection: close\r\ncontent-type: application/json\r\ncontent-length: {length}"
+        "host: localhost\r\nconnection: close\r\ncontent-type: application/json\r\ncontent-length: {length}"
     );
     stream
         .write_all(format!("{request_line} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes())
@@ -45,12 +45,12 @@ pub async fn get_path(node: &TestNode, path: &str) -> (u16, String) {
     send_http(node, &format!("GET {path}"), 0, "").await
 }
 
-async fn post_json(node: &TestNode, request: Value) -> Value {
+pub async fn post_json(node: &TestNode, request: Value) -> Value {
     let body = request.to_string();
     serde_json::from_str(&send_http(node, "POST /", body.len(), &body).await.1).unwrap()
 }
 
-fn create_call(method: &str, parameters: Value) -> Value {
+pub fn create_call(method: &str, parameters: Value) -> Value {
     json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": parameters })
 }
 

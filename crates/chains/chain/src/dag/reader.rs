@@ -1,0 +1,59 @@
+//! Reads blocks from a snapshot of the store, on any thread.
+
+use pawl_certificate::{Hash, Header};
+use pawl_store::{StoreReader, StoreResult, Table};
+
+use super::{
+    record::{Index, Record},
+    storage::create_missing_error,
+};
+
+/// A stored block without its body.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredBlock {
+    pub hash: Hash,
+    pub header: Header,
+    pub is_pivot: bool,
+    /// The checkpoint that made it final.
+    pub checkpoint_height: Option<u64>,
+    pub transaction_count: u32,
+}
+
+impl From<Record> for StoredBlock {
+    fn from(record: Record) -> Self {
+        let is_pivot = record.is_pivot();
+        let Record { hash, header, checkpoint_height, transaction_count, .. } = record;
+        Self { hash, header, is_pivot, checkpoint_height, transaction_count }
+    }
+}
+
+/// Every operation of a [`super::Dag`] writes its changes, so a snapshot between two has them all.
+pub struct DagReader<'a>(pub &'a dyn StoreReader);
+
+impl DagReader<'_> {
+    pub fn find_block(&self, hash: &Hash) -> StoreResult<Option<StoredBlock>> {
+        let index = self.0.load(Table::BlockIndex, &hash.0)?;
+        index.map(|index| Ok(self.get_record(index)?.into())).transpose()
+    }
+
+    /// `height` must be at most that of the tip.
+    pub fn get_pivot_block(&self, height: u64) -> StoreResult<StoredBlock> {
+        Ok(self.get_pivot_record(height)?.into())
+    }
+
+    /// Returns the epoch of the pivot block at `height`, in ledger order.
+    pub fn get_epoch(&self, height: u64) -> StoreResult<Vec<StoredBlock>> {
+        let pivot = self.get_pivot_record(height)?;
+        pivot.iter_epoch().map(|index| Ok(self.get_record(index)?.into())).collect()
+    }
+
+    fn get_pivot_record(&self, height: u64) -> StoreResult<Record> {
+        let index = self.0.load(Table::Pivot, &height.to_be_bytes())?;
+        self.get_record(index.ok_or_else(|| create_missing_error("pivot height", height))?)
+    }
+
+    fn get_record(&self, index: Index) -> StoreResult<Record> {
+        let record = self.0.load(Table::Blocks, &index.to_be_bytes())?;
+        record.ok_or_else(|| create_missing_error("record", index))
+    }
+}

@@ -1,0 +1,92 @@
+//! The methods that read the built-in chain's blocks from a snapshot.
+
+use pawl_api::{limits::*, methods::*, *};
+use pawl_certificate::Header;
+use pawl_chain::dag::{DagReader, StoredBlock};
+
+use crate::{
+    engine_handle::QueryResult,
+    freshness::require_current,
+    history::{report_absence, resolve_limit},
+    view::NodeView,
+};
+
+const DEFAULT_DAG_HEIGHTS: usize = 100;
+/// No further epoch joins a result of `pawl_getDag` that has this many blocks.
+const MAX_DAG_BLOCKS: usize = 2000;
+
+fn describe_block(status: &Status, block: StoredBlock) -> BlockInfo {
+    let StoredBlock { hash, header, is_pivot, checkpoint_height, transaction_count } = block;
+    let is_final = checkpoint_height.is_some();
+    let unfinalized_at_height = (!is_final).then_some(status.checkpoint_height);
+    BlockInfo {
+        hash,
+        header,
+        is_final,
+        is_pivot,
+        checkpoint_height,
+        unfinalized_at_height,
+        transaction_count,
+    }
+}
+
+pub(crate) fn get_block(view: &NodeView, parameters: GetBlock) -> QueryResult<BlockInfo> {
+    let (status, dag) = (&view.status, DagReader(&*view.snapshot));
+    let report_unknown = |message| report_absence(status, ErrorCode::NotFound, message);
+    let Status { tip_height, finalized_height, .. } = *status;
+    let block = match parameters.block {
+        BlockSelector::Hash(hash) => dag
+            .find_block(&hash)?
+            .ok_or_else(|| report_unknown(format!("block {hash} is unknown")))?,
+        BlockSelector::PivotHeight(height) if height > tip_height => {
+            return Err(report_unknown(format!(
+                "pivot height {height} is above the tip at {tip_height}"
+            )));
+        }
+        BlockSelector::PivotHeight(height) => dag.get_pivot_block(height)?,
+        BlockSelector::Latest => {
+            dag.get_pivot_block(require_current(status).map(|_| tip_height)?)?
+        }
+        BlockSelector::Finalized => {
+            dag.get_pivot_block(require_current(status).map(|_| finalized_height)?)?
+        }
+    };
+    let block = describe_block(status, block);
+    if !block.is_final && parameters.allow_stale != Some(true) {
+        require_current(status)?;
+    }
+    Ok(block)
+}
+
+pub(crate) fn get_headers(view: &NodeView, parameters: GetHeaders) -> QueryResult<Vec<Header>> {
+    let (first, newest) = (parameters.height, view.status.finalized_height);
+    let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
+    if first == 0 {
+        let reason = "expected at least 1; the genesis block has no header";
+        return Err(RpcError::for_parameter("height", reason).into());
+    }
+    if first > newest {
+        let message = format!("pivot height {first} is not final; the newest is {newest}");
+        return Err(report_absence(&view.status, ErrorCode::NotFinal, message));
+    }
+    let load_header = |height| Ok(DagReader(&*view.snapshot).get_pivot_block(height)?.header);
+    (first..=newest).take(limit).map(load_header).collect()
+}
+
+pub(crate) fn get_dag(view: &NodeView, parameters: GetDag) -> QueryResult<DagView> {
+    let limit = resolve_limit(parameters.limit.or(Some(DEFAULT_DAG_HEIGHTS)), MAX_DAG_HEIGHTS)?;
+    if parameters.allow_stale != Some(true) {
+        require_current(&view.status)?;
+    }
+    let Status { tip_height, checkpoint_height, .. } = view.status;
+    let first = parameters.height.unwrap_or((tip_height + 1).saturating_sub(limit as u64));
+    let mut blocks = Vec::new();
+    for height in (first..=tip_height).take(limit) {
+        let epoch = DagReader(&*view.snapshot).get_epoch(height)?;
+        blocks.extend(epoch.into_iter().map(|block| describe_block(&view.status, block)));
+        if blocks.len() >= MAX_DAG_BLOCKS {
+            break;
+        }
+    }
+    Ok(DagView { blocks, refused_forks: view.refused_forks.to_vec(), checkpoint_height })
+}

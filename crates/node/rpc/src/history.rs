@@ -1,0 +1,182 @@
+//! The methods that read certificates, committees and receipts from a snapshot.
+
+use std::sync::Arc;
+
+use pawl_api::{limits::*, methods::*, *};
+use pawl_certificate::{Certificate, CommitteeRecord, DepositProof, Hash, Receipt, StakeTable};
+use pawl_chain::ledger::FinalReader;
+use pawl_store::StoreError;
+
+use crate::{
+    engine_handle::{EngineHandle, LookupKind, QueryError, QueryResult},
+    freshness::{create_state_error, require_current},
+    lookups::require_final_transaction,
+    receipt_cache::VerifiedReceipts,
+    view::NodeView,
+};
+
+/// Returns the error `code` for missing data, unless the node cannot tell that it is missing.
+pub(crate) fn report_absence(status: &Status, code: ErrorCode, message: String) -> QueryError {
+    create_state_error(status, code, message).into()
+}
+
+/// Returns the error for final data that the store must hold and does not.
+fn report_corruption(subject: String) -> QueryError {
+    StoreError::corrupt("the store", format!("{subject} is final but missing")).into()
+}
+
+pub(crate) fn resolve_limit(limit: Option<usize>, maximum: usize) -> Result<usize, RpcError> {
+    match limit {
+        Some(0) => Err(RpcError::for_parameter("limit", "expected at least 1")),
+        _ => Ok(limit.unwrap_or(maximum).min(maximum)),
+    }
+}
+
+fn require_final_height(status: &Status, height: u64) -> QueryResult<()> {
+    let newest = status.checkpoint_height;
+    if height == 0 {
+        let reason = "expected at least 1; checkpoint 0 is genesis and has no certificate";
+        return Err(RpcError::for_parameter("height", reason).into());
+    }
+    if height > newest {
+        let message = format!("checkpoint height {height} is not final; the newest is {newest}");
+        return Err(report_absence(status, ErrorCode::NotFinal, message));
+    }
+    Ok(())
+}
+
+pub(crate) fn load_certificate(view: &NodeView, height: u64) -> QueryResult<Certificate> {
+    require_final_height(&view.status, height)?;
+    let certificate = view.history.get_certificate(height)?;
+    certificate.ok_or_else(|| report_corruption(format!("certificate {height}")))
+}
+
+/// Returns up to `limit` consecutive final certificates, and at least one.
+pub(crate) fn load_certificates(
+    view: &NodeView,
+    height: u64,
+    limit: usize,
+) -> QueryResult<Vec<Certificate>> {
+    require_final_height(&view.status, height)?;
+    let count = limit.min((view.status.checkpoint_height - height + 1) as usize);
+    let certificates = view.history.scan_certificates(height, count)?;
+    let (heights, end_height) =
+        (certificates.iter().map(|entry| entry.checkpoint.height), height + count as u64);
+    if heights.ne(height..end_height) {
+        return Err(report_corruption(format!("a certificate in {height}..{end_height}")));
+    }
+    Ok(certificates)
+}
+
+pub(crate) fn load_receipts(
+    view: &NodeView,
+    certificate: &Certificate,
+) -> QueryResult<Arc<VerifiedReceipts>> {
+    let checkpoint = &certificate.checkpoint;
+    let read_receipts = || match checkpoint.receipt_count {
+        0 => Ok(Vec::new()),
+        _ => FinalReader::new(view.snapshot.clone()).get_receipts(checkpoint.height),
+    };
+    Ok(view.receipt_cache.get_receipts(checkpoint, read_receipts)?)
+}
+
+pub(crate) fn get_certificate(
+    view: &NodeView,
+    parameters: GetCertificate,
+) -> QueryResult<Certificate> {
+    let status = &view.status;
+    let height = match parameters.height {
+        Some(height) => height,
+        None => require_current(status).map(|_| status.checkpoint_height.max(1))?,
+    };
+    load_certificate(view, height)
+}
+
+pub(crate) fn get_certificates(
+    view: &NodeView,
+    parameters: GetCertificates,
+) -> QueryResult<Vec<Certificate>> {
+    let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
+    load_certificates(view, parameters.height, limit)
+}
+
+pub(crate) fn get_receipts(view: &NodeView, parameters: GetReceipts) -> QueryResult<Vec<Receipt>> {
+    let list = load_receipts(view, &load_certificate(view, parameters.height)?)?;
+    let index = parameters.index.unwrap_or(0) as usize;
+    Ok(list.receipts.iter().skip(index).take(MAX_PAGE_RECEIPTS).cloned().collect())
+}
+
+pub(crate) fn get_committee(
+    view: &NodeView,
+    parameters: GetCommittee,
+) -> QueryResult<CommitteeRecord> {
+    let (status, current) = (&view.status, &view.committee);
+    let height = match parameters.height {
+        Some(height) => height,
+        None => require_current(status).map(|_| status.checkpoint_height + 1)?,
+    };
+    if current.covers_height(height) {
+        return Ok(current.get_record().clone());
+    }
+    if height > status.checkpoint_height {
+        let message = format!("no final checkpoint names the committee for height {height} yet");
+        return Err(report_absence(status, ErrorCode::NotFinal, message));
+    }
+    match view.history.get_committee(height.saturating_sub(1) / status.term_length)? {
+        Some(committee) => Ok(committee.get_record().clone()),
+        None => Err(report_corruption(format!("the committee for height {height}"))),
+    }
+}
+
+pub(crate) fn get_stake_table(
+    view: &NodeView,
+    GetStakeTable { term }: GetStakeTable,
+) -> QueryResult<StakeTable> {
+    view.history.get_stake_table(term)?.ok_or_else(|| {
+        let message = format!("the stake table for term {term} is not final");
+        report_absence(&view.status, ErrorCode::NotFinal, message)
+    })
+}
+
+pub(crate) async fn get_conflict(
+    handle: EngineHandle,
+    _: GetConflict,
+) -> Result<Option<ConflictEvidence>, RpcError> {
+    Ok(handle.get_view().await?.conflict.clone().map(|conflict| ConflictEvidence {
+        own: conflict.own,
+        other: conflict.other,
+        committee: conflict.committee,
+    }))
+}
+
+/// Returns `None` if the transaction is not final.
+fn find_proof(view: &NodeView, hash: &Hash) -> QueryResult<Option<DepositProof>> {
+    let Some(position) = FinalReader::new(view.snapshot.clone()).get_position(hash)? else {
+        return Ok(None);
+    };
+    let Some(index) = position.receipt_index else {
+        let message = format!("transaction {hash} is not a transfer");
+        return Err(report_absence(&view.status, ErrorCode::NotFound, message));
+    };
+    let certificate = load_certificate(view, position.checkpoint_height)?;
+    let list = load_receipts(view, &certificate)?;
+    let receipt =
+        list.receipts.get(index as usize).filter(|receipt| receipt.transaction_hash == *hash);
+    let receipt = receipt.ok_or_else(|| report_corruption(format!("receipt {hash}")))?.clone();
+    Ok(Some(DepositProof { receipt, index, path: list.tree.get_path(index as usize), certificate }))
+}
+
+pub(crate) async fn get_deposit_proof(
+    handle: EngineHandle,
+    GetDepositProof { transaction_hash: hash }: GetDepositProof,
+) -> Result<DepositProof, RpcError> {
+    loop {
+        if let Some(proof) = handle.read_view(move |view| find_proof(view, &hash)).await? {
+            return Ok(proof);
+        }
+        // Succeeds only if the transaction became final after the view was created.
+        handle
+            .run_lookup(LookupKind::Point, move |state| require_final_transaction(state, &hash))
+            .await?;
+    }
+}

@@ -1,0 +1,135 @@
+//! The methods that need the built-in chain's mempool or latest state. They run on the event loop.
+
+use pawl_api::{limits::*, methods::*, *};
+use pawl_certificate::{Amount, Hash};
+use pawl_chain::{
+    Action,
+    ledger::{Stake, StateView},
+    mempool::TransactionState,
+};
+use pawl_engine::Queries;
+
+use crate::{
+    engine_handle::QueryResult,
+    freshness::require_current,
+    history::{report_absence, resolve_limit},
+};
+
+fn load_transaction_state(queries: &Queries, hash: &Hash) -> QueryResult<TransactionState> {
+    let state = queries.mempool.get_transaction_state(queries.ledger, hash)?.ok_or_else(|| {
+        let message = format!("transaction {hash} is unknown");
+        report_absence(&queries.status, ErrorCode::NotFound, message)
+    })?;
+    Ok(state)
+}
+
+fn get_transaction_status(state: TransactionState) -> TransactionStatus {
+    match state {
+        TransactionState::Pending => TransactionStatus::Pending,
+        TransactionState::Mined { .. } => TransactionStatus::Mined,
+        TransactionState::Final { .. } => TransactionStatus::Final,
+        TransactionState::Failed => TransactionStatus::Failed,
+    }
+}
+
+pub(crate) fn require_final_transaction(queries: &Queries, hash: &Hash) -> QueryResult<()> {
+    let (code, reason) = match load_transaction_state(queries, hash)? {
+        TransactionState::Final { .. } => return Ok(()),
+        TransactionState::Failed => (ErrorCode::NotFound, "failed and has no receipt"),
+        _ => (ErrorCode::NotFinal, "is not final"),
+    };
+    Err(report_absence(&queries.status, code, format!("transaction {hash} {reason}")))
+}
+
+pub(crate) fn get_transaction(
+    queries: &Queries,
+    GetTransaction { transaction_hash }: GetTransaction,
+) -> QueryResult<TransactionInfo> {
+    let state = load_transaction_state(queries, &transaction_hash)?;
+    let (block_hash, checkpoint_height) = match state {
+        TransactionState::Mined { block_hash } => (Some(block_hash), None),
+        TransactionState::Final { checkpoint_height, .. } => (None, Some(checkpoint_height)),
+        _ => (None, None),
+    };
+    let status = get_transaction_status(state);
+    let is_unfinalized = matches!(status, TransactionStatus::Pending | TransactionStatus::Mined);
+    let unfinalized_at_height =
+        is_unfinalized.then(|| require_current(&queries.status)).transpose()?;
+    Ok(TransactionInfo {
+        transaction_hash,
+        status,
+        block_hash,
+        checkpoint_height,
+        unfinalized_at_height,
+    })
+}
+
+pub(crate) fn get_unfinalized_transfers(
+    queries: &Queries,
+    parameters: GetUnfinalizedTransfers,
+) -> QueryResult<Vec<UnfinalizedTransfer>> {
+    let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
+    let unfinalized_at_height = require_current(&queries.status)?;
+    let transfers = queries.mempool.get_unfinalized_transfers(
+        queries.dag,
+        queries.ledger,
+        &parameters.address,
+        limit,
+    )?;
+    let transfers = transfers.into_iter().filter_map(|(state, transaction)| {
+        let Action::Transfer { recipient, amount, memo } = &transaction.get_body().action else {
+            return None;
+        };
+        Some(UnfinalizedTransfer {
+            transaction_hash: transaction.get_hash(),
+            status: get_transaction_status(state),
+            recipient: *recipient,
+            unconfirmed_amount: *amount,
+            memo: memo.clone(),
+            unfinalized_at_height,
+        })
+    });
+    Ok(transfers.collect())
+}
+
+fn select_state(queries: &Queries, block: Option<StateSelector>) -> QueryResult<StateView> {
+    require_current(&queries.status)?;
+    Ok(if block == Some(StateSelector::Latest) { StateView::Latest } else { StateView::Final })
+}
+
+fn describe_stake(queries: &Queries, stake: &Stake) -> StakeInfo {
+    let committee = &queries.election.get_context().committee;
+    let member_index = committee.find_member(&stake.public_key);
+    let member = member_index.and_then(|index| committee.get_member(index).ok());
+    StakeInfo {
+        public_key: stake.public_key,
+        owner: stake.owner,
+        amount: stake.amount,
+        seats: member.map_or(0, |member| member.seats),
+        is_suspended: stake.suspended_term.is_some(),
+        is_forfeited: stake.is_forfeited,
+        release_term: queries.ledger.compute_release_term(stake),
+        checkpoint_height: queries.status.checkpoint_height,
+    }
+}
+
+pub(crate) fn get_account(queries: &Queries, parameters: GetAccount) -> QueryResult<AccountInfo> {
+    let (address, view) = (&parameters.address, select_state(queries, parameters.block)?);
+    let account = queries.ledger.get_account(address, view)?;
+    let stakes = queries.ledger.get_stakes_of(address, view)?;
+    let held_stakes = stakes.iter().filter(|stake| !stake.is_forfeited);
+    Ok(AccountInfo {
+        balance: account.balance,
+        nonce: account.nonce,
+        next_nonce: queries.mempool.get_next_nonce(queries.ledger, address)?,
+        stake: Amount(held_stakes.map(|stake| stake.amount.0).sum()),
+        stakes: stakes.iter().map(|stake| describe_stake(queries, stake)).collect(),
+        checkpoint_height: queries.status.checkpoint_height,
+    })
+}
+
+pub(crate) fn get_stake(queries: &Queries, parameters: GetStake) -> QueryResult<Option<StakeInfo>> {
+    let view = select_state(queries, parameters.block)?;
+    let stake = queries.ledger.get_stake(&parameters.public_key, view)?;
+    Ok(stake.map(|stake| describe_stake(queries, &stake)))
+}

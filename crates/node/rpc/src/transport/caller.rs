@@ -1,0 +1,120 @@
+//! The connection and the call to which memory and time are charged.
+
+use std::{
+    future::poll_fn,
+    io::Cursor,
+    net::IpAddr,
+    pin::pin,
+    sync::{Arc, Mutex},
+};
+
+use serde::Serialize;
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    budget::{ChargedBuffer, Reservation},
+    listener::ServerState,
+    scheduler::{FlowId, Permit},
+};
+
+/// JSON up to this size is parsed and serialized on the connections' thread, in about the time
+/// that waking a worker would take.
+pub(super) const MAX_INLINE_BYTES: usize = 4096;
+
+pub(super) struct Connection {
+    pub server: Arc<ServerState>,
+    pub id: u64,
+    pub client_address: IpAddr,
+    /// Closes the connection.
+    pub cancellation: CancellationToken,
+}
+
+impl Connection {
+    pub fn create_request_reservation(&self) -> Reservation {
+        self.server.request_budget.create_reservation(self.id, &self.cancellation)
+    }
+
+    pub fn create_response_reservation(&self) -> Reservation {
+        self.server.response_budget.create_reservation(self.id, &self.cancellation)
+    }
+}
+
+/// One call or subscription.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub flow: FlowId,
+    connection: Arc<Connection>,
+    retained_permit: Arc<Mutex<Option<Permit>>>,
+}
+
+impl Caller {
+    pub(super) fn new(connection: &Arc<Connection>, method: &str) -> Self {
+        let flow = FlowId::new(connection.client_address, method, connection.id);
+        Self { flow, connection: connection.clone(), retained_permit: Arc::default() }
+    }
+
+    /// Runs `job` on a worker thread, and charges its duration to the caller.
+    pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.replace_permit(None);
+        let permit = self.connection.server.workers.acquire_permit(self.flow, 1).await;
+        self.spawn_job(permit, job).await
+    }
+
+    async fn spawn_job<T: Send + 'static>(
+        &self,
+        permit: Permit,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        // The job owns the permit, because it keeps running if this future is dropped.
+        let task = tokio::task::spawn_blocking(move || (job(), permit));
+        let (result, permit) = task.await.expect("a job does not panic");
+        self.replace_permit(Some(permit));
+        result
+    }
+
+    /// Sets the permit under which the newest result was computed. It is retained until that result
+    /// is serialized and charged, or the call waits for something else. So the permits bound the
+    /// number of results that no budget counts.
+    pub fn replace_permit(&self, permit: Option<Permit>) -> Option<Permit> {
+        std::mem::replace(&mut self.retained_permit.lock().expect("replace does not panic"), permit)
+    }
+
+    /// Waits for `result`, and releases the retained permit whenever it is pending.
+    pub(super) async fn wait_for_result<T>(&self, result: impl Future<Output = T>) -> T {
+        let mut result = pin!(result);
+        poll_fn(|context| {
+            let poll = result.as_mut().poll(context);
+            if poll.is_pending() {
+                self.replace_permit(None);
+            }
+            poll
+        })
+        .await
+    }
+
+    pub(super) async fn serialize_message(
+        &self,
+        message: impl Serialize + Send + 'static,
+    ) -> ChargedBuffer {
+        let retained_permit = self.replace_permit(None);
+        let inline_bytes = {
+            let mut cursor = Cursor::new([0; MAX_INLINE_BYTES]);
+            let result = serde_json::to_writer(&mut cursor, &message);
+            result.map(|()| cursor.get_ref()[..cursor.position() as usize].to_vec())
+        };
+        let serialize = move || {
+            let mut bytes = serde_json::to_vec(&message).expect("a message has only string keys");
+            bytes.shrink_to_fit();
+            bytes
+        };
+        let bytes = match (inline_bytes, retained_permit) {
+            (Ok(bytes), _) => bytes,
+            (_, Some(permit)) if permit.belongs_to(&self.connection.server.workers) => {
+                self.spawn_job(permit, serialize).await
+            }
+            (_, _other_permit) => self.run_job(serialize).await,
+        };
+        self.replace_permit(None);
+        ChargedBuffer::new(bytes, self.connection.create_response_reservation())
+    }
+}

@@ -1,0 +1,186 @@
+//! One HTTP connection.
+
+use std::{
+    convert::Infallible,
+    future::{pending, poll_fn},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use http::{HeaderValue, Method, StatusCode, header};
+use http_body_util::{BodyExt, Full};
+use hyper::{
+    body::{Body, Bytes, Incoming},
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::TokioIo;
+use pawl_api::limits::MAX_REQUEST_BYTES;
+use soketto::handshake::http::{Server, is_upgrade_request};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use super::{
+    Caller,
+    budget::ChargedBuffer,
+    caller::Connection,
+    dispatch::Dispatcher,
+    message::{ProtocolError, RequestId, encode_error},
+    websocket::serve_websocket,
+};
+
+/// The time for the first request's headers, and for each request's body.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The read buffer, which must hold a request's headers: 16 MiB for 512 connections.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
+const JSON_TYPE: &str = "application/json; charset=utf-8";
+
+type HttpRequest = http::Request<Incoming>;
+pub(crate) type HttpResponse = http::Response<Full<Bytes>>;
+
+pub(crate) fn create_response(
+    code: StatusCode,
+    content_type: &'static str,
+    body: impl Into<Bytes>,
+) -> HttpResponse {
+    http::Response::builder()
+        .status(code)
+        .header(header::CONTENT_TYPE, HeaderValue::from_static(content_type))
+        .body(Full::new(body.into()))
+        .expect("the status and header are valid")
+}
+
+fn create_refusal(code: StatusCode, reason: impl std::fmt::Display) -> HttpResponse {
+    create_response(code, "text/plain", format!("{reason}\n"))
+}
+
+/// Calls `record_request` for each request. Returns when the connection is closed or upgraded.
+pub(super) async fn serve_http(
+    connection: Arc<Connection>,
+    stream: TcpStream,
+    record_request: impl Fn(),
+) {
+    let is_loopback =
+        stream.local_addr().map_or(true, |address| address.ip().to_canonical().is_loopback());
+    let has_request = AtomicBool::new(false);
+    let service = service_fn(|request| {
+        record_request();
+        has_request.store(true, Ordering::Relaxed);
+        let connection = connection.clone();
+        async move { Ok::<_, Infallible>(handle_request(&connection, request, is_loopback).await) }
+    });
+    // With vectored writes, a response's buffer stays charged until it is written, and is not copied.
+    let serve_requests = http1::Builder::new()
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .writev(true)
+        .serve_connection(TokioIo::new(stream), service)
+        .with_upgrades();
+    let wait_for_timeout = async {
+        sleep(REQUEST_TIMEOUT).await;
+        if has_request.load(Ordering::Relaxed) {
+            pending().await
+        }
+    };
+    tokio::select! {
+        biased;
+        () = connection.cancellation.cancelled() => {}
+        _ = serve_requests => {}
+        () = wait_for_timeout => {}
+    }
+}
+
+async fn handle_request(
+    connection: &Arc<Connection>,
+    request: HttpRequest,
+    is_loopback: bool,
+) -> HttpResponse {
+    if let Err(error) =
+        connection.server.access_policy.check_headers(request.headers(), is_loopback)
+    {
+        tracing::debug!(error = error.to_string(), "RPC request refused");
+        return create_refusal(StatusCode::FORBIDDEN, error);
+    }
+    match *request.method() {
+        Method::GET if is_upgrade_request(&request) => upgrade_connection(connection, request),
+        Method::GET | Method::HEAD => {
+            let path = request.uri().path();
+            (connection.server.application.serve_path)(Caller::new(connection, path), path.into())
+                .await
+        }
+        Method::POST if has_json_body(&request) => {
+            handle_post(connection, request.into_body()).await
+        }
+        Method::POST => create_refusal(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            "expected Content-Type application/json",
+        ),
+        _ => create_refusal(StatusCode::METHOD_NOT_ALLOWED, "expected POST, GET or HEAD"),
+    }
+}
+
+fn has_json_body(request: &HttpRequest) -> bool {
+    let header = request.headers().get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let media_type = header.and_then(|text| text.split(';').next()).unwrap_or_default().trim();
+    ["application/json", "application/json-rpc"]
+        .iter()
+        .any(|expected| media_type.eq_ignore_ascii_case(expected))
+}
+
+async fn handle_post(connection: &Arc<Connection>, body: Incoming) -> HttpResponse {
+    let request = match timeout(REQUEST_TIMEOUT, read_body(connection, body)).await {
+        Ok(Ok(Some(request))) => request,
+        Ok(Ok(None)) => {
+            let error = encode_error(RequestId::default(), ProtocolError::OversizedRequest);
+            return create_response(StatusCode::PAYLOAD_TOO_LARGE, JSON_TYPE, error);
+        }
+        Ok(Err(error)) => return create_refusal(StatusCode::BAD_REQUEST, error),
+        Err(_) => {
+            let reason = format!("the request body did not arrive within {REQUEST_TIMEOUT:?}");
+            return create_refusal(StatusCode::REQUEST_TIMEOUT, reason);
+        }
+    };
+    let ChargedBuffer { bytes, reservation: _reservation } = request;
+    match (Dispatcher { connection, subscriptions: None }).handle_message(bytes).await {
+        Some(response) => create_response(StatusCode::OK, JSON_TYPE, Bytes::from_owner(response)),
+        None => create_response(StatusCode::NO_CONTENT, JSON_TYPE, ""),
+    }
+}
+
+/// Returns `None` if the body exceeds [`MAX_REQUEST_BYTES`].
+async fn read_body(
+    connection: &Connection,
+    mut body: Incoming,
+) -> hyper::Result<Option<ChargedBuffer>> {
+    let mut request = ChargedBuffer::new(Vec::new(), connection.create_request_reservation());
+    while body.size_hint().lower().saturating_add(request.bytes.len() as u64)
+        <= MAX_REQUEST_BYTES.into()
+    {
+        poll_fn(|context| request.reservation.poll_capacity(context)).await;
+        let Some(frame) = body.frame().await.transpose()? else { return Ok(Some(request)) };
+        request.append_bytes(&frame.into_data().unwrap_or_default());
+    }
+    Ok(None)
+}
+
+fn upgrade_connection(connection: &Arc<Connection>, request: HttpRequest) -> HttpResponse {
+    let Ok(slot) = connection.server.websocket_slots.clone().try_acquire_owned() else {
+        return create_refusal(StatusCode::TOO_MANY_REQUESTS, "too many WebSocket connections");
+    };
+    let response = match Server::new().receive_request(&request) {
+        Ok(response) => response,
+        Err(error) => return create_refusal(StatusCode::BAD_REQUEST, error),
+    };
+    let (cancellation, connection) = (connection.cancellation.clone(), connection.clone());
+    tokio::spawn(cancellation.run_until_cancelled_owned(async move {
+        if let Ok(stream) = hyper::upgrade::on(request).await {
+            serve_websocket(connection, stream).await;
+        }
+        drop(slot);
+    }));
+    response.map(|()| Full::default())
+}

@@ -1,0 +1,205 @@
+//! The thread that accepts and serves connections. It starts with the first connection, and its
+//! worker threads start with their jobs.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Mutex},
+    thread,
+    time::{Duration, Instant},
+};
+
+use futures::future::BoxFuture;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    task::{self, JoinSet},
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::{
+    Caller, HttpResponse, Registry, RpcConfig, Scheduler, access::AccessPolicy,
+    budget::MemoryBudget, caller::Connection, http::serve_http,
+};
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Workers take at most half of the cores, and at most this many.
+const MAX_WORKER_COUNT: usize = 4;
+const IS_REGISTERED: &str = "the socket is registered with the current runtime";
+const NO_PANIC: &str = "no code panics while it holds a request time";
+
+/// What a server serves.
+pub(crate) struct Application {
+    pub registry: Registry,
+    /// Answers a `GET` request for a path.
+    pub serve_path: Box<dyn Fn(Caller, String) -> BoxFuture<'static, HttpResponse> + Send + Sync>,
+}
+
+/// What all connections share.
+pub(super) struct ServerState {
+    pub application: Application,
+    pub access_policy: AccessPolicy,
+    pub request_budget: MemoryBudget,
+    pub response_budget: MemoryBudget,
+    pub websocket_slots: Arc<Semaphore>,
+    pub workers: Scheduler,
+}
+
+/// Waits on the current runtime for the first connection. `create_application` then runs on the
+/// server's runtime. Dropping the result closes every connection.
+pub(crate) fn start_listener(
+    listener: TcpListener,
+    config: RpcConfig,
+    create_application: impl FnOnce() -> Application + Clone + Send + 'static,
+) -> DropGuard {
+    let shutdown = CancellationToken::new();
+    let guard = shutdown.clone().drop_guard();
+    tokio::spawn(shutdown.clone().run_until_cancelled_owned(async move {
+        let first_stream = accept_stream(&listener).await.into_std().expect(IS_REGISTERED);
+        let sockets = Arc::new((listener.into_std().expect(IS_REGISTERED), first_stream));
+        while let Err(error) = spawn_thread(
+            sockets.clone(),
+            config.clone(),
+            shutdown.clone(),
+            create_application.clone(),
+        ) {
+            tracing::warn!(%error, "cannot start the RPC thread");
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    }));
+    guard
+}
+
+/// The listener and its first connection, between two runtimes.
+type Sockets = (std::net::TcpListener, std::net::TcpStream);
+
+fn spawn_thread(
+    sockets: Arc<Sockets>,
+    config: RpcConfig,
+    shutdown: CancellationToken,
+    create_application: impl FnOnce() -> Application + Send + 'static,
+) -> io::Result<()> {
+    thread::Builder::new().name("rpc".into()).spawn(move || {
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        let worker_count = (core_count / 2).clamp(1, MAX_WORKER_COUNT);
+        let (runtime, listener, first_stream) = loop {
+            match create_runtime(&sockets, worker_count) {
+                Ok(result) => break result,
+                Err(error) => tracing::warn!(%error, "cannot create the RPC runtime"),
+            }
+            thread::sleep(ACCEPT_RETRY_DELAY);
+        };
+        drop(sockets);
+        runtime.block_on(shutdown.run_until_cancelled(async {
+            let server = ServerState {
+                application: create_application(),
+                access_policy: AccessPolicy {
+                    hosts: config.allowed_hosts,
+                    origins: config.allowed_origins,
+                },
+                request_budget: MemoryBudget::new(config.max_request_bytes),
+                response_budget: MemoryBudget::new(config.max_unsent_bytes),
+                websocket_slots: Arc::new(Semaphore::new(config.max_connections as usize)),
+                workers: Scheduler::new(worker_count as u32),
+            };
+            accept_connections(
+                listener,
+                first_stream,
+                Arc::new(server),
+                config.max_connections as usize,
+            )
+            .await;
+        }));
+    })?;
+    Ok(())
+}
+
+fn create_runtime(
+    (listener, stream): &Sockets,
+    worker_count: usize,
+) -> io::Result<(tokio::runtime::Runtime, TcpListener, TcpStream)> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder
+        .enable_all()
+        .max_blocking_threads(worker_count)
+        .thread_name("rpc-worker")
+        .build()?;
+    let _context = runtime.enter();
+    Ok((
+        runtime,
+        TcpListener::from_std(listener.try_clone()?)?,
+        TcpStream::from_std(stream.try_clone()?)?,
+    ))
+}
+
+async fn accept_stream(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => tracing::warn!(%error, "cannot accept an RPC connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+    }
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    first_stream: TcpStream,
+    server: Arc<ServerState>,
+    limit: usize,
+) {
+    let (mut connections, mut first_stream) = (Connections::new(limit), Some(first_stream));
+    for id in 0.. {
+        let stream = match first_stream.take() {
+            Some(stream) => stream,
+            None => accept_stream(&listener).await,
+        };
+        // Fails only if the client has already gone.
+        let Ok(address) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else {
+            continue;
+        };
+        let (client_address, cancellation) = (address.ip(), CancellationToken::new());
+        let connection =
+            Arc::new(Connection { server: server.clone(), id, client_address, cancellation });
+        let last_request_time = Arc::new(Mutex::new(Instant::now()));
+        let request_time = last_request_time.clone();
+        let record_request = move || *request_time.lock().expect(NO_PANIC) = Instant::now();
+        connections
+            .add_connection(last_request_time, serve_http(connection, stream, record_request));
+    }
+}
+
+/// The open HTTP connections. Dropping it closes them.
+struct Connections {
+    limit: usize,
+    tasks: JoinSet<()>,
+    last_request_times: HashMap<task::Id, (Arc<Mutex<Instant>>, task::AbortHandle)>,
+}
+
+impl Connections {
+    fn new(limit: usize) -> Self {
+        Self { limit, tasks: JoinSet::new(), last_request_times: HashMap::new() }
+    }
+
+    /// At the limit, closes the least recently used connection, so that idle ones lock nobody out.
+    fn add_connection(
+        &mut self,
+        last_request_time: Arc<Mutex<Instant>>,
+        connection: impl Future + Send + 'static,
+    ) {
+        while let Some(result) = self.tasks.try_join_next_with_id() {
+            self.last_request_times.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+        }
+        if self.last_request_times.len() >= self.limit
+            && let Some((_, task)) = self
+                .last_request_times
+                .values()
+                .min_by_key(|(time, _)| *time.lock().expect(NO_PANIC))
+        {
+            task.abort();
+            self.last_request_times.remove(&task.id());
+        }
+        let task = self.tasks.spawn(async move { drop(connection.await) });
+        self.last_request_times.insert(task.id(), (last_request_time, task));
+    }
+}

@@ -1,0 +1,24 @@
+//! JSON-RPC 2.0 over HTTP and WebSocket, with bounds on memory and a fair division of time.
+//! Nothing here depends on the engine or on a chain.
+
+mod access;
+mod budget;
+mod caller;
+mod config;
+mod dispatch;
+mod http;
+mod listener;
+mod message;
+mod registry;
+mod scheduler;
+mod subscriptions;
+mod websocket;
+
+pub use access::{AllowedHost, AllowedOrigin};
+pub(crate) use caller::Caller;
+pub use config::RpcConfig;
+pub(crate) use listener::{Application, start_listener};
+pub(crate) use registry::Registry;
+pub(crate) use scheduler::{Permit, Scheduler};
+
+pub(crate) use self::http::{HttpResponse, create_response};

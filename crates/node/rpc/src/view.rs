@@ -1,0 +1,49 @@
+//! A node at one instant, for reading on any thread.
+
+use std::sync::Arc;
+
+use pawl_api::{RefusedFork, RpcError, Status};
+use pawl_certificate::Committee;
+use pawl_engine::Queries;
+use pawl_finality::{certificate_chain::Conflict, history_reader::HistoryReader};
+use pawl_store::Snapshot;
+
+use crate::{freshness::require_current, receipt_cache::ReceiptCache};
+
+/// Everything up to `status.checkpoint_height` is durable and in `snapshot`. Certificates can
+/// have later heights, which are not final.
+pub(crate) struct NodeView {
+    pub status: Status,
+    pub snapshot: Snapshot,
+    pub history: HistoryReader,
+    /// The committee of the next checkpoint.
+    pub committee: Arc<Committee>,
+    pub conflict: Option<Conflict>,
+    /// Whether the history is shown to lead to the trusted checkpoint, if there is one.
+    pub is_trusted: bool,
+    pub refused_forks: Vec<RefusedFork>,
+    pub receipt_cache: ReceiptCache,
+}
+
+impl NodeView {
+    pub fn new(queries: &Queries, snapshot: Snapshot, receipt_cache: ReceiptCache) -> Self {
+        Self {
+            status: queries.status.clone(),
+            history: queries.certificates.create_reader(snapshot.clone()),
+            snapshot,
+            committee: queries.election.get_context().committee.clone(),
+            conflict: queries.certificates.get_conflict().cloned(),
+            is_trusted: queries.certificates.is_trusted(),
+            refused_forks: queries.refused_forks.to_vec(),
+            receipt_cache,
+        }
+    }
+}
+
+/// Rule C13. A node whose history is not trusted is not current, and its status gives the reason.
+pub(crate) fn require_trusted_history(is_trusted: bool, status: &Status) -> Result<(), RpcError> {
+    if !is_trusted {
+        require_current(status)?;
+    }
+    Ok(())
+}
