@@ -87,14 +87,19 @@ impl BodyStore {
         Ok(())
     }
 
-    /// Returns the body of block `index`, which is not empty.
-    pub fn load_body(&self, index: Index) -> StoreResult<Arc<[Transaction]>> {
+    /// Returns the body of block `index`, which has `length` transactions, at least one.
+    pub fn load_body(&self, index: Index, length: u32) -> StoreResult<Arc<[Transaction]>> {
         if let Some(body) = self.recent.get_body(index) {
             return Ok(body);
         }
         let decode = |(body, signature)| Transaction::new(body, signature);
         let Some(layout) = self.load_layout(index)? else {
-            return Ok(self.load_segment(index)?.into_iter().map(decode).collect());
+            let segment = self.load_segment(index)?;
+            if segment.len() != length as usize {
+                let key = index.to_be_bytes();
+                return Err(StoreError::corrupt_row(Table::BodyLayouts, &key, "it is missing"));
+            }
+            return Ok(segment.into_iter().map(decode).collect());
         };
         let segments = layout.segments.iter().map(|&segment| self.load_segment(segment));
         let segments = segments.collect::<StoreResult<Vec<_>>>()?;

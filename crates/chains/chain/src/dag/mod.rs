@@ -307,7 +307,7 @@ impl Dag {
         match self.find_record(hash)? {
             None => Ok(None),
             Some(block) if block.transaction_count == 0 => Ok(Some(Arc::default())),
-            Some(block) => self.bodies.load_body(block.index).map(Some),
+            Some(block) => self.bodies.load_body(block.index, block.transaction_count).map(Some),
         }
     }
 

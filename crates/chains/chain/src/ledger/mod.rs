@@ -202,7 +202,6 @@ impl Ledger {
         let stakes = changes.stakes.into_values().collect();
         let effects = BlockEffects { block_hash, pivot, transaction_hashes, accounts, stakes };
         self.changes.add_addresses(effects.iter_addresses());
-        self.changes.counts.block_count += 1;
         self.changes.counts.effective_count += effects.transaction_hashes.len() as u64;
         self.latest_state.push_block(effects);
         for hash in skipped_hashes {

@@ -108,7 +108,11 @@ impl Mempool {
         ledger: &Ledger,
         changes: &LatestChanges,
     ) -> StoreResult<()> {
-        self.sharding.record_blocks(dag.get_time(), changes.counts);
+        self.sharding.record_execution(
+            dag.get_time(),
+            dag.get_next_arrival_index(),
+            changes.counts,
+        );
         let is_expiry_due = self.pool.set_tip_height(dag.get_tip().height);
         self.pool.remove_inapplicable_transactions(ledger, changes.get_addresses())?;
         let mut blocks = Vec::new();
@@ -183,7 +187,7 @@ impl Mempool {
         seed: u64,
     ) -> StoreResult<Vec<Transaction>> {
         self.update(dag, ledger)?;
-        let filter = self.sharding.create_filter(seed);
+        let filter = self.sharding.create_filter(dag.get_time(), seed);
         selection::select_transactions(self.pool.get_pending(), dag, ledger, template, &filter)
     }
 

@@ -22,9 +22,8 @@ use crate::{
 const ENTRY_OVERHEAD_BYTES: usize = 350;
 /// Upper bound on pending transactions that cost pairings: 32 blocks' worth.
 const MAX_PAIRING_TRANSACTIONS: usize = 512;
-/// The longest gap in a sender's nonces that may be closed during an overload. It bounds what one
-/// admitted transaction can exempt from the admission limit.
-const MAX_URGENT_GAP: u64 = 16;
+/// Upper bound on the nonces that one admitted transaction exempts from the admission limit.
+const MAX_AWAITED_NONCES: u64 = 16;
 /// Added to each amount in `credits`, so that a sum is 0 only if no transfer is left.
 const CREDIT_COUNT_UNIT: u128 = 1 << 96;
 
@@ -97,7 +96,7 @@ impl PendingSet {
     pub fn is_urgent(&self, body: &TransactionBody) -> bool {
         let queue = self.by_sender.get(&body.sender);
         !body.action.uses_nonce()
-            || queue.is_some_and(|queue| queue.is_awaited_nonce(body.nonce, MAX_URGENT_GAP))
+            || queue.is_some_and(|queue| queue.is_awaited_nonce(body.nonce, MAX_AWAITED_NONCES))
     }
 
     pub fn get_queue(&self, sender: &Address) -> Option<&SenderQueue> {

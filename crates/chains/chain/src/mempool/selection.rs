@@ -125,7 +125,8 @@ pub(super) fn select_transactions(
     // Sequence numbers are distinct, so the order of `queues` decides nothing.
     let create_head = |queue_index: usize, nonce| {
         let (sender, queue): (_, &SenderQueue) = queues[queue_index];
-        let entry = queue.get_entry(nonce).filter(|it| filter.accepts(sender, it.sequence))?;
+        let entry =
+            queue.get_entry(nonce).filter(|it| filter.accepts_transaction(sender, it.sequence))?;
         Some(Reverse((compute_rank(queue.account, nonce), entry.sequence, queue_index, nonce)))
     };
     let create_first_head = |(queue_index, (sender, queue)): (_, &(&Address, &SenderQueue))| {

@@ -103,11 +103,12 @@ impl SenderQueue {
         self.entries[last].nonce.saturating_add(1)
     }
 
-    /// Returns whether `nonce` is the first one missing, and an entry at most `max_distance` above
-    /// it waits for it.
-    pub fn is_awaited_nonce(&self, nonce: u64, max_distance: u64) -> bool {
-        let successor = self.find_index(nonce).err().and_then(|index| self.entries.get(index));
-        nonce == self.next_nonce && successor.is_some_and(|it| it.nonce - nonce <= max_distance)
+    /// Returns whether an entry waits for `nonce`, and for at most `max_count` nonces in all.
+    pub fn is_awaited_nonce(&self, nonce: u64, max_count: u64) -> bool {
+        let Err(index) = self.find_index(nonce) else { return false };
+        let count_missing = |entry: &Entry| entry.nonce - self.account.nonce - index as u64;
+        nonce >= self.account.nonce
+            && self.entries.get(index).is_some_and(|entry| count_missing(entry) <= max_count)
     }
 
     /// Returns a lower bound on the leading entries that are certain to take effect.

@@ -2,7 +2,7 @@
 //!
 //! A transaction that every block takes is repeated by each block that is found before the first one
 //! has spread. While that is more than one block on average, a new block takes only a random shard
-//! of the senders, and every transaction that has waited for [`MAX_DEFERRAL`].
+//! of the senders. For each second that a transaction has waited, the shard count is halved.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -10,8 +10,9 @@ use pawl_certificate::Address;
 
 use crate::ledger::ExecutionCounts;
 
-/// Bounds what sharding adds to a transaction's wait, also if a miner repeats transactions on purpose.
-const MAX_DEFERRAL: Duration = Duration::from_secs(3);
+/// Bounds the seconds that sharding adds to a wait, also if a miner repeats transactions on purpose.
+const MAX_HALVINGS: usize = 4;
+const MAX_SHARD_COUNT: u64 = (2 << MAX_HALVINGS) - 1;
 /// The resolution of a transaction's age.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 /// The shard count is revised after this many blocks and this long.
@@ -22,32 +23,31 @@ const MIN_TRANSACTION_RATE: u64 = 200;
 /// The shard count aims at one duplicate in this many effective transactions.
 const TARGET_DUPLICATE_DIVISOR: u64 = 3;
 
+#[derive(Default)]
+struct Window {
+    started_at: Duration,
+    first_arrival_index: u64,
+    counts: ExecutionCounts,
+}
+
 pub(super) struct Sharding {
     shard_count: u64,
-    window: ExecutionCounts,
-    window_started_at: Duration,
+    window: Option<Window>,
     /// The mempool's next sequence number at recent times, oldest first.
     marks: VecDeque<(Duration, u64)>,
-    /// Transactions below this sequence number have waited for `MAX_DEFERRAL`.
-    overdue_sequence: u64,
 }
 
 /// The transactions that one block may take.
 pub(super) struct ShardFilter {
     shard_count: u64,
     multiplier: u64,
-    overdue_sequence: u64,
+    /// Transactions below element `i` have waited for `i + 1` seconds.
+    end_sequences: [u64; MAX_HALVINGS],
 }
 
 impl Default for Sharding {
     fn default() -> Self {
-        Self {
-            shard_count: 1,
-            window: ExecutionCounts::default(),
-            window_started_at: Duration::ZERO,
-            marks: VecDeque::new(),
-            overdue_sequence: 0,
-        }
+        Self { shard_count: 1, window: None, marks: VecDeque::new() }
     }
 }
 
@@ -57,35 +57,41 @@ impl Sharding {
         if self.marks.back().is_none_or(|(time, _)| *time + MARK_INTERVAL <= now) {
             self.marks.push_back((now, next_sequence));
         }
-        while let Some((_, sequence)) = self.marks.pop_front_if(|(it, _)| *it + MAX_DEFERRAL <= now)
-        {
-            self.overdue_sequence = sequence;
+        let max_age = Duration::from_secs(MAX_HALVINGS as u64);
+        while self.marks.get(1).is_some_and(|(time, _)| *time + max_age <= now) {
+            self.marks.pop_front();
         }
     }
 
-    /// Adds newly executed blocks to the window, and revises the shard count at its end.
-    pub fn record_blocks(&mut self, now: Duration, counts: ExecutionCounts) {
-        self.window.block_count += counts.block_count;
-        self.window.effective_count += counts.effective_count;
-        self.window.duplicate_count += counts.duplicate_count;
-        let duration = now - self.window_started_at;
-        if self.window.block_count < WINDOW_BLOCKS || duration < WINDOW_DURATION {
+    /// Adds the `counts` of newly executed blocks to the window, and revises the shard count at its
+    /// end. `arrival_index` is the number of blocks that have ever arrived.
+    pub fn record_execution(&mut self, now: Duration, arrival_index: u64, counts: ExecutionCounts) {
+        let next_window =
+            Window { started_at: now, first_arrival_index: arrival_index, ..Window::default() };
+        let Some(window) = &mut self.window else {
+            // The first execution after a start is of old blocks.
+            self.window = Some(next_window);
+            return;
+        };
+        window.counts.effective_count += counts.effective_count;
+        window.counts.duplicate_count += counts.duplicate_count;
+        let (duration, block_count) =
+            (now - window.started_at, arrival_index - window.first_arrival_index);
+        if block_count < WINDOW_BLOCKS || duration < WINDOW_DURATION {
             return;
         }
-        self.window_started_at = now;
-        let ExecutionCounts { block_count, effective_count, duplicate_count } =
-            mem::take(&mut self.window);
+        let ExecutionCounts { effective_count, duplicate_count } =
+            mem::replace(window, next_window).counts;
+        let compute_rate = |count: u64| count * 1000 / duration.as_millis() as u64;
         let unsharded_duplicate_count = self.shard_count * duplicate_count;
         let mut shard_count = 1;
-        if effective_count >= MIN_TRANSACTION_RATE * duration.as_secs()
+        if compute_rate(effective_count) >= MIN_TRANSACTION_RATE
             && unsharded_duplicate_count > effective_count
         {
-            // With more shards than this, many transactions become overdue, and every block takes those.
-            let max_count =
-                u128::from(block_count) * MAX_DEFERRAL.as_millis() / (2 * duration.as_millis());
-            let needed_count =
-                TARGET_DUPLICATE_DIVISOR * unsharded_duplicate_count / effective_count;
-            shard_count = needed_count.min(max_count as u64).max(1);
+            // Each shard gets at least one block per second.
+            shard_count = (TARGET_DUPLICATE_DIVISOR * unsharded_duplicate_count / effective_count)
+                .min(compute_rate(block_count))
+                .clamp(1, MAX_SHARD_COUNT);
         }
         if mem::replace(&mut self.shard_count, shard_count) != shard_count {
             tracing::debug!(
@@ -98,17 +104,21 @@ impl Sharding {
     }
 
     /// Returns the filter for one block. `seed` is random, and selects the shard.
-    pub fn create_filter(&self, seed: u64) -> ShardFilter {
-        let Self { shard_count, overdue_sequence, .. } = *self;
-        ShardFilter { shard_count, multiplier: seed | 1, overdue_sequence }
+    pub fn create_filter(&self, now: Duration, seed: u64) -> ShardFilter {
+        let end_sequences = std::array::from_fn(|index| {
+            let age = Duration::from_secs(index as u64 + 1);
+            self.marks.iter().rfind(|(time, _)| *time + age <= now).map_or(0, |mark| mark.1)
+        });
+        ShardFilter { shard_count: self.shard_count, multiplier: seed | 1, end_sequences }
     }
 }
 
 impl ShardFilter {
-    pub fn accepts(&self, sender: &Address, sequence: u64) -> bool {
+    pub fn accepts_transaction(&self, sender: &Address, sequence: u64) -> bool {
+        let halving_count = self.end_sequences.iter().filter(|end| sequence < **end).count();
         let prefix = u64::from_le_bytes(*sender.0.first_chunk().expect("an address has 32 bytes"));
         // Multiplicative hashing: the product of two odd numbers, one of them random, is uniform.
         let hash = (prefix | 1).wrapping_mul(self.multiplier);
-        sequence < self.overdue_sequence || hash <= u64::MAX / self.shard_count
+        hash <= u64::MAX / (self.shard_count >> halving_count).max(1)
     }
 }

@@ -1,12 +1,16 @@
 //! Tests of the ledger on the real DAG.
 
 mod congestion;
+mod duplicates;
 mod epoch_quota;
 mod fairness;
+mod final_state;
 mod formats;
 mod mempool;
 mod model;
 mod node;
 mod overflow_cost;
 mod pairing_cost;
+mod sharding;
 mod stake;
+mod submission;

@@ -155,8 +155,13 @@ impl Node {
         }
     }
 
-    pub fn restart(&mut self) {
+    /// Restarts without updating the latest state or discarding dead blocks.
+    pub fn reopen(&mut self) {
         (self.dag, self.ledger, self.mempool) = open(&self.store, &self.genesis, self.limits);
+    }
+
+    pub fn restart(&mut self) {
+        self.reopen();
         self.update();
     }
 
@@ -322,6 +327,14 @@ impl Node {
 
     pub fn get_balance(&self, index: u64, view: StateView) -> u64 {
         self.ledger.get_account(&get_address(index), view).unwrap().balance.0
+    }
+
+    pub fn delete_rows(&self, table: Table) {
+        let mut batch = Batch::default();
+        for (key, _) in self.store.scan(table, &[], usize::MAX).unwrap() {
+            batch.delete(table, &key);
+        }
+        self.store.write(batch).unwrap();
     }
 
     pub fn count_rows(&self, table: Table) -> usize {

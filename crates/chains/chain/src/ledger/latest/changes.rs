@@ -8,7 +8,6 @@ const MAX_ADDRESSES: usize = 1 << 16;
 /// Totals over executed blocks.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ExecutionCounts {
-    pub block_count: u64,
     /// Transactions that took effect.
     pub effective_count: u64,
     /// Transactions that were skipped because they had already taken effect.
