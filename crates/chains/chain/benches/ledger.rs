@@ -146,6 +146,7 @@ impl Bench {
     }
 
     fn mine_block(&mut self, expected_count: usize) {
+        self.dag.advance_clock(Duration::from_millis(500 * self.dag.get_tip().height)).unwrap();
         let template = self.measure("dag", |bench| bench.dag.create_template().unwrap());
         let body = self.measure("select", |Self { dag, ledger, mempool, .. }| {
             mempool.select_transactions(dag, ledger, &template, 0).unwrap()
@@ -201,8 +202,6 @@ impl Bench {
         });
     }
 
-    fn commit(&mut self) {}
-
     fn run_steady(&mut self, rate: u64, seconds: u64) {
         for height in 1..=2 * seconds + DELAY_BLOCKS {
             let transfers = self.create_transfers(rate, true);
@@ -213,7 +212,6 @@ impl Bench {
                     self.finalize(height - DELAY_BLOCKS);
                     self.update_latest();
                 }
-                self.commit();
             }
             if height == DELAY_BLOCKS {
                 self.report("filling the delay", rate * DELAY_BLOCKS / 2);
@@ -235,9 +233,6 @@ impl Bench {
             self.insert_block(transfers);
             if height % 2 == 0 {
                 self.finalize(height);
-            }
-            if height % 4000 == 0 {
-                self.commit();
             }
         }
         self.report("sync without signatures", STANDARD_RATE * seconds);
@@ -261,9 +256,6 @@ impl Bench {
             let transfers = self.create_transfers(STANDARD_RATE, false);
             self.observe_transfers(&transfers);
             self.mine_block(transfers.len());
-            if height % 4000 == 0 {
-                self.commit();
-            }
             if height % (seconds / 2) == 0 {
                 self.report("a quarter of the pause", STANDARD_RATE * seconds / 4);
             }
@@ -273,13 +265,12 @@ impl Bench {
             let pivot = self.dag.limit_checkpoint(&self.dag.get_tip().hash).unwrap().unwrap();
             self.finalize(pivot.height);
             self.update_latest();
-            self.commit();
         }
         self.report("catch-up", STANDARD_RATE * seconds);
     }
 
     /// Reports the heap that transfers take, first while no block has them and then while no
-    /// checkpoint does. That includes the DAG and the store's write buffer, but not SQLite.
+    /// checkpoint does. That includes the DAG and the store.
     fn run_memory(&mut self, rate: u64, seconds: u64) {
         let mut report = |title: &str, run: &mut dyn FnMut(&mut Self)| {
             let heap = allocation_counter::measure(|| run(self));

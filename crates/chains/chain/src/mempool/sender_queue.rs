@@ -1,6 +1,6 @@
 //! The pending transactions of one account, and their rank among those of other accounts.
 
-use std::collections::VecDeque;
+use std::{cmp::Ordering, collections::VecDeque};
 
 use super::client_queue::WaitingTransaction;
 use crate::{Transaction, ledger::Account};
@@ -77,7 +77,15 @@ impl SenderQueue {
     }
 
     fn find_index(&self, nonce: u64) -> Result<usize, usize> {
-        self.entries.binary_search_by_key(&nonce, |entry| entry.nonce)
+        let Some(first) = self.entries.front() else { return Err(0) };
+        // Nonces are usually consecutive, which makes the offset the index.
+        let offset = nonce.checked_sub(first.nonce).ok_or(0_usize)?;
+        let index = offset.min(self.entries.len() as u64 - 1) as usize;
+        match self.entries[index].nonce.cmp(&nonce) {
+            Ordering::Equal => Ok(index),
+            Ordering::Less => Err(index + 1),
+            Ordering::Greater => self.entries.binary_search_by_key(&nonce, |entry| entry.nonce),
+        }
     }
 
     pub fn get_entry(&self, nonce: u64) -> Option<&Entry> {
