@@ -14,6 +14,13 @@ use super::{
 };
 use crate::{Genesis, Parameters};
 
+/// What the start of a term has done besides seating its members.
+#[derive(Default)]
+pub(super) struct TermEffects {
+    pub has_suspension: bool,
+    pub has_release: bool,
+}
+
 pub(super) struct FinalState {
     reader: FinalReader,
     parameters: Parameters,
@@ -43,23 +50,22 @@ impl FinalState {
         &self.reader
     }
 
-    /// Applies `candidate` and then `term_change`, and adds all that they write to `batch`. Returns
-    /// whether `term_change` released or suspended stake.
+    /// Applies `candidate` and then `term_change`, and adds all that they write to `batch`.
     pub fn apply_checkpoint(
         &mut self,
         checkpoint_height: u64,
         candidate: Candidate,
         term_change: Option<&TermChange>,
         batch: &mut Batch,
-    ) -> StoreResult<bool> {
+    ) -> StoreResult<TermEffects> {
         let Candidate { mut changes, receipts, stake_transaction_hashes, .. } = candidate;
         for (key, stake) in &changes.stakes {
             batch.put(Table::Stakes, &key.0, stake);
         }
         self.stakes.extend(std::mem::take(&mut changes.stakes));
-        let has_adjusted_stake = match term_change {
+        let term_effects = match term_change {
             Some(term_change) => self.start_term(term_change, &mut changes, batch)?,
-            None => false,
+            None => TermEffects::default(),
         };
         for (address, account) in changes.accounts {
             batch.put(Table::Accounts, &address.0, &account);
@@ -77,25 +83,25 @@ impl FinalState {
         index_receipts(checkpoint_height, &receipts, batch);
         self.metadata.checkpoint_height = checkpoint_height;
         self.metadata.add_to_batch(batch);
-        Ok(has_adjusted_stake)
+        Ok(term_effects)
     }
 
-    /// Suspends, seats and releases stake, and returns whether it suspended or released any. Rule L12.
+    /// Suspends, seats and releases stake. Rule L12.
     fn start_term(
         &mut self,
         term_change: &TermChange,
         changes: &mut Changes,
         batch: &mut Batch,
-    ) -> StoreResult<bool> {
+    ) -> StoreResult<TermEffects> {
         self.metadata.term += 1;
-        let (term, mut has_adjusted_stake) = (self.metadata.term, false);
+        let (term, mut term_effects) = (self.metadata.term, TermEffects::default());
         for key in &term_change.absent_keys {
             if let Some(stake) = self.stakes.get_mut(key)
                 && stake.suspended_term.is_none()
             {
                 stake.suspended_term = Some(term - 1);
                 batch.put(Table::Stakes, &key.0, stake);
-                has_adjusted_stake = true;
+                term_effects.has_suspension = true;
             }
         }
         for key in &term_change.seated_keys {
@@ -113,9 +119,9 @@ impl FinalState {
             let account = changes.accounts.entry(stake.owner).or_insert(stored);
             *account = account.credit(stake.amount);
             batch.delete(Table::Stakes, &key.0);
-            has_adjusted_stake = true;
+            term_effects.has_release = true;
         }
-        Ok(has_adjusted_stake)
+        Ok(term_effects)
     }
 
     /// Returns the stakes that a draw reads.

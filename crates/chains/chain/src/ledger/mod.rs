@@ -22,7 +22,7 @@ use self::{
     candidate::Candidate,
     epoch_quota::load_quota,
     execution::{Executor, State},
-    final_state::FinalState,
+    final_state::{FinalState, TermEffects},
     latest::{BlockEffects, LatestState},
 };
 use crate::{Genesis, Parameters, Transaction, dag::Dag};
@@ -146,13 +146,18 @@ impl Ledger {
                 Ok(dag.get_ancestor(pivot, block.height)? == Some(block.hash))
             })?;
         }
-        let has_adjusted_stake =
+        let TermEffects { has_suspension, has_release } =
             final_state.apply_checkpoint(checkpoint_height, candidate, term_change, batch)?;
-        // A term change can alter what the later blocks do.
-        if has_adjusted_stake
-            || (term_change.is_some() && latest_state.iter_stakes().next().is_some())
-        {
-            latest_state.undo_blocks(changes, |block| Ok(block.height <= pivot_height))?;
+        // A release can alter what any later transaction does. The rest of a term change alters
+        // only stake transactions.
+        let has_stake_changes =
+            term_change.is_some() && latest_state.iter_stakes().next().is_some();
+        if has_release || has_suspension || has_stake_changes {
+            let end_height = match has_release {
+                true => pivot_height + 1,
+                false => latest_state.find_stake_transaction_height(pivot_height + 1),
+            };
+            latest_state.undo_blocks(changes, |block| Ok(block.height < end_height))?;
         }
         latest_state.prune_epochs(pivot_height, batch)?;
         Ok(term_change.map(|_| final_state.create_stake_table()))
@@ -190,7 +195,8 @@ impl Ledger {
     ) -> StoreResult<()> {
         let mut executor = Executor::new(self);
         let (mut transaction_hashes, mut skipped_hashes) = (Vec::new(), Vec::new());
-        for (index, transaction) in load_body(dag, &block_hash)?.iter().enumerate() {
+        let body = load_body(dag, &block_hash)?;
+        for (index, transaction) in body.iter().enumerate() {
             match index < quota && executor.apply(transaction.get_body())? {
                 true => transaction_hashes.push(transaction.get_hash()),
                 false => skipped_hashes.push(transaction.get_hash()),
@@ -200,7 +206,15 @@ impl Ledger {
         let changes = executor.into_changes();
         let accounts = Vec::from_iter(changes.accounts.iter().map(|(key, value)| (*key, *value)));
         let stakes = changes.stakes.into_values().collect();
-        let effects = BlockEffects { block_hash, pivot, transaction_hashes, accounts, stakes };
+        let has_only_transfers = body.iter().all(|it| it.get_body().action.is_transfer());
+        let effects = BlockEffects {
+            block_hash,
+            pivot,
+            has_only_transfers,
+            transaction_hashes,
+            accounts,
+            stakes,
+        };
         self.changes.add_addresses(effects.iter_addresses());
         self.changes.counts.effective_count += effects.transaction_hashes.len() as u64;
         self.latest_state.push_block(effects);

@@ -43,6 +43,24 @@ fn latest_balances_total_the_supply_before_the_next_update() {
 }
 
 #[test]
+fn suspension_undoes_only_the_blocks_from_the_first_stake_transaction() {
+    let mut node = Node::new(Limits::default());
+    let pivot = node.extend(node.chain_id, 1, &[]);
+    let parent = node.extend(pivot, 1, &[node.sign_transfer(1, 0, 2, 10)]);
+    let resume = node.sign(99, 0, node.create_resume(0, 0));
+    node.extend(parent, 1, &[resume, node.sign_transfer(1, 1, 2, 10)]);
+    let change = TermChange { seated_keys: Vec::new(), absent_keys: vec![get_public_key(0)] };
+    node.finalize(pivot, Some(&change));
+    let get_state = |node: &Node| {
+        let stake = node.ledger.get_stake(&get_public_key(0), StateView::Latest).unwrap().unwrap();
+        (node.get_balance(2, StateView::Latest), stake.suspended_term)
+    };
+    assert_eq!(get_state(&node), (BALANCE + 10, Some(0)));
+    node.update();
+    assert_eq!(get_state(&node), (BALANCE + 20, None));
+}
+
+#[test]
 fn version_1_is_upgraded_from_its_receipts() {
     let mut node = Node::new(Limits::default());
     let transfers = [0, 1, 2].map(|nonce| node.sign_transfer(1, nonce, 2, 10));

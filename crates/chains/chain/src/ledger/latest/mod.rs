@@ -30,6 +30,8 @@ pub(super) struct BlockEffects {
     pub block_hash: Hash,
     /// The pivot block whose epoch contains the block.
     pub pivot: BlockId,
+    /// Whether the body has no stake transaction, not even a skipped one.
+    pub has_only_transfers: bool,
     /// The transactions that took effect, in the order of the body.
     pub transaction_hashes: Vec<Hash>,
     /// The new value of each changed account.
@@ -113,6 +115,16 @@ impl LatestState {
         let mut blocks = Vec::from_iter(self.memory.iter_blocks_of(address).take(limit));
         blocks.extend(self.stored.list_blocks_of(address, limit - blocks.len())?);
         Ok(blocks)
+    }
+
+    /// Returns a pivot height, at least `start_height`, below which the epochs from `start_height` have
+    /// only transfers.
+    pub fn find_stake_transaction_height(&self, start_height: u64) -> u64 {
+        let mut blocks = self.memory.iter_blocks().filter(|it| it.pivot.height >= start_height);
+        match self.stored.is_empty() {
+            true => blocks.find(|it| !it.has_only_transfers).map_or(u64::MAX, |it| it.pivot.height),
+            false => start_height,
+        }
     }
 
     pub fn push_block(&mut self, effects: BlockEffects) {
