@@ -85,19 +85,3 @@ fn concurrent_miners_repeat_few_transfers_and_defer_none_for_long() {
     assert!(copy_count < 2.5, "a transfer is in {copy_count} blocks");
     assert!(max_deferral <= Duration::from_millis(4100), "{max_deferral:?}");
 }
-
-#[test]
-fn sweep() {
-    for (rate, ms, s) in [
-        (2.0, 200, 600),
-        (2.0, 500, 600),
-        (2.0, 1000, 600),
-        (2.0, 2000, 600),
-        (2.0, 5000, 600),
-        (20.0, 100, 60),
-        (20.0, 500, 60),
-        (20.0, 2000, 60),
-    ] {
-        run_miners(rate, Duration::from_millis(ms), s);
-    }
-}
