@@ -207,11 +207,9 @@ impl Bench {
             let transfers = self.create_transfers(rate, true);
             transfers.chunks(256).for_each(|chunk| self.submit_transfers(chunk));
             self.mine_block(transfers.len());
-            if height % 2 == 0 {
-                if height > DELAY_BLOCKS {
-                    self.finalize(height - DELAY_BLOCKS);
-                    self.update_latest();
-                }
+            if height % 2 == 0 && height > DELAY_BLOCKS {
+                self.finalize(height - DELAY_BLOCKS);
+                self.update_latest();
             }
             if height == DELAY_BLOCKS {
                 self.report("filling the delay", rate * DELAY_BLOCKS / 2);

@@ -1,7 +1,7 @@
 //! Keeps concurrent miners from selecting the same transactions. Rule L16.
 //!
 //! A transaction that every block takes is repeated by each block that is found before the first one
-//! has spread. While that is more than one block on average, a new block takes only a random shard
+//! has spread. While blocks are frequent and repeat each other, a new block takes only a random shard
 //! of the senders. For each second that a transaction has waited, the shard count is halved.
 
 use std::{collections::VecDeque, mem, time::Duration};
@@ -13,6 +13,8 @@ use crate::ledger::ExecutionCounts;
 /// Bounds the seconds that sharding adds to a wait, also if a miner repeats transactions on purpose.
 const MAX_HALVINGS: usize = 4;
 const MAX_SHARD_COUNT: u64 = (2 << MAX_HALVINGS) - 1;
+/// With fewer shards, most transactions are in every shard before the first block takes them.
+const MIN_SHARD_COUNT: u64 = 4;
 /// The resolution of a transaction's age.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 /// The shard count is revised after this many blocks and this long.
@@ -83,15 +85,12 @@ impl Sharding {
         let ExecutionCounts { effective_count, duplicate_count } =
             mem::replace(window, next_window).counts;
         let compute_rate = |count: u64| count * 1000 / duration.as_millis() as u64;
-        let unsharded_duplicate_count = self.shard_count * duplicate_count;
-        let mut shard_count = 1;
-        if compute_rate(effective_count) >= MIN_TRANSACTION_RATE
-            && unsharded_duplicate_count > effective_count
-        {
-            // Each shard gets at least one block per second.
-            shard_count = (TARGET_DUPLICATE_DIVISOR * unsharded_duplicate_count / effective_count)
-                .min(compute_rate(block_count))
-                .clamp(1, MAX_SHARD_COUNT);
+        let needed_count =
+            TARGET_DUPLICATE_DIVISOR * self.shard_count * duplicate_count / effective_count.max(1);
+        // Each shard gets at least one block per second.
+        let mut shard_count = needed_count.min(compute_rate(block_count)).min(MAX_SHARD_COUNT);
+        if shard_count < MIN_SHARD_COUNT || compute_rate(effective_count) < MIN_TRANSACTION_RATE {
+            shard_count = 1;
         }
         if mem::replace(&mut self.shard_count, shard_count) != shard_count {
             tracing::debug!(
