@@ -350,7 +350,8 @@ impl Startup {
     pub fn complete_signature_check(
         &mut self,
         view: &View,
-        (sender, nonce): (PublicKey, u64),
+        sender: PublicKey,
+        nonce: u64,
         is_valid: bool,
         outbox: &mut Outbox,
     ) {

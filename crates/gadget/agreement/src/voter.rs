@@ -413,7 +413,7 @@ impl Voter {
             }
             Purpose::UnrecordedSignature { sender, nonce } => {
                 let is_valid = response.result.is_ok();
-                self.startup.complete_signature_check(view, (sender, nonce), is_valid, outbox);
+                self.startup.complete_signature_check(view, sender, nonce, is_valid, outbox);
             }
             _ => {}
         }

@@ -105,7 +105,8 @@ impl VoteCaster {
         &self,
         view: &View,
         rounds: &RoundState,
-        (vote, checkpoint): (VoteId, &Checkpoint),
+        vote: VoteId,
+        checkpoint: &Checkpoint,
         outbox: &mut Outbox,
     ) {
         let is_durable = match vote {

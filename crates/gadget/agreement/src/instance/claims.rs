@@ -10,7 +10,7 @@ use pawl_signer::{Evidence, Phase, Quorum, Statement};
 use pawl_store::StoreResult;
 
 use super::{InstanceRequest, rounds::RoundState};
-use crate::{Misbehavior, outbox::Outbox, verification::Check, view::View};
+use crate::{Misbehavior, Proposal, VoterMessage, outbox::Outbox, verification::Check, view::View};
 
 /// At under 1 KiB per claim, 300 members can queue 2.4 MiB.
 const MAX_CLAIMS_PER_MEMBER: usize = 8;
@@ -26,13 +26,30 @@ pub(crate) enum Claim {
 }
 
 impl Claim {
-    pub fn for_proposal(
-        round: u32,
-        checkpoint: Checkpoint,
-        prepare_quorum: Option<Quorum>,
-    ) -> Self {
-        let (checkpoint, prepare_quorum) = (Box::new(checkpoint), prepare_quorum.map(Box::new));
-        Self::Proposal { round, checkpoint, prepare_quorum }
+    pub fn list_claims(message: &VoterMessage) -> Vec<Self> {
+        match message {
+            VoterMessage::Proposal(proposal) => {
+                let Proposal { round, checkpoint, timeout_quorum, prepare_quorum, .. } =
+                    (**proposal).clone();
+                let (checkpoint, prepare_quorum) =
+                    (Box::new(checkpoint), prepare_quorum.map(Box::new));
+                let timeouts = timeout_quorum.map(|quorum| Self::Timeouts(Box::new(quorum)));
+                timeouts
+                    .into_iter()
+                    .chain([Self::Proposal { round, checkpoint, prepare_quorum }])
+                    .collect()
+            }
+            VoterMessage::Vote { prepared: Some(evidence), .. }
+            | VoterMessage::Quorum(evidence) => {
+                vec![Self::Evidence(evidence.clone())]
+            }
+            VoterMessage::TimeoutQuorum(quorum) => vec![Self::Timeouts(quorum.clone())],
+            VoterMessage::Sign { vote, commit_quorum: Some(quorum) } => {
+                let (checkpoint, quorum) = (vote.checkpoint.clone(), (**quorum).clone());
+                vec![Self::Evidence(Box::new(Evidence { checkpoint, quorum }))]
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Returns whether the claim, if valid, could change `rounds` now or after the other claims.

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use pawl_certificate::{Checkpoint, Hash, MemberIndex, Seats, SignerSet};
-use pawl_signer::{Phase, Statement, Vote};
+use pawl_signer::{Evidence, Phase, Statement, VerifiedQuorum, Vote};
 
 use super::{InstanceRequest, rounds::RoundState};
 use crate::{
-    SignVote, VerifyResponse, outbox::Outbox, shares::Shares, verification::Check, view::View,
+    SignVote, VerifyResponse, VoterMessage, outbox::Outbox, shares::Shares, verification::Check,
+    view::View,
 };
 
 #[derive(Debug, Default)]
@@ -115,5 +116,33 @@ impl VoteCollector {
         if let Some((shares, valid_shares)) = shares.zip(response.valid_shares.as_deref()) {
             shares.merge_verified(view.committee, valid_shares, &response.invalid_members);
         }
+    }
+}
+
+/// Sends a quorum that this voter has aggregated to all, if it is one of its collectors. Timeouts,
+/// which have no `checkpoint`, are sent only from a `stalled_round`. Rule A13.
+pub(super) fn publish_quorum(
+    view: &View,
+    checkpoint: Option<&Checkpoint>,
+    quorum: &VerifiedQuorum,
+    stalled_round: Option<u32>,
+    outbox: &mut Outbox,
+) {
+    let (round, quorum) = (quorum.statement.round, quorum.to_quorum());
+    let (collectors, message) = match (checkpoint.cloned(), stalled_round) {
+        (Some(checkpoint), _) => {
+            let mut collectors = view.list_round_collectors(round, true);
+            if !view.latency.is_slow() {
+                collectors.extend(view.list_backup_collectors(round));
+            }
+            (collectors, VoterMessage::Quorum(Box::new(Evidence { checkpoint, quorum })))
+        }
+        (None, Some(round)) => {
+            (view.list_backup_collectors(round), VoterMessage::TimeoutQuorum(Box::new(quorum)))
+        }
+        (None, None) => return,
+    };
+    if collectors.into_iter().any(|member| view.is_own(member)) {
+        outbox.broadcast_message(view, message);
     }
 }

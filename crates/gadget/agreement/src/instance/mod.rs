@@ -1,8 +1,8 @@
 //! Agreement on one height.
 //!
 //! Single votes go to the `VoteCollector`, and quorums and proposals to the `ClaimQueue`. What those
-//! have had verified changes the `RoundState`. The `VoteCaster`, `Proposer`, `Pacemaker` and
-//! `Retransmitter` read it and decide what to send.
+//! have had verified changes the `RoundState`. The `Validator`, `VoteCaster`, `Proposer`,
+//! `Pacemaker` and `Retransmitter` read it and decide what to send.
 
 mod caster;
 mod claims;
@@ -21,12 +21,11 @@ use std::time::Duration;
 
 pub(crate) use caster::VoteCaster;
 use claims::{Claim, ClaimQueue};
-use collector::VoteCollector;
-use fetcher::{BlockFetcher, FETCH_INTERVAL};
+use collector::{VoteCollector, publish_quorum};
 use pacemaker::Pacemaker;
 use pawl_certificate::{Checkpoint, MemberIndex, Signature};
 use pawl_finality::WorkChain;
-use pawl_signer::{Evidence, GuardRecord, Phase, Statement, VerifiedQuorum, Vote};
+use pawl_signer::{GuardRecord, Phase, Statement, VerifiedQuorum, Vote};
 use pawl_store::StoreResult;
 use proposer::Proposer;
 pub(crate) use request::InstanceRequest;
@@ -34,11 +33,11 @@ use restore::Restoration;
 use retransmitter::{Retransmitter, retransmit_state};
 pub(crate) use rounds::RoundState;
 use rounds::{Candidate, Verdict, VerifiedEvidence};
-use tracing::{debug, warn};
-use validator::{Validity, is_held, is_requirement_due, validate_checkpoint};
+use tracing::debug;
+use validator::{Validator, is_requirement_due};
 
 use crate::{
-    Misbehavior, Proposal, VerifyResponse, VoterMessage, VoterOutput,
+    Misbehavior, VerifyResponse, VoterMessage, VoterOutput,
     hints::{HINT_INTERVAL, Hint, HintLimiter},
     outbox::{Observation, Outbox},
     participation::ParticipationTracker,
@@ -60,7 +59,7 @@ pub(crate) struct Instance {
     proposer: Proposer,
     pacemaker: Pacemaker,
     retransmitter: Retransmitter,
-    fetcher: BlockFetcher,
+    validator: Validator,
 }
 
 impl Instance {
@@ -119,43 +118,25 @@ impl Instance {
         if let Some(vote) = message.get_vote() {
             self.collector.add_vote(view, &self.rounds, member, vote);
         }
-        let mut claims = Vec::new();
+        for claim in Claim::list_claims(&message) {
+            self.claims.add_claim(view, &self.rounds, member, claim);
+        }
         match message {
             VoterMessage::Report { eligible, .. } => self.proposer.add_report(member, eligible),
-            VoterMessage::Proposal(proposal) => {
-                let Proposal { round, checkpoint, timeout_quorum, prepare_quorum, .. } = *proposal;
-                claims.extend(timeout_quorum.map(Box::new).map(Claim::Timeouts));
-                claims.push(Claim::for_proposal(round, checkpoint, prepare_quorum));
+            VoterMessage::Sign { vote, .. } => self.collector.add_sign_vote(view, member, *vote),
+            VoterMessage::Quorum(evidence) if evidence.quorum.statement.phase == Phase::Commit => {
+                self.caster.add_sign_recipient(member);
             }
-            VoterMessage::Vote { vote, prepared } => {
-                claims.extend(prepared.map(Claim::Evidence));
-                // Shows a member that still votes in an earlier round why this voter has left it.
-                if vote.statement.round < self.rounds.round
-                    && view.now >= self.pacemaker.get_round_start() + HINT_INTERVAL
+            // Shows a member that still votes in an earlier round why this voter has left it.
+            VoterMessage::Vote { vote, .. } if vote.statement.round < self.rounds.round => {
+                if view.now >= self.pacemaker.get_round_start() + HINT_INTERVAL
                     && let Some(proof) = self.rounds.create_round_proof()
                     && hints.take_hint(Hint::Behind, view.get_key(member), view.now)
                 {
                     outbox.send_to_others(view, &[member], proof);
                 }
             }
-            VoterMessage::Quorum(evidence) => {
-                if evidence.quorum.statement.phase == Phase::Commit {
-                    self.caster.add_sign_recipient(member);
-                }
-                claims.push(Claim::Evidence(evidence));
-            }
-            VoterMessage::TimeoutQuorum(quorum) => claims.push(Claim::Timeouts(quorum)),
-            VoterMessage::Sign { vote, commit_quorum } => {
-                claims.extend(commit_quorum.map(|quorum| {
-                    let checkpoint = vote.checkpoint.clone();
-                    Claim::Evidence(Box::new(Evidence { checkpoint, quorum: *quorum }))
-                }));
-                self.collector.add_sign_vote(view, member, *vote);
-            }
-            message => panic!("{message:?} belongs to no instance"),
-        }
-        for claim in claims {
-            self.claims.add_claim(view, &self.rounds, member, claim);
+            _ => {}
         }
     }
 
@@ -184,19 +165,25 @@ impl Instance {
         {
             return Ok(true);
         }
-        self.validate_candidate(view, chain, outbox)?;
-        if let Some(vote) = self.caster.select_vote(view, &self.rounds) {
+        if let Some(verdict) = self.validator.validate_candidate(
+            view,
+            chain,
+            &self.rounds,
+            self.pacemaker.get_failed_round_time(),
+            outbox,
+        )? {
+            self.rounds.candidate.as_mut().expect("the verdict is about it").verdict = verdict;
+        }
+        if let Some((vote, checkpoint)) = self.caster.select_vote(view, &self.rounds) {
             // A vote on a quorum does not need the blocks, but the certificate will.
-            let pivot_hash = vote.1.pivot_hash;
-            if !is_held(chain, &pivot_hash)? {
-                self.fetcher.fetch_block(
-                    view,
-                    pivot_hash,
-                    view.get_proposer(self.rounds.round),
-                    outbox,
-                );
-            }
-            self.caster.request_vote(view, &self.rounds, vote, outbox);
+            self.validator.fetch_if_missing(
+                view,
+                chain,
+                checkpoint.pivot_hash,
+                self.rounds.round,
+                outbox,
+            )?;
+            self.caster.request_vote(view, &self.rounds, vote, checkpoint, outbox);
         }
         self.run_timers(view, chain, pinger, outbox)
     }
@@ -252,43 +239,6 @@ impl Instance {
         let proposal = self.caster.create_proposal_message(&self.rounds);
         outbox.broadcast_message(view, proposal.expect("the round has no prepare quorum"));
         Ok(true)
-    }
-
-    /// Decides whether the round's proposal may be prepared. Rule A6.
-    fn validate_candidate(
-        &mut self,
-        view: &View,
-        chain: &mut dyn WorkChain,
-        outbox: &mut Outbox,
-    ) -> StoreResult<()> {
-        let (round, has_quorum) = (self.rounds.round, self.rounds.find_prepare_quorum().is_some());
-        let is_open = view.is_active()
-            && !self.rounds.is_round_prepared()
-            && self.rounds.decided.as_ref().is_none_or(|decided| decided.get_round() < round);
-        let is_pending =
-            |candidate: &&mut Candidate| is_open && candidate.verdict == Verdict::Pending;
-        let Some(candidate) = self.rounds.candidate.as_mut().filter(is_pending) else {
-            return Ok(());
-        };
-        let (parent, failed_time) = (&view.context.parent, self.pacemaker.get_failed_round_time());
-        let validity = match has_quorum {
-            true => Validity::Valid,
-            false => validate_checkpoint(chain, parent, &candidate.checkpoint, failed_time)?,
-        };
-        match validity {
-            Validity::Valid => candidate.verdict = Verdict::Accepted,
-            Validity::Invalid(reason) => {
-                warn!(height = self.height, round, %reason, "rejected a proposal");
-                candidate.verdict = Verdict::Rejected;
-            }
-            Validity::MissingBlock(hash) => {
-                self.fetcher.fetch_block(view, hash, view.get_proposer(round), outbox);
-                outbox.schedule_wakeup(view.now + FETCH_INTERVAL);
-            }
-            Validity::NotEligible(delay) => outbox.schedule_wakeup(view.now + delay),
-            Validity::UnjustifiedRequirement => {}
-        }
-        Ok(())
     }
 
     /// Sends what is due and starts the timers. Returns whether the round timer has expired.
@@ -347,7 +297,7 @@ impl Instance {
     /// Rule A13.
     pub fn send_state(&self, view: &View, members: &[MemberIndex], outbox: &mut Outbox) {
         if self.is_deciding(view) && view.may_sign() {
-            retransmit_state(view, (&self.rounds, &self.caster, &self.pacemaker), members, outbox);
+            retransmit_state(view, &self.rounds, &self.caster, &self.pacemaker, members, outbox);
         }
     }
 
@@ -426,7 +376,12 @@ impl Instance {
                 self.adopt_claim(view, claim, quorum, outbox)
             }
             (InstanceRequest::VoteShares { checkpoint, .. }, Some(quorum)) => {
-                self.adopt_aggregate(view, checkpoint, quorum, outbox);
+                let checkpoint = checkpoint.map(|checkpoint| *checkpoint);
+                if self.is_deciding(view) {
+                    let stalled_round = self.pacemaker.is_stalled().then_some(self.rounds.round);
+                    publish_quorum(view, checkpoint.as_ref(), &quorum, stalled_round, outbox);
+                }
+                self.adopt_quorum(view, checkpoint, quorum, outbox);
             }
             (InstanceRequest::RecordedQuorum(recorded), quorum) => {
                 let restoration = self.restoration.as_mut().expect("it awaits this quorum");
@@ -462,34 +417,6 @@ impl Instance {
         {
             self.adopt_candidate(view, Candidate::new(checkpoint, quorum));
         }
-    }
-
-    /// Takes a quorum that this voter has aggregated, and sends it to all if it is a collector.
-    fn adopt_aggregate(
-        &mut self,
-        view: &View,
-        checkpoint: Option<Box<Checkpoint>>,
-        quorum: VerifiedQuorum,
-        outbox: &mut Outbox,
-    ) {
-        let (round, checkpoint) = (quorum.statement.round, checkpoint.map(|value| *value));
-        let (mut collectors, message);
-        if let Some(checkpoint) = checkpoint.clone() {
-            collectors = view.list_round_collectors(round, true);
-            if !view.latency.is_slow() {
-                collectors.extend(view.list_backup_collectors(round));
-            }
-            message =
-                VoterMessage::Quorum(Box::new(Evidence { checkpoint, quorum: quorum.to_quorum() }));
-        } else {
-            collectors = view.list_backup_collectors(self.rounds.round);
-            collectors.retain(|_| self.pacemaker.is_stalled());
-            message = VoterMessage::TimeoutQuorum(Box::new(quorum.to_quorum()));
-        }
-        if self.is_deciding(view) && collectors.into_iter().any(|member| view.is_own(member)) {
-            outbox.broadcast_message(view, message);
-        }
-        self.adopt_quorum(view, checkpoint, quorum, outbox);
     }
 
     /// Takes the first commit quorum, the highest prepare quorum, or timeouts, which have no

@@ -259,19 +259,13 @@ impl Pacemaker {
         outbox: &mut Outbox,
     ) {
         let (height, open_round) = (view.height, rounds.get_first_open_round());
-        self.cursor =
-            self.advance_cursor(view, (height, open_round), self.cursor, eligible, outbox);
+        self.cursor = self.advance_cursor(view, height, open_round, self.cursor, eligible, outbox);
         let proposed_height = rounds.candidate.as_ref().map(|value| value.checkpoint.pivot_height);
         if view.committee.covers_height(height + 1)
             && eligible.zip(proposed_height).is_some_and(|(block, height)| block.height > height)
         {
-            self.next_height_cursor = self.advance_cursor(
-                view,
-                (height + 1, 0),
-                self.next_height_cursor,
-                eligible,
-                outbox,
-            );
+            self.next_height_cursor =
+                self.advance_cursor(view, height + 1, 0, self.next_height_cursor, eligible, outbox);
         }
     }
 
@@ -279,7 +273,8 @@ impl Pacemaker {
     fn advance_cursor(
         &self,
         view: &View,
-        (height, first_open_round): (u64, u32),
+        height: u64,
+        first_open_round: u32,
         mut cursor: ReportCursor,
         eligible: Option<BlockId>,
         outbox: &mut Outbox,

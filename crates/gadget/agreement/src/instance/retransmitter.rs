@@ -81,7 +81,9 @@ impl Retransmitter {
 /// Sends `members` all that they need from this voter to reach its round and make a quorum.
 pub(super) fn retransmit_state(
     view: &View,
-    (rounds, caster, pacemaker): (&RoundState, &VoteCaster, &Pacemaker),
+    rounds: &RoundState,
+    caster: &VoteCaster,
+    pacemaker: &Pacemaker,
     members: &[MemberIndex],
     outbox: &mut Outbox,
 ) {

@@ -1,18 +1,23 @@
-//! Compares a checkpoint with this node's work chain. Rules A6 and A12. It keeps no state.
+//! Compares a checkpoint with this node's work chain. Rules A6 and A12.
 
 use std::time::Duration;
 
 use pawl_certificate::{BlockId, Checkpoint, Hash};
 use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
 use pawl_store::StoreResult;
+use tracing::warn;
 
-use super::fetcher::FETCH_INTERVAL;
+use super::{
+    fetcher::{BlockFetcher, FETCH_INTERVAL},
+    rounds::{RoundState, Verdict},
+};
+use crate::{outbox::Outbox, view::View};
 
 /// If a block is eligible within this time, its checkpoint can open a requirement. The forecast
 /// limits it to a quarter of the delay, or a short delay would always have such a block.
 const MAX_ELIGIBLE_WAIT: Duration = Duration::from_secs(2);
 
-pub(super) enum Validity {
+enum Validity {
     Valid,
     Invalid(Rejection),
     /// The result depends on this block.
@@ -25,7 +30,7 @@ pub(super) enum Validity {
 
 /// Why a checkpoint can never deserve this voter's Prepare.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Rejection {
+enum Rejection {
     #[error("pivot {0:?} is not a live block")]
     PivotNotLive(BlockId),
     #[error("pivot {pivot:?} is beyond the limit of one checkpoint, {limit:?}")]
@@ -38,8 +43,67 @@ pub(super) enum Rejection {
     WrongExecution { stated: ExecutionSummary, actual: ExecutionSummary },
 }
 
+#[derive(Debug, Default)]
+pub(super) struct Validator {
+    fetcher: BlockFetcher,
+}
+
+impl Validator {
+    /// Returns the verdict on the round's proposal, if one is needed and has become possible.
+    pub fn validate_candidate(
+        &mut self,
+        view: &View,
+        chain: &mut dyn WorkChain,
+        rounds: &RoundState,
+        failed_round_time: Duration,
+        outbox: &mut Outbox,
+    ) -> StoreResult<Option<Verdict>> {
+        let is_needed = view.is_active()
+            && !rounds.is_round_prepared()
+            && rounds.decided.as_ref().is_none_or(|decided| decided.get_round() < rounds.round);
+        let checkpoint = match &rounds.candidate {
+            Some(candidate) if is_needed && candidate.verdict == Verdict::Pending => {
+                &candidate.checkpoint
+            }
+            _ => return Ok(None),
+        };
+        if rounds.find_prepare_quorum().is_some() {
+            return Ok(Some(Verdict::Accepted));
+        }
+        match validate_checkpoint(chain, &view.context.parent, checkpoint, failed_round_time)? {
+            Validity::Valid => return Ok(Some(Verdict::Accepted)),
+            Validity::Invalid(reason) => {
+                warn!(height = view.height, round = rounds.round, %reason, "rejected a proposal");
+                return Ok(Some(Verdict::Rejected));
+            }
+            Validity::MissingBlock(hash) => {
+                self.fetch_if_missing(view, chain, hash, rounds.round, outbox)?;
+                outbox.schedule_wakeup(view.now + FETCH_INTERVAL);
+            }
+            Validity::NotEligible(delay) => outbox.schedule_wakeup(view.now + delay),
+            Validity::UnjustifiedRequirement => {}
+        }
+        Ok(None)
+    }
+
+    /// Fetches block `hash` from the proposer of `round`, unless it is held.
+    pub fn fetch_if_missing(
+        &mut self,
+        view: &View,
+        chain: &dyn WorkChain,
+        hash: Hash,
+        round: u32,
+        outbox: &mut Outbox,
+    ) -> StoreResult<()> {
+        if !is_held(chain, &hash)? {
+            self.fetcher.fetch_block(view, hash, view.get_proposer(round), outbox);
+        }
+        Ok(())
+    }
+}
+
 /// Rule A6.
-pub(super) fn validate_checkpoint(
+fn validate_checkpoint(
     chain: &mut dyn WorkChain,
     parent: &Checkpoint,
     checkpoint: &Checkpoint,
@@ -142,6 +206,6 @@ pub(super) fn is_requirement_due(chain: &dyn WorkChain, parent: &Checkpoint) -> 
         && chain.select_required_block(&parent.pivot_hash)?.is_some())
 }
 
-pub(super) fn is_held(chain: &dyn WorkChain, hash: &Hash) -> StoreResult<bool> {
+fn is_held(chain: &dyn WorkChain, hash: &Hash) -> StoreResult<bool> {
     Ok(chain.get_block_state(hash)? != BlockState::Missing)
 }

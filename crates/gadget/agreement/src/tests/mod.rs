@@ -6,7 +6,6 @@ mod completions;
 mod fixtures;
 mod latency;
 mod model;
-mod model_memory;
 mod network;
 mod overload;
 mod participation;

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use pawl_certificate::Checkpoint;
 use pawl_signer::SignRequest;
 
-use super::fixtures::*;
+use crate::tests::fixtures::*;
 use crate::{
     instance::{RoundState, VoteCaster},
     requests::Purpose,
@@ -94,11 +94,15 @@ pub enum DelayedRequests {
     Persist,
     Sign,
     Verify,
+    All,
 }
 
 impl DelayedRequests {
     pub fn to_predicate(self) -> fn(&VoterOutput) -> bool {
         match self {
+            Self::All => {
+                |output| is_disk_request(output) || matches!(output, VoterOutput::Verify { .. })
+            }
             Self::None => |_| false,
             Self::Persist => |output| matches!(output, VoterOutput::Persist { .. }),
             Self::Sign => {
