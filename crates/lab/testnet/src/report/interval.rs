@@ -205,6 +205,8 @@ impl Analysis<'_> {
         let (waits, all_nodes) =
             (select_waits(&observations.promises.excess_waits), summarize(None));
         let due_times = self.pivot_waits.iter().map(|(time_us, _)| time_us + self.get_delay_us());
+        // Later pivot blocks are not known to be final.
+        let due_range = range.start..due_times.clone().max().unwrap_or(0).min(range.end);
         IntervalReport {
             start_s: self.to_run_seconds(range.start),
             end_s: self.to_run_seconds(range.end),
@@ -226,7 +228,7 @@ impl Analysis<'_> {
             handoff_count: self.iter_handoff_times().filter(|it| range.contains(it)).count(),
             max_checkpoint_gap_s: self
                 .measure_gap(observations.finality_times_us.values().copied(), &range),
-            max_pivot_gap_s: self.measure_gap(due_times, &range),
+            max_pivot_gap_s: self.measure_gap(due_times, &due_range),
             max_reorg_depth: usages.iter().map(|(_, usage)| usage.reorg_depth).max(),
             node_cpu_ms_per_s: all_nodes.cpu_ms_per_s,
             node_peak_rss_mib: all_nodes.peak_rss_mib,
