@@ -36,9 +36,9 @@ pub struct StakeInfo {
     pub is_forfeited: bool,
     /// After `unlock_stake`: the term at whose start it is free, if it wins no further seat.
     pub release_term: Option<u64>,
-    /// The newest checkpoint, for which this answer holds.
-    #[serde(default)]
-    pub checkpoint_height: u64,
+    /// The newest checkpoint, for which this answer holds. Absent within an account, which names it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint_height: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]

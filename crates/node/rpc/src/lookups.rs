@@ -109,7 +109,7 @@ fn describe_stake(queries: &Queries, stake: &Stake) -> StakeInfo {
         is_suspended: stake.suspended_term.is_some(),
         is_forfeited: stake.is_forfeited,
         release_term: queries.ledger.compute_release_term(stake),
-        checkpoint_height: queries.status.checkpoint_height,
+        checkpoint_height: None,
     }
 }
 
@@ -131,5 +131,6 @@ pub(crate) fn get_account(queries: &Queries, parameters: GetAccount) -> QueryRes
 pub(crate) fn get_stake(queries: &Queries, parameters: GetStake) -> QueryResult<Option<StakeInfo>> {
     let view = select_state(queries, parameters.block)?;
     let stake = queries.ledger.get_stake(&parameters.public_key, view)?;
-    Ok(stake.map(|stake| describe_stake(queries, &stake)))
+    let checkpoint_height = Some(queries.status.checkpoint_height);
+    Ok(stake.map(|stake| StakeInfo { checkpoint_height, ..describe_stake(queries, &stake) }))
 }
