@@ -52,6 +52,8 @@ define_tables! {
     TransactionIndex,
     /// Position in the unfinalized ledger order to a block's undo record.
     LatestRecords,
+    /// Sequence number to the effects of an unfinalized block that are also held in memory.
+    LatestEffects,
     /// Hashes of the blocks that have an undo record.
     LatestBlocks,
     /// Address to account, where the latest state differs from the final one.

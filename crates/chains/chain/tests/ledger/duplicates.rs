@@ -112,14 +112,17 @@ fn body_leaves_only_distinct_unknown_transactions_for_the_verifier() {
 }
 
 #[test]
-fn unfinalized_blocks_write_no_state_until_finality_is_overdue() {
+fn unfinalized_block_writes_at_most_one_row_until_finality_is_overdue() {
     let mut node = Node::new(Limits { latest_state_bytes: 64_000, ..Limits::default() });
     let transfers = sign_transfers(&node, 200);
     let tip =
         transfers.chunks(20).fold(node.chain_id, |tip, body| node.insert_block(tip, &[], body));
     let written_rows = node.store.written_rows.load(Relaxed);
     node.update();
-    assert_eq!(node.store.written_rows.load(Relaxed), written_rows);
+    assert_eq!(node.store.written_rows.load(Relaxed) - written_rows, 10);
+    // No block is executed before the next update.
+    node.reopen();
+    assert_eq!(node.get_balance(2, ledger::StateView::Latest), BALANCE + 200);
     for seconds in [0, 241] {
         node.dag.advance_clock(Duration::from_secs(seconds)).unwrap();
     }

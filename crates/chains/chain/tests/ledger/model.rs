@@ -331,6 +331,7 @@ impl Run {
             }
         }
         assert_eq!(self.node.count_rows(Table::LatestAccounts), 0);
+        assert_eq!(self.node.count_rows(Table::LatestEffects), 0);
         assert_eq!(self.node.count_rows(Table::LatestTransactions), 0);
     }
 }
@@ -358,6 +359,11 @@ fn run_seeds(limits: Limits) {
 #[test]
 fn ledger_in_memory_matches_model() {
     run_seeds(Limits::default());
+}
+
+#[test]
+fn logged_ledger_matches_model() {
+    run_seeds(Limits { latest_state_bytes: 64_000, ..Limits::default() });
 }
 
 #[test]

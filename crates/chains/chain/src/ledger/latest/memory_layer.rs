@@ -22,6 +22,8 @@ struct Record {
     /// For each account of `effects`, the version that it replaced.
     previous_accounts: Vec<Option<Location>>,
     previous_stakes: PreviousStakes,
+    /// The layer's `end_byte_offset` before this record was added.
+    byte_offset: u64,
 }
 
 fn estimate_bytes(effects: &BlockEffects) -> usize {
@@ -71,12 +73,23 @@ pub(super) struct MemoryLayer {
     accounts: LocationIndex,
     transactions: LocationIndex,
     pub stakes: StakeOverlay,
-    byte_count: usize,
+    /// The estimated memory of the queued records and of all that have left the front.
+    end_byte_offset: u64,
 }
 
 impl MemoryLayer {
-    pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+    pub fn count_blocks(&self) -> usize {
+        self.queue.records.len()
+    }
+
+    /// Returns the estimated memory of the blocks from `index` on. The oldest block has index 0.
+    pub fn count_bytes_from(&self, index: usize) -> usize {
+        let record = self.queue.records.get(index);
+        record.map_or(0, |record| (self.end_byte_offset - record.byte_offset) as usize)
+    }
+
+    pub fn get_block(&self, index: usize) -> &BlockEffects {
+        &self.queue.records[index].effects
     }
 
     /// Yields the blocks in ledger order.
@@ -116,10 +129,12 @@ impl MemoryLayer {
 
     pub fn push_back(&mut self, effects: BlockEffects) {
         let position = self.queue.get_end_position();
-        self.byte_count += estimate_bytes(&effects);
+        let byte_offset = self.end_byte_offset;
+        self.end_byte_offset += estimate_bytes(&effects) as u64;
         self.blocks.insert(effects.block_hash, effects.is_pivot());
         let previous_stakes = self.stakes.apply_block(position, &effects.stakes);
-        let record = Record { effects, previous_accounts: Vec::new(), previous_stakes };
+        let record =
+            Record { effects, previous_accounts: Vec::new(), previous_stakes, byte_offset };
         let offset = self.queue.records.len();
         // The record is queued first, because fingerprints within it can collide.
         self.queue.records.push_back(record);
@@ -137,8 +152,9 @@ impl MemoryLayer {
 
     /// Undoes the newest block.
     pub fn pop_back(&mut self) -> Option<BlockEffects> {
-        let Record { effects, previous_accounts, previous_stakes } =
+        let Record { effects, previous_accounts, previous_stakes, byte_offset } =
             self.queue.records.pop_back()?;
+        self.end_byte_offset = byte_offset;
         let position = self.queue.get_end_position();
         let accounts = effects.accounts.iter().zip(previous_accounts);
         for (((address, _), previous), location) in accounts.zip(iter_locations(position)) {
@@ -170,6 +186,5 @@ impl MemoryLayer {
             self.transactions.remove(&hash.0, location);
         }
         self.blocks.remove(&effects.block_hash);
-        self.byte_count -= estimate_bytes(effects);
     }
 }

@@ -5,6 +5,7 @@
 //! the blocks that it displaces.
 
 mod changes;
+mod effects_log;
 mod location_index;
 mod memory_layer;
 mod stake_overlay;
@@ -17,12 +18,13 @@ pub(crate) use changes::{ExecutionCounts, LatestChanges};
 use pawl_certificate::{Address, BlockId, Hash, PublicKey};
 use pawl_store::{Batch, Store, StoreResult};
 
-use self::{memory_layer::MemoryLayer, stored_layer::StoredLayer};
+use self::{effects_log::EffectsLog, memory_layer::MemoryLayer, stored_layer::StoredLayer};
 use super::{Account, Stake};
 use crate::dag::Dag;
 
-/// Blocks that are overdue for finality may use one part in this many of the memory limit.
-const OVERDUE_MEMORY_DIVISOR: usize = 64;
+/// Blocks that are overdue for finality may use one part in this many of the memory limit, and so may
+/// blocks that are not in the log.
+const MEMORY_SHARE_DIVISOR: usize = 64;
 
 /// What one block changed.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -54,12 +56,15 @@ impl BlockEffects {
 pub(super) struct LatestState {
     stored: StoredLayer,
     memory: MemoryLayer,
+    log: EffectsLog,
     memory_limit: usize,
 }
 
 impl LatestState {
     pub fn open(store: Arc<dyn Store>, memory_limit: usize) -> StoreResult<Self> {
-        Ok(Self { stored: StoredLayer::open(store)?, memory: MemoryLayer::default(), memory_limit })
+        let mut memory = MemoryLayer::default();
+        let log = EffectsLog::open(store.clone(), |effects| memory.push_back(effects))?;
+        Ok(Self { stored: StoredLayer::open(store)?, memory, log, memory_limit })
     }
 
     pub fn get_account(&self, address: &Address) -> StoreResult<Option<Account>> {
@@ -132,16 +137,24 @@ impl LatestState {
     }
 
     /// Moves the oldest blocks, which are in the ledger order of `dag`, to the store while memory is
-    /// above its limit. The limit is lower once their pivot time exceeds `overdue_time`.
+    /// above its limit. The limit is lower once their pivot time exceeds `overdue_time`. Then logs
+    /// all but the newest of the others.
     pub fn spill_blocks(&mut self, dag: &Dag, overdue_time: Duration) -> StoreResult<()> {
-        while self.memory.get_byte_count() > self.memory_limit / OVERDUE_MEMORY_DIVISOR {
+        let memory_share = self.memory_limit / MEMORY_SHARE_DIVISOR;
+        while self.memory.count_bytes_from(0) > memory_share {
             let oldest = self.memory.iter_blocks().next().expect("only blocks use memory");
-            if self.memory.get_byte_count() <= self.memory_limit
+            if self.memory.count_bytes_from(0) <= self.memory_limit
                 && dag.get_pivot_time(&oldest.pivot.hash)? <= Some(overdue_time)
             {
                 break;
             }
-            self.stored.push_back(self.memory.pop_front().expect("the oldest block exists"))?;
+            let effects = self.memory.pop_front().expect("the oldest block exists");
+            let mut batch = Batch::default();
+            self.log.delete_front(&mut batch);
+            self.stored.push_back(effects, batch)?;
+        }
+        while self.memory.count_bytes_from(self.log.count_blocks()) > memory_share {
+            self.log.push_back(self.memory.get_block(self.log.count_blocks()))?;
         }
         Ok(())
     }
@@ -166,6 +179,7 @@ impl LatestState {
                 None => self.stored.pop_back()?,
                 undone => undone,
             };
+            self.log.truncate(self.memory.count_blocks())?;
             let Some(undone) = undone else { return Ok(None) };
             changes.add_addresses(undone.iter_addresses());
             changes.undone_blocks.push(undone.block_hash);
@@ -177,6 +191,7 @@ impl LatestState {
         self.stored.prune_epochs(pivot_height, batch)?;
         while self.memory.iter_blocks().next().is_some_and(|it| it.pivot.height <= pivot_height) {
             self.memory.pop_front();
+            self.log.delete_front(batch);
         }
         Ok(())
     }

@@ -96,8 +96,9 @@ impl StoredLayer {
         Ok(blocks)
     }
 
-    pub fn push_back(&mut self, effects: BlockEffects) -> StoreResult<()> {
-        let (mut batch, position) = (Batch::default(), self.positions.end);
+    /// Writes a block together with `batch`.
+    pub fn push_back(&mut self, effects: BlockEffects, mut batch: Batch) -> StoreResult<()> {
+        let position = self.positions.end;
         let mut previous_accounts = Vec::with_capacity(effects.accounts.len());
         for &(address, value) in &effects.accounts {
             previous_accounts.push(self.load_version(&address)?);
