@@ -50,3 +50,5 @@ Only the dials of its first tick count, so the state cannot return to `syncing` 
 | One window of 20 s in 10 minutes for all peers (chosen) | Two timestamps, and no state per peer. A response with more than 2 new certificates shows that the node was behind, and renews the window. |
 
 The cost: after a false claim, a true one is not believed until its certificates arrive, one round trip later.
+
+Leases replaced all of this; see [leases.md](leases.md). The last commit with these rules is 626f18d.
