@@ -223,7 +223,7 @@ fn three_rounds_are_safe_with_one_malicious_signer() {
 #[test]
 fn two_malicious_signers_break_agreement() {
     let model = AgreementModel {
-        explorer: SignerExplorer::new(2, DelayedRequests::None),
+        explorer: SignerExplorer::new(1, DelayedRequests::None),
         malicious_rounds: vec![vec![0, 1]],
     };
     let finish_condition = HasDiscoveries::AnyOf([AGREEMENT].into());
