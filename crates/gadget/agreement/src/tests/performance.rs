@@ -143,3 +143,13 @@ fn measure_invalid_share_isolation() {
         println!("{invalid_count} invalid of 300 shares: {:.0?}", read_cpu_time() - start);
     }
 }
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_sync_time() {
+    for max_delay in [10, 100, 2000].map(to_millis) {
+        let mut network = Network::with_equal_seats(30, 1);
+        network.delay_requests(max_delay, is_disk_request);
+        print_measurement(&format!("syncs of up to {max_delay:?}"), network, to_seconds(300));
+    }
+}
