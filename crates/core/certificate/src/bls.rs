@@ -10,7 +10,7 @@ use std::{
 
 use blst::{BLST_ERROR::BLST_SUCCESS, Pairing, blst_p1_affine, blst_scalar, min_pk};
 
-use crate::{Hash, PublicKey, Signature, VerifyError, hash_value};
+use crate::{Hash, PublicKey, Signature, hash_value};
 
 /// Ciphersuite of every committee signature. Domains are inside the signed hash.
 pub const SIGNATURE_CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -38,9 +38,6 @@ pub struct SignedMessage<'a> {
     pub message: Hash,
     pub signature: &'a Signature,
 }
-
-/// A check that yields its result when it is called.
-pub type Verification = Box<dyn FnOnce() -> Result<(), VerifyError> + Send>;
 
 /// Verification and aggregation of committee signatures. The simulator substitutes a fast model.
 pub trait SignatureScheme: Send + Sync {
@@ -83,11 +80,6 @@ pub trait SignatureScheme: Send + Sync {
     /// Returns whether [`Self::verify_aggregate`] accepts every element of `batch`.
     fn verify_batch(&self, batch: &[SignedMessage<'_>]) -> bool {
         batch.iter().all(|item| self.verify_aggregate(&item.keys, &item.message.0, item.signature))
-    }
-
-    /// Returns an equivalent of `verification`, which may already be running on another thread.
-    fn start_verification(&self, verification: Verification) -> Verification {
-        verification
     }
 }
 
@@ -256,11 +248,6 @@ impl SignatureScheme for Bls {
                 Vec::from_iter(chunks.map(|chunk| scope.spawn(move || verify_chunk(chunk))));
             threads.into_iter().all(|thread| thread.join().expect("verification does not panic"))
         })
-    }
-
-    fn start_verification(&self, verification: Verification) -> Verification {
-        let thread = thread::spawn(verification);
-        Box::new(|| thread.join().expect("verification does not panic"))
     }
 
     fn aggregate_signatures(&self, signatures: &[Signature]) -> Option<Signature> {

@@ -16,10 +16,7 @@ mod schema;
 mod signer_set;
 mod stake;
 
-pub use bls::{
-    Bls, POSSESSION_CIPHERSUITE, SIGNATURE_CIPHERSUITE, SignatureScheme, SignedMessage,
-    Verification,
-};
+pub use bls::{Bls, POSSESSION_CIPHERSUITE, SIGNATURE_CIPHERSUITE, SignatureScheme, SignedMessage};
 pub use bytes::{Address, Amount, Hash, PublicKey, Signature, encode, hash_value};
 pub use certificate::{Certificate, VerifiedCertificate};
 pub use checkpoint::{Checkpoint, Participation};

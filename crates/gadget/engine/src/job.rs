@@ -1,8 +1,17 @@
 //! Work that would block the engine, which it requests from its host.
 
-use std::{any::Any, fmt, sync::Arc, time::Duration};
+use std::{
+    any::Any,
+    fmt,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
+use pawl_signer::{SignRequest, SignResponse, Signer};
 use pawl_store::{Store, StoreResult};
+
+/// The estimated time to verify one aggregate BLS signature.
+pub const PAIRING_COST: Duration = Duration::from_micros(1200);
 
 /// The host answers each job with exactly one [`Completion`], after any delay.
 #[derive(Debug)]
@@ -11,20 +20,23 @@ pub enum Job {
     Persist,
     /// Verifications may run concurrently and complete in any order.
     Verify(Verification),
+    /// A request to the guard. These run and complete in order.
+    Sign(SignRequest),
 }
 
 #[derive(Debug)]
 pub enum Completion {
     Persisted(StoreResult<()>),
     Verified(Verdict),
+    Signed(SignResponse),
 }
 
 /// A verification must not wait for one of another priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// Votes, and the certificate that starts the next height.
+    /// Votes and certificates.
     Vote,
-    /// Transactions, block bodies and batches of old certificates.
+    /// Transactions, block bodies, evidence and address records.
     Chain,
 }
 
@@ -69,17 +81,25 @@ impl Verdict {
 /// Runs jobs on the calling thread. The host decides which thread that is.
 pub struct JobRunner {
     store: Arc<dyn Store>,
+    signer: Option<Mutex<Signer>>,
 }
 
 impl JobRunner {
-    pub fn new(store: Arc<dyn Store>) -> Self {
-        Self { store }
+    pub fn new(store: Arc<dyn Store>, signer: Option<Signer>) -> Self {
+        Self { store, signer: signer.map(Mutex::new) }
     }
 
     pub fn run_job(&self, job: Job) -> Completion {
         match job {
             Job::Persist => Completion::Persisted(self.store.sync()),
             Job::Verify(verification) => Completion::Verified(verification.run()),
+            Job::Sign(request) => {
+                let signer =
+                    self.signer.as_ref().expect("only an engine with a guard emits Job::Sign");
+                Completion::Signed(
+                    signer.lock().expect("the guard has not panicked").handle_request(&request),
+                )
+            }
         }
     }
 }

@@ -1,7 +1,40 @@
-//! The chain-independent part of a node, as a state machine without IO.
+//! The chain-independent part of a node, as a state machine without IO: links, certificate sync,
+//! signing, finalization and status. It sees its proof-of-work chain only through [`ChainBackend`].
 
+mod backend;
+mod certificate_sync;
+mod checkpoint_chain;
+mod config;
+mod context;
+mod engine;
+mod event;
+mod fetch_table;
+mod finalizer;
+mod guard_queue;
+mod interface;
 mod job;
+mod link_view;
+mod message;
 mod persistence;
+mod signing;
+mod stake_actions;
+mod status;
+mod store_identity;
+mod vote_quota;
 
-pub use job::{Completion, Job, JobRunner, Priority, Verdict, Verification};
+pub use backend::{
+    ChainBackend, ChainInput, ChainSummary, FinalizationEffects, StakeAction, StakeStatus,
+};
+pub use checkpoint_chain::CheckpointChain;
+pub use config::{GadgetConfig, GadgetGenesis};
+pub use context::Context;
+pub use engine::Gadget;
+pub use event::Event;
+pub use fetch_table::{Fetch, FetchTable, HEDGE_DELAY, RETRANSMIT_DELAY};
+pub use interface::{EngineError, Input, Output};
+pub use job::{Completion, Job, JobRunner, PAIRING_COST, Priority, Verdict, Verification};
+pub use message::{
+    CertificatePage, MAX_RESPONSE_CERTIFICATES, MESSAGE_COST, Message, RESPONSE_TARGET_BYTES,
+    RequestId, count_bytes, estimate_response_cost,
+};
 pub use persistence::{Persistence, SyncTicket, WritePosition};

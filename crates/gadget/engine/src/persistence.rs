@@ -14,7 +14,7 @@ pub struct WritePosition {
 }
 
 impl WritePosition {
-    fn covers(self, other: Self) -> bool {
+    pub fn covers(self, other: Self) -> bool {
         self.checkpoint_height >= other.checkpoint_height
             && self.arrival_index_end >= other.arrival_index_end
     }
@@ -44,8 +44,9 @@ impl Persistence {
         SyncTicket(self.completed_count + 1 + u64::from(self.outstanding_position.is_some()))
     }
 
-    pub fn is_durable(&self, ticket: SyncTicket) -> bool {
-        ticket.0 <= self.completed_count
+    /// Returns the greatest ticket whose writes are durable.
+    pub fn get_durable_ticket(&self) -> SyncTicket {
+        SyncTicket(self.completed_count)
     }
 
     pub fn get_durable_position(&self) -> WritePosition {
@@ -94,14 +95,14 @@ mod tests {
         assert!(persistence.start_sync(create_position(1)));
         let second_ticket = persistence.request_sync();
         assert!(!persistence.start_sync(create_position(2)));
-        assert!(!persistence.is_durable(first_ticket));
+        assert!(persistence.get_durable_ticket() < first_ticket);
 
         persistence.complete_sync();
-        assert!(persistence.is_durable(first_ticket) && !persistence.is_durable(second_ticket));
+        assert!((first_ticket..second_ticket).contains(&persistence.get_durable_ticket()));
         assert!(!persistence.request_position(create_position(2)));
         assert!(persistence.start_sync(create_position(2)));
         persistence.complete_sync();
-        assert!(persistence.is_durable(second_ticket));
+        assert_eq!(persistence.get_durable_ticket(), second_ticket);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
     Certificate, Checkpoint, Committee, CommitteeRecord, Member, Seats, SignatureScheme,
-    Verification, VerifiedCertificate, VerifyError,
+    VerifiedCertificate, VerifyError,
 };
 use pawl_store::{Batch, Snapshot, Store, StoreError, StoreResult, Table};
 
@@ -77,20 +77,25 @@ pub enum Outcome {
     Conflict,
 }
 
-/// Consecutive certificates of one term, and their unfinished verification.
+/// Consecutive certificates of one term.
 pub struct CertificateBatch {
-    certificates: Arc<[Certificate]>,
-    verification: Verification,
+    certificates: Vec<Certificate>,
+    scheme: Arc<dyn SignatureScheme>,
+    committee: Arc<Committee>,
 }
+
+/// A batch that has passed [`CertificateBatch::verify`].
+pub struct VerifiedBatch(Vec<Certificate>);
 
 impl CertificateBatch {
     pub fn get_certificates(&self) -> &[Certificate] {
         &self.certificates
     }
 
-    /// Lets `scheme` verify the batch while the caller does other work.
-    pub fn start_verification(self, scheme: &dyn SignatureScheme) -> Self {
-        Self { verification: scheme.start_verification(self.verification), ..self }
+    /// Can run on any thread.
+    pub fn verify(self) -> Result<VerifiedBatch, VerifyError> {
+        Certificate::verify_batch(&self.certificates, &*self.scheme, &self.committee)?;
+        Ok(VerifiedBatch(self.certificates))
     }
 }
 
@@ -192,6 +197,19 @@ impl CertificateChain {
         }
     }
 
+    /// Returns the verification that [`Self::add_verified`] needs, which can run on any thread, or the
+    /// outcome if no signature can change it.
+    pub fn prepare_certificate(
+        &self,
+        certificate: Certificate,
+    ) -> StoreResult<
+        Result<impl FnOnce() -> Result<VerifiedCertificate, VerifyError> + use<>, Outcome>,
+    > {
+        let (committee, scheme) =
+            (self.select_committee(&certificate.checkpoint)?, self.scheme.clone());
+        Ok(committee.map(|committee| move || certificate.verify(&*scheme, &committee)))
+    }
+
     /// As [`Self::add_certificate`], without repeating the pairing.
     pub fn add_verified(&mut self, certificate: VerifiedCertificate) -> StoreResult<Outcome> {
         let committee = match self.select_committee(&certificate.checkpoint)? {
@@ -215,41 +233,36 @@ impl CertificateChain {
             committee.covers_height(checkpoint.height) && checkpoint.verify_parent(parent).is_ok()
         };
         let certificate_count = checkpoints.zip(parents).take_while(is_next).count();
-        let certificates = Arc::<[_]>::from(&certificates[..certificate_count]);
         CertificateBatch {
-            certificates: certificates.clone(),
-            verification: Box::new(move || {
-                Certificate::verify_batch(&certificates, &*scheme, &committee)
-            }),
+            certificates: certificates[..certificate_count].to_vec(),
+            scheme,
+            committee,
         }
     }
 
-    /// Stores all of `batch` without a sync, and returns its last certificate. Stores none of it if
-    /// one is invalid, or if the chain has changed since [`Self::create_batch`].
+    /// Stores all of the batch without a sync. Stores none of it, with the outcome `Ahead`, if the
+    /// chain has changed since [`Self::create_batch`].
     pub fn append_batch(
         &mut self,
-        CertificateBatch { certificates, verification }: CertificateBatch,
-    ) -> StoreResult<Result<Option<Certificate>, VerifyError>> {
-        if let Err(error) = verification() {
-            return Ok(Err(error));
-        }
+        VerifiedBatch(certificates): VerifiedBatch,
+    ) -> StoreResult<Outcome> {
         let is_next =
             |first: &Certificate| first.checkpoint.verify_parent(self.get_newest()).is_ok();
         if self.conflict.is_some()
             || !self.is_trusted()
             || !certificates.first().is_some_and(is_next)
         {
-            return Ok(Ok(None));
+            return Ok(Outcome::Ahead);
         }
         // A checkpoint's hash covers all earlier ones.
         let trusted_height = self.get_trusted_height();
         if let Some(last) = certificates.iter().rfind(|it| it.checkpoint.height <= trusted_height)
             && let Err(error) = self.check_trust(&last.checkpoint)?
         {
-            return Ok(Err(error));
+            return Ok(Outcome::Invalid(error));
         }
         self.store_certificates(&certificates)?;
-        Ok(Ok(certificates.last().cloned()))
+        Ok(Outcome::Appended)
     }
 
     /// Appends `certificates`, which are verified and extend the chain.
@@ -331,6 +344,10 @@ impl CertificateChain {
 
     pub fn get_conflict(&self) -> Option<&Conflict> {
         self.conflict.as_ref()
+    }
+
+    pub fn is_first_of_term(&self, height: u64) -> bool {
+        height == 1 || self.compute_term(height) > self.compute_term(height.saturating_sub(1))
     }
 
     fn compute_term(&self, height: u64) -> u64 {

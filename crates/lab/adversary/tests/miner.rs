@@ -40,7 +40,7 @@ fn run_pool_member(seed_byte: u8, origin: Duration, lag: Duration) -> Release {
         scheme: Arc::new(FakeScheme),
         signer: None,
     };
-    let engine = Engine::open(engine_config, &genesis, resources, origin).unwrap();
+    let engine = Engine::open(engine_config, &genesis, &resources, origin).unwrap();
 
     let (config, setup) =
         (toml::from_str(POOL_CONFIG).unwrap(), Setup { origin, random_seed: [seed_byte; 32] });

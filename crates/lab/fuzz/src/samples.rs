@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use pawl_certificate::encode;
 use pawl_client::StreamCursor;
-use pawl_engine::{Message, encode_frame};
+use pawl_engine::{LinkMessage, Message, encode_frame};
 use pawl_node::keystore::{KdfCost, Keystore};
 use pawl_signer::{BlsSecretKey, SecretKey, export_guard};
 
@@ -34,7 +34,7 @@ fn create_session() -> (Session, Vec<Message>) {
         messages.extend(session.list_recent_messages());
     }
     // Whether a session has this message depends on every choice that the engine makes.
-    messages.push(Message::Full(vec![([192, 0, 2, 1], 7400).into()]));
+    messages.push(Message::Link(LinkMessage::Full(vec![([192, 0, 2, 1], 7400).into()])));
     (session, messages)
 }
 

@@ -6,16 +6,21 @@ use std::{
     time::Duration,
 };
 
-use pawl_chain::{Genesis, Transaction, TransactionError};
+use pawl_chain::{Block, Genesis, Transaction, TransactionError};
 use pawl_engine::{
     Engine, EngineConfig, EngineError, Input, JobRunner, Output, Protocol, Queries, Resources,
 };
 
-/// Never yields `Output::Job`.
+/// More timer inputs than this at one instant are a busy loop.
+const MAX_TIMER_COUNT: usize = 10_000;
+
+/// Never yields `Output::Job`, and has handled a received message when the call returns.
 pub struct InlineEngine {
     engine: Engine,
     runner: JobRunner,
     outputs: VecDeque<Output>,
+    /// The greatest time of any input.
+    now: Duration,
 }
 
 impl InlineEngine {
@@ -25,9 +30,9 @@ impl InlineEngine {
         resources: Resources,
         now: Duration,
     ) -> Result<Self, EngineError> {
-        let runner = JobRunner::new(resources.store.clone());
-        let engine = Engine::open(config, genesis, resources, now)?;
-        let mut inline_engine = Self { engine, runner, outputs: VecDeque::new() };
+        let engine = Engine::open(config, genesis, &resources, now)?;
+        let runner = JobRunner::new(resources.store, resources.signer);
+        let mut inline_engine = Self { engine, runner, outputs: VecDeque::new(), now };
         inline_engine.run_jobs(now)?;
         Ok(inline_engine)
     }
@@ -46,14 +51,32 @@ impl InlineEngine {
         transactions: &[Transaction],
     ) -> Result<Vec<Result<(), TransactionError>>, EngineError> {
         let expected_id = self.engine.submit_transactions(now, transactions)?;
-        self.run_jobs(now)?;
+        self.run_due_work(now)?;
         let (id, results) = self.engine.poll_submission().expect("every job is complete");
         assert_eq!(id, expected_id);
         Ok(results)
     }
 
-    /// Completes the jobs that direct calls of the engine have started.
-    pub fn run_jobs(&mut self, now: Duration) -> Result<(), EngineError> {
+    /// Stores a valid `block` whose past is stored, without announcing it.
+    pub fn insert_block(&mut self, now: Duration, block: &Block) -> Result<(), EngineError> {
+        self.get_backend_mut().mirror.dag.insert_block(block)?.expect("the block is valid");
+        self.run_due_work(now)
+    }
+
+    /// Completes jobs and delivers timers until the engine has nothing to do at `now`.
+    pub fn run_due_work(&mut self, now: Duration) -> Result<(), EngineError> {
+        let now = now.max(self.now);
+        for _ in 0..MAX_TIMER_COUNT {
+            self.run_jobs(now)?;
+            if self.get_deadline() > now {
+                return Ok(());
+            }
+            self.engine.handle_input(now, Input::Timer)?;
+        }
+        panic!("the deadline is still {now:?} after {MAX_TIMER_COUNT} timers")
+    }
+
+    fn run_jobs(&mut self, now: Duration) -> Result<(), EngineError> {
         while let Some(output) = self.engine.poll_output() {
             match output {
                 Output::Job(job) => {
@@ -68,8 +91,10 @@ impl InlineEngine {
 
 impl Protocol for InlineEngine {
     fn handle_input(&mut self, now: Duration, input: Input) -> Result<(), EngineError> {
+        self.now = now.max(self.now);
+        let is_timer = matches!(input, Input::Timer);
         self.engine.handle_input(now, input)?;
-        self.run_jobs(now)
+        if is_timer { self.run_jobs(now) } else { self.run_due_work(now) }
     }
 
     fn poll_output(&mut self) -> Option<Output> {

@@ -5,7 +5,7 @@ use std::{collections::HashSet, time::Duration};
 use pawl_adversary::{
     Activity, Behavior, MinerConfig, Release, SignerConfig, Strategy, get_favored_group,
 };
-use pawl_engine::Message;
+use pawl_engine::{DagMessage, LinkMessage, Message};
 
 use crate::{Action, Config, FrameFilter, NodeConfig, Outcome, Role, Simulation};
 
@@ -24,15 +24,15 @@ fn create_balance_filter(miner: usize) -> FrameFilter {
     let mut relayed_hashes = HashSet::new();
     Box::new(move |_, sender, receiver, message| {
         let is_delayed = match message {
-            Message::Announce(announcement) if sender == miner => {
+            Message::Chain(DagMessage::Announce(announcement)) if sender == miner => {
                 relayed_hashes.contains(&announcement.header.compute_hash())
                     || get_favored_group(&announcement.header) != receiver % 2
             }
-            Message::Announce(announcement) => {
+            Message::Chain(DagMessage::Announce(announcement)) => {
                 relayed_hashes.insert(announcement.header.compute_hash());
                 sender % 2 != receiver % 2
             }
-            Message::Status(_) => sender == miner || sender % 2 != receiver % 2,
+            Message::Link(LinkMessage::Status(_)) => sender == miner || sender % 2 != receiver % 2,
             _ => false,
         };
         Some(if is_delayed && receiver != miner { CROSS_GROUP_DELAY } else { Duration::ZERO })

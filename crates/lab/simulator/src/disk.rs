@@ -215,7 +215,6 @@ impl GuardStore for Disk {
         let result = state.start_operation(Trigger::GuardSave);
         // After an error the store holds either record.
         if result.clone().unwrap_or_else(|_| state.rng.random()) {
-            state.uncharged_sync_count += 1;
             state.guard = Some(record.to_vec());
         }
         result.map(drop)

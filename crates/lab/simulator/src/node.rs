@@ -10,7 +10,7 @@ use std::{
 use pawl_adversary::Participant;
 use pawl_certificate::Hash;
 use pawl_chain::Transaction;
-use pawl_engine::{Engine, NodeId, SubmissionId};
+use pawl_engine::{Engine, JobRunner, NodeId, SubmissionId};
 use pawl_observer::NodeObserver;
 use pawl_signer::{GuardRecord, SecretKey};
 
@@ -74,6 +74,10 @@ pub(crate) struct Node {
     pub disk: Disk,
     pub clock: Clock,
     pub process: Option<Participant>,
+    /// Holds the guard of the newest process.
+    pub job_runner: Option<JobRunner>,
+    /// When the newest request to the guard completes.
+    pub guard_idle_at: Duration,
     /// Counts starts, so that a process gets no event that was meant for an earlier one.
     pub incarnation: u32,
     /// Whether the machine answers a connection to a stopped process with a reset.

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, sync::mpsc, time::Duration};
 
 use pawl_adversary::{MinerConfig, Strategy};
-use pawl_engine::Message;
+use pawl_engine::{DagMessage, Message};
 use pawl_sim::{Action, Config, NodeConfig, Simulation};
 use rayon::prelude::*;
 
@@ -35,7 +35,7 @@ fn count_insufficient_blocks(strategy: Strategy, hash_share: f64, delay: Duratio
     let (time_sender, time_receiver) = mpsc::channel();
     let mut announced_hashes = HashSet::new();
     simulation.set_frame_filter(Some(Box::new(move |time, sender, _, message| {
-        if let Message::Announce(announcement) = message
+        if let Message::Chain(DagMessage::Announce(announcement)) = message
             && announced_hashes.insert(announcement.header.compute_hash())
             && sender == HONEST_MINER
         {

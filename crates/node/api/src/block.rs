@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use pawl_certificate::{Hash, Header};
+use pawl_status::RefusedFork;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::value::RawValue;
@@ -103,16 +104,6 @@ impl<'de> Deserialize<'de> for BlockInfo {
             transaction_count,
         })
     }
-}
-
-/// An announced chain that does not pass through the checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct RefusedFork {
-    pub tip_hash: Hash,
-    pub tip_height: u64,
-    /// This node's pivot height and finalized height at the time.
-    pub own_tip_height: u64,
-    pub finalized_height: u64,
 }
 
 /// The result of `pawl_getDag`.

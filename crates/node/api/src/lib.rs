@@ -7,10 +7,9 @@ mod feed;
 mod flattened;
 pub mod limits;
 pub mod methods;
-mod status;
 
 pub use account::*;
 pub use block::*;
 pub use error::*;
 pub use feed::*;
-pub use status::*;
+pub use pawl_status::*;

@@ -55,7 +55,7 @@ impl EngineConfig {
     }
 }
 
-/// The host's implementations of storage and signatures.
+/// The host's store, signature scheme and signer.
 pub struct Resources {
     pub store: Arc<dyn Store>,
     pub scheme: Arc<dyn SignatureScheme>,

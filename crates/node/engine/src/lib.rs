@@ -1,32 +1,42 @@
-//! A complete node as a state machine without IO: peers, relay, sync, mining and finalization.
+//! The gadget joined with the built-in chain: a complete node as a state machine without IO.
 //!
 //! The node and the simulator both drive an [`Engine`] through the [`Protocol`] trait.
 
-mod address_record;
 mod config;
 mod engine;
-mod event;
-mod finalizer;
-mod message;
-mod message_cost;
-mod miner;
-mod peers;
 mod protocol;
 mod query;
-mod signing;
-mod state;
-mod status;
-mod sync;
-mod vote_quota;
-mod work_chain;
 
-pub use address_record::{AddressRecord, SignedAddressRecord};
+use std::io;
+
 pub use config::{EngineConfig, Resources};
-pub use engine::{Engine, SubmissionId};
-pub use event::Event;
-pub use message::*;
+pub use engine::Engine;
+pub use pawl_dag_sync::{
+    Announcement, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, Request, Response, SubmissionId,
+    SubmissionResults,
+};
 pub use pawl_finality::trusted_history::CheckpointId;
-pub use pawl_gadget::{Completion, Job, JobRunner, Priority, Verdict, Verification};
-pub use pawl_peers::lease::{Echo, LEASE_DURATION, LeaseMessage, RelayedLease};
-pub use protocol::{ConnectionId, EngineError, Input, NodeId, Output, Protocol};
+pub use pawl_gadget::{
+    CertificatePage, Completion, EngineError, Event, Job, JobRunner, MAX_RESPONSE_CERTIFICATES,
+    Priority, RequestId, Verdict, Verification,
+};
+pub use pawl_peers::{
+    AddressRecord, ConnectionId, Hello, LinkMessage, MAX_ADDRESS_RECORDS, MAX_ADDRESSES,
+    MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, NodeId, PeerStatus, SignedAddressRecord, WIRE_VERSION,
+    lease::{Echo, LEASE_DURATION, LeaseMessage, RelayedLease},
+};
+pub use protocol::Protocol;
 pub use query::Queries;
+
+pub type Message = pawl_gadget::Message<DagMessage>;
+pub type Input = pawl_gadget::Input<DagMessage>;
+pub type Output = pawl_gadget::Output<DagMessage>;
+
+pub fn encode_frame(messages: &[Message]) -> Vec<u8> {
+    pawl_peers::encode_frame(messages)
+}
+
+/// Decodes a frame. On an error the host closes the connection.
+pub fn decode_frame(bytes: &[u8]) -> io::Result<Vec<Message>> {
+    pawl_peers::decode_frame(bytes)
+}

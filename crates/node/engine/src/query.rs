@@ -1,8 +1,8 @@
 //! Answers to clients. Everything that they call final is verified, reproduced and durable.
 
-use pawl_api::Status;
 use pawl_chain::{dag::Dag, ledger::Ledger, mempool::Mempool};
 use pawl_finality::{certificate_chain::CertificateChain, election::Election};
+use pawl_status::Status;
 
 /// A consistent view of a node, with the latest state up to date and the final state durable.
 ///
@@ -15,5 +15,5 @@ pub struct Queries<'a> {
     pub certificates: &'a CertificateChain,
     pub election: &'a Election,
     /// The most recently refused forks, oldest first.
-    pub refused_forks: &'a [pawl_api::RefusedFork],
+    pub refused_forks: &'a [pawl_status::RefusedFork],
 }

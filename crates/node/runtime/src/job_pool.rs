@@ -17,6 +17,7 @@ const MAX_VERIFICATION_THREADS: usize = 8;
 #[derive(Clone, Copy)]
 enum JobClass {
     Persist,
+    Sign,
     VoteVerification,
     ChainVerification,
 }
@@ -30,7 +31,7 @@ struct JobQueue {
 pub(crate) struct JobPool {
     runner: Arc<JobRunner>,
     /// Indexed by [`JobClass`].
-    queues: [JobQueue; 3],
+    queues: [JobQueue; 4],
     running_jobs: JoinSet<(JobClass, Completion)>,
     inline_completions: VecDeque<Completion>,
 }
@@ -43,7 +44,7 @@ impl JobPool {
             |free_thread_count| JobQueue { waiting_jobs: VecDeque::new(), free_thread_count };
         Self {
             runner: Arc::new(runner),
-            queues: [1, thread_count, thread_count].map(create_queue),
+            queues: [1, 1, thread_count, thread_count].map(create_queue),
             running_jobs: JoinSet::new(),
             inline_completions: VecDeque::new(),
         }
@@ -52,6 +53,7 @@ impl JobPool {
     pub fn submit_job(&mut self, job: Job) {
         let class = match &job {
             Job::Persist => JobClass::Persist,
+            Job::Sign(_) => JobClass::Sign,
             Job::Verify(verification) if verification.cost <= MAX_INLINE_COST => {
                 return self.inline_completions.push_back(self.runner.run_job(job));
             }
@@ -103,7 +105,7 @@ mod tests {
         let lock = Arc::new(RwLock::new(()));
         let _write_guard = lock.write().unwrap();
         runtime.block_on(async {
-            let mut pool = JobPool::new(JobRunner::new(Arc::new(MemoryStore::default())));
+            let mut pool = JobPool::new(JobRunner::new(Arc::new(MemoryStore::default()), None));
             let cost = 2 * MAX_INLINE_COST;
             for _ in 0..2 * MAX_VERIFICATION_THREADS {
                 let lock = lock.clone();

@@ -93,7 +93,7 @@ async fn start_node<H: NodeHooks>(
     hooks.adjust_config(&mut engine_config);
     let public_key = key.as_ref().map(|key| key.get_public_key().to_string());
     let resources = Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer };
-    let engine = Engine::open(engine_config.clone(), &genesis, resources, Duration::ZERO)?;
+    let engine = Engine::open(engine_config.clone(), &genesis, &resources, Duration::ZERO)?;
     let context = StartContext {
         node_config: &config,
         engine_config: &engine_config,
@@ -118,7 +118,7 @@ async fn start_node<H: NodeHooks>(
         config,
         clock_origin,
         protocol,
-        jobs: JobPool::new(JobRunner::new(store.clone())),
+        jobs: JobPool::new(JobRunner::new(resources.store, resources.signer)),
         store,
         network,
         rpc,

@@ -224,9 +224,11 @@ impl Generator {
             Certificate { checkpoint, checkpoint_hash, signers, signature }
         };
         let certificates: Vec<_> = self.unsigned.par_drain(..).map(sign_checkpoint).collect();
-        let newest =
-            self.certificates.append_batch(self.certificates.create_batch(&certificates))??;
-        assert_eq!(newest.as_ref(), certificates.last());
+        self.certificates.append_batch(self.certificates.create_batch(&certificates).verify()?)?;
+        assert_eq!(
+            Some(self.certificates.get_newest()),
+            certificates.last().map(|it| &it.checkpoint)
+        );
         self.certificates.add_committee(self.election.get_context().committee.clone())?;
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 
-use pawl_engine::{MAX_FRAME_BYTES, Message, encode_frame};
+use pawl_engine::{LinkMessage, MAX_FRAME_BYTES, Message, encode_frame};
 use pawl_network::{Limits, Network, NetworkEvent};
 use tokio::time::timeout;
 
@@ -12,7 +12,7 @@ use crate::fixture::{Fixture, TIMEOUT};
 async fn bad_frame_costs_the_connection_and_nothing_else() {
     let fixture = Fixture::new();
     let node = fixture.start_node();
-    let valid_frame = encode_frame(&[Message::Addresses(Vec::new())]);
+    let valid_frame = encode_frame(&[Message::Link(LinkMessage::Addresses(Vec::new()))]);
     let frames = [
         Vec::new(),
         // Too many messages.

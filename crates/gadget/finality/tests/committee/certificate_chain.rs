@@ -205,8 +205,9 @@ fn append_certificates(
     harness: &mut Harness,
     certificates: &[Certificate],
 ) -> Result<Option<u64>, VerifyError> {
-    let batch = harness.chain.create_batch(certificates).start_verification(&Bls::default());
-    Ok(harness.chain.append_batch(batch).unwrap()?.map(|newest| newest.checkpoint.height))
+    let batch = harness.chain.create_batch(certificates).verify()?;
+    let is_appended = harness.chain.append_batch(batch).unwrap() == Outcome::Appended;
+    Ok(is_appended.then(|| harness.chain.get_newest().height))
 }
 
 #[test]
@@ -215,7 +216,7 @@ fn batch_is_dropped_if_the_chain_has_grown_since_its_creation() {
     let batch = harness.chain.create_batch(&certify_chain(&harness, 3));
     let conflicting = create_child(harness.chain.get_newest(), 1);
     assert_eq!(harness.add_checkpoint(&conflicting), Outcome::Appended);
-    assert_eq!(harness.chain.append_batch(batch), Ok(Ok(None)));
+    assert_eq!(harness.chain.append_batch(batch.verify().unwrap()), Ok(Outcome::Ahead));
     assert_eq!(harness.chain.get_newest(), &conflicting);
 }
 

@@ -11,7 +11,7 @@ use pawl_chain::{
     dag::{BlockStatus, Dag},
     solve_work,
 };
-use pawl_engine::{ConnectionId, Engine, Event, Message, Output, Protocol};
+use pawl_engine::{ConnectionId, DagMessage, Engine, Event, Message, Output, Protocol};
 
 use super::{MinerResult, eclipse::Eclipse, release::Replay};
 use crate::{Activity, Report};
@@ -134,7 +134,7 @@ impl Context {
                 Output::Send { connection, messages } => {
                     // The miner announces its own blocks itself.
                     messages.retain(|message| {
-                        !matches!(message, Message::Announce(announcement)
+                        !matches!(message, Message::Chain(DagMessage::Announce(announcement))
                             if self.own_blocks.contains_key(&announcement.header.compute_hash()))
                     });
                     self.eclipse.rewrite_messages(*connection, messages);

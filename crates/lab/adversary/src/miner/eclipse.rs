@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pawl_certificate::BlockId;
-use pawl_engine::{ConnectionId, Message, PeerStatus, Response};
+use pawl_engine::{ConnectionId, DagMessage, LinkMessage, Message, PeerStatus};
 
 /// A peer whose first status is this many checkpoints behind is deceived.
 const MIN_CHECKPOINT_LAG: u64 = 4;
@@ -42,14 +42,12 @@ impl Eclipse {
         };
         messages.retain_mut(|message| {
             match message {
-                Message::Hello(hello) => rewrite_status(&mut hello.status),
-                Message::Status(status) => rewrite_status(status),
-                Message::Response {
-                    response: response @ Response::Certificates { .. }, ..
-                } => {
-                    *response = Response::Unavailable;
-                }
-                Message::Certificate(_) | Message::Announce(_) | Message::Addresses(_) => {
+                Message::Link(LinkMessage::Hello(hello)) => rewrite_status(&mut hello.status),
+                Message::Link(LinkMessage::Status(status)) => rewrite_status(status),
+                Message::Certificates { page, .. } => *page = Default::default(),
+                Message::Certificate(_)
+                | Message::Chain(DagMessage::Announce(_))
+                | Message::Link(LinkMessage::Addresses(_)) => {
                     return false;
                 }
                 _ => {}

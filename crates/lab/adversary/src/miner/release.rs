@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::BlockId;
-use pawl_engine::{Announcement, Message, Output};
+use pawl_engine::{Announcement, DagMessage, Event, Message, Output};
 
 use super::{
     MinerResult,
@@ -35,8 +35,16 @@ impl Context {
         for id in &blocks {
             let Some(own) = self.own_blocks.get_mut(&id.hash) else { continue };
             own.is_released = true;
-            if is_live {
-                self.engine.submit_block(self.now, &own.block)?;
+            let dag = &mut self.engine.get_backend_mut().mirror.dag;
+            if is_live
+                && dag.get_status(&id.hash)?.is_none()
+                && let Ok(insertion) = dag.insert_block(&own.block)?
+            {
+                let (transaction_count, depth) =
+                    (own.block.transactions.len(), insertion.reorg_depth);
+                let event = Event::BlockReceived { hash: id.hash, transaction_count };
+                self.outputs.push_back(Output::Event(event));
+                self.outputs.extend((depth > 0).then_some(Output::Event(Event::Reorg { depth })));
             }
         }
         self.announce_blocks(self.select_announced(&blocks));
@@ -108,7 +116,7 @@ impl Context {
             .iter()
             .filter_map(|id| self.own_blocks.get(&id.hash))
             .map(|own| Announcement::new(own.block.header.clone(), &own.block.transactions))
-            .map(|announcement| Message::Announce(Arc::new(announcement)))
+            .map(|announcement| Message::Chain(DagMessage::Announce(Arc::new(announcement))))
             .collect();
         for &connection in &self.peers {
             for frame in announcements.chunks(ANNOUNCEMENTS_PER_FRAME) {

@@ -2,7 +2,7 @@
 
 use pawl_certificate::{BlockId, Hash, Header};
 use pawl_chain::{Block, MAX_BLOCK_TRANSACTION_BYTES, Transaction};
-use pawl_engine::{Input, Message, Output, Protocol, Request, Response};
+use pawl_engine::{DagMessage, Input, LinkMessage, Message, Output, Protocol, Request, Response};
 
 use super::{MinerResult, context::Context};
 use crate::Activity;
@@ -14,21 +14,23 @@ impl Context {
             Input::Disconnected { connection } => self.remove_peer(*connection),
             Input::Received { connection, messages } => {
                 for mut message in std::mem::take(messages) {
-                    if let Message::Hello(hello) = &message {
+                    if let Message::Link(LinkMessage::Hello(hello)) = &message {
                         self.peers.insert(*connection);
                         let own_height = self.engine.get_certificates().get_newest().height;
                         self.eclipse.add_peer(*connection, hello.status, own_height);
                     }
-                    if let Message::Request {
-                        request: Request::Epochs { target, locator }, ..
-                    } = &mut message
+                    if let Message::Chain(DagMessage::Request {
+                        request: Request::Epochs { target, locator },
+                        ..
+                    }) = &mut message
                     {
                         self.redirect_to_fork_point(target, locator);
                     }
-                    if let Message::Request { id, request } = &message
+                    if let Message::Chain(DagMessage::Request { id, request }) = &message
                         && let Some(response) = self.answer_request(request)?
                     {
-                        let messages = vec![Message::Response { id: *id, response }];
+                        let messages =
+                            vec![Message::Chain(DagMessage::Response { id: *id, response })];
                         self.outputs.push_back(Output::Send { connection: *connection, messages });
                     } else {
                         messages.push(message);
@@ -56,7 +58,6 @@ impl Context {
 
     fn answer_request(&mut self, request: &Request) -> MinerResult<Option<Response>> {
         let subject = match request {
-            Request::Certificates { .. } => None,
             Request::Epochs { target, .. } => Some(target),
             Request::Bodies { hashes } => hashes.first(),
             Request::BlockTransactions { hash, .. } => Some(hash),
@@ -70,7 +71,6 @@ impl Context {
             return Ok(None);
         }
         Ok(match request {
-            Request::Certificates { .. } => None,
             Request::Epochs { target, locator } => Some(self.answer_epochs(*target, locator)),
             Request::Bodies { hashes } => Some(self.answer_bodies(hashes)),
             Request::BlockTransactions { indexes, .. } => {

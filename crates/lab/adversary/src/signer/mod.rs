@@ -16,7 +16,8 @@ use pawl_agreement::{Proposal, VoterMessage};
 use pawl_certificate::{Hash, PublicKey, hash_value};
 use pawl_chain::Genesis;
 use pawl_engine::{
-    ConnectionId, Engine, EngineError, Input, MAX_FRAME_MESSAGES, Message, Output, Protocol,
+    ConnectionId, Engine, EngineError, Input, LinkMessage, MAX_FRAME_MESSAGES, Message, Output,
+    Protocol,
 };
 use pawl_signer::SecretKey;
 
@@ -138,7 +139,7 @@ impl MaliciousSigner {
             Input::Received { connection, messages } => {
                 for message in messages {
                     match message {
-                        Message::Hello(hello) => {
+                        Message::Link(LinkMessage::Hello(hello)) => {
                             let key = hello.address_record.as_ref().map(|it| it.record.public_key);
                             self.signer_links.extend(key.map(|key| (*connection, key)));
                         }

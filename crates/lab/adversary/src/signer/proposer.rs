@@ -136,7 +136,7 @@ impl MaliciousSigner {
         target: BlockId,
     ) -> SignerResult<Option<Checkpoint>> {
         let context = self.engine.get_election().get_context().clone();
-        let mut chain = self.engine.get_work_chain();
+        let chain = self.engine.get_backend_mut();
         let Some(pivot) = chain.limit_checkpoint(&target.hash)? else { return Ok(None) };
         let execution = chain.execute(&pivot.hash)?;
         let required_block = match context.parent.required_block {

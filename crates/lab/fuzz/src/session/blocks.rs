@@ -9,7 +9,7 @@ use pawl_chain::{
     AccountKey, Action, Block, Transaction, compute_transactions_root, ledger::StateView,
     solve_work,
 };
-use pawl_engine::{Announcement, Message};
+use pawl_engine::{Announcement, DagMessage, Message};
 use pawl_signer::{SecretKey, create_registration};
 
 use super::{Choices, DIFFICULTY, KEY_COUNT, Session, get_key, remember_value};
@@ -79,7 +79,10 @@ impl Session {
                     let wrong_id = announcement.short_ids.pop().map_or(0, |id| !id);
                     announcement.short_ids.push(wrong_id);
                 }
-                self.send_message(peer, Message::Announce(Arc::new(announcement)));
+                self.send_message(
+                    peer,
+                    Message::Chain(DagMessage::Announce(Arc::new(announcement))),
+                );
             }
         }
     }

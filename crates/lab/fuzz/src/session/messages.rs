@@ -9,7 +9,7 @@ use super::{Choices, KEY_COUNT, Session, get_address, get_key};
 
 impl Session {
     pub(super) fn create_hello(&self, peer: usize, choices: &mut Choices<'_>) -> Message {
-        Message::Hello(Box::new(Hello {
+        Message::Link(LinkMessage::Hello(Box::new(Hello {
             wire_version: WIRE_VERSION,
             chain_id: self.chain_id,
             advertised_address: get_address(peer),
@@ -17,7 +17,7 @@ impl Session {
             address_record: (peer > 0).then(|| self.create_address_record(peer, choices)),
             instance_id: choices.vary_u64(0),
             status: self.create_status(choices),
-        }))
+        })))
     }
 
     fn create_address_record(
@@ -54,26 +54,28 @@ impl Session {
             choices.choose_list(3, |choices| get_address(choices.choose_index(256)))
         };
         match choices.choose_index(16) {
-            0..3 => Message::Status(self.create_status(choices)),
-            3 => Message::Lease(create_lease_message(choices)),
+            0..3 => Message::Link(LinkMessage::Status(self.create_status(choices))),
+            3 => Message::Link(LinkMessage::Lease(create_lease_message(choices))),
             4 => self.create_hello(peer, choices),
-            5 => Message::Addresses(create_addresses(choices)),
-            6 => Message::Full(create_addresses(choices)),
-            7 => Message::AddressRecords(choices.choose_list(3, |choices| {
+            5 => Message::Link(LinkMessage::Addresses(create_addresses(choices))),
+            6 => Message::Link(LinkMessage::Full(create_addresses(choices))),
+            7 => Message::Link(LinkMessage::AddressRecords(choices.choose_list(3, |choices| {
                 self.create_address_record(choices.choose_index(KEY_COUNT + 1), choices)
-            })),
-            8 => Message::GetAddressRecords(choices.choose_list(3, |choices| {
+            }))),
+            8 => Message::Link(LinkMessage::GetAddressRecords(choices.choose_list(3, |choices| {
                 (get_key(choices.choose_index(KEY_COUNT)).get_public_key(), choices.vary_u64(0))
-            })),
-            9..14 => Message::Request { id: 0, request: self.create_request(choices) },
-            _ => choices.choose_recent(&self.recent_messages).unwrap_or(Message::Full(Vec::new())),
+            }))),
+            9..14 => self.create_request(0, choices),
+            _ => choices
+                .choose_recent(&self.recent_messages)
+                .unwrap_or(Message::Link(LinkMessage::Full(Vec::new()))),
         }
     }
 
-    fn create_request(&self, choices: &mut Choices<'_>) -> Request {
+    fn create_request(&self, id: RequestId, choices: &mut Choices<'_>) -> Message {
         let target = self.choose_block(choices).hash;
-        match choices.choose_index(4) {
-            0 => Request::Certificates { height: choices.vary_u64(1) },
+        let request = match choices.choose_index(4) {
+            0 => return Message::GetCertificates { id, height: choices.vary_u64(1) },
             1 => {
                 let locator = choices.choose_list(3, |choices| self.vary_block(choices));
                 Request::Epochs { target, locator }
@@ -86,18 +88,40 @@ impl Session {
                 let indexes = choices.choose_list(3, |choices| choices.vary_u32(0));
                 Request::BlockTransactions { hash: target, indexes }
             }
+        };
+        Message::Chain(DagMessage::Request { id, request })
+    }
+
+    /// Answers the engine's newest requests to `peer`.
+    pub(super) fn answer_requests(&mut self, peer: usize, choices: &mut Choices<'_>) {
+        for (id, request) in std::mem::take(&mut self.requests[peer]).into_iter().flatten() {
+            self.answer_request(peer, id, request, choices);
         }
     }
 
-    /// Answers the engine's newest request to `peer`, or pretends that it asked for something else.
-    pub(super) fn answer_request(&mut self, peer: usize, choices: &mut Choices<'_>) {
-        let Some((id, request)) = self.requests[peer].take() else { return };
-        let request = if choices.is_rare() { self.create_request(choices) } else { request };
+    /// Answers `request`, or pretends that it asked for something else.
+    fn answer_request(
+        &mut self,
+        peer: usize,
+        id: RequestId,
+        request: Message,
+        choices: &mut Choices<'_>,
+    ) {
+        let request = if choices.is_rare() { self.create_request(id, choices) } else { request };
+        let Message::Chain(DagMessage::Request { request, .. }) = request else {
+            let is_empty = self.is_chain_frozen || choices.is_rare();
+            let mut page = match request {
+                Message::GetCertificates { height, .. } if !is_empty => {
+                    self.create_certificate_page(height, choices)
+                }
+                _ => CertificatePage::default(),
+            };
+            damage_list(&mut page.certificates, choices);
+            return self.send_message(peer, Message::Certificates { id, page });
+        };
         let mut response = match request {
             _ if choices.is_rare() => Response::Unavailable,
             _ if choices.is_rare() => Response::NoCommonAncestor,
-            Request::Certificates { .. } if self.is_chain_frozen => Response::Unavailable,
-            Request::Certificates { height } => self.create_certificates_response(height, choices),
             Request::Epochs { target, .. } => Response::Headers(self.list_missing_headers(target)),
             Request::Bodies { hashes } => {
                 Response::Bodies(hashes.iter().map(|hash| self.get_body(hash)).collect())
@@ -112,17 +136,20 @@ impl Session {
             Response::Headers(headers) => damage_list(headers, choices),
             Response::Bodies(bodies) => damage_list(bodies, choices),
             Response::BlockTransactions(transactions) => damage_list(transactions, choices),
-            Response::Certificates { certificates, .. } => damage_list(certificates, choices),
             Response::NoCommonAncestor | Response::Unavailable => {}
         }
-        self.send_message(peer, Message::Response { id, response });
+        self.send_message(peer, Message::Chain(DagMessage::Response { id, response }));
     }
 
     fn get_body(&self, hash: &Hash) -> Vec<Transaction> {
         self.blocks.get(hash).map(|block| block.transactions.clone()).unwrap_or_default()
     }
 
-    fn create_certificates_response(&mut self, height: u64, choices: &mut Choices<'_>) -> Response {
+    fn create_certificate_page(
+        &mut self,
+        height: u64,
+        choices: &mut Choices<'_>,
+    ) -> CertificatePage {
         let own = self.engine.get_certificates().get_certificate(height).unwrap();
         let mut certificates = Vec::from_iter(own.filter(|_| choices.is_likely()));
         if certificates.is_empty() {
@@ -147,7 +174,7 @@ impl Session {
         let mut record = committee.get_record().clone();
         record.first_height = choices.vary_u64(record.first_height);
         record.term = choices.vary_u64(record.term);
-        Response::Certificates { certificates, committees: vec![record] }
+        CertificatePage { certificates, committees: vec![record] }
     }
 }
 

@@ -75,8 +75,8 @@ pub struct Session {
     engine: InlineEngine,
     connections: [Option<ConnectionId>; KEY_COUNT],
     connection_count: u64,
-    /// The engine's newest request to each peer.
-    requests: [Option<(RequestId, Request)>; KEY_COUNT],
+    /// The engine's newest requests to each peer, for certificates and for blocks.
+    requests: [[Option<(RequestId, Message)>; 2]; KEY_COUNT],
     /// Every block that the peers have mined, whether or not the engine has it.
     pub(crate) blocks: BTreeMap<Hash, Block>,
     recent_blocks: VecDeque<Hash>,
@@ -204,7 +204,7 @@ impl Session {
         let peer = choices.choose_index(KEY_COUNT);
         match choices.choose_index(32) {
             0..5 => self.advance_time(choices.choose_item(&[500, 0, 1, 100, 300, 1100, 2500])),
-            5..8 => (0..KEY_COUNT).for_each(|peer| self.answer_request(peer, choices)),
+            5..8 => (0..KEY_COUNT).for_each(|peer| self.answer_requests(peer, choices)),
             8..14 => {
                 let message = self.create_voter_message(peer, choices);
                 self.send_voter_message(peer, message);
@@ -229,7 +229,7 @@ impl Session {
             28 => {
                 let transactions =
                     choices.choose_list(4, |choices| self.create_transaction(choices));
-                self.send_message(peer, Message::Transactions(transactions));
+                self.send_message(peer, Message::Chain(DagMessage::Transactions(transactions)));
             }
             29 | 30 => self.send_from_all_members(choices),
             _ => {
@@ -321,9 +321,14 @@ impl Session {
         };
         for message in messages {
             match &message {
-                Message::Status(_) | Message::Lease(_) => continue,
-                Message::Request { id, request } => {
-                    self.requests[peer] = Some((*id, request.clone()))
+                Message::Link(LinkMessage::Status(_)) | Message::Link(LinkMessage::Lease(_)) => {
+                    continue;
+                }
+                Message::GetCertificates { id, .. } => {
+                    self.requests[peer][0] = Some((*id, message.clone()))
+                }
+                Message::Chain(DagMessage::Request { id, .. }) => {
+                    self.requests[peer][1] = Some((*id, message.clone()))
                 }
                 Message::Voter(message) => self.observe_voter_message(message),
                 _ => {}

@@ -106,7 +106,7 @@ impl Session {
         let vrf_input = Checkpoint::compute_vrf_input(&self.chain_id, height);
         let vrf_proof = get_key(self.find_proposer(round)).sign_message(&vrf_input.0);
         let other_block = self.choose_block(choices);
-        let mut chain = self.engine.get_work_chain();
+        let chain = self.engine.get_backend_mut();
         let eligible = chain.get_newest_eligible().unwrap().filter(|_| !choices.is_rare());
         let block = eligible.unwrap_or(other_block).hash;
         let is_live = matches!(chain.get_block_state(&block).unwrap(), BlockState::Live { .. });

@@ -53,11 +53,14 @@ fn longest_lists_of_the_smallest_items() {
         memo: String::new(),
     };
     let transaction = sender.sign_transaction(&hash, 0, transfer);
-    let announce = |header, short_ids| Message::Announce(Announcement { header, short_ids }.into());
-    let request = |request| Message::Request { id: 0, request };
-    let respond = |response| Message::Response { id: 0, response };
-    let respond_with_record = |record| {
-        respond(Response::Certificates { certificates: Vec::new(), committees: vec![record] })
+    let announce = |header, short_ids| {
+        Message::Chain(DagMessage::Announce(Announcement { header, short_ids }.into()))
+    };
+    let request = |request| Message::Chain(DagMessage::Request { id: 0, request });
+    let respond = |response| Message::Chain(DagMessage::Response { id: 0, response });
+    let respond_with_record = |record| Message::Certificates {
+        id: 0,
+        page: CertificatePage { certificates: Vec::new(), committees: vec![record] },
     };
     let members = create_long_list(record.members[0].clone());
     let messages = BTreeMap::from([
@@ -66,8 +69,14 @@ fn longest_lists_of_the_smallest_items() {
             "references",
             announce(Header { references: create_long_list(hash), ..header.clone() }, vec![]),
         ),
-        ("transactions", Message::Transactions(create_long_list(transaction.clone()))),
-        ("sequences", Message::GetAddressRecords(create_long_list((PublicKey::ZERO, 0)))),
+        (
+            "transactions",
+            Message::Chain(DagMessage::Transactions(create_long_list(transaction.clone()))),
+        ),
+        (
+            "sequences",
+            Message::Link(LinkMessage::GetAddressRecords(create_long_list((PublicKey::ZERO, 0)))),
+        ),
         ("indexes", request(Request::BlockTransactions { hash, indexes: create_long_list(0) })),
         ("hashes", request(Request::Bodies { hashes: vec![hash; MAX_BODIES] })),
         ("headers", respond(Response::Headers(create_long_list(header)))),
@@ -91,7 +100,10 @@ fn longest_lists_of_the_smallest_items() {
 #[test]
 fn frame_of_empty_bodies_takes_less_than_a_full_frame() {
     let response = Response::Bodies(vec![Vec::new(); MAX_BODIES]);
-    let frame = encode_frame(&vec![Message::Response { id: 0, response }; MAX_FRAME_MESSAGES]);
+    let frame = encode_frame(&vec![
+        Message::Chain(DagMessage::Response { id: 0, response });
+        MAX_FRAME_MESSAGES
+    ]);
     let peak = allocation_counter::measure(|| assert!(decode_frame(&frame).is_ok())).bytes_max;
     println!("empty bodies: {peak} bytes for {}", frame.len());
     assert!(peak < MAX_FRAME_BYTES as u64, "{peak} bytes");
@@ -103,7 +115,8 @@ fn full_frames_and_false_lengths_of_every_message_type() {
     for frame in Decoder::Frame.create_samples() {
         for message in decode_frame(&frame).unwrap() {
             let frame = encode_frame(std::slice::from_ref(&message));
-            types.insert(frame[4]);
+            let is_nested = matches!(message, Message::Link(_) | Message::Chain(_));
+            types.insert((frame[4], is_nested.then_some(frame[5])));
             let full_frame = encode_frame(&vec![message; MAX_FRAME_MESSAGES]);
             assert!(check_frame(&full_frame, MAX_FRAME_MESSAGES).1);
             for index in 0..frame.len() - 3 {
@@ -113,5 +126,5 @@ fn full_frames_and_false_lengths_of_every_message_type() {
             }
         }
     }
-    assert_eq!(types.len(), 12, "{types:?}");
+    assert_eq!(types.len(), 14, "{types:?}");
 }

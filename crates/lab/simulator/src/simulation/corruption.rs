@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_certificate::Header;
-use pawl_engine::{Message, Response, decode_frame, encode_frame};
+use pawl_engine::{DagMessage, Message, Response, decode_frame, encode_frame};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::Simulation;
@@ -13,8 +13,10 @@ const HEADER_CORRUPTION_INTERVAL: Duration = Duration::from_millis(500);
 
 fn list_headers(messages: &[Message]) -> Vec<Header> {
     let list_own_headers = |message: &Message| match message {
-        Message::Announce(announcement) => vec![announcement.header.clone()],
-        Message::Response { response: Response::Headers(headers), .. } => headers.clone(),
+        Message::Chain(DagMessage::Announce(announcement)) => vec![announcement.header.clone()],
+        Message::Chain(DagMessage::Response { response: Response::Headers(headers), .. }) => {
+            headers.clone()
+        }
         _ => Vec::new(),
     };
     messages.iter().flat_map(list_own_headers).collect()

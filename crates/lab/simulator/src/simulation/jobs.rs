@@ -1,9 +1,10 @@
 //! Runs the engines' jobs. A job has its effect halfway to its completion, so that a crash can come
 //! before or after the effect.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use pawl_engine::{Completion, Input, Job, JobRunner, Priority};
+use pawl_engine::{Completion, Input, Job, Priority};
+use pawl_signer::SignRequest;
 use rand::RngExt;
 
 use super::{Simulation, Task};
@@ -25,6 +26,18 @@ impl Simulation {
         let jitter = self.rng.random_range(Duration::ZERO..=hardware.job_jitter);
         let completion_time = match &job {
             Job::Persist => start + jitter + hardware.sync_latency,
+            Job::Sign(request) => {
+                let is_recorded = !matches!(
+                    request,
+                    SignRequest::Timeout { .. }
+                        | SignRequest::VrfProof { .. }
+                        | SignRequest::AddressRecord { .. }
+                        | SignRequest::Resume { .. }
+                );
+                let latency = jitter + hardware.sync_latency * u32::from(is_recorded);
+                machine.guard_idle_at = machine.guard_idle_at.max(start) + latency;
+                machine.guard_idle_at
+            }
             Job::Verify(verification) => {
                 let (cpu, cost) = (&mut machine.cpu, verification.cost);
                 let end = match verification.priority {
@@ -51,7 +64,7 @@ impl Simulation {
             Job::Persist => {
                 Completion::Persisted(machine.disk.lock_state().sync_to(write_position))
             }
-            job => JobRunner::new(Arc::new(machine.disk.clone())).run_job(job),
+            job => machine.job_runner.as_ref().expect("the process is running").run_job(job),
         };
         // `schedule_job` has charged the job.
         machine.meter.take_cost();

@@ -3,7 +3,9 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use pawl_adversary::{MaliciousMiner, MaliciousSigner, Participant, Setup};
-use pawl_engine::{Engine, EngineConfig, EngineError, Event, Output, Protocol, Resources};
+use pawl_engine::{
+    Engine, EngineConfig, EngineError, Event, JobRunner, Output, Protocol, Resources,
+};
 use pawl_signer::Signer;
 use rand::RngExt;
 
@@ -53,8 +55,10 @@ impl Simulation {
         let scheme =
             Arc::new(MeteredScheme { scheme: self.scheme.clone(), meter: machine.meter.clone() });
         let resources = Resources { store, scheme, signer };
-        let engine = Engine::open(config, &self.genesis, resources, machine.read_clock(self.now))?;
+        let engine = Engine::open(config, &self.genesis, &resources, machine.read_clock(self.now))?;
         let setup = Setup { origin: machine.clock.origin, random_seed: self.rng.random() };
+        let key = machine.key.clone();
+        self.nodes[node].job_runner = Some(JobRunner::new(resources.store, resources.signer));
         Ok(match settings.role.clone() {
             Role::MaliciousMiner(mut attack) => {
                 attack.start = attack.start.max(self.now);
@@ -62,7 +66,7 @@ impl Simulation {
                 Participant::Miner(Box::new(miner))
             }
             Role::MaliciousSigner(attack) if self.budget.may_misbehave(node) => {
-                let key = machine.key.clone().expect("a malicious signer needs has_key");
+                let key = key.expect("a malicious signer needs has_key");
                 let mut signer = MaliciousSigner::new(engine, &self.genesis, attack, key, setup);
                 signer
                     .set_last_honest_height(self.budget.find_last_honest_height(node).unwrap_or(0));

@@ -50,6 +50,8 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
         disk: Disk::new(guard, meter.clone(), ChaCha8Rng::from_rng(rng)),
         clock: Clock { origin: Duration::ZERO, drift_ppm: config.nodes[index].clock_drift_ppm },
         process: None,
+        job_runner: None,
+        guard_idle_at: Duration::ZERO,
         incarnation: 0,
         has_power: true,
         hardware: config.get_hardware(index),

@@ -2,7 +2,10 @@
 
 use std::{mem, net::SocketAddr, time::Duration};
 
-use pawl_engine::{ConnectionId, Input, MAX_FRAME_BYTES, Message, decode_frame, encode_frame};
+use pawl_engine::{
+    ConnectionId, DagMessage, Input, LinkMessage, MAX_FRAME_BYTES, Message, decode_frame,
+    encode_frame,
+};
 use rand::RngExt;
 
 use super::{Simulation, Task};
@@ -60,14 +63,14 @@ impl Transport {
 
 fn get_message_name(message: &Message) -> &'static str {
     match message {
-        Message::Status(_) => "status",
-        Message::Announce(_) => "announce",
-        Message::Transactions(_) => "transactions",
+        Message::Link(LinkMessage::Status(_)) => "status",
+        Message::Chain(DagMessage::Announce(_)) => "announce",
+        Message::Chain(DagMessage::Transactions(_)) => "transactions",
         Message::Certificate(_) => "certificate",
-        Message::Request { .. } => "request",
-        Message::Response { .. } => "response",
+        Message::GetCertificates { .. } | Message::Chain(DagMessage::Request { .. }) => "request",
+        Message::Certificates { .. } | Message::Chain(DagMessage::Response { .. }) => "response",
         Message::Voter(_) => "voter",
-        Message::Lease(_) => "lease",
+        Message::Link(LinkMessage::Lease(_)) => "lease",
         _ => "link_management",
     }
 }

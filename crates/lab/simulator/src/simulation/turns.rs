@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_engine::{Input, Message, Response};
+use pawl_engine::{DagMessage, Input, Message, Response};
 
 use super::{Simulation, Task};
 use crate::{cost, input_queue::Turn};
@@ -75,13 +75,16 @@ impl Simulation {
         machine.meter.add_frame(messages);
         for message in messages {
             match message {
-                Message::Transactions(transactions)
-                | Message::Response {
-                    response: Response::BlockTransactions(transactions), ..
-                } => {
+                Message::Chain(DagMessage::Transactions(transactions))
+                | Message::Chain(DagMessage::Response {
+                    response: Response::BlockTransactions(transactions),
+                    ..
+                }) => {
                     machine.charge_transactions(transactions);
                 }
-                Message::Response { response: Response::Bodies(bodies), .. } => {
+                Message::Chain(DagMessage::Response {
+                    response: Response::Bodies(bodies), ..
+                }) => {
                     bodies.iter().for_each(|body| machine.charge_transactions(body));
                 }
                 _ => {}

@@ -9,7 +9,7 @@ use std::{
 use pawl_adversary::{Activity, Release};
 use pawl_api::Status;
 use pawl_certificate::{Hash, PublicKey};
-use pawl_engine::{Engine, Event, Message};
+use pawl_engine::{DagMessage, Engine, Event, Message};
 use pawl_history::{Event as HistoryEvent, NodeIndex};
 use pawl_observer::{NodeObserver, to_id};
 use pawl_store::StoreResult;
@@ -73,7 +73,7 @@ impl Observer {
 
     pub fn observe_announcements(&mut self, messages: &[Message]) {
         for message in messages {
-            if let Message::Announce(announcement) = message
+            if let Message::Chain(DagMessage::Announce(announcement)) = message
                 && let hash = announcement.header.compute_hash()
                 && !self.announced_blocks.contains(&hash)
             {

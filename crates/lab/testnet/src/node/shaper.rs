@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use pawl_engine::{ConnectionId, Input, Message, Output, Response};
+use pawl_engine::{ConnectionId, DagMessage, Input, LinkMessage, Message, Output};
 
 use crate::{
     hosts::Hosts,
@@ -83,10 +83,12 @@ pub struct Shaper {
 
 fn classify_message(message: &Message) -> MessageClass {
     match message {
-        Message::Voter(_)
-        | Message::Certificate(_)
-        | Message::Response { response: Response::Certificates { .. }, .. } => MessageClass::Vote,
-        Message::Announce(_) | Message::Status(_) | Message::Response { .. } => MessageClass::Block,
+        Message::Voter(_) | Message::Certificate(_) | Message::Certificates { .. } => {
+            MessageClass::Vote
+        }
+        Message::Chain(DagMessage::Announce(_))
+        | Message::Link(LinkMessage::Status(_))
+        | Message::Chain(DagMessage::Response { .. }) => MessageClass::Block,
         _ => MessageClass::Other,
     }
 }
@@ -254,7 +256,7 @@ impl Shaper {
         messages: Vec<Message>,
     ) {
         let greeting_index = messages.iter().find_map(|message| match message {
-            Message::Hello(hello) => self.find_node(hello.advertised_address),
+            Message::Link(LinkMessage::Hello(hello)) => self.find_node(hello.advertised_address),
             _ => None,
         });
         let Some(link) = self.links.get_mut(&connection) else { return };
@@ -287,7 +289,7 @@ impl Shaper {
         let class = classify_message(message);
         // All copies of a block get the same jitter, or the fastest of them would cancel it.
         let jitter_key = match message {
-            Message::Announce(announcement) => {
+            Message::Chain(DagMessage::Announce(announcement)) => {
                 announcement.header.timestamp_ms ^ announcement.header.nonce.rotate_left(32)
             }
             _ => self.sequence + 1,

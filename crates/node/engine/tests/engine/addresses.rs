@@ -17,7 +17,7 @@ fn create_committee() -> Network {
 fn send_address_record(network: &mut Network, address: SocketAddr) {
     let signed = network.create_address_record(2, get_node_id(2), address);
     network.attach_peer(0, network.create_hello());
-    network.send_message(0, Message::AddressRecords(vec![signed]));
+    network.send_message(0, Message::Link(LinkMessage::AddressRecords(vec![signed])));
     assert_eq!(network.disconnect_reason, None);
 }
 
@@ -54,7 +54,7 @@ fn node_with_a_public_address_dials_no_loopback_address_from_a_peer() {
         let (mut network, address) = (create_committee(), address.parse().unwrap());
         network.add_node(|config| config.advertised_address = "192.0.2.1:1".parse().unwrap());
         send_address_record(&mut network, address);
-        network.send_message(0, Message::Addresses(vec![address]));
+        network.send_message(0, Message::Link(LinkMessage::Addresses(vec![address])));
         network.run_for(5.0);
         assert_eq!(network.dialed_addresses.contains(&address), is_dialed, "{address}");
     }
@@ -88,7 +88,7 @@ fn peer_cannot_direct_a_dial_to_a_kind_of_network_that_the_configuration_does_no
                 Vec::from_iter(bootstrap_address.map(|address| address.parse().unwrap()));
         });
         send_address_record(&mut network, address);
-        network.send_message(0, Message::Addresses(vec![address]));
+        network.send_message(0, Message::Link(LinkMessage::Addresses(vec![address])));
         network.run_for(5.0);
         let actual = network.dialed_addresses.contains(&address);
         assert_eq!(actual, is_dialed, "{address} from {own_address}");

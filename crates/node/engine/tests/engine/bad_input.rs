@@ -26,7 +26,7 @@ fn assert_refused(network: &mut Network, expected_reason: &str, act: impl FnOnce
     let reason = network.disconnect_reason.clone().expect("the link is still open");
     assert!(reason.contains(expected_reason), "{reason}");
     let after = network.get_status(1);
-    let summarize = |status: pawl_api::Status| {
+    let summarize = |status: pawl_status::Status| {
         (
             status.tip_hash,
             status.certified_height,
@@ -70,7 +70,7 @@ fn wrong_height_is_refused() {
 #[test]
 fn forged_transaction_is_refused() {
     let mut network = create_isolated_node();
-    let message = Message::Transactions(vec![forge_transfer(&network)]);
+    let message = Message::Chain(DagMessage::Transactions(vec![forge_transfer(&network)]));
     assert_refused(&mut network, "invalid transaction", |network| network.send_message(1, message));
 }
 
@@ -80,7 +80,7 @@ fn one_forged_signature_among_valid_ones_costs_the_link() {
     let mut transfers = Vec::from_iter((0..100).map(|nonce| network.create_transfer(nonce, 1)));
     transfers[50] =
         Transaction::new(transfers[50].get_body().clone(), *transfers[0].get_signature());
-    network.send_message(1, Message::Transactions(transfers));
+    network.send_message(1, Message::Chain(DagMessage::Transactions(transfers)));
     assert!(network.disconnect_reason.is_some_and(|reason| reason.contains("signature")));
 }
 
@@ -146,7 +146,7 @@ fn forged_address_record_is_refused() {
     let (public_key, address) = (get_signing_key().get_public_key(), hello.advertised_address);
     let record = AddressRecord { public_key, node_id: NodeId([200; 32]), address, sequence: 9 };
     let signed = SignedAddressRecord { record, signature: Signature::ZERO };
-    let message = Message::AddressRecords(vec![signed.clone()]);
+    let message = Message::Link(LinkMessage::AddressRecords(vec![signed.clone()]));
     assert_refused(&mut network, "invalid address record", |network| {
         network.send_message(1, message)
     });

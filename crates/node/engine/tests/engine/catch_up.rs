@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use pawl_api::FinalityState;
 use pawl_certificate::{Checkpoint, Hash};
 use pawl_chain::mempool::TransactionState;
 use pawl_engine::*;
+use pawl_status::FinalityState;
 
 use crate::network::*;
 
@@ -90,21 +90,19 @@ fn create_lagging_node() -> Network {
 fn dispute_checkpoint(network: &mut Network) -> u64 {
     let checkpoint_height = network.get_status(1).checkpoint_height;
     let status = PeerStatus { checkpoint_height, ..network.create_hello().status };
-    network.send_message(1, Message::Status(status));
+    network.send_message(1, Message::Link(LinkMessage::Status(status)));
     checkpoint_height
 }
 
 /// Answers node 1's request with its own certificate, after `edit` has seen its checkpoint.
 fn answer_probe(network: &mut Network, edit: impl Fn(&mut Checkpoint)) {
-    for (id, request) in network.take_requests() {
-        let Request::Certificates { height } = request else { panic!("{request:?}") };
+    for (id, height) in network.take_certificate_requests() {
         let certificates = network.engines[1].get_certificates();
         let mut certificate = certificates.get_certificate(height).unwrap().unwrap();
         edit(&mut certificate.checkpoint);
         certificate.checkpoint_hash = certificate.checkpoint.compute_hash();
-        let response =
-            Response::Certificates { certificates: vec![certificate], committees: vec![] };
-        network.send_message(1, Message::Response { id, response });
+        let page = CertificatePage { certificates: vec![certificate], committees: vec![] };
+        network.send_message(1, Message::Certificates { id, page });
     }
 }
 
@@ -118,11 +116,11 @@ fn disputing_peer_does_not_hold_back_the_request_to_an_honest_one() {
     for _ in 0..15 {
         network.run_for(0.3);
         let status = PeerStatus { checkpoint_height: height, ..network.create_hello().status };
-        network.send_message(1, Message::Status(status));
+        network.send_message(1, Message::Link(LinkMessage::Status(status)));
         answer_probe(&mut network, |_| {});
         if network.disconnect_reason.is_some() {
             network.attach_peer(1, network.create_hello());
-            network.send_message(1, Message::Status(status));
+            network.send_message(1, Message::Link(LinkMessage::Status(status)));
         }
     }
     assert!(network.get_status(1).certified_height >= expected_height);
@@ -147,7 +145,6 @@ fn false_dispute_costs_its_sender_the_link_after_a_binary_search() {
     }
 }
 
-/// The first page is verified at once, and the fifth while earlier certificates execute.
 #[test]
 fn forged_certificate_in_a_batch_is_never_stored_and_costs_the_link() {
     let mut network = Network::new(0);
@@ -167,12 +164,12 @@ fn forged_certificate_in_a_batch_is_never_stored_and_costs_the_link() {
         hello.status.checkpoint_hash = network.get_status(index).checkpoint_hash;
         network.attach_peer(index, hello.clone());
         hello.status.checkpoint_height = valid.len() as u64;
-        network.send_message(index, Message::Status(hello.status));
+        network.send_message(index, Message::Link(LinkMessage::Status(hello.status)));
         for page in served.chunks(MAX_RESPONSE_CERTIFICATES) {
             let (certificates, committees) = (page.to_vec(), Vec::new());
-            network.answer_request(index, Response::Certificates { certificates, committees });
+            network.serve_certificates(index, CertificatePage { certificates, committees });
         }
-        assert_eq!(network.disconnect_reason.is_some(), page_count == 1);
+        assert!(network.disconnect_reason.is_some());
 
         network.partition_index = 0;
         network.run_for(5.0);

@@ -1,7 +1,7 @@
 //! What a peer's false statements can do to a node's lease (rule R5).
 
-use pawl_api::FinalityState;
 use pawl_engine::*;
+use pawl_status::FinalityState;
 
 use crate::network::*;
 

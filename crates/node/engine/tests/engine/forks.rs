@@ -120,7 +120,10 @@ fn announce_on_second_link(network: &mut Network, block: &Block) -> Vec<(Request
     let hello = Hello { advertised_address: address, instance_id: 2, ..network.create_hello() };
     let connected = Input::Connected { connection, node_id, address, is_outbound: false };
     network.engines[1].handle_input(network.now, connected).unwrap();
-    send_on_second_link(network, vec![Message::Hello(Box::new(hello)), create_announcement(block)])
+    send_on_second_link(
+        network,
+        vec![Message::Link(LinkMessage::Hello(Box::new(hello))), create_announcement(block)],
+    )
 }
 
 fn send_on_second_link(network: &mut Network, messages: Vec<Message>) -> Vec<(RequestId, Request)> {
@@ -132,7 +135,7 @@ fn send_on_second_link(network: &mut Network, messages: Vec<Message>) -> Vec<(Re
     while let Some(output) = engine.poll_output() {
         let Output::Send { connection: SECOND_LINK, messages } = output else { continue };
         for message in messages {
-            if let Message::Request { id, request } = message {
+            if let Message::Chain(DagMessage::Request { id, request }) = message {
                 requests.push((id, request));
             }
         }
@@ -164,7 +167,7 @@ fn bodies_are_requested_from_a_second_peer_only_once_the_first_is_late() {
         network.run_for(seconds);
         assert!(matches!(network.take_requests()[..], [(_, Request::Bodies { .. })]));
         let [(id, _)] = announce_on_second_link(&mut network, &fork[4]).try_into().unwrap();
-        let response = Message::Response { id, response: create_headers(&fork) };
+        let response = Message::Chain(DagMessage::Response { id, response: create_headers(&fork) });
         let requests = send_on_second_link(&mut network, vec![response]);
         assert_eq!(requests.len(), request_count, "after {seconds} s: {requests:?}");
     }
@@ -197,7 +200,10 @@ fn certificate_that_arrives_during_the_import_of_a_heavier_fork_wins() {
 
     network.partition_index = 0;
     network.run_for(4.0);
-    network.send_message(1, Message::Response { id, response: list_bodies(&fork[30..]) });
+    network.send_message(
+        1,
+        Message::Chain(DagMessage::Response { id, response: list_bodies(&fork[30..]) }),
+    );
     network.run_for(4.0);
     let (expected, actual) = (network.get_status(0), network.get_status(1));
     assert_eq!(
@@ -237,7 +243,8 @@ fn deep_fork_does_not_wait_for_the_bodies_of_a_shallow_one() {
     network.answer_request(1, create_headers(&live_fork));
     network.run_for(0.5);
     let [(id, _)] = announce_on_second_link(&mut network, &live_fork[4]).try_into().unwrap();
-    let response = Message::Response { id, response: create_headers(&live_fork) };
+    let response =
+        Message::Chain(DagMessage::Response { id, response: create_headers(&live_fork) });
     assert_eq!(send_on_second_link(&mut network, vec![response]), []);
     let dead_fork = create_fork(&network, get_genesis_id(&network), 200);
     let requests = send_on_second_link(&mut network, vec![create_announcement(&dead_fork[199])]);
@@ -251,7 +258,8 @@ fn consecutive_blocks_of_a_deep_fork_are_refused_with_one_request() {
     let announcements = Vec::from_iter(fork[196..].iter().map(create_announcement));
     announce_on_second_link(&mut network, &fork[0]);
     let [(id, _)] = send_on_second_link(&mut network, announcements).try_into().unwrap();
-    let response = Message::Response { id, response: Response::NoCommonAncestor };
+    let response =
+        Message::Chain(DagMessage::Response { id, response: Response::NoCommonAncestor });
     assert_eq!(send_on_second_link(&mut network, vec![response]), []);
     assert_eq!(list_refused_heights(&mut network), [1, 197, 198, 199, 200]);
 }

@@ -1,7 +1,7 @@
 //! Discovery and repair of the overlay.
 
-use pawl_api::FinalityState;
 use pawl_chain::AccountKey;
+use pawl_status::FinalityState;
 
 use crate::network::*;
 

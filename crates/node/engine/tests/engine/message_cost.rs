@@ -15,7 +15,10 @@ fn create_network() -> Network {
 
 /// Sends the transfer with `nonce`, and returns whether the node admits it.
 fn is_admitted(network: &mut Network, nonce: u64) -> bool {
-    network.send_message(0, Message::Transactions(vec![network.create_transfer(nonce, 1)]));
+    network.send_message(
+        0,
+        Message::Chain(DagMessage::Transactions(vec![network.create_transfer(nonce, 1)])),
+    );
     let sender = AccountKey::derive_test_key(0).get_address();
     network.engines[0].get_mempool().get_next_nonce(network.engines[0].get_ledger(), &sender)
         == Ok(nonce + 1)
@@ -24,7 +27,10 @@ fn is_admitted(network: &mut Network, nonce: u64) -> bool {
 #[test]
 fn oversized_transaction_message_closes_the_link() {
     let mut network = create_network();
-    network.send_message(0, Message::Transactions(vec![network.create_transfer(0, 1); 1025]));
+    network.send_message(
+        0,
+        Message::Chain(DagMessage::Transactions(vec![network.create_transfer(0, 1); 1025])),
+    );
     assert!(network.disconnect_reason.unwrap().contains("1025 transactions"));
 }
 
@@ -32,13 +38,15 @@ fn oversized_transaction_message_closes_the_link() {
 fn repeated_transactions_exhaust_only_the_transaction_quota() {
     let mut network = create_network();
     assert!(is_admitted(&mut network, 0));
-    let message = Message::Transactions(vec![network.create_transfer(0, 1); 1024]);
+    let message =
+        Message::Chain(DagMessage::Transactions(vec![network.create_transfer(0, 1); 1024]));
     (0..200).for_each(|_| network.send_message(0, message.clone()));
     assert!(!is_admitted(&mut network, 1));
 
-    let request = Request::Certificates { height: 1 };
-    network.send_message(0, Message::Request { id: 7, request });
-    assert!(network.scripted_inbox.iter().any(|it| matches!(it, Message::Response { id: 7, .. })));
+    network.send_message(0, Message::GetCertificates { id: 7, height: 1 });
+    assert!(
+        network.scripted_inbox.iter().any(|it| matches!(it, Message::Certificates { id: 7, .. }))
+    );
     network.run_for(0.5);
     assert!(is_admitted(&mut network, 1));
 }
@@ -46,8 +54,11 @@ fn repeated_transactions_exhaust_only_the_transaction_quota() {
 #[test]
 fn repeated_hello_is_answered_within_the_quota() {
     let mut network = create_network();
-    let hello = Message::Hello(Box::new(network.create_hello()));
+    let hello = Message::Link(LinkMessage::Hello(Box::new(network.create_hello())));
     (0..6000).for_each(|_| network.send_message(0, hello.clone()));
-    let answers = network.scripted_inbox.iter().filter(|it| matches!(it, Message::Hello(_)));
+    let answers = network
+        .scripted_inbox
+        .iter()
+        .filter(|it| matches!(it, Message::Link(LinkMessage::Hello(_))));
     assert!((1..=4000).contains(&answers.count()));
 }

@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use pawl_api::Status;
 use pawl_certificate::{Amount, BlockId, Bls, FORMAT_VERSION, Hash, Header, encode, hash_value};
 use pawl_chain::{
     AccountKey, Action, Block, Genesis, GenesisAccount, GenesisStake, Parameters, Transaction,
@@ -16,6 +15,7 @@ use pawl_chain::{
 use pawl_engine::*;
 use pawl_inline_host::InlineEngine;
 use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer, create_registration};
+use pawl_status::Status;
 use pawl_store::{MemoryStore, StoreResult};
 
 pub const DIFFICULTY: u64 = 16;
@@ -101,7 +101,10 @@ pub fn get_block_id(block: &Block) -> BlockId {
 }
 
 pub fn create_announcement(block: &Block) -> Message {
-    Message::Announce(Arc::new(Announcement::new(block.header.clone(), &block.transactions)))
+    Message::Chain(DagMessage::Announce(Arc::new(Announcement::new(
+        block.header.clone(),
+        &block.transactions,
+    ))))
 }
 
 /// Returns a lease and an attestation for `height`, both dated `issued_at` on the receiver's clock.
@@ -109,7 +112,7 @@ pub fn create_lease_message(issued_at: Duration, height: u64) -> Message {
     let issued_at_ms = issued_at.as_millis() as u64;
     let lease = Some(RelayedLease { issued_at_ms, height });
     let echo = Echo { sent_at_ms: issued_at_ms, attested_height: Some(height), lease };
-    Message::Lease(LeaseMessage { echo: Some(echo), ..LeaseMessage::default() })
+    Message::Link(LinkMessage::Lease(LeaseMessage { echo: Some(echo), ..LeaseMessage::default() }))
 }
 
 impl Network {
@@ -257,7 +260,7 @@ impl Network {
         let input = Input::Connected { connection: SCRIPTED, node_id, address, is_outbound: false };
         self.queue.push_back((index, input));
         self.disconnect_reason = None;
-        self.send_message(index, Message::Hello(Box::new(hello)));
+        self.send_message(index, Message::Link(LinkMessage::Hello(Box::new(hello))));
         self.scripted_inbox.clear();
     }
 
@@ -275,7 +278,7 @@ impl Network {
     /// Returns the requests that the scripted peer has received since the last call.
     pub fn take_requests(&mut self) -> Vec<(RequestId, Request)> {
         let to_request = |message| match message {
-            Message::Request { id, request } => Some((id, request)),
+            Message::Chain(DagMessage::Request { id, request }) => Some((id, request)),
             _ => None,
         };
         self.scripted_inbox.drain(..).filter_map(to_request).collect()
@@ -284,8 +287,24 @@ impl Network {
     /// Answers the one outstanding request, and returns it.
     pub fn answer_request(&mut self, index: usize, response: Response) -> Request {
         let [(id, request)] = self.take_requests().try_into().unwrap();
-        self.send_message(index, Message::Response { id, response });
+        self.send_message(index, Message::Chain(DagMessage::Response { id, response }));
         request
+    }
+
+    /// Returns the id and height of each request for certificates since the last call.
+    pub fn take_certificate_requests(&mut self) -> Vec<(RequestId, u64)> {
+        let to_request = |message| match message {
+            Message::GetCertificates { id, height } => Some((id, height)),
+            _ => None,
+        };
+        self.scripted_inbox.drain(..).filter_map(to_request).collect()
+    }
+
+    /// Answers the one outstanding request for certificates, and returns its height.
+    pub fn serve_certificates(&mut self, index: usize, page: CertificatePage) -> u64 {
+        let [(id, height)] = self.take_certificate_requests().try_into().unwrap();
+        self.send_message(index, Message::Certificates { id, page });
+        height
     }
 
     fn deliver_inputs(&mut self) {

@@ -2,8 +2,8 @@
 
 use std::{ops::Range, time::Duration};
 
-use pawl_api::FinalityState;
 use pawl_engine::LEASE_DURATION;
+use pawl_status::FinalityState;
 
 use crate::network::*;
 

@@ -13,7 +13,7 @@ fn create_node_with_block(transfer_count: u64) -> (Network, pawl_certificate::Ha
     let transfers: Vec<Transaction> =
         (0..transfer_count).map(|nonce| network.create_transfer(nonce, 1)).collect();
     let block = create_block(network.engines[1].get_dag().get_tip(), &[], transfers);
-    network.engines[1].submit_block(network.now, &block).unwrap();
+    network.engines[1].insert_block(network.now, &block).unwrap();
     network.attach_peer(1, network.create_hello());
     (network, get_block_id(&block).hash)
 }
@@ -21,9 +21,11 @@ fn create_node_with_block(transfer_count: u64) -> (Network, pawl_certificate::Ha
 /// Sends `request` repeatedly at one instant, and returns how often it is answered.
 fn count_responses(network: &mut Network, request: &Request, request_count: u32) -> usize {
     for id in 0..request_count {
-        network.send_message(1, Message::Request { id, request: request.clone() });
+        network
+            .send_message(1, Message::Chain(DagMessage::Request { id, request: request.clone() }));
     }
-    let is_response = |message: &&Message| matches!(message, Message::Response { .. });
+    let is_response =
+        |message: &&Message| matches!(message, Message::Chain(DagMessage::Response { .. }));
     network.scripted_inbox.iter().filter(is_response).count()
 }
 
@@ -56,7 +58,7 @@ fn open_link(network: &mut Network, index: usize) {
         is_outbound: false,
     };
     let hello = Hello { advertised_address: address, ..network.create_hello() };
-    let messages = vec![Message::Hello(Box::new(hello))];
+    let messages = vec![Message::Link(LinkMessage::Hello(Box::new(hello)))];
     for input in [connected, Input::Received { connection, messages }] {
         network.engines[1].handle_input(network.now, input).unwrap();
     }
@@ -69,14 +71,16 @@ fn request_bodies(
     hashes: Vec<pawl_certificate::Hash>,
     request_count: usize,
 ) -> usize {
-    let message = Message::Request { id: 0, request: Request::Bodies { hashes } };
+    let message =
+        Message::Chain(DagMessage::Request { id: 0, request: Request::Bodies { hashes } });
     let (connection, engine) = (ConnectionId(1000 + index as u64), &mut network.engines[1]);
     let messages = vec![message; request_count];
     engine.handle_input(network.now, Input::Received { connection, messages }).unwrap();
     let count_responses = |output| match output {
-        Output::Send { messages, .. } => {
-            messages.iter().filter(|message| matches!(message, Message::Response { .. })).count()
-        }
+        Output::Send { messages, .. } => messages
+            .iter()
+            .filter(|message| matches!(message, Message::Chain(DagMessage::Response { .. })))
+            .count(),
         _ => 0,
     };
     std::iter::from_fn(|| engine.poll_output()).map(count_responses).sum()

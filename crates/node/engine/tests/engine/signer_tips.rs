@@ -27,7 +27,7 @@ fn members_with_false_tips_do_not_keep_another_from_being_asked() {
         let tip = BlockId { height: 10, hash: hash_value("test/tip", &connection.0) };
         statuses.push((connection, PeerStatus { tip, ..hello.status }));
         let connected = Input::Connected { connection, node_id, address, is_outbound: false };
-        let messages = vec![Message::Hello(Box::new(hello))];
+        let messages = vec![Message::Link(LinkMessage::Hello(Box::new(hello)))];
         for input in [connected, Input::Received { connection, messages }] {
             network.engines[0].handle_input(network.now, input).unwrap();
         }
@@ -37,14 +37,16 @@ fn members_with_false_tips_do_not_keep_another_from_being_asked() {
     for seconds in 1..=35 {
         let now = network.now + Duration::from_secs(seconds);
         for (connection, status) in &statuses {
-            let messages = vec![Message::Status(*status)];
+            let messages = vec![Message::Link(LinkMessage::Status(*status))];
             engine
                 .handle_input(now, Input::Received { connection: *connection, messages })
                 .unwrap();
         }
         while let Some(output) = engine.poll_output() {
             if let Output::Send { connection, messages } = output
-                && messages.iter().any(|message| matches!(message, Message::Request { .. }))
+                && messages
+                    .iter()
+                    .any(|message| matches!(message, Message::Chain(DagMessage::Request { .. })))
             {
                 asked_links.insert(connection);
             }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use pawl_api::{FinalityState, SignerState};
 use pawl_certificate::Certificate;
 use pawl_engine::*;
+use pawl_status::{FinalityState, SignerState};
 use pawl_store::MemoryStore;
 
 use crate::network::*;
@@ -42,12 +42,12 @@ fn claim_height(network: &mut Network, index: usize, height: u64) {
     let mut hello = network.create_hello();
     network.attach_peer(index, hello.clone());
     hello.status.checkpoint_height = height;
-    network.send_message(index, Message::Status(hello.status));
+    network.send_message(index, Message::Link(LinkMessage::Status(hello.status)));
 }
 
-fn create_response(network: &Network, height: u64, limit: usize) -> Response {
+fn create_response(network: &Network, height: u64, limit: usize) -> CertificatePage {
     let certificates = network.engines[0].get_certificates().scan_certificates(height, limit);
-    Response::Certificates { certificates: certificates.unwrap(), committees: Vec::new() }
+    CertificatePage { certificates: certificates.unwrap(), committees: Vec::new() }
 }
 
 #[test]
@@ -87,8 +87,8 @@ fn new_node_refuses_the_history_that_arrives_first_and_syncs_the_trusted_one() {
     let forged = Message::Certificate(Arc::new(get_certificate(&other, 1)));
     claim_height(&mut network, 1, 300);
     network.send_message(1, forged.clone());
-    let request = network.answer_request(1, create_response(&other, 35, 256));
-    assert_eq!(request, Request::Certificates { height: 35 });
+    let requested_height = network.serve_certificates(1, create_response(&other, 35, 256));
+    assert_eq!(requested_height, 35);
     assert!(network.disconnect_reason.as_ref().unwrap().contains("trusted_checkpoint"));
     let status = network.get_status(1);
     assert_eq!((status.finality, status.certified_height), (FinalityState::Syncing, 0));
@@ -97,8 +97,9 @@ fn new_node_refuses_the_history_that_arrives_first_and_syncs_the_trusted_one() {
     // A response that stops short is followed by a request that starts later.
     claim_height(&mut network, 1, 300);
     for (height, limit) in [(35, 200), (91, 200), (1, 256)] {
-        let request = network.answer_request(1, create_response(&network, height, limit));
-        assert_eq!(request, Request::Certificates { height });
+        let requested_height =
+            network.serve_certificates(1, create_response(&network, height, limit));
+        assert_eq!(requested_height, height);
     }
     // The hashes are known now, and single certificates and batches are compared with them.
     network.send_message(1, forged);
@@ -118,14 +119,14 @@ fn batch_that_leaves_the_trusted_history_is_not_stored() {
     network.partition_index = 1;
     network.add_node(|config| config.trusted_checkpoint = Some(trusted));
     claim_height(&mut network, 1, 8);
-    network.answer_request(1, create_response(&network, 1, 8));
+    network.serve_certificates(1, create_response(&network, 1, 8));
     let mut certificates = [1, 2, 3].map(|height| get_certificate(&network, height)).to_vec();
     let forged = &mut certificates[2];
     forged.checkpoint.round += 1;
     forged.checkpoint_hash = forged.checkpoint.compute_hash();
     forged.signature =
         pawl_signer::SecretKey::sign_message(&get_signing_key(), &forged.checkpoint_hash.0);
-    network.answer_request(1, Response::Certificates { certificates, committees: Vec::new() });
+    network.serve_certificates(1, CertificatePage { certificates, committees: Vec::new() });
     assert!(network.disconnect_reason.as_ref().unwrap().contains("trusted_checkpoint"));
     assert_eq!(network.get_status(1).certified_height, 1);
 
@@ -166,9 +167,9 @@ fn data_directory_with_another_history_is_an_error() {
     network.partition_index = 1;
     network.open_node(copy_store(&other, 0), |config| config.trusted_checkpoint = late).unwrap();
     claim_height(&mut network, 1, 12);
-    let [(id, request)] = network.take_requests().try_into().unwrap();
-    assert_eq!(request, Request::Certificates { height: 7 });
-    let messages = vec![Message::Response { id, response: create_response(&network, 7, 256) }];
+    let [(id, requested_height)] = network.take_certificate_requests().try_into().unwrap();
+    assert_eq!(requested_height, 7);
+    let messages = vec![Message::Certificates { id, page: create_response(&network, 7, 256) }];
     let input = Input::Received { connection: SCRIPTED, messages };
     assert_refusal(network.engines[1].handle_input(network.now, input));
     assert_refusal(

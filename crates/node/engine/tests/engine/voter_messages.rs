@@ -95,8 +95,11 @@ fn answer_reports_another_process_with_the_key_of_the_asker() {
     assert_eq!(query_idle_time(&mut network), None);
 
     let (connection, node_id, address) = (ConnectionId(1000), get_node_id(201), get_address(201));
-    let messages =
-        vec![Message::Hello(Box::new(create_signer_hello(&network, MEMBER_KEY_INDEX, 201)))];
+    let messages = vec![Message::Link(LinkMessage::Hello(Box::new(create_signer_hello(
+        &network,
+        MEMBER_KEY_INDEX,
+        201,
+    ))))];
     for input in [
         Input::Connected { connection, node_id, address, is_outbound: false },
         Input::Received { connection, messages },

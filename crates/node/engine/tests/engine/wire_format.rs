@@ -7,18 +7,18 @@ use proptest::prelude::*;
 fn lists_above_their_limit_are_refused() {
     let create_frame = |body_count| {
         let response = Response::Bodies(vec![Vec::new(); body_count]);
-        encode_frame(&[Message::Response { id: 0, response }])
+        encode_frame(&[Message::Chain(DagMessage::Response { id: 0, response })])
     };
     assert!(decode_frame(&create_frame(MAX_BODIES)).is_ok());
     assert!(decode_frame(&create_frame(MAX_BODIES + 1)).is_err());
-    let messages = vec![Message::Addresses(Vec::new()); MAX_FRAME_MESSAGES + 1];
+    let messages = vec![Message::Link(LinkMessage::Addresses(Vec::new())); MAX_FRAME_MESSAGES + 1];
     assert!(decode_frame(&encode_frame(&messages[1..])).is_ok());
     assert!(decode_frame(&encode_frame(&messages)).is_err());
 }
 
 #[test]
 fn trailing_bytes_are_refused() {
-    let mut frame = encode_frame(&[Message::Addresses(Vec::new())]);
+    let mut frame = encode_frame(&[Message::Link(LinkMessage::Addresses(Vec::new()))]);
     frame.push(0);
     assert!(decode_frame(&frame).unwrap_err().to_string().contains("trailing"));
 }

@@ -167,10 +167,11 @@ impl TestNode {
         };
         let lease = Some(RelayedLease { issued_at_ms: NOW.as_millis() as u64, height: 0 });
         let echo = Some(Echo { sent_at_ms: NOW.as_millis() as u64, attested_height: None, lease });
-        let lease_message = Message::Lease(LeaseMessage { echo, ..LeaseMessage::default() });
+        let lease_message =
+            Message::Link(LinkMessage::Lease(LeaseMessage { echo, ..LeaseMessage::default() }));
         self.handle_input(Input::Received {
             connection,
-            messages: vec![Message::Hello(Box::new(hello)), lease_message],
+            messages: vec![Message::Link(LinkMessage::Hello(Box::new(hello))), lease_message],
         });
     }
 
@@ -179,7 +180,10 @@ impl TestNode {
         let now = NOW + LEASE_DURATION + Duration::from_millis(1);
         self.engine.lock().unwrap().handle_input(now, Input::Timer).unwrap();
         let echo = Some(Echo { sent_at_ms: now.as_millis() as u64, ..Echo::default() });
-        let messages = vec![Message::Lease(LeaseMessage { echo, ..LeaseMessage::default() })];
+        let messages = vec![Message::Link(LinkMessage::Lease(LeaseMessage {
+            echo,
+            ..LeaseMessage::default()
+        }))];
         self.handle_input(Input::Received { connection: PEER, messages });
     }
 
@@ -209,7 +213,7 @@ impl TestNode {
             nonce: 0,
         };
         let hash = header.compute_hash();
-        engine.submit_block(NOW, &Block { header, transactions: transactions.to_vec() }).unwrap();
+        engine.insert_block(NOW, &Block { header, transactions: transactions.to_vec() }).unwrap();
         hash
     }
 
@@ -276,7 +280,7 @@ async fn run_event_loop(
         // The second pass answers the requests that have waited for a job.
         for _ in 0..2 {
             server.serve_requests(&mut engine, NOW, render_metrics).unwrap();
-            engine.run_jobs(NOW).unwrap();
+            engine.run_due_work(NOW).unwrap();
         }
         server.answer_submissions(&mut engine);
         while let Some(output) = engine.poll_output() {

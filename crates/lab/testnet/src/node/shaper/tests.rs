@@ -1,4 +1,4 @@
-use pawl_engine::NodeId;
+use pawl_engine::{DagMessage, NodeId};
 
 use super::*;
 use crate::scenario::{RUN_VERSION, RunSettings, Scenario};
@@ -78,7 +78,7 @@ fn one_way_partition_drops_only_what_its_target_sends() {
             let output = Output::Send { connection: CONNECTION, messages: Vec::new() };
             shaper.push_output(Duration::from_secs(time_s), output);
         }
-        receive_frame(&mut shaper, 16, vec![Message::Transactions(Vec::new())]);
+        receive_frame(&mut shaper, 16, vec![Message::Chain(DagMessage::Transactions(Vec::new()))]);
         assert_eq!(drain_release_times(&mut shaper), expected);
         assert_eq!(shaper.take_counts(), BTreeMap::from([((0, DROPPED_FRAMES), 1)]));
     }
@@ -87,8 +87,15 @@ fn one_way_partition_drops_only_what_its_target_sends() {
 #[test]
 fn lag_delays_only_its_class_and_keeps_that_class_in_order() {
     let mut shaper = create_shaper(0);
-    let block_message = Message::Response { id: 0, response: Response::NoCommonAncestor };
-    receive_frame(&mut shaper, 39, vec![block_message.clone(), Message::Transactions(Vec::new())]);
+    let block_message = Message::Chain(DagMessage::Response {
+        id: 0,
+        response: pawl_engine::Response::NoCommonAncestor,
+    });
+    receive_frame(
+        &mut shaper,
+        39,
+        vec![block_message.clone(), Message::Chain(DagMessage::Transactions(Vec::new()))],
+    );
     receive_frame(&mut shaper, 41, vec![block_message.clone()]);
     receive_frame(&mut shaper, 43, vec![block_message]);
     assert_eq!(drain_release_times(&mut shaper), [39_000, 42_000, 42_000, 43_000]);

@@ -1,0 +1,143 @@
+//! Takes transactions from clients and peers into the mempool. Their signatures are verified
+//! concurrently, and they are admitted in order of arrival.
+
+use std::collections::VecDeque;
+
+use pawl_chain::{
+    Transaction, TransactionError,
+    mempool::{Admission, AdmissionLimit, Origin, VerifiedSubmission},
+};
+use pawl_gadget::{Priority, SyncTicket, Verification};
+use pawl_peers::{ConnectionId, Quota};
+use pawl_store::StoreResult;
+
+use crate::{
+    Context, DagMessage, Mirror, peer_error::PeerError, transaction_relay::TransactionRelay,
+};
+
+/// While this many batches are queued, peers' transactions wait in the inbox. Each takes up to 20 ms
+/// to verify, which bounds the wait of a block body.
+const MAX_QUEUED_BATCHES: usize = 16;
+
+/// Identifies one call of [`crate::DagBackend::submit_transactions`].
+pub type SubmissionId = u64;
+/// One result per submitted transaction.
+pub type SubmissionResults = Vec<Result<(), TransactionError>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Client,
+    /// This node's signer, which needs no result.
+    Signer,
+    Peer(ConnectionId),
+}
+
+pub(crate) struct SubmissionVerdict(SubmissionId, VerifiedSubmission);
+
+struct QueuedBatch {
+    id: SubmissionId,
+    source: Source,
+    transactions: Vec<Transaction>,
+    verified: Option<VerifiedSubmission>,
+}
+
+#[derive(Default)]
+pub(crate) struct AdmissionQueue {
+    batches: VecDeque<QueuedBatch>,
+    next_id: SubmissionId,
+    /// Clients' results, which wait for a sync.
+    unsynced_results: VecDeque<(SyncTicket, SubmissionId, SubmissionResults)>,
+}
+
+impl AdmissionQueue {
+    /// Returns whether `message` may leave the inbox. It may depend on its sender's last transactions.
+    pub fn is_ready(&self, connection: ConnectionId, message: &DagMessage) -> bool {
+        let is_sender_idle = || self.batches.iter().all(|it| it.source != Source::Peer(connection));
+        match message {
+            DagMessage::Transactions(_) => {
+                self.batches.len() < MAX_QUEUED_BATCHES && is_sender_idle()
+            }
+            DagMessage::Announce(_) => is_sender_idle(),
+            DagMessage::Request { .. } | DagMessage::Response { .. } => true,
+        }
+    }
+
+    /// Checks `transactions` against the latest state, and starts the verification of the new ones.
+    pub fn start_batch(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        source: Source,
+        transactions: Vec<Transaction>,
+    ) -> StoreResult<SubmissionId> {
+        let Mirror { ledger, mempool, verifier, .. } = mirror;
+        let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
+        let submission =
+            mempool.prepare_submission(ledger, &transactions, origin, AdmissionLimit::UNLIMITED)?;
+        let (id, cost, verifier) = (self.next_id, submission.estimate_cost(), verifier.clone());
+        self.next_id += 1;
+        if let Source::Peer(connection) = source {
+            context.peers.charge_quota(context.now, connection, Quota::Transactions, cost);
+        }
+        let verified = if submission.count_unverified() == 0 {
+            Some(submission.verify(&verifier))
+        } else {
+            let verify_batch = move || SubmissionVerdict(id, submission.verify(&verifier));
+            context.start_verification(Verification::new(Priority::Chain, cost, verify_batch));
+            None
+        };
+        self.batches.push_back(QueuedBatch { id, source, transactions, verified });
+        Ok(id)
+    }
+
+    pub fn handle_verdict(&mut self, SubmissionVerdict(id, verified): SubmissionVerdict) {
+        let batch = self.batches.iter_mut().find(|batch| batch.id == id);
+        batch.expect("a batch stays queued until its verdict").verified = Some(verified);
+    }
+
+    pub fn has_verified_batch(&self) -> bool {
+        self.batches.front().is_some_and(|batch| batch.verified.is_some())
+    }
+
+    /// Admits the oldest batch if it is verified, and relays its new transactions. Returns its length.
+    pub fn finish_batch(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        relay: &mut TransactionRelay,
+    ) -> StoreResult<usize> {
+        let Some(QueuedBatch { id, source, transactions, verified: Some(verified) }) =
+            self.batches.pop_front_if(|batch| batch.verified.is_some())
+        else {
+            return Ok(0);
+        };
+        let results = mirror.mempool.complete_submission(&mirror.ledger, verified)?;
+        let added =
+            transactions.iter().zip(&results).filter(|(_, it)| **it == Ok(Admission::Added));
+        let added = Vec::from_iter(added.map(|(transaction, _)| transaction.clone()));
+        let results = results.into_iter().map(|result| result.map(drop));
+        if let Source::Peer(connection) = source {
+            relay.queue_transactions(context, &added, Some(connection));
+            let mut errors = results.filter_map(Result::err);
+            if let Some(error) = errors.find(|error| matches!(error, TransactionError::Invalid(_)))
+            {
+                PeerError::Transaction(error).close_link(context, connection);
+            }
+        } else {
+            relay.queue_client_transactions(context, &added);
+            if source == Source::Client {
+                let ticket = context.persistence.request_sync();
+                self.unsynced_results.push_back((ticket, id, results.collect()));
+            }
+        }
+        Ok(transactions.len())
+    }
+
+    pub fn poll_results(
+        &mut self,
+        durable_ticket: SyncTicket,
+    ) -> Option<(SubmissionId, SubmissionResults)> {
+        let entry = self.unsynced_results.pop_front_if(|(ticket, ..)| *ticket <= durable_ticket);
+        entry.map(|(_, id, results)| (id, results))
+    }
+}

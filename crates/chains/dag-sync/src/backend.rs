@@ -1,0 +1,419 @@
+//! Dispatches the gadget's commands and events to the parts of the chain, in slices of bounded work.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme, hash_value};
+use pawl_chain::{
+    AccountKey, Action, Genesis, Parameters, Transaction,
+    dag::{BlockStatus, Dag},
+    ledger::{LATEST_STATE_BYTES, Ledger, StateView, TermChange},
+    mempool::{MEMPOOL_BYTES, Mempool},
+    verifier::Verifier,
+};
+use pawl_finality::election::{ElectionParameters, Handoff};
+use pawl_gadget::{
+    ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis,
+    MESSAGE_COST, StakeAction, StakeStatus, SyncTicket,
+};
+use pawl_peers::{ConnectionId, Quota};
+use pawl_status::RefusedFork;
+use pawl_store::{Batch, Store, StoreResult};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    Context, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
+    SubmissionResults,
+    admission::{AdmissionQueue, Source},
+    block_sync::BlockSync,
+    inbox::Inbox,
+    message::TRANSACTION_COST,
+    miner::Miner,
+    peer_error::PeerError,
+    serve::answer_request,
+    transaction_relay::TransactionRelay,
+};
+
+/// A slice takes no further message once its estimated cost has reached this.
+const SLICE_COST: Duration = Duration::from_millis(1);
+/// The estimated cost of a pass of block sync, which stores at most one block.
+const PASS_COST: Duration = Duration::from_micros(200);
+/// A node that is further behind cannot tell which transactions apply, and mines none.
+const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
+
+/// Local settings. None affects safety.
+#[derive(Clone, Debug)]
+pub struct DagConfig {
+    /// Simulated hashes per second. Zero does not mine.
+    pub hash_rate: f64,
+    /// How long relayed transactions wait to share a frame.
+    pub transaction_batch_delay: Duration,
+    /// How many links get a frame when that time is over.
+    pub transaction_push_count: usize,
+    /// Whether pivot times are written at every tick, as a signer needs (rule T3).
+    pub saves_pivot_times: bool,
+    /// Unix time at monotonic time zero. Used for block timestamps only.
+    pub unix_time_origin: Duration,
+}
+
+/// Returns the part of `genesis` that the gadget reads.
+pub fn create_gadget_genesis(genesis: &Genesis) -> GadgetGenesis {
+    let Parameters { seat_count, cohort_count, term_length, evidence_terms, .. } =
+        genesis.parameters;
+    GadgetGenesis {
+        chain_id: genesis.compute_chain_id(),
+        election: ElectionParameters { seat_count, cohort_count, term_length },
+        evidence_terms,
+        confirmation_delay: genesis.parameters.get_confirmation_delay(),
+        stake_table: genesis.get_stake_table(),
+    }
+}
+
+pub struct DagBackend {
+    pub mirror: Mirror,
+    inbox: Inbox,
+    block_sync: BlockSync,
+    admission: AdmissionQueue,
+    relay: TransactionRelay,
+    miner: Miner,
+    saves_pivot_times: bool,
+    /// A miner that lacks a certified block waits for it (rule S6).
+    is_mining_suspended: bool,
+    is_tick_due: bool,
+}
+
+impl DagBackend {
+    /// Resumes from `store`, or starts at `genesis`, to which it keeps no reference.
+    pub fn open(
+        config: &DagConfig,
+        (genesis, gadget_genesis): (&Genesis, &GadgetGenesis),
+        store: Arc<dyn Store>,
+        scheme: Arc<dyn SignatureScheme>,
+        rng: &mut ChaCha8Rng,
+        now: Duration,
+    ) -> StoreResult<Self> {
+        let (chain_id, parameters) = (gadget_genesis.chain_id, genesis.parameters.clone());
+        let committee = gadget_genesis.create_committee();
+        let seated = Vec::from_iter(committee.get_record().members.iter().map(|it| it.public_key));
+        let dag = Dag::open(store.clone(), chain_id, &parameters, now)?;
+        let ledger = Ledger::open(store.clone(), genesis, &seated, LATEST_STATE_BYTES)?;
+        let mempool = Mempool::open(store, MEMPOOL_BYTES)?;
+        let mut miner = Miner::new(parameters.difficulty, config.unix_time_origin, rng);
+        miner.set_hash_rate(now, config.hash_rate);
+        Ok(Self {
+            mirror: Mirror {
+                parameters,
+                dag,
+                ledger,
+                mempool,
+                verifier: Verifier::new(scheme, chain_id),
+            },
+            inbox: Inbox::default(),
+            block_sync: BlockSync::default(),
+            admission: AdmissionQueue::default(),
+            relay: TransactionRelay::new(config, ChaCha8Rng::from_rng(rng)),
+            miner,
+            saves_pivot_times: config.saves_pivot_times,
+            is_mining_suspended: true,
+            is_tick_due: false,
+        })
+    }
+
+    pub fn set_hash_rate(&mut self, now: Duration, hash_rate: f64) {
+        self.miner.set_hash_rate(now, hash_rate);
+    }
+
+    /// Follows a change of the wall clock, which only block timestamps read.
+    pub fn set_unix_time_origin(&mut self, origin: Duration) {
+        self.miner.unix_time_origin = origin;
+    }
+
+    /// Returns the most recently refused forks, oldest first.
+    pub fn get_refused_forks(&self) -> &[RefusedFork] {
+        self.block_sync.get_refused_forks()
+    }
+
+    /// Admits and relays clients' transactions. A transaction that the node already has is accepted again.
+    pub fn submit_transactions(
+        &mut self,
+        context: &mut Context,
+        transactions: &[Transaction],
+    ) -> StoreResult<SubmissionId> {
+        self.start_admission(context, Source::Client, transactions.to_vec())
+    }
+
+    /// Returns the oldest submission's results, once its accepted transactions are durable.
+    pub fn poll_submission(
+        &mut self,
+        durable_ticket: SyncTicket,
+    ) -> Option<(SubmissionId, SubmissionResults)> {
+        self.admission.poll_results(durable_ticket)
+    }
+
+    /// Brings the latest state and the mempool to the pivot tip.
+    pub fn update_latest(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.mirror.mempool.update(&self.mirror.dag, &mut self.mirror.ledger)?;
+        let restored = self.mirror.mempool.take_restored_transactions();
+        self.relay.queue_transactions(context, &restored, None);
+        Ok(())
+    }
+
+    fn start_admission(
+        &mut self,
+        context: &mut Context,
+        source: Source,
+        transactions: Vec<Transaction>,
+    ) -> StoreResult<SubmissionId> {
+        self.update_latest(context)?;
+        self.admission.start_batch(context, &mut self.mirror, source, transactions)
+    }
+
+    /// Charges `message` to its sender (rule S9), and queues it if that is within its share.
+    fn queue_message(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        message: DagMessage,
+    ) {
+        let (now, cost) = (context.now, message.estimate_cost());
+        let mut charge_quota =
+            |quota, cost| context.peers.charge_quota(now, connection, quota, cost);
+        let is_accepted = match &message {
+            DagMessage::Transactions(list) if list.len() > MAX_MESSAGE_TRANSACTIONS => {
+                return PeerError::TransactionCount(list.len()).close_link(context, connection);
+            }
+            DagMessage::Transactions(_) => {
+                charge_quota(Quota::Transactions, cost)
+                    && context.checkpoints.count_unexecuted() <= MAX_ADMISSION_LAG_HEIGHTS
+            }
+            DagMessage::Announce(_) => charge_quota(Quota::Announcements, cost),
+            DagMessage::Request { .. } => charge_quota(Quota::Requests, Duration::ZERO),
+            DagMessage::Response { id, response } => {
+                // Requested headers are always handled. The debt delays the offer that asks for more.
+                if matches!(response, Response::Headers(_)) {
+                    charge_quota(Quota::Announcements, cost);
+                }
+                self.block_sync.accept_response(connection, *id)
+            }
+        };
+        if is_accepted {
+            self.inbox.push_message(connection, message);
+        }
+    }
+
+    /// Returns the estimated cost.
+    fn handle_message(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        message: DagMessage,
+    ) -> StoreResult<Duration> {
+        let (now, mut cost, mirror) = (context.now, message.estimate_cost(), &mut self.mirror);
+        match message {
+            _ if context.peers.get(connection).is_none() => {}
+            DagMessage::Announce(announcement) => {
+                self.block_sync.handle_announcement(context, mirror, connection, announcement)?;
+            }
+            DagMessage::Response { id, response } => {
+                self.block_sync.handle_response(context, mirror, (connection, id), response)?;
+            }
+            DagMessage::Request { id, request } => {
+                if context.peers.charge_quota(now, connection, Quota::Requests, Duration::ZERO) {
+                    let response;
+                    (response, cost) = answer_request(request, mirror)?;
+                    context.peers.charge_quota(now, connection, Quota::Requests, cost);
+                    context.peers.send(connection, DagMessage::Response { id, response });
+                }
+            }
+            DagMessage::Transactions(transactions) => {
+                self.relay.unqueue_transactions(connection, &transactions);
+                self.start_admission(context, Source::Peer(connection), transactions)?;
+            }
+        }
+        Ok(cost)
+    }
+
+    /// Does the periodic work, handles messages up to `SLICE_COST`, and mines a block, each if it is due.
+    fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.relay.handle_timer(context);
+        if mem::take(&mut self.is_tick_due) {
+            self.handle_tick(context)?;
+        }
+        let mut cost = Duration::ZERO;
+        while cost < SLICE_COST {
+            // A pass follows each message, so that a burst of announcements overflows no offer queue.
+            if self.block_sync.run_pass(context, &mut self.mirror)? {
+                cost += PASS_COST;
+            } else if self.admission.has_verified_batch() {
+                self.update_latest(context)?;
+                let count =
+                    self.admission.finish_batch(context, &mut self.mirror, &mut self.relay)?;
+                self.block_sync.retry_offers();
+                cost += MESSAGE_COST + TRANSACTION_COST * count as u32;
+            } else if let Some((connection, message)) = self
+                .inbox
+                .pop_message(|connection, message| self.admission.is_ready(connection, message))
+            {
+                cost += self.handle_message(context, connection, message)?;
+            } else {
+                break;
+            }
+        }
+        if self.is_mining_suspended { Ok(()) } else { self.mine_block(context) }
+    }
+
+    fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.block_sync.schedule_pass();
+        if !context.checkpoints.is_behind() {
+            // The mempool takes back the transactions of a block before its body is deleted.
+            self.update_latest(context)?;
+            self.mirror.dag.discard_dead_blocks(&self.block_sync.list_pinned_blocks())?;
+        }
+        self.relay.rebroadcast_stale(context, &mut self.mirror);
+        if self.saves_pivot_times { self.mirror.dag.save_clock() } else { Ok(()) }
+    }
+
+    fn mine_block(&mut self, context: &mut Context) -> StoreResult<()> {
+        let Some(block) = self.miner.mine_block(context.now, &mut self.mirror)? else {
+            return Ok(());
+        };
+        let (hash, transaction_count) = (block.header.compute_hash(), block.transactions.len());
+        let event = Event::BlockMined { hash, header: block.header.clone(), transaction_count };
+        if self.mirror.store_block(context, &block, event)? == Ok(BlockStatus::Live) {
+            self.block_sync.announce_mined_block(context, &hash, &block);
+        }
+        Ok(())
+    }
+
+    /// The sender is derived from the action, so that repeating it yields the same transaction.
+    fn submit_stake_action(
+        &mut self,
+        context: &mut Context,
+        action: StakeAction,
+    ) -> StoreResult<()> {
+        let action = match action {
+            StakeAction::Resume { public_key, suspended_term, proof } => {
+                Action::ResumeStake { public_key, suspended_term, proof }
+            }
+            StakeAction::SubmitEvidence(evidence) => Action::SubmitEvidence(evidence),
+        };
+        let sender = AccountKey::from_seed(hash_value("pawl/throwaway-account", &action).0);
+        let transaction = sender.sign_transaction(&context.checkpoints.get_chain_id(), 0, action);
+        self.start_admission(context, Source::Signer, vec![transaction]).map(drop)
+    }
+}
+
+impl ChainBackend for DagBackend {
+    type Message = DagMessage;
+
+    fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
+        self.mirror.dag.advance_clock(now)
+    }
+
+    fn get_tip(&self) -> BlockId {
+        self.mirror.dag.get_tip()
+    }
+
+    fn get_arrival_index(&self, hash: &Hash) -> StoreResult<Option<u64>> {
+        self.mirror.dag.get_arrival_index(hash)
+    }
+
+    fn get_next_arrival_index(&self) -> u64 {
+        self.mirror.dag.get_next_arrival_index()
+    }
+
+    fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus> {
+        let stake = self.mirror.ledger.get_stake(key, StateView::Final)?;
+        Ok(stake.map_or(StakeStatus::Unstaked, |stake| {
+            stake.suspended_term.map_or(StakeStatus::Staked, |term| StakeStatus::Suspended { term })
+        }))
+    }
+
+    fn create_summary(&self) -> StoreResult<ChainSummary> {
+        let dag = &self.mirror.dag;
+        let oldest_hash = dag.get_pivot_hash(dag.get_checkpoint().height + 1)?;
+        Ok(ChainSummary {
+            oldest_pivot_time: oldest_hash.map_or(Ok(None), |hash| dag.get_pivot_time(&hash))?,
+            unfinalized_block_count: dag.count_unfinalized_blocks(),
+            pending_transaction_count: self.mirror.mempool.count_pending_transactions(),
+        })
+    }
+
+    fn finalize_checkpoint(
+        &mut self,
+        checkpoint: &Checkpoint,
+        handoff: Option<Handoff>,
+        batch: &mut Batch,
+    ) -> StoreResult<FinalizationEffects> {
+        let (Mirror { dag, ledger, .. }, height, pivot) =
+            (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
+        let change = handoff
+            .map(|Handoff { seated_keys, absent_keys }| TermChange { seated_keys, absent_keys });
+        let stake_table = ledger.finalize(dag, height, pivot, change.as_ref(), batch)?;
+        let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
+        Ok(FinalizationEffects { stake_table, reorg_depth })
+    }
+
+    fn handle_input(
+        &mut self,
+        context: &mut Context,
+        input: ChainInput<DagMessage>,
+    ) -> StoreResult<()> {
+        match input {
+            ChainInput::Timer => self.run_slice(context)?,
+            ChainInput::Tick => self.is_tick_due = true,
+            ChainInput::Received { connection, message } => {
+                self.queue_message(context, connection, message)
+            }
+            ChainInput::PeerTip { connection, tip } => {
+                self.block_sync.handle_tip(context, &self.mirror, connection, tip)?;
+            }
+            ChainInput::LinkDialed(connection) => {
+                TransactionRelay::send_pending(context, &mut self.mirror, connection);
+            }
+            ChainInput::LinkClosed(connection) => {
+                self.inbox.remove_peer(connection);
+                self.block_sync.remove_peer(connection);
+                self.relay.take_messages(connection);
+            }
+            ChainInput::CheckpointsChanged => {
+                let checkpoints = &context.checkpoints;
+                self.is_mining_suspended = checkpoints.is_behind() && !checkpoints.is_halted();
+                self.block_sync.schedule_pass();
+            }
+            ChainInput::FetchBlock { hash, connection } => {
+                self.block_sync.fetch_block(context.now, hash, connection);
+            }
+            ChainInput::SubmitStakeAction(action) => self.submit_stake_action(context, action)?,
+            ChainInput::Verified(verdict) => match verdict.downcast() {
+                Ok(verdict) => self.admission.handle_verdict(verdict),
+                Err(verdict) => {
+                    self.block_sync
+                        .queue_verdict(verdict.downcast().expect("there are two kinds of verdict"));
+                }
+            },
+        }
+        Ok(())
+    }
+
+    fn take_deferred_messages(&mut self, connection: ConnectionId) -> Vec<DagMessage> {
+        self.relay.take_messages(connection)
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        let is_due = self.is_tick_due
+            || self.mirror.dag.has_unstarted_timers()
+            || self.admission.has_verified_batch()
+            || self
+                .inbox
+                .find_ready_peer(|id, message| self.admission.is_ready(id, message))
+                .is_some();
+        let deadlines = [
+            is_due.then_some(Duration::ZERO),
+            self.block_sync.get_deadline(),
+            self.relay.get_deadline(),
+            self.miner.get_deadline().filter(|_| !self.is_mining_suspended),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}

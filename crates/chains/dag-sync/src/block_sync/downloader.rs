@@ -1,0 +1,291 @@
+//! Runs downloads: sends their requests, checks the responses and stores the blocks.
+
+use std::time::Duration;
+
+use pawl_certificate::Hash;
+use pawl_chain::{
+    Block, TransactionError,
+    dag::{BlockError, BlockStatus},
+    verifier::VerifiedBody,
+};
+use pawl_gadget::{Event, HEDGE_DELAY, Priority, RequestId, Verification};
+use pawl_peers::ConnectionId;
+use pawl_store::StoreResult;
+use tracing::debug;
+
+use super::{
+    download::{Download, DownloadTable, ReceivedBlocks, Stage, Target},
+    headers::CheckedHeaders,
+    offers::OfferTable,
+    response::{Progress, check_response, has_body},
+};
+use crate::{Context, DagMessage, MAX_BODIES, Mirror, Request, Response, peer_error::PeerError};
+
+/// A body is requested from one more peer after this long per peer that already owes it, so that
+/// duplicates cannot outpace a congested network (rule S7).
+const BODIES_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+const MAX_BODIES_HEDGE_DELAY: Duration = Duration::from_secs(6);
+
+pub(crate) struct BodyVerdict {
+    connection: ConnectionId,
+    id: RequestId,
+    result: Result<VerifiedBody, TransactionError>,
+}
+
+#[derive(Default)]
+pub(super) struct Downloader {
+    pub downloads: DownloadTable,
+    /// No download of headers starts before this time, unless bodies arrive first.
+    resume_at: Duration,
+    /// The same for distant offers, which only another such offer defers.
+    distant_resume_at: Duration,
+}
+
+impl Downloader {
+    pub fn start_download(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        target: Target,
+        request: (Stage, Request),
+    ) {
+        debug!(connection = connection.0, ?target, "starting a download");
+        self.downloads.start_fetch(context.now, connection);
+        self.send_request(context, connection, target, request);
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        target: Target,
+        (stage, request): (Stage, Request),
+    ) {
+        if let Request::Bodies { hashes } = &request {
+            context.emit_event(Event::BodiesRequested { hashes: hashes.clone() });
+        }
+        let delay = stage.get_retransmit_delay();
+        let create_request = |id| DagMessage::Request { id, request }.into();
+        self.downloads.send_request(
+            context,
+            connection,
+            Download { target, stage },
+            delay,
+            create_request,
+        );
+    }
+
+    /// Returns whether the last headers led only to bodies that another peer still owes.
+    pub fn is_deferred(&mut self, now: Duration, is_distant: bool) -> bool {
+        let resume_at = if is_distant { self.distant_resume_at } else { self.resume_at };
+        !self.downloads.has_reached(now, resume_at)
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        offers: &mut OfferTable,
+        (connection, id): (ConnectionId, RequestId),
+        response: Response,
+    ) -> StoreResult<()> {
+        let Some(Download { target, stage }) = self.downloads.take_fetch(connection, id) else {
+            return Ok(());
+        };
+        if matches!((&stage, &response), (Stage::Bodies { .. }, Response::Bodies(_))) {
+            (self.resume_at, self.distant_resume_at) = (Duration::ZERO, Duration::ZERO);
+        }
+        let progress = check_response(mirror, target, stage, response)?;
+        self.apply_progress(context, mirror, offers, (connection, target), progress)
+    }
+
+    /// Stores the offered block `target`, whose body the mempool has supplied.
+    pub fn import_rebuilt_block(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        offers: &mut OfferTable,
+        (connection, target): (ConnectionId, Target),
+        block: Block,
+    ) -> StoreResult<()> {
+        let progress = Progress::Received(ReceivedBlocks::from_announced(target.get_hash(), block));
+        self.apply_progress(context, mirror, offers, (connection, target), progress)
+    }
+
+    pub fn handle_verdict(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        offers: &mut OfferTable,
+        BodyVerdict { connection, id, result }: BodyVerdict,
+    ) -> StoreResult<()> {
+        let Some(Download { target, stage: Stage::Verification(received) }) =
+            self.downloads.take_fetch(connection, id)
+        else {
+            return Ok(());
+        };
+        let source = (connection, target);
+        let progress = match result {
+            Ok(body) => self.store_blocks(context, mirror, offers, source, received, Some(body))?,
+            Err(error) => Progress::Invalid(PeerError::Body(error)),
+        };
+        self.apply_progress(context, mirror, offers, source, progress)
+    }
+
+    /// Returns whether this node holds the body of `hash`, and only a verification delays its storage.
+    pub fn is_verifying(&self, hash: &Hash) -> bool {
+        self.downloads.iter().any(|(_, fetch)| {
+            matches!(&fetch.state.stage, Stage::Verification(it) if it.blocks.iter().any(|it| it.0 == *hash))
+        })
+    }
+
+    fn apply_progress(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        offers: &mut OfferTable,
+        source @ (connection, target): (ConnectionId, Target),
+        progress: Progress,
+    ) -> StoreResult<()> {
+        match (progress, target) {
+            (Progress::Received(received), _) => {
+                let progress =
+                    self.store_blocks(context, mirror, offers, source, received, None)?;
+                return self.apply_progress(context, mirror, offers, source, progress);
+            }
+            // A rebuilt block does not replace another download. Its offer stays queued.
+            (Progress::Unverified(..), _) if self.downloads.get(connection).is_some() => {}
+            (Progress::Unverified(received, body), _) => {
+                let download = Download { target, stage: Stage::Verification(received) };
+                let id = self.downloads.suspend_fetch(context.now, connection, download);
+                let (cost, verifier) = (body.estimate_cost(), mirror.verifier.clone());
+                let verify_body =
+                    move || BodyVerdict { connection, id, result: verifier.verify_body(body) };
+                context.start_verification(Verification::new(Priority::Chain, cost, verify_body));
+            }
+            (Progress::Continue(request), _) => {
+                self.send_request(context, connection, target, request)
+            }
+            (Progress::Complete, _) => {}
+            (Progress::Dead, Target::Offered(tip)) => {
+                offers.refuse_fork(context, mirror, connection, tip)
+            }
+            (Progress::NoCommonAncestor, Target::Offered(tip)) => {
+                offers.refuse_chain(context, mirror, connection, tip)
+            }
+            (Progress::Deferred, _) => {
+                self.resume_at = context.now + HEDGE_DELAY;
+                if target.is_distant(mirror) {
+                    self.distant_resume_at = self.resume_at;
+                }
+            }
+            (Progress::Failed | Progress::Dead | Progress::NoCommonAncestor, _) => {
+                debug!(connection = connection.0, ?target, "a download failed");
+                self.downloads.record_failure(context.now, connection);
+                if let Target::Offered(block) = target {
+                    offers.remove_offer(connection, &block.hash);
+                }
+            }
+            (Progress::Invalid(error), _) => error.close_link(context, connection),
+        }
+        Ok(())
+    }
+
+    /// Stores the blocks up to the first that needs a verification, and announces the target unless it
+    /// is certified. `first_body` is the verified body of the first block.
+    fn store_blocks(
+        &self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        offers: &mut OfferTable,
+        (connection, target): (ConnectionId, Target),
+        mut received: ReceivedBlocks,
+        mut first_body: Option<VerifiedBody>,
+    ) -> StoreResult<Progress> {
+        // Rule S6. A quorum has verified the past of a certified block.
+        let is_certified = matches!(target, Target::Certified(_));
+        while let Some((hash, block)) = received.blocks.pop_front() {
+            let mut body = first_body.take();
+            if mirror.has_block(&hash)? {
+                continue;
+            }
+            if body.is_none() && !is_certified {
+                let Mirror { dag, ledger, mempool, verifier, .. } = mirror;
+                let result = match mempool.prepare_body(dag, ledger, block.transactions.clone()) {
+                    Ok(known) if known.estimate_cost().is_zero() => verifier.verify_body(known),
+                    Ok(_) if self.is_verifying(&hash) => return Ok(Progress::Deferred),
+                    Ok(unverified) => {
+                        received.blocks.push_front((hash, block));
+                        return Ok(Progress::Unverified(received, unverified));
+                    }
+                    Err(error) => Err(error),
+                };
+                match result {
+                    Ok(verified) => body = Some(verified),
+                    Err(error) => return Ok(Progress::Invalid(PeerError::Body(error))),
+                }
+            }
+            let event = Event::BlockReceived { hash, transaction_count: block.transactions.len() };
+            match mirror.store_block(context, &block, event)? {
+                Ok(BlockStatus::Live) if !is_certified && hash == target.get_hash() => {
+                    offers.announce_block(context, Some(connection), &hash, &block);
+                }
+                Ok(BlockStatus::Dead) if matches!(target, Target::Offered(_)) => {
+                    offers.charge_dead_block(context.now, connection);
+                }
+                Ok(_) => {}
+                Err(BlockError::MissingDependency(_)) => return Ok(Progress::Failed),
+                Err(error) => return Ok(Progress::Invalid(error.into())),
+            }
+            if let Some(body) = body {
+                mirror.mempool.observe_body(&mirror.ledger, &body)?;
+            }
+        }
+        match received.headers {
+            Some(headers) => self.continue_download(context, mirror, target, headers),
+            None => Ok(Progress::Complete),
+        }
+    }
+
+    /// Asks for the bodies of the missing `headers` or, if there are none, for the next headers.
+    fn continue_download(
+        &self,
+        context: &Context,
+        mirror: &Mirror,
+        target: Target,
+        headers: CheckedHeaders,
+    ) -> StoreResult<Progress> {
+        if mirror.has_block(&target.get_hash())? {
+            return Ok(Progress::Complete);
+        }
+        // Rule S6. The offer or need stays queued until the certified blocks are stored.
+        if !matches!(target, Target::Certified(_))
+            && context.checkpoints.is_behind()
+            && !context.checkpoints.is_halted()
+        {
+            return Ok(Progress::Complete);
+        }
+        let Some((first_hash, _)) = headers.missing.front() else {
+            let request = Stage::request_epochs(mirror, target.get_hash(), Some(headers.last))?;
+            return Ok(Progress::Continue(request));
+        };
+        if self.is_verifying(first_hash) || self.is_body_awaited(context.now, first_hash) {
+            return Ok(Progress::Deferred);
+        }
+        let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
+        let hashes = Vec::from_iter(with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash));
+        let request = Request::Bodies { hashes: hashes.clone() };
+        Ok(Progress::Continue((Stage::Bodies { headers, hashes }, request)))
+    }
+
+    /// Returns whether the outstanding requests for the body of `hash` are recent enough to wait for.
+    fn is_body_awaited(&self, now: Duration, hash: &Hash) -> bool {
+        let mut fetches = self.downloads.iter().map(|(_, fetch)| fetch).filter(
+            |fetch| matches!(&fetch.state.stage, Stage::Bodies { hashes, .. } if hashes.contains(hash)),
+        );
+        let delay =
+            (BODIES_HEDGE_DELAY * fetches.clone().count() as u32).min(MAX_BODIES_HEDGE_DELAY);
+        // The second bound ends the wait for a peer that sends one body at a time.
+        fetches.any(|fetch| now < (fetch.requested_at + delay).min(fetch.started_at + 2 * delay))
+    }
+}

@@ -1,0 +1,90 @@
+//! Builds locators and checks the headers that answer them, before any body is requested (rule S5).
+
+use std::collections::{HashMap, HashSet, VecDeque};
+
+use pawl_certificate::{BlockId, Hash, Header};
+use pawl_chain::dag::{Dag, check_header};
+use pawl_store::StoreResult;
+
+use crate::{Mirror, peer_error::PeerError};
+
+/// Returns `hint`, then pivot blocks at doubling distances from the tip, then the checkpoint.
+pub(super) fn create_locator(dag: &Dag, hint: Option<BlockId>) -> StoreResult<Vec<BlockId>> {
+    let (tip, checkpoint) = (dag.get_tip(), dag.get_checkpoint());
+    let mut locator = Vec::from_iter(hint.filter(|hint| hint.height > checkpoint.height));
+    let mut distance = 0;
+    while distance < tip.height - checkpoint.height {
+        let height = tip.height - distance;
+        locator.extend(dag.get_pivot_hash(height)?.map(|hash| BlockId { height, hash }));
+        distance = (2 * distance).max(1);
+    }
+    locator.push(checkpoint);
+    Ok(locator)
+}
+
+/// Headers that have valid work and, together with the stored blocks, form the whole past of the last.
+pub(super) struct CheckedHeaders {
+    pub last: BlockId,
+    /// Whether the parent chain of `last` passes through the checkpoint.
+    pub is_live: bool,
+    /// The blocks that are not stored, in topological order.
+    pub missing: VecDeque<(Hash, Header)>,
+    /// The stored blocks that `missing` depends on.
+    pub dependencies: Vec<Hash>,
+}
+
+pub(super) enum HeadersError {
+    Invalid(PeerError),
+    /// A dependency is not stored, for example because a checkpoint has discarded it since the request.
+    Incomplete,
+}
+
+pub(super) fn check_headers(
+    headers: Vec<Header>,
+    mirror: &Mirror,
+) -> StoreResult<Result<CheckedHeaders, HeadersError>> {
+    let refuse = |error| Ok(Err(HeadersError::Invalid(error)));
+    if !(1..=mirror.parameters.max_epoch_blocks as usize).contains(&headers.len()) {
+        return refuse(PeerError::HeaderCount(headers.len()));
+    }
+    let blocks = Vec::from_iter(headers.into_iter().map(|header| (header.compute_hash(), header)));
+    let (last_hash, last_header) = blocks.last().expect("the length was checked");
+    let last = BlockId { height: last_header.height, hash: *last_hash };
+    let mut past = HashSet::from([last.hash]);
+    for (hash, header) in blocks.iter().rev() {
+        if let Err(error) = check_header(header, hash, mirror.parameters.difficulty) {
+            return refuse(error.into());
+        }
+        if !past.remove(hash) {
+            return refuse(PeerError::UnrelatedHeader(*hash));
+        }
+        past.extend(header.iter_dependencies());
+    }
+
+    let (mut missing, mut dependencies) = (VecDeque::new(), Vec::new());
+    let mut liveness: HashMap<Hash, bool> = HashMap::new();
+    for (hash, header) in blocks {
+        if mirror.has_block(&hash)? {
+            continue;
+        }
+        for dependency in header.iter_dependencies().filter(|hash| !liveness.contains_key(hash)) {
+            if !mirror.has_block(dependency)? {
+                return Ok(Err(HeadersError::Incomplete));
+            }
+            dependencies.push(*dependency);
+        }
+        let is_live = match liveness.get(&header.parent_hash) {
+            Some(is_live) => *is_live,
+            None => mirror.is_extendable(&header.parent_hash)? == Some(true),
+        };
+        liveness.insert(hash, is_live);
+        missing.push_back((hash, header));
+    }
+    dependencies.sort();
+    dependencies.dedup();
+    let is_live = match liveness.get(&last.hash) {
+        Some(is_live) => *is_live,
+        None => mirror.is_extendable(&last.hash)? == Some(true),
+    };
+    Ok(Ok(CheckedHeaders { last, is_live, missing, dependencies }))
+}

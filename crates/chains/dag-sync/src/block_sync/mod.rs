@@ -1,0 +1,381 @@
+//! Decides which blocks to ask which peer for (rules S5 to S7).
+//!
+//! Each peer has its own short queue of offers and at most one download in progress, so a slow or
+//! malicious peer delays only what nobody else offers.
+
+mod download;
+mod downloader;
+mod headers;
+mod offers;
+mod response;
+
+use std::{cmp::Reverse, collections::VecDeque, sync::Arc, time::Duration};
+
+use download::{Download, OVERLAP_HEIGHT_RANGE, Stage, Target};
+use downloader::{BodyVerdict, Downloader};
+use offers::{MissingPart, OfferState, OfferTable};
+use pawl_certificate::{BlockId, Hash};
+use pawl_chain::Block;
+use pawl_gadget::{HEDGE_DELAY, MAX_RESPONSE_CERTIFICATES, RequestId};
+use pawl_peers::ConnectionId;
+use pawl_status::RefusedFork;
+use pawl_store::StoreResult;
+
+use crate::{Announcement, Context, Mirror, Response};
+
+/// Upper bound on the blocks that the voter is waiting for.
+const MAX_NEEDED_BLOCKS: usize = 8;
+/// How long a needed block is sought after the voter last asked for it.
+const NEEDED_BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+/// Each holds at most `max_epoch_blocks` headers: 2.4 MiB at the default, and 0.4 MiB typically.
+const MAX_OFFER_DOWNLOADS: usize = 8;
+/// A download that holds at most this many headers does not count toward `MAX_OFFER_DOWNLOADS`.
+const MAX_UNCOUNTED_HEADERS: usize = 64;
+
+/// A block that a proposal or a requirement names.
+struct NeededBlock {
+    hash: Hash,
+    /// The link to try first.
+    connection: Option<ConnectionId>,
+    expires_at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct BlockSync {
+    offers: OfferTable,
+    downloader: Downloader,
+    needed_blocks: VecDeque<NeededBlock>,
+    /// At most one per download.
+    verdicts: VecDeque<BodyVerdict>,
+}
+
+impl BlockSync {
+    /// Returns when [`Self::run_pass`] has something to do.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.downloader.downloads.get_deadline()
+    }
+
+    pub fn schedule_pass(&mut self) {
+        self.downloader.downloads.schedule_pass(Duration::ZERO);
+    }
+
+    /// Lets the open offers use the transactions that the mempool has just admitted.
+    pub fn retry_offers(&mut self) {
+        if !self.offers.is_empty() {
+            self.schedule_pass();
+        }
+    }
+
+    pub fn get_refused_forks(&self) -> &[RefusedFork] {
+        self.offers.get_refused_forks()
+    }
+
+    /// Returns the blocks that downloads in progress depend on, which must not be discarded.
+    pub fn list_pinned_blocks(&self) -> Vec<Hash> {
+        let downloads = self.downloader.downloads.iter();
+        downloads.flat_map(|(_, fetch)| fetch.state.stage.get_dependencies()).copied().collect()
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.offers.remove_peer(connection);
+        self.downloader.downloads.remove_peer(connection);
+    }
+
+    /// Fetches the live block `hash` and its past, from any peer and without a quota.
+    pub fn fetch_block(&mut self, now: Duration, hash: Hash, connection: Option<ConnectionId>) {
+        let expires_at = now + NEEDED_BLOCK_TIMEOUT;
+        if let Some(block) = self.needed_blocks.iter_mut().find(|block| block.hash == hash) {
+            block.expires_at = expires_at;
+            return;
+        }
+        if self.needed_blocks.len() == MAX_NEEDED_BLOCKS {
+            self.needed_blocks.pop_front();
+        }
+        self.needed_blocks.push_back(NeededBlock { hash, connection, expires_at });
+        self.schedule_pass();
+    }
+
+    pub fn handle_tip(
+        &mut self,
+        context: &Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        tip: BlockId,
+    ) -> StoreResult<()> {
+        if self.offers.add_tip(context, mirror, connection, tip)? || context.checkpoints.is_behind()
+        {
+            self.schedule_pass();
+        }
+        Ok(())
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        announcement: Arc<Announcement>,
+    ) -> StoreResult<()> {
+        if self.offers.add_announcement(context, mirror, connection, announcement)? {
+            self.schedule_pass();
+        }
+        Ok(())
+    }
+
+    pub fn announce_mined_block(&self, context: &mut Context, hash: &Hash, block: &Block) {
+        self.offers.announce_block(context, None, hash, block);
+    }
+
+    /// Returns whether a response with `id` should be queued for [`Self::handle_response`].
+    pub fn accept_response(&mut self, connection: ConnectionId, id: RequestId) -> bool {
+        self.downloader.downloads.accept_response(connection, id)
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        request: (ConnectionId, RequestId),
+        response: Response,
+    ) -> StoreResult<()> {
+        self.downloader.handle_response(context, mirror, &mut self.offers, request, response)
+    }
+
+    pub fn queue_verdict(&mut self, verdict: BodyVerdict) {
+        self.verdicts.push_back(verdict);
+        self.schedule_pass();
+    }
+
+    /// If a pass is due: stores the offered blocks that need no request, starts the downloads that
+    /// are possible, and repeats or abandons late requests. Returns whether it was due.
+    pub fn run_pass(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<bool> {
+        if !self.downloader.downloads.start_pass(context.now) {
+            return Ok(false);
+        }
+        if let Some(verdict) = self.verdicts.pop_front() {
+            self.schedule_pass();
+            return self
+                .downloader
+                .handle_verdict(context, mirror, &mut self.offers, verdict)
+                .map(|()| true);
+        }
+        self.needed_blocks.retain(|block| block.expires_at > context.now);
+        for (connection, download) in self.downloader.downloads.check_timeouts(context) {
+            if let Target::Offered(block) = download.target {
+                self.offers.remove_offer(connection, &block.hash);
+            }
+        }
+        let checkpoints = &context.checkpoints;
+        if !checkpoints.is_halted() {
+            if !checkpoints.get_certificates().is_trusted() {
+                return Ok(true);
+            }
+            // Rule S6: until the certified blocks are stored, no other block is fetched.
+            if checkpoints.is_behind() || checkpoints.is_below_trusted_checkpoint() {
+                return self.schedule_certified_blocks(context, mirror).map(|()| true);
+            }
+        }
+        self.schedule_needed_blocks(context, mirror)?;
+        self.schedule_offers(context, mirror)?;
+        Ok(true)
+    }
+
+    /// Asks `connection` for the past of `target`, and schedules the pass that hedges the request.
+    fn download_past(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        target: Target,
+    ) -> StoreResult<()> {
+        let request = Stage::request_epochs(mirror, target.get_hash(), None)?;
+        self.downloader.start_download(context, connection, target, request);
+        self.downloader.downloads.schedule_pass(context.now + HEDGE_DELAY);
+        Ok(())
+    }
+
+    fn schedule_certified_blocks(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+    ) -> StoreResult<()> {
+        let (certificates, downloads) =
+            (context.checkpoints.get_certificates(), &mut self.downloader.downloads);
+        let height = context.checkpoints.get_executed().height + 1;
+        let is_certified = |download: &Download| matches!(download.target, Target::Certified(_));
+        let next = certificates.get_certificate(height)?;
+        if next.map_or(Ok(true), |next| mirror.has_block(&next.checkpoint.pivot_hash))?
+            || downloads.defers_hedge(context.now, is_certified)
+        {
+            return Ok(());
+        }
+        // Otherwise a peer could keep its link busy with uncertified blocks.
+        downloads.cancel_fetches(|_, it| {
+            !is_certified(it) && !matches!(it.stage, Stage::Verification(_))
+        });
+        if self.downloader.is_deferred(context.now, false) {
+            return Ok(());
+        }
+        let downloads = &mut self.downloader.downloads;
+        let connection = downloads.select_peer(context, |peer| peer.certified_height >= height);
+        let Some(connection) = connection.or_else(|| downloads.select_peer(context, |_| true))
+        else {
+            return Ok(());
+        };
+        let peer_height = context.peers.get(connection).map_or(0, |peer| peer.certified_height);
+        let limit =
+            (peer_height.saturating_sub(height) + 1).min(2 * MAX_RESPONSE_CERTIFICATES as u64);
+        let (mut pivot_hash, mut block_count) = (None, 0_u32);
+        for certificate in certificates.scan_certificates(height, limit as usize)? {
+            block_count = block_count.saturating_add(certificate.checkpoint.block_count);
+            if pivot_hash.is_some() && block_count > mirror.parameters.max_epoch_blocks {
+                break;
+            }
+            pivot_hash = Some(certificate.checkpoint.pivot_hash);
+        }
+        let Some(hash) = pivot_hash else { return Ok(()) };
+        self.download_past(context, mirror, connection, Target::Certified(hash))
+    }
+
+    fn schedule_needed_blocks(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+    ) -> StoreResult<()> {
+        for index in 0..self.needed_blocks.len() {
+            let hash = self.needed_blocks[index].hash;
+            if mirror.has_block(&hash)?
+                || self.downloader.is_verifying(&hash)
+                || self.downloader.is_deferred(context.now, false)
+            {
+                continue;
+            }
+            let downloads = &mut self.downloader.downloads;
+            if downloads.defers_hedge(context.now, |download| download.target.get_hash() == hash) {
+                continue;
+            }
+            let preferred = self.needed_blocks[index].connection.take().filter(|connection| {
+                context.peers.get(*connection).is_some()
+                    && downloads.is_available(context.now, *connection)
+            });
+            if let Some(connection) =
+                preferred.or_else(|| downloads.select_peer(context, |peer| peer.is_relay))
+            {
+                self.download_past(context, mirror, connection, Target::Needed(hash))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn schedule_offers(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<()> {
+        let Self { offers, downloader, .. } = self;
+        let (mut all_offers, mut open_offers) = (offers.list_offers(), Vec::new());
+        all_offers.sort_by_key(|(id, _)| downloader.downloads.get_last_start(context.now, *id));
+        for (connection, hash) in all_offers {
+            if downloader.is_verifying(&hash) {
+                continue;
+            }
+            match offers.settle_offer(context, mirror, connection, &hash)? {
+                OfferState::Settled => {}
+                OfferState::Missing(part) => open_offers.push((connection, hash, part)),
+                OfferState::Rebuilt(block) => {
+                    let target = Target::Offered(BlockId { height: block.header.height, hash });
+                    let source = (connection, target);
+                    downloader.import_rebuilt_block(context, mirror, offers, source, block)?;
+                    if mirror.has_block(&hash)? {
+                        // It may settle more offers, so requests wait for a pass that stores no block.
+                        self.schedule_pass();
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        // A distant offer goes first, because it would preempt any other. Rebuilding a block costs one
+        // round trip, so it is next; then the newest offer, whose past usually holds the peer's others.
+        let (rebuildable, mut others): (Vec<_>, Vec<_>) =
+            open_offers.into_iter().partition(|(_, _, part)| *part == MissingPart::Transactions);
+        others.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::reverse);
+        let distant = Vec::from_iter(others.extract_if(.., |(connection, hash, _)| {
+            let offer = offers.get_offer(*connection, hash);
+            offer.is_some_and(|offer| Target::Offered(offer.block).is_distant(mirror))
+        }));
+        for (connection, hash, part) in distant.into_iter().chain(rebuildable).chain(others) {
+            self.download_offer(context, mirror, connection, hash, part)?;
+        }
+        Ok(())
+    }
+
+    fn download_offer(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        hash: Hash,
+        part: MissingPart,
+    ) -> StoreResult<()> {
+        let Some(offer) = self.offers.get_offer(connection, &hash) else { return Ok(()) };
+        let (now, block, downloads) = (context.now, offer.block, &mut self.downloader.downloads);
+        let (target, announcement) = (Target::Offered(block), offer.announcement.clone());
+        let is_distant = target.is_distant(mirror);
+        // Its offer stays queued, so replacing such a download loses at most one small response.
+        let is_preemptible = downloads.get(connection).is_some_and(|fetch| {
+            matches!(fetch.state.target, Target::Offered(_))
+                && !fetch.state.target.is_distant(mirror)
+                && matches!(fetch.state.stage, Stage::Headers { .. } | Stage::Transactions { .. })
+        });
+        if context.peers.get(connection).is_none()
+            || !(downloads.is_available(now, connection) || (is_distant && is_preemptible))
+            || !downloads.has_reached(now, self.offers.get_fetchable_time(connection, offer))
+        {
+            return Ok(());
+        }
+        let header = announcement.as_ref().map(|announcement| &announcement.header);
+        let is_overlapping = |other: &Download| {
+            let (other_hash, other_height) = match other.target {
+                Target::Offered(other) => (other.hash, other.height),
+                other => (other.get_hash(), mirror.dag.get_tip().height),
+            };
+            let may_bring_past = !matches!(other.stage, Stage::Transactions { .. })
+                && other_height.abs_diff(block.height) <= OVERLAP_HEIGHT_RANGE;
+            (part == MissingPart::Past && may_bring_past)
+                || other_hash == hash
+                || header.is_some_and(|it| it.iter_dependencies().any(|hash| *hash == other_hash))
+        };
+        let mut hashes = header.into_iter().flat_map(|it| it.iter_dependencies());
+        if downloads.defers_hedge(now, is_overlapping)
+            || hashes.any(|hash| self.downloader.is_verifying(hash))
+            || (part == MissingPart::Past && self.downloader.is_deferred(now, is_distant))
+        {
+            return Ok(());
+        }
+        let parent = header.map(|it| BlockId { height: block.height - 1, hash: it.parent_hash });
+        let request = match (part, announcement.clone()) {
+            (MissingPart::Transactions, Some(announcement)) => {
+                Stage::request_transactions(mirror, hash, announcement)
+            }
+            _ => {
+                self.limit_offer_downloads();
+                let has_parent = parent.map_or(Ok(false), |it| mirror.has_block(&it.hash))?;
+                Stage::request_epochs(mirror, hash, parent.filter(|_| has_parent))?
+            }
+        };
+        self.downloader.start_download(context, connection, target, request);
+        Ok(())
+    }
+
+    /// Frees capacity for one more download of headers by cancelling the one that has waited longest.
+    fn limit_offer_downloads(&mut self) {
+        let downloads = &mut self.downloader.downloads;
+        let counted = downloads.iter().filter(|(_, fetch)| match &fetch.state {
+            Download { target: Target::Offered(_), stage: Stage::Bodies { headers, .. } } => {
+                headers.missing.len() > MAX_UNCOUNTED_HEADERS
+            }
+            _ => false,
+        });
+        let mut counted = Vec::from_iter(counted.map(|(id, it)| (Reverse(it.requested_at), id)));
+        counted.sort();
+        for (_, cancelled) in counted.into_iter().skip(MAX_OFFER_DOWNLOADS - 1) {
+            downloads.cancel_fetches(|connection, _| connection == cancelled);
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! The blocks that peers announce: refuses forks below the checkpoint and rebuilds bodies from the mempool.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter,
+    sync::Arc,
+    time::Duration,
+};
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_chain::{
+    Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, dag::check_header,
+};
+use pawl_gadget::Event;
+use pawl_peers::ConnectionId;
+use pawl_status::RefusedFork;
+use pawl_store::StoreResult;
+
+use crate::{Announcement, Context, DagMessage, Mirror, peer_error::PeerError};
+
+/// Per peer. An offer that is dropped is found again in the past of a later one.
+const MAX_OFFERS: usize = 8;
+const MAX_REFUSED_BLOCKS: usize = 8;
+const MAX_REPORTED_FORKS: usize = 16;
+/// No transaction is shorter than 100 bytes, so a peer's offers hold at most 1.3 MiB.
+const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
+/// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
+const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
+/// While this many peers have open offers, a signer link's tip counts only in that link's turn.
+const MAX_OFFERING_PEERS: usize = 8;
+/// Each turn lasts one second. The count is prime, so periodic `Status` messages meet every turn.
+const SIGNER_TIP_TURN_COUNT: u64 = 17;
+/// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
+const DEAD_BLOCK_DELAY: Duration = Duration::from_millis(5);
+
+#[derive(Clone)]
+pub(super) struct Offer {
+    pub block: BlockId,
+    /// `None` if the block was only named in a `Status`.
+    pub announcement: Option<Arc<Announcement>>,
+    fetchable_at: Duration,
+    /// How many leading short ids the mempool has resolved, so that no pass repeats that search.
+    resolved_count: usize,
+    /// Whether the short ids resolved to another body than the header's. No pass hashes it again.
+    has_wrong_body: bool,
+}
+
+/// What an offer needs next.
+pub(super) enum OfferState {
+    /// Stored or refused.
+    Settled,
+    /// The past is stored, and the mempool has supplied the body.
+    Rebuilt(Block),
+    Missing(MissingPart),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MissingPart {
+    /// The past is stored, and a transaction is not in the mempool.
+    Transactions,
+    Past,
+}
+
+impl Offer {
+    fn new(
+        block: BlockId,
+        announcement: Option<Arc<Announcement>>,
+        fetchable_at: Duration,
+    ) -> Self {
+        Self { block, announcement, fetchable_at, resolved_count: 0, has_wrong_body: false }
+    }
+
+    /// Rule S4.
+    fn rebuild_block(&mut self, mirror: &Mirror) -> StoreResult<Result<Block, MissingPart>> {
+        let Some(announcement) = self.announcement.as_ref().filter(|_| !self.has_wrong_body) else {
+            return Ok(Err(MissingPart::Past));
+        };
+        for dependency in announcement.header.iter_dependencies() {
+            if !mirror.has_block(dependency)? {
+                return Ok(Err(MissingPart::Past));
+            }
+        }
+        let find_transaction =
+            |short_id: &u64| mirror.mempool.find_by_short_id(&mirror.dag, *short_id);
+        let (resolved_ids, other_ids) = announcement.short_ids.split_at(self.resolved_count);
+        let last_transactions = Vec::from_iter(other_ids.iter().map_while(find_transaction));
+        self.resolved_count += last_transactions.len();
+        if last_transactions.len() < other_ids.len() {
+            return Ok(Err(MissingPart::Transactions));
+        }
+        let mut transactions = Vec::from_iter(resolved_ids.iter().map_while(find_transaction));
+        if transactions.len() < resolved_ids.len() {
+            // The mempool has dropped a transaction since an earlier pass.
+            self.resolved_count = transactions.len();
+            return Ok(Err(MissingPart::Transactions));
+        }
+        transactions.extend(last_transactions);
+        // If a short id matched another transaction, the body is fetched whole.
+        let header = announcement.header.clone();
+        self.has_wrong_body = compute_transactions_root(&transactions) != header.transactions_root;
+        Ok(if self.has_wrong_body {
+            Err(MissingPart::Past)
+        } else {
+            Ok(Block { header, transactions })
+        })
+    }
+}
+
+/// What a peer's earlier offers have led to.
+#[derive(Default)]
+struct OfferHistory {
+    /// The newest blocks from this peer that fork below the checkpoint.
+    refused_blocks: VecDeque<Hash>,
+    /// No offer is fetched before this time, after the peer made this node fetch dead blocks.
+    fetchable_at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct OfferTable {
+    /// The blocks that each peer has and this node lacks, oldest first. No queue is empty.
+    queues: BTreeMap<ConnectionId, VecDeque<Offer>>,
+    histories: BTreeMap<ConnectionId, OfferHistory>,
+    refused_forks: Vec<RefusedFork>,
+}
+
+impl OfferTable {
+    pub fn get_refused_forks(&self) -> &[RefusedFork] {
+        &self.refused_forks
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// Returns every open offer, each peer's oldest first.
+    pub fn list_offers(&self) -> Vec<(ConnectionId, Hash)> {
+        let queues = self.queues.iter();
+        queues.flat_map(|(id, queue)| queue.iter().map(|offer| (*id, offer.block.hash))).collect()
+    }
+
+    pub fn get_offer(&self, connection: ConnectionId, hash: &Hash) -> Option<&Offer> {
+        self.queues.get(&connection)?.iter().find(|offer| offer.block.hash == *hash)
+    }
+
+    pub fn get_fetchable_time(&self, connection: ConnectionId, offer: &Offer) -> Duration {
+        let history = self.histories.get(&connection);
+        offer.fetchable_at.max(history.map_or(Duration::ZERO, |history| history.fetchable_at))
+    }
+
+    pub fn remove_offer(&mut self, connection: ConnectionId, hash: &Hash) {
+        let Some(queue) = self.queues.get_mut(&connection) else { return };
+        queue.retain(|offer| offer.block.hash != *hash);
+        if queue.is_empty() {
+            self.queues.remove(&connection);
+        }
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.queues.remove(&connection);
+        self.histories.remove(&connection);
+    }
+
+    /// Takes the tip from a peer's `Status`. Returns whether it is a new offer.
+    pub fn add_tip(
+        &mut self,
+        context: &Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        tip: BlockId,
+    ) -> StoreResult<bool> {
+        // Rule S4. A signer that lags would otherwise hold an offer of every member, and compare them
+        // all in each pass. The turns keep members with false tips from excluding the others.
+        let is_accepted = context.peers.get(connection).is_some_and(|peer| peer.is_relay)
+            || connection.0 % SIGNER_TIP_TURN_COUNT
+                == context.now.as_secs() % SIGNER_TIP_TURN_COUNT
+            || self.queues.len() < MAX_OFFERING_PEERS;
+        if !is_accepted || self.get_offer(connection, &tip.hash).is_some() {
+            return Ok(false);
+        }
+        self.add_offer(mirror, connection, Offer::new(tip, None, context.now + STATUS_OFFER_DELAY))
+    }
+
+    /// Returns whether `announcement` is a new offer. Closes the link if it is invalid.
+    pub fn add_announcement(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        announcement: Arc<Announcement>,
+    ) -> StoreResult<bool> {
+        let (header, short_id_count) = (&announcement.header, announcement.short_ids.len());
+        let block = BlockId { height: header.height, hash: header.compute_hash() };
+        let error = match check_header(header, &block.hash, mirror.parameters.difficulty) {
+            Err(error) => error.into(),
+            Ok(()) if short_id_count > MAX_SHORT_IDS => PeerError::ShortIdCount(short_id_count),
+            Ok(()) => {
+                let offer = Offer::new(block, Some(announcement), context.now);
+                return self.add_offer(mirror, connection, offer);
+            }
+        };
+        error.close_link(context, connection);
+        Ok(false)
+    }
+
+    fn add_offer(
+        &mut self,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        offer: Offer,
+    ) -> StoreResult<bool> {
+        if mirror.has_block(&offer.block.hash)? || self.is_refused(connection, &offer.block.hash) {
+            return Ok(false);
+        }
+        let queue = self.queues.entry(connection).or_default();
+        queue.retain(|other| other.block.hash != offer.block.hash);
+        if queue.len() == MAX_OFFERS {
+            queue.pop_front();
+        }
+        queue.push_back(offer);
+        Ok(true)
+    }
+
+    fn is_refused(&self, connection: ConnectionId, hash: &Hash) -> bool {
+        self.histories.get(&connection).is_some_and(|it| it.refused_blocks.contains(hash))
+    }
+
+    /// Returns what the offer of `hash` needs, and removes it if it is settled (rules S4 and S5).
+    pub fn settle_offer(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        hash: &Hash,
+    ) -> StoreResult<OfferState> {
+        let Some(offer) = self.get_offer(connection, hash) else { return Ok(OfferState::Settled) };
+        if mirror.has_block(hash)? {
+            self.remove_offer(connection, hash);
+            return Ok(OfferState::Settled);
+        }
+        let has_dead_parent = match offer.announcement.as_ref().map(|it| &it.header.parent_hash) {
+            Some(parent) => {
+                self.is_refused(connection, parent) || mirror.is_extendable(parent)? == Some(false)
+            }
+            None => false,
+        };
+        if has_dead_parent || offer.block.height <= mirror.dag.get_checkpoint().height {
+            self.refuse_fork(context, mirror, connection, offer.block);
+            return Ok(OfferState::Settled);
+        }
+        let mut offers = self.queues.get_mut(&connection).into_iter().flatten();
+        let offer = offers.find(|offer| offer.block.hash == *hash).expect("it was just found");
+        Ok(offer.rebuild_block(mirror)?.map_or_else(OfferState::Missing, OfferState::Rebuilt))
+    }
+
+    /// Announces a live block to the relay peers but `source` that have not offered it (rule S4).
+    pub fn announce_block(
+        &self,
+        context: &mut Context,
+        source: Option<ConnectionId>,
+        hash: &Hash,
+        block: &Block,
+    ) {
+        let announcement = Arc::new(Announcement::new(block.header.clone(), &block.transactions));
+        context.peers.relay(&DagMessage::Announce(announcement).into(), |connection, _| {
+            Some(connection) != source && self.get_offer(connection, hash).is_none()
+        });
+    }
+
+    pub fn charge_dead_block(&mut self, now: Duration, connection: ConnectionId) {
+        let history = self.histories.entry(connection).or_default();
+        history.fetchable_at = history.fetchable_at.max(now) + DEAD_BLOCK_DELAY;
+    }
+
+    /// Refuses `tip` and the offers on its parent chain, which fork below the checkpoint as it does.
+    pub fn refuse_chain(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        tip: BlockId,
+    ) {
+        let find_parent = |block: &BlockId| {
+            let announcement = self.get_offer(connection, &block.hash)?.announcement.as_ref()?;
+            self.get_offer(connection, &announcement.header.parent_hash).map(|offer| offer.block)
+        };
+        // The tip is last, so that it stays the newest of the refused blocks.
+        for block in Vec::from_iter(iter::successors(Some(tip), find_parent)).into_iter().rev() {
+            self.refuse_fork(context, mirror, connection, block);
+        }
+    }
+
+    /// Records that `tip` does not descend from the checkpoint. Only this peer's offers are affected,
+    /// because the finding may rest on its response alone.
+    pub fn refuse_fork(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+        tip: BlockId,
+    ) {
+        let refused_blocks = &mut self.histories.entry(connection).or_default().refused_blocks;
+        refused_blocks.truncate(MAX_REFUSED_BLOCKS - 1);
+        refused_blocks.push_front(tip.hash);
+        self.remove_offer(connection, &tip.hash);
+        let fork = RefusedFork {
+            tip_hash: tip.hash,
+            tip_height: tip.height,
+            own_tip_height: mirror.dag.get_tip().height,
+            finalized_height: mirror.dag.get_checkpoint().height,
+        };
+        if !self.refused_forks.iter().any(|known| known.tip_hash == tip.hash) {
+            if self.refused_forks.len() == MAX_REPORTED_FORKS {
+                self.refused_forks.remove(0);
+            }
+            self.refused_forks.push(fork.clone());
+        }
+        context.emit_event(Event::ForkRefused(fork));
+    }
+}

@@ -1,0 +1,129 @@
+//! The peers' messages that wait for a slice of chain work, in one queue per peer.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Bound,
+};
+
+use pawl_gadget::count_bytes;
+use pawl_peers::ConnectionId;
+use tracing::debug;
+
+use crate::DagMessage;
+
+/// Upper bound on the encoded size of all queued messages, with `ENTRY_BYTES` added to each.
+const MAX_INBOX_BYTES: usize = 8 << 20;
+const ENTRY_BYTES: usize = 256;
+
+#[derive(Default)]
+struct PeerQueue {
+    messages: VecDeque<(DagMessage, usize)>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    /// No queue is empty.
+    queues: BTreeMap<ConnectionId, PeerQueue>,
+    byte_count: usize,
+    /// The peer that was served last.
+    cursor: Option<ConnectionId>,
+}
+
+impl Inbox {
+    /// Queues `message`. If the inbox is full, drops the last messages of the longest queue.
+    pub fn push_message(&mut self, connection: ConnectionId, message: DagMessage) {
+        let byte_count = ENTRY_BYTES + count_bytes(&message);
+        let queue = self.queues.entry(connection).or_default();
+        // An announcement must follow the transactions that it names. Nothing else waits for them.
+        let is_gossip =
+            |it: &DagMessage| matches!(it, DagMessage::Announce(_) | DagMessage::Transactions(_));
+        let index = queue.messages.partition_point(|(it, _)| is_gossip(&message) || !is_gossip(it));
+        queue.messages.insert(index, (message, byte_count));
+        queue.byte_count += byte_count;
+        self.byte_count += byte_count;
+        while self.byte_count > MAX_INBOX_BYTES
+            && let Some((&longest, _)) = self.queues.iter().max_by_key(|(_, it)| it.byte_count)
+        {
+            debug!(connection = longest.0, "the inbox is full; dropping a message");
+            self.remove_message(longest, VecDeque::pop_back);
+        }
+    }
+
+    /// Returns the next peer, in round-robin order, whose first message satisfies `is_ready`.
+    pub fn find_ready_peer(
+        &self,
+        is_ready: impl Fn(ConnectionId, &DagMessage) -> bool,
+    ) -> Option<ConnectionId> {
+        let start = self.cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut queues = self.queues.range((start, Bound::Unbounded)).chain(&self.queues);
+        queues.find(|(id, queue)| is_ready(**id, &queue.messages[0].0)).map(|(id, _)| *id)
+    }
+
+    /// Removes the first message of the peer that [`Self::find_ready_peer`] returns.
+    pub fn pop_message(
+        &mut self,
+        is_ready: impl Fn(ConnectionId, &DagMessage) -> bool,
+    ) -> Option<(ConnectionId, DagMessage)> {
+        let connection = self.find_ready_peer(is_ready)?;
+        self.cursor = Some(connection);
+        Some((connection, self.remove_message(connection, VecDeque::pop_front)?))
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.byte_count -= self.queues.remove(&connection).map_or(0, |queue| queue.byte_count);
+    }
+
+    fn remove_message(
+        &mut self,
+        connection: ConnectionId,
+        pop_entry: impl FnOnce(&mut VecDeque<(DagMessage, usize)>) -> Option<(DagMessage, usize)>,
+    ) -> Option<DagMessage> {
+        let queue = self.queues.get_mut(&connection)?;
+        let (message, byte_count) = pop_entry(&mut queue.messages)?;
+        queue.byte_count -= byte_count;
+        self.byte_count -= byte_count;
+        if queue.messages.is_empty() {
+            self.queues.remove(&connection);
+        }
+        Some(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::Hash;
+
+    use super::*;
+    use crate::Request;
+
+    fn create_request(id: u32, index_count: usize) -> DagMessage {
+        let request =
+            Request::BlockTransactions { hash: Hash::ZERO, indexes: vec![0; index_count] };
+        DagMessage::Request { id, request }
+    }
+
+    #[test]
+    fn flood_from_one_peer_displaces_and_delays_no_other() {
+        let mut inbox = Inbox::default();
+        for id in 0..100 {
+            inbox.push_message(ConnectionId(1), create_request(id, 1 << 16));
+        }
+        inbox.push_message(ConnectionId(2), create_request(0, 1 << 17));
+        assert!(inbox.byte_count <= MAX_INBOX_BYTES);
+        let senders = std::iter::from_fn(|| Some(inbox.pop_message(|_, _| true)?.0.0));
+        assert_eq!(Vec::from_iter(senders)[..3], [1, 2, 1]);
+        assert_eq!(inbox.byte_count, 0);
+    }
+
+    #[test]
+    fn requests_precede_transactions_and_keep_their_order() {
+        let (mut inbox, transactions) = (Inbox::default(), DagMessage::Transactions(Vec::new()));
+        let expected = [create_request(0, 0), create_request(1, 0), transactions];
+        for index in [2, 0, 1] {
+            inbox.push_message(ConnectionId(1), expected[index].clone());
+        }
+        let messages = std::iter::from_fn(|| Some(inbox.pop_message(|_, _| true)?.1));
+        assert_eq!(Vec::from_iter(messages), expected);
+    }
+}

@@ -1,0 +1,25 @@
+//! The built-in chain as a backend of the gadget: block sync, transaction relay and mining.
+//!
+//! Like the gadget, it has no sockets, disk or clock.
+
+mod admission;
+mod backend;
+mod block_sync;
+mod inbox;
+mod message;
+mod miner;
+mod mirror;
+mod peer_error;
+mod serve;
+mod transaction_relay;
+mod work_chain;
+
+pub use admission::{SubmissionId, SubmissionResults};
+pub use backend::{DagBackend, DagConfig, create_gadget_genesis};
+pub use message::{
+    Announcement, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, MAX_MESSAGE_TRANSACTIONS, Request,
+    Response,
+};
+pub use mirror::Mirror;
+
+type Context = pawl_gadget::Context<DagMessage>;

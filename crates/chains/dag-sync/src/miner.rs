@@ -1,0 +1,69 @@
+//! Simulated mining: exponential waits, then a real nonce search.
+
+use std::time::Duration;
+
+use pawl_certificate::{FORMAT_VERSION, Header};
+use pawl_chain::{Block, compute_transactions_root, solve_work};
+use pawl_store::StoreResult;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::Mirror;
+
+pub(crate) struct Miner {
+    rng: ChaCha8Rng,
+    difficulty: u64,
+    blocks_per_second: f64,
+    pub unix_time_origin: Duration,
+    next_block_at: Option<Duration>,
+}
+
+impl Miner {
+    /// Returns a miner whose hash rate is zero.
+    pub fn new(difficulty: u64, unix_time_origin: Duration, rng: &mut ChaCha8Rng) -> Self {
+        let rng = ChaCha8Rng::from_rng(rng);
+        Self { rng, difficulty, blocks_per_second: 0.0, unix_time_origin, next_block_at: None }
+    }
+
+    pub fn set_hash_rate(&mut self, now: Duration, hash_rate: f64) {
+        self.blocks_per_second = hash_rate / self.difficulty as f64;
+        self.draw_next_block(now);
+    }
+
+    fn draw_next_block(&mut self, now: Duration) {
+        let wait_s = -(1.0 - self.rng.random::<f64>()).ln() / self.blocks_per_second;
+        // A rate of zero gives an infinite wait, which is no `Duration`.
+        let wait =
+            Duration::try_from_secs_f64(wait_s).ok().filter(|_| self.blocks_per_second > 0.0);
+        self.next_block_at = wait.and_then(|wait| now.checked_add(wait));
+    }
+
+    /// Returns when the next block is found.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.next_block_at
+    }
+
+    /// Returns a block on the pivot tip if one is due.
+    pub fn mine_block(&mut self, now: Duration, mirror: &mut Mirror) -> StoreResult<Option<Block>> {
+        if self.next_block_at.is_none_or(|deadline| now < deadline) {
+            return Ok(None);
+        }
+        self.draw_next_block(now);
+        let Mirror { dag, ledger, mempool, .. } = mirror;
+        let template = dag.create_template()?;
+        let transactions =
+            mempool.select_transactions(dag, ledger, &template, self.rng.random())?;
+        let mut header = Header {
+            version: FORMAT_VERSION,
+            parent_hash: template.parent.hash,
+            height: template.parent.height + 1,
+            references: template.references,
+            transactions_root: compute_transactions_root(&transactions),
+            miner_tag: self.rng.random(),
+            timestamp_ms: (self.unix_time_origin + now).as_millis() as u64,
+            nonce: 0,
+        };
+        solve_work(&mut header, self.difficulty);
+        Ok(Some(Block { header, transactions }))
+    }
+}

@@ -1,0 +1,82 @@
+//! Presents `pawl-chain` to the gadget as a `WorkChain`.
+
+use std::time::Duration;
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_chain::{dag::BlockStatus, ledger};
+use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
+use pawl_store::StoreResult;
+
+use crate::DagBackend;
+
+impl WorkChain for DagBackend {
+    fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState> {
+        Ok(match self.mirror.dag.get_summary(hash)? {
+            None => BlockState::Missing,
+            Some(summary) if summary.status == BlockStatus::Live => {
+                let pivot_time = self.mirror.dag.get_pivot_time(hash)?.unwrap_or_default();
+                let remaining_delay =
+                    self.mirror.parameters.get_confirmation_delay().saturating_sub(pivot_time);
+                BlockState::Live { height: summary.header.height, remaining_delay }
+            }
+            Some(_) => BlockState::NotLive,
+        })
+    }
+
+    fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
+        self.mirror.dag.get_newest_eligible()
+    }
+
+    fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>> {
+        self.mirror.dag.get_time_to_next_eligible()
+    }
+
+    fn forecast_eligible(
+        &self,
+        lead_time: Duration,
+    ) -> StoreResult<(Option<BlockId>, Option<Duration>)> {
+        self.mirror.dag.forecast_eligible(lead_time)
+    }
+
+    fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>> {
+        self.mirror.dag.get_ancestor(hash, height)
+    }
+
+    fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>> {
+        self.mirror.dag.limit_checkpoint(hash)
+    }
+
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionSummary> {
+        let ledger::ExecutionSummary { block_count, receipt_count, receipts_root } =
+            self.mirror.ledger.execute(&self.mirror.dag, pivot)?;
+        Ok(ExecutionSummary { block_count, receipt_count, receipts_root })
+    }
+
+    fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
+        self.mirror.dag.is_covered_by(hash, pivot)
+    }
+
+    fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>> {
+        self.mirror.dag.select_required_block(pivot)
+    }
+
+    fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool> {
+        self.mirror.dag.check_required_block(pivot, required)
+    }
+
+    fn select_deadlock_block(&self, failed_round_time: Duration) -> StoreResult<Option<Hash>> {
+        self.mirror.dag.select_deadlock_block(failed_round_time)
+    }
+
+    fn check_deadlock_block(
+        &self,
+        required: &Hash,
+        failed_round_time: Duration,
+    ) -> StoreResult<bool> {
+        self.mirror.dag.check_deadlock_block(required, failed_round_time)
+    }
+
+    fn limit_failed_time(&self, failed_round_time: Duration) -> StoreResult<Duration> {
+        self.mirror.dag.limit_failed_time(failed_round_time)
+    }
+}

@@ -1,0 +1,94 @@
+//! What a node reports about its finality. [`Status`] is the result of `pawl_getStatus`.
+
+use pawl_certificate::{Hash, PublicKey, Seats};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum FinalityState {
+    /// The node may be behind the network.
+    Syncing,
+    /// No block is old enough to be certified.
+    Waiting,
+    Advancing,
+    /// Blocks are old enough, but no certificate arrives.
+    Paused,
+    /// The node has seen conflicting certificates and reports no new finality.
+    Conflict,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Status {
+    pub finality: FinalityState,
+    pub reason: String,
+    /// Whether the node has no evidence either that it is current or that it is behind.
+    #[serde(default)]
+    pub is_partitioned: bool,
+    /// The node has every checkpoint that was final anywhere this long ago. Null if it cannot tell.
+    pub staleness_ms: Option<u64>,
+    /// By how much the oldest unfinalized pivot block has exceeded the confirmation delay.
+    #[serde(default)]
+    pub finality_lag_ms: u64,
+    pub chain_id: Hash,
+    /// The newest checkpoint that the node reports final; 0 is genesis.
+    pub checkpoint_height: u64,
+    pub checkpoint_hash: Hash,
+    pub finalized_hash: Hash,
+    pub finalized_height: u64,
+    /// The newest verified certificate, whose blocks may not have arrived yet.
+    pub certified_height: u64,
+    /// Time since this process last finalized a checkpoint, or started.
+    pub checkpoint_age_ms: u64,
+    pub tip_hash: Hash,
+    pub tip_height: u64,
+    /// The term of the next checkpoint.
+    pub term: u64,
+    pub term_length: u64,
+    pub confirmation_delay_ms: u64,
+    pub required_block: Option<Hash>,
+    pub peer_count: usize,
+    pub unfinalized_block_count: u64,
+    pub pending_transaction_count: usize,
+    pub signer: Option<SignerStatus>,
+}
+
+impl Status {
+    /// Returns whether the node may give answers that a newer checkpoint would change (rule R5).
+    pub fn is_current(&self) -> bool {
+        !self.is_partitioned
+            && !matches!(self.finality, FinalityState::Syncing | FinalityState::Conflict)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum SignerState {
+    Starting,
+    Recovering,
+    SignOnly,
+    Active,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct SignerStatus {
+    pub public_key: PublicKey,
+    pub state: SignerState,
+    pub reason: Option<String>,
+    pub seats: Seats,
+    /// The seats of this signer and of the members that it has a link to.
+    pub reachable_seats: Seats,
+    pub round: u32,
+    pub last_signed_height: u64,
+}
+
+/// An announced chain that does not pass through the checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RefusedFork {
+    pub tip_hash: Hash,
+    pub tip_height: u64,
+    /// This node's pivot height and finalized height at the time.
+    pub own_tip_height: u64,
+    pub finalized_height: u64,
+}

@@ -1,0 +1,123 @@
+//! What the engine needs of a proof-of-work chain.
+
+use std::{fmt::Debug, time::Duration};
+
+use borsh::BorshSerialize;
+use pawl_certificate::{
+    BlockId, Checkpoint, DoubleSignEvidence, Hash, PublicKey, Signature, StakeTable,
+};
+use pawl_finality::{WorkChain, election::Handoff};
+use pawl_peers::ConnectionId;
+use pawl_store::{Batch, StoreResult};
+
+use crate::{Context, Verdict};
+
+/// A synchronous view of a local mirror of the chain, and a state machine for all that takes time.
+///
+/// No method may wait for a socket, a disk sync or another process. Every error is fatal to the node.
+pub trait ChainBackend: WorkChain {
+    /// What the backends of two nodes send each other.
+    type Message: BorshSerialize + Clone + Debug;
+
+    /// Called with each new clock reading, which was taken after every earlier call returned. Rule T1.
+    fn advance_clock(&mut self, now: Duration) -> StoreResult<()>;
+
+    fn get_tip(&self) -> BlockId;
+
+    /// Returns the position of a block in the order of writing, in which its past precedes it.
+    fn get_arrival_index(&self, hash: &Hash) -> StoreResult<Option<u64>>;
+
+    /// Returns the arrival index of the next block. It grows whenever a block is stored.
+    fn get_next_arrival_index(&self) -> u64;
+
+    /// Returns the stake of `key` at the newest executed checkpoint.
+    fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus>;
+
+    fn create_summary(&self) -> StoreResult<ChainSummary>;
+
+    /// Makes the past of the pivot block of `checkpoint` final, and restricts fork choice to its
+    /// descendants. Adds the writes to `batch`, which the engine writes before the next call.
+    fn finalize_checkpoint(
+        &mut self,
+        checkpoint: &Checkpoint,
+        handoff: Option<Handoff>,
+        batch: &mut Batch,
+    ) -> StoreResult<FinalizationEffects>;
+
+    /// Only [`ChainInput::Timer`] may do more than queue work, so that chain data delays no vote.
+    fn handle_input(
+        &mut self,
+        context: &mut Context<Self::Message>,
+        input: ChainInput<Self::Message>,
+    ) -> StoreResult<()>;
+
+    /// Returns the messages that have waited to share a frame on `connection`. They precede its others.
+    fn take_deferred_messages(&mut self, connection: ConnectionId) -> Vec<Self::Message>;
+
+    /// Returns when the backend needs [`ChainInput::Timer`].
+    fn get_deadline(&self) -> Option<Duration>;
+}
+
+/// The commands and events for a [`ChainBackend`].
+#[derive(Debug)]
+pub enum ChainInput<M> {
+    /// The deadline has passed and no vote is due. The backend does a few milliseconds of work.
+    Timer,
+    /// Periodic work is due. Sharing the engine's tick saves an idle node a wakeup.
+    Tick,
+    /// The backend charges `message` to its sender (rule S9).
+    Received {
+        connection: ConnectionId,
+        message: M,
+    },
+    /// A peer's `Status` names `tip`.
+    PeerTip {
+        connection: ConnectionId,
+        tip: BlockId,
+    },
+    /// A relay link that this node dialed is ready.
+    LinkDialed(ConnectionId),
+    LinkClosed(ConnectionId),
+    /// [`Context::checkpoints`] has changed. The backend fetches the blocks that certificates name.
+    CheckpointsChanged,
+    /// Fetch this live block and its past, from `connection` first. Repeated while it is needed.
+    FetchBlock {
+        hash: Hash,
+        connection: Option<ConnectionId>,
+    },
+    SubmitStakeAction(StakeAction),
+    /// Answers a verification that the backend requested.
+    Verified(Verdict),
+}
+
+/// What a signer has the chain record. Each carries its own authorization and may be repeated.
+#[derive(Debug)]
+pub enum StakeAction {
+    Resume { public_key: PublicKey, suspended_term: u64, proof: Box<Signature> },
+    SubmitEvidence(Box<DoubleSignEvidence>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StakeStatus {
+    Unstaked,
+    Staked,
+    /// The key signed nothing in `term`, and is not drawn until it resumes.
+    Suspended {
+        term: u64,
+    },
+}
+
+/// The chain's part of a node's status.
+pub struct ChainSummary {
+    /// The pivot time of the first pivot block above the checkpoint.
+    pub oldest_pivot_time: Option<Duration>,
+    pub unfinalized_block_count: u64,
+    pub pending_transaction_count: usize,
+}
+
+pub struct FinalizationEffects {
+    /// The final stake after a handoff.
+    pub stake_table: Option<StakeTable>,
+    /// The number of blocks that left the pivot chain.
+    pub reorg_depth: u64,
+}

@@ -1,0 +1,194 @@
+//! The certified checkpoints, and how far this node has executed them.
+
+use std::sync::Arc;
+
+use pawl_certificate::{Certificate, Checkpoint, Committee, Hash, PublicKey, SignatureScheme};
+use pawl_finality::{
+    certificate_chain::CertificateChain, election::Election, trusted_history::CheckpointId,
+};
+use pawl_store::{Batch, Store, StoreResult};
+use tracing::error;
+
+use crate::{ChainBackend, EngineError, GadgetGenesis};
+
+/// How a valid certificate differs from what this node computes.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+enum Divergence {
+    #[error("names a block that does not extend the checkpoint before it")]
+    Pivot,
+    #[error("has receipts that this node's execution does not reproduce")]
+    Receipts,
+    #[error("names a next committee that this node's draw does not reproduce")]
+    NextCommittee,
+}
+
+pub struct CheckpointChain {
+    store: Arc<dyn Store>,
+    pub(crate) certificates: CertificateChain,
+    pub(crate) election: Election,
+    /// Set if the next certificate cannot be reproduced. The node then finalizes nothing more.
+    divergence: Option<Divergence>,
+}
+
+/// One executed checkpoint.
+pub(crate) struct Finalization {
+    pub certificate: Certificate,
+    pub committee: Arc<Committee>,
+    pub reorg_depth: u64,
+}
+
+impl CheckpointChain {
+    pub(crate) fn open(
+        genesis: &GadgetGenesis,
+        store: Arc<dyn Store>,
+        scheme: Arc<dyn SignatureScheme>,
+        trusted_checkpoint: Option<CheckpointId>,
+    ) -> Result<Self, EngineError> {
+        let committee = Arc::new(genesis.create_committee());
+        let mut certificates = CertificateChain::open(store.clone(), scheme, committee.clone())?;
+        let election =
+            Election::open(store.clone(), genesis.election, committee, &genesis.stake_table)?;
+        certificates.add_committee(election.get_context().committee.clone())?;
+        certificates.set_evidence_terms(genesis.evidence_terms);
+        if let Some(checkpoint) = trusted_checkpoint {
+            certificates.set_trusted_checkpoint(checkpoint)?;
+        }
+        let chain = Self { store, certificates, election, divergence: None };
+        chain.check_trusted_history()?;
+        Ok(chain)
+    }
+
+    /// Fails once the stored history is shown not to lead to the trusted checkpoint (rule C13).
+    pub(crate) fn check_trusted_history(&self) -> Result<(), EngineError> {
+        let Some(history) = self.certificates.get_trusted_history() else { return Ok(()) };
+        let Some(own) = history.get_foreign_checkpoint() else { return Ok(()) };
+        let trusted = history.get_trusted_checkpoint();
+        Err(match own.height {
+            0 => EngineError::ForeignTrustedCheckpoint { trusted },
+            _ => EngineError::UntrustedHistory { trusted, own },
+        })
+    }
+
+    pub fn get_certificates(&self) -> &CertificateChain {
+        &self.certificates
+    }
+
+    pub fn get_election(&self) -> &Election {
+        &self.election
+    }
+
+    /// Returns a value that changes with each certificate, each execution, a halt and the trust.
+    pub(crate) fn get_revision(&self) -> [u64; 3] {
+        let flags = u64::from(self.is_halted()) << 1 | u64::from(self.certificates.is_trusted());
+        [self.get_certified_height(), self.get_executed().height, flags]
+    }
+
+    pub fn get_chain_id(&self) -> Hash {
+        self.get_executed().chain_id
+    }
+
+    /// Returns the newest executed checkpoint.
+    pub fn get_executed(&self) -> &Checkpoint {
+        &self.election.get_context().parent
+    }
+
+    pub fn get_certified_height(&self) -> u64 {
+        self.certificates.get_newest().height
+    }
+
+    /// Returns the number of verified certificates that have not been executed.
+    pub fn count_unexecuted(&self) -> u64 {
+        self.get_certified_height() - self.get_executed().height
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.count_unexecuted() > 0
+    }
+
+    /// Returns whether the certificates end below the trusted checkpoint. Such a node does not vote.
+    pub fn is_below_trusted_checkpoint(&self) -> bool {
+        self.get_certified_height() < self.certificates.get_trusted_height()
+    }
+
+    /// Returns the committee for the height after the newest executed checkpoint.
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.election.get_context().committee
+    }
+
+    /// Yields the current committee and, once it is drawn, the next.
+    pub fn iter_committees(&self) -> impl Iterator<Item = &Arc<Committee>> {
+        std::iter::once(self.get_committee()).chain(self.election.get_upcoming_committee())
+    }
+
+    pub fn is_member(&self, key: &PublicKey) -> bool {
+        self.iter_committees().any(|committee| committee.find_member(key).is_some())
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.divergence.is_some() || self.certificates.get_conflict().is_some()
+    }
+
+    /// Returns why the node reports no new finality, if it has stopped (rule R3).
+    pub fn get_halt_reason(&self) -> Option<String> {
+        if let Some(conflict) = self.certificates.get_conflict() {
+            return Some(format!(
+                "valid certificate {} at height {} conflicts with this node's {}; export the \
+                 evidence with pawl_getConflict",
+                conflict.other.checkpoint_hash,
+                conflict.other.checkpoint.height,
+                conflict.own.checkpoint_hash,
+            ));
+        }
+        let height = self.get_executed().height + 1;
+        self.divergence.map(|divergence| format!("the certificate at height {height} {divergence}"))
+    }
+
+    /// Executes the next certificate if its blocks are present (rule R1). Writes without a sync.
+    pub(crate) fn execute_next(
+        &mut self,
+        backend: &mut impl ChainBackend,
+    ) -> StoreResult<Option<Finalization>> {
+        if !self.is_behind() || self.is_halted() || !self.certificates.is_trusted() {
+            return Ok(None);
+        }
+        let height = self.get_executed().height + 1;
+        let Some(certificate) = self.certificates.get_certificate(height)? else { return Ok(None) };
+        let checkpoint = &certificate.checkpoint;
+        if backend.get_arrival_index(&checkpoint.pivot_hash)?.is_none() {
+            return Ok(None);
+        }
+        self.divergence = self.find_divergence(backend, checkpoint)?;
+        if let Some(divergence) = self.divergence {
+            error!(height, ?divergence, "a certificate cannot be reproduced");
+            return Ok(None);
+        }
+        let (committee, handoff) =
+            (self.get_committee().clone(), self.election.get_handoff(checkpoint));
+        let (is_handoff, mut batch) = (handoff.is_some(), Batch::default());
+        let effects = backend.finalize_checkpoint(checkpoint, handoff, &mut batch)?;
+        self.election.apply_checkpoint(checkpoint, effects.stake_table, &mut batch)?;
+        self.store.write(batch)?;
+        if is_handoff {
+            self.certificates.add_committee(self.get_committee().clone())?;
+        }
+        Ok(Some(Finalization { certificate, committee, reorg_depth: effects.reorg_depth }))
+    }
+
+    fn find_divergence(
+        &self,
+        backend: &mut impl ChainBackend,
+        checkpoint: &Checkpoint,
+    ) -> StoreResult<Option<Divergence>> {
+        if backend.limit_checkpoint(&checkpoint.pivot_hash)? != Some(checkpoint.get_pivot()) {
+            return Ok(Some(Divergence::Pivot));
+        }
+        let summary = backend.execute(&checkpoint.pivot_hash)?;
+        if (summary.block_count, summary.receipt_count, summary.receipts_root)
+            != (checkpoint.block_count, checkpoint.receipt_count, checkpoint.receipts_root)
+        {
+            return Ok(Some(Divergence::Receipts));
+        }
+        let expected_hash = self.election.get_context().next_committee_hash;
+        Ok((checkpoint.next_committee_hash != expected_hash).then_some(Divergence::NextCommittee))
+    }
+}

@@ -1,0 +1,30 @@
+//! What every component of a node reads, and where it puts its effects.
+
+use std::{collections::VecDeque, time::Duration};
+
+use pawl_peers::Peers;
+
+use crate::{CheckpointChain, Event, Job, Message, Output, Persistence, Verification};
+
+/// `M` is the message type of the chain.
+pub struct Context<M> {
+    /// The newest clock reading.
+    pub now: Duration,
+    /// Only certificate sync and the finalizer change it.
+    pub checkpoints: CheckpointChain,
+    pub peers: Peers<Message<M>>,
+    pub persistence: Persistence,
+    /// Events and jobs. They precede the frames of the same call.
+    pub(crate) outputs: VecDeque<Output<M>>,
+}
+
+impl<M> Context<M> {
+    pub fn emit_event(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    /// Has the host run `verification`. The caller bounds the number that it has outstanding.
+    pub fn start_verification(&mut self, verification: Verification) {
+        self.outputs.push_back(Output::Job(Job::Verify(verification)));
+    }
+}

@@ -1,0 +1,477 @@
+//! Dispatches inputs to the components of a node.
+
+use std::{collections::VecDeque, mem, net::SocketAddr, sync::Arc, time::Duration};
+
+use pawl_agreement::{Voter, VoterCompletion};
+use pawl_certificate::encode;
+use pawl_peers::{
+    ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peers, Quota, SignedAddressRecord,
+};
+use pawl_signer::{SignRequest, SignResponse};
+use pawl_status::Status;
+use pawl_store::StoreResult;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    ChainBackend, ChainInput, CheckpointChain, Completion, Context, EngineError, GadgetConfig,
+    GadgetGenesis, Input, Job, MESSAGE_COST, Message, Output, Persistence, StakeAction, Verdict,
+    WritePosition,
+    certificate_sync::CertificateSync,
+    finalizer::Finalizer,
+    guard_queue::SignPurpose,
+    link_view::LinkView,
+    signing::{Signing, VoteVerdict, VoterInput},
+    stake_actions::EvidenceVerdict,
+    status::{StatusSource, find_attested_height},
+    store_identity::check_identity,
+};
+
+/// Time between rounds of periodic work, normally and while links are being opened.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const CONNECTING_TICK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// One node, beside the chain `B`.
+///
+/// After each call that takes `&mut self`, the host drains [`Self::poll_output`] and reads
+/// [`Self::get_deadline`] again. `now` is monotonic and starts anywhere.
+pub struct Gadget<B: ChainBackend> {
+    context: Context<B::Message>,
+    backend: B,
+    links: LinkManager,
+    certificate_sync: CertificateSync<B::Message>,
+    finalizer: Finalizer,
+    signing: Option<Signing>,
+    confirmation_delay: Duration,
+    term_length: u64,
+    tick_at: Duration,
+    is_slice_deferred: bool,
+    /// [`CheckpointChain::get_revision`] and the next arrival index, as the components last saw them.
+    checkpoint_revision: Option<[u64; 3]>,
+    arrival_index_end: u64,
+}
+
+impl<B: ChainBackend> Gadget<B> {
+    /// Resumes from the store, or starts at genesis. `open_backend` runs once the store is known to
+    /// belong to this chain.
+    pub fn open(
+        config: GadgetConfig,
+        genesis: &GadgetGenesis,
+        now: Duration,
+        open_backend: impl FnOnce(&mut ChaCha8Rng) -> StoreResult<B>,
+    ) -> Result<Self, EngineError> {
+        let (store, scheme) = (&config.store, &config.scheme);
+        let mut rng = ChaCha8Rng::from_seed(config.random_seed);
+        check_identity(&**store, genesis.chain_id)?;
+        let backend = open_backend(&mut rng)?;
+        let checkpoints = CheckpointChain::open(
+            genesis,
+            store.clone(),
+            scheme.clone(),
+            config.trusted_checkpoint,
+        )?;
+        let view = &LinkView(&checkpoints, &backend);
+        let links =
+            LinkManager::open(now, config.links, store.clone(), scheme.clone(), view, &mut rng)?;
+        // A killed process can leave writes that are readable and not yet durable.
+        store.sync()?;
+        let persistence = Persistence::new(get_write_position(&checkpoints, &backend));
+        let voter = config.guard.map(|guard| Voter::new(config.voter, guard, scheme.clone(), now));
+        let mut gadget = Self {
+            finalizer: Finalizer::new(voter.is_some(), &checkpoints, now),
+            signing: voter.map(|voter| Signing::new(voter, scheme.clone())),
+            context: Context {
+                now,
+                checkpoints,
+                peers: Peers::default(),
+                persistence,
+                outputs: VecDeque::new(),
+            },
+            backend,
+            links,
+            certificate_sync: CertificateSync::new(),
+            confirmation_delay: genesis.confirmation_delay,
+            term_length: genesis.election.term_length,
+            tick_at: now,
+            is_slice_deferred: false,
+            checkpoint_revision: None,
+            arrival_index_end: 0,
+        };
+        // Requests the signature of the address record, which the first `Hello` needs.
+        gadget.handle_tick()?;
+        Ok(gadget)
+    }
+
+    pub fn handle_input(
+        &mut self,
+        now: Duration,
+        input: Input<B::Message>,
+    ) -> Result<(), EngineError> {
+        self.set_time(now)?;
+        let Self { context: Context { now, checkpoints, peers, .. }, backend, links, .. } = self;
+        match input {
+            Input::Connected { connection, node_id, address, is_outbound } => {
+                let endpoint = Endpoint { node_id, address, is_outbound };
+                links.handle_connected(
+                    *now,
+                    connection,
+                    endpoint,
+                    peers,
+                    &LinkView(checkpoints, backend),
+                );
+            }
+            Input::DialFailed { address } => links.handle_dial_failure(*now, address),
+            Input::Disconnected { connection } => {
+                links.handle_disconnected(*now, connection, peers)
+            }
+            Input::Received { connection, messages } => {
+                for message in messages {
+                    self.handle_message(connection, message)?;
+                }
+            }
+            Input::Timer => self.handle_timer()?,
+            Input::Completed(Completion::Persisted(result)) => {
+                result?;
+                self.context.persistence.complete_sync();
+                self.finalizer.report_checkpoints(&mut self.context);
+            }
+            Input::Completed(Completion::Verified(verdict)) => self.handle_verdict(verdict)?,
+            Input::Completed(Completion::Signed(response)) => self.handle_signature(response)?,
+        }
+        self.context.checkpoints.check_trusted_history()?;
+        self.propagate_changes()?;
+        self.flush_links();
+        Ok(())
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output<B::Message>> {
+        let Context { outputs, peers, persistence, checkpoints, .. } = &mut self.context;
+        outputs.pop_front().or_else(|| match peers.poll_output() {
+            Some(LinkOutput::Send { connection, messages }) => {
+                Some(Output::Send { connection, messages })
+            }
+            Some(LinkOutput::Dial { address }) => Some(Output::Dial { address }),
+            Some(LinkOutput::Disconnect { connection, reason }) => {
+                Some(Output::Disconnect { connection, reason })
+            }
+            None => persistence
+                .start_sync(get_write_position(checkpoints, &self.backend))
+                .then_some(Output::Job(Job::Persist)),
+        })
+    }
+
+    /// Returns when the host should deliver `Input::Timer`.
+    pub fn get_deadline(&self) -> Duration {
+        let Context { now, checkpoints, .. } = &self.context;
+        let is_due = self.finalizer.can_execute()
+            || self.checkpoint_revision != Some(checkpoints.get_revision());
+        let deadlines = [
+            is_due.then_some(*now),
+            self.certificate_sync.get_deadline(),
+            self.backend.get_deadline(),
+            self.get_voter_deadline(),
+        ];
+        deadlines.into_iter().flatten().fold(self.tick_at, Duration::min).max(*now)
+    }
+
+    pub fn get_checkpoints(&self) -> &CheckpointChain {
+        &self.context.checkpoints
+    }
+
+    pub fn get_backend(&self) -> &B {
+        &self.backend
+    }
+
+    pub fn get_backend_mut(&mut self) -> &mut B {
+        &mut self.backend
+    }
+
+    /// Runs an operation that only this chain has, such as a client's submission or a driver's event.
+    pub fn call_backend<T>(
+        &mut self,
+        now: Duration,
+        operation: impl FnOnce(&mut B, &mut Context<B::Message>) -> StoreResult<T>,
+    ) -> Result<T, EngineError> {
+        self.set_time(now)?;
+        let value = operation(&mut self.backend, &mut self.context)?;
+        self.flush_links();
+        Ok(value)
+    }
+
+    pub fn get_persistence(&self) -> &Persistence {
+        &self.context.persistence
+    }
+
+    /// Replaces the bootstrap addresses, after their host names were resolved again.
+    pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
+        self.links.set_bootstrap_addresses(addresses);
+    }
+
+    /// Sets the total time for which the monotonic clock has stood still. Leases expire during it.
+    pub fn set_suspended_time(&mut self, suspended_time: Duration) {
+        self.links.set_suspended_time(suspended_time);
+    }
+
+    pub fn has_lease(&self, now: Duration) -> bool {
+        self.context.peers.get_leases().is_valid(self.links.get_lease_time(now))
+    }
+
+    /// Returns whether clients may read the final state, because it is durable (rule R2). Otherwise
+    /// requests a sync, and the host repeats the call directly after each `Completion::Persisted`.
+    pub fn prepare_query(&mut self, now: Duration) -> Result<bool, EngineError> {
+        self.set_time(now)?;
+        Ok(self.finalizer.prepare_query(&mut self.context))
+    }
+
+    /// Returns the status at the newest clock reading. It names the newest durable checkpoint.
+    pub fn create_status(&self) -> StoreResult<Status> {
+        let source = StatusSource {
+            context: &self.context,
+            finalizer: &self.finalizer,
+            voter: self.signing.as_ref().map(|signing| &signing.voter),
+            lease_time: self.links.get_lease_time(self.context.now),
+            tip: self.backend.get_tip(),
+            chain: self.backend.create_summary()?,
+            confirmation_delay: self.confirmation_delay,
+            term_length: self.term_length,
+        };
+        Ok(source.create_status())
+    }
+
+    /// A repeated reading may predate the last call's changes, so it starts no timer (rule T1).
+    fn set_time(&mut self, now: Duration) -> StoreResult<()> {
+        if now > self.context.now {
+            self.context.now = now;
+            self.backend.advance_clock(now)?;
+        }
+        Ok(())
+    }
+
+    fn get_voter_deadline(&self) -> Option<Duration> {
+        self.signing.as_ref()?.get_deadline(&self.context.checkpoints)
+    }
+
+    fn handle_message(
+        &mut self,
+        connection: ConnectionId,
+        message: Message<B::Message>,
+    ) -> StoreResult<()> {
+        let Self { context, backend, links, certificate_sync: sync, signing, .. } = self;
+        let (now, mut sender) = (context.now, None);
+        if let Some(peer) = context.peers.get_mut(connection) {
+            (peer.last_received_at, sender) = (now, peer.signer);
+            // Rule S9. The handlers charge the other messages, except requested certificates.
+            if matches!(message, Message::Link(_) | Message::Certificate(_))
+                && !context.peers.charge_quota(now, connection, Quota::Announcements, MESSAGE_COST)
+            {
+                return Ok(());
+            }
+        } else if !matches!(message, Message::Link(_)) {
+            return Ok(());
+        }
+        match message {
+            Message::Link(message) => {
+                let view = &LinkView(&context.checkpoints, backend);
+                if let Some(status) =
+                    links.handle_message(now, connection, message, &mut context.peers, view)?
+                {
+                    sync.handle_status(context, connection, &status)?;
+                    backend.handle_input(
+                        context,
+                        ChainInput::PeerTip { connection, tip: status.tip },
+                    )?;
+                }
+            }
+            Message::Certificate(certificate) => {
+                sync.handle_certificate(
+                    context,
+                    Some(connection),
+                    Arc::unwrap_or_clone(certificate),
+                );
+            }
+            Message::GetCertificates { id, height } => {
+                CertificateSync::handle_request(context, connection, id, height)?;
+            }
+            Message::Certificates { id, page } => {
+                sync.handle_response(context, connection, id, page)?
+            }
+            Message::Voter(message) => {
+                if let (Some(signing), Some(sender)) = (signing, sender)
+                    && signing.charge_message(context, connection, &sender, &message)
+                {
+                    self.run_voter(VoterInput::Message(sender, message))?;
+                }
+            }
+            Message::Chain(message) => {
+                backend.handle_input(context, ChainInput::Received { connection, message })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_voter(&mut self, input: VoterInput) -> StoreResult<()> {
+        let signing = self.signing.as_mut().expect("only a signer has input for a voter");
+        signing.run_voter(&mut self.context, &mut self.backend, &mut self.certificate_sync, input)
+    }
+
+    fn handle_verdict(&mut self, verdict: Verdict) -> StoreResult<()> {
+        let verdict = match verdict.downcast() {
+            Ok(VoteVerdict(id, response)) => {
+                return self
+                    .run_voter(VoterInput::Completion(id, VoterCompletion::Verified(response)));
+            }
+            Err(verdict) => verdict,
+        };
+        let verdict = match verdict.downcast() {
+            Ok(verdict) => return self.certificate_sync.handle_verdict(&mut self.context, verdict),
+            Err(verdict) => verdict,
+        };
+        let input = match verdict.downcast() {
+            Ok(EvidenceVerdict(None)) => return Ok(()),
+            Ok(EvidenceVerdict(Some(evidence))) => {
+                ChainInput::SubmitStakeAction(StakeAction::SubmitEvidence(Box::new(evidence)))
+            }
+            Err(verdict) => ChainInput::Verified(verdict),
+        };
+        self.backend.handle_input(&mut self.context, input)
+    }
+
+    fn handle_signature(&mut self, response: SignResponse) -> StoreResult<()> {
+        let Self { context, backend, links, signing, .. } = self;
+        let signing = signing.as_mut().expect("only a signer emits Job::Sign");
+        let get_signature =
+            || response.result.clone().ok().flatten().expect("the guard refuses only votes");
+        match signing.guard_queue.pop_purpose() {
+            SignPurpose::Voter(id) => {
+                self.run_voter(VoterInput::Completion(id, VoterCompletion::Signed(response)))
+            }
+            SignPurpose::AddressRecord(record) => {
+                let record = SignedAddressRecord { record, signature: get_signature() };
+                let view = &LinkView(&context.checkpoints, backend);
+                links.set_own_record(context.now, record, &mut context.peers, view)
+            }
+            SignPurpose::Resume { suspended_term } => {
+                let (public_key, proof) = (response.state.public_key, Box::new(get_signature()));
+                let action = StakeAction::Resume { public_key, suspended_term, proof };
+                backend.handle_input(context, ChainInput::SubmitStakeAction(action))
+            }
+        }
+    }
+
+    /// Execution waits for a timer, so that the host first relays the certificate. The chain's slice
+    /// waits for a timer without execution or a due vote, so that the host first sends the votes.
+    fn handle_timer(&mut self) -> StoreResult<()> {
+        let now = self.context.now;
+        self.backend.advance_clock(now)?;
+        let has_executed =
+            self.finalizer.execute_certificates(&mut self.context, &mut self.backend)?;
+        if now >= self.tick_at {
+            self.handle_tick()?;
+        }
+        let is_due = |deadline: Option<Duration>| deadline.is_some_and(|deadline| deadline <= now);
+        let is_preempted = has_executed || is_due(self.get_voter_deadline());
+        // A slice is deferred at most once, so that continuous votes cannot starve the chain.
+        self.is_slice_deferred = is_preempted && !self.is_slice_deferred;
+        if !self.is_slice_deferred && is_due(self.backend.get_deadline()) {
+            self.backend.handle_input(&mut self.context, ChainInput::Timer)?;
+        }
+        self.is_slice_deferred &= is_due(self.backend.get_deadline());
+        Ok(())
+    }
+
+    fn handle_tick(&mut self) -> StoreResult<()> {
+        self.fetch_required_block()?;
+        let Self { context, backend, links, signing, .. } = self;
+        self.certificate_sync.schedule_pass();
+        backend.handle_input(context, ChainInput::Tick)?;
+        let required_signers =
+            signing.as_ref().map(|it| it.list_required_signers(&context.checkpoints));
+        let view = &LinkView(&context.checkpoints, backend);
+        links.handle_tick(
+            context.now,
+            &mut context.peers,
+            view,
+            &required_signers.unwrap_or_default(),
+        )?;
+        if let Some(Signing { voter, guard_queue, stake_actions, .. }) = signing {
+            if let Some(record) = links.poll_unsigned_record() {
+                let request = SignRequest::AddressRecord { record_bytes: encode(&record) };
+                guard_queue.send_request(context, SignPurpose::AddressRecord(record), request);
+            }
+            stake_actions.handle_tick(context, backend, voter, guard_queue)?;
+        }
+        self.tick_at = context.now
+            + if links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };
+        Ok(())
+    }
+
+    /// Fetches the block of the open requirement if it is missing.
+    fn fetch_required_block(&mut self) -> StoreResult<()> {
+        let Self { context, backend, .. } = self;
+        if let Some(hash) = context.checkpoints.get_executed().required_block
+            && !context.checkpoints.is_behind()
+            && backend.get_arrival_index(&hash)?.is_none()
+        {
+            backend.handle_input(context, ChainInput::FetchBlock { hash, connection: None })?;
+        }
+        Ok(())
+    }
+
+    /// Lets each component react to what the input, or another component, has changed.
+    fn propagate_changes(&mut self) -> StoreResult<()> {
+        self.certificate_sync.advance(&mut self.context)?;
+        let revision = Some(self.context.checkpoints.get_revision());
+        let mut has_new_data = mem::replace(&mut self.checkpoint_revision, revision) != revision;
+        if has_new_data {
+            self.certificate_sync.schedule_pass();
+            self.backend.handle_input(&mut self.context, ChainInput::CheckpointsChanged)?;
+            self.fetch_required_block()?;
+        }
+        let Self { context, backend, certificate_sync: sync, signing, finalizer, .. } = self;
+        let index_end = backend.get_next_arrival_index();
+        has_new_data |= mem::replace(&mut self.arrival_index_end, index_end) != index_end;
+        while let Some(change) = context.peers.poll_change() {
+            match (change, &mut *signing) {
+                (LinkChange::Dialed(connection), _) => {
+                    backend.handle_input(context, ChainInput::LinkDialed(connection))?;
+                }
+                (LinkChange::Closed(connection), _) => {
+                    sync.remove_peer(connection);
+                    backend.handle_input(context, ChainInput::LinkClosed(connection))?;
+                }
+                (LinkChange::Reachability { signer, is_reachable }, Some(signing)) => {
+                    signing.voter.set_reachable(signer, is_reachable);
+                    signing.is_stale = true;
+                }
+                (LinkChange::Reachability { .. }, None) => {}
+            }
+        }
+        if let Some(signing) = signing {
+            signing.is_stale |= has_new_data;
+            signing.advance(context, backend, sync)?;
+        }
+        finalizer.is_due |= has_new_data && context.checkpoints.is_behind();
+        finalizer.observe_checkpoints(context);
+        Ok(())
+    }
+
+    fn flush_links(&mut self) {
+        let Self { context: Context { now, checkpoints, peers, .. }, backend, .. } = self;
+        for connection in peers.list_flushable_links() {
+            let messages = backend.take_deferred_messages(connection);
+            if !messages.is_empty() {
+                peers.prepend(connection, messages.into_iter().map(Message::Chain).collect());
+            }
+        }
+        let height =
+            self.signing.as_ref().and_then(|it| find_attested_height(&it.voter, checkpoints));
+        self.links.flush_links(*now, peers, &LinkView(checkpoints, backend), height);
+    }
+}
+
+fn get_write_position(checkpoints: &CheckpointChain, backend: &impl ChainBackend) -> WritePosition {
+    WritePosition {
+        checkpoint_height: checkpoints.get_executed().height,
+        arrival_index_end: backend.get_next_arrival_index(),
+    }
+}

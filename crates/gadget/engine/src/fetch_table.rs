@@ -1,0 +1,221 @@
+//! Outstanding requests, at most one per peer: ids, retransmission, timeouts and hedging (rule S7).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use borsh::BorshSerialize;
+use pawl_peers::{ConnectionId, Peer};
+use tracing::debug;
+
+use crate::{Context, Message, RequestId};
+
+/// A request is sent again, with the same id, after this long, and then at doubling intervals.
+pub const RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
+/// A second peer is asked for the same kind of data once the first has been silent this long.
+pub const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A fetch that keeps making progress defers others of its kind for at most this long.
+const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a peer is not asked after a fetch from it failed.
+const FAILURE_DELAY: Duration = Duration::from_millis(500);
+/// A peer that was not asked for this long is treated like one that was never asked.
+const FETCH_ORDER_RETENTION: Duration = Duration::from_secs(600);
+
+/// A sequence of requests to one peer. `T` is the requester's own state.
+pub struct Fetch<T, M> {
+    pub state: T,
+    pub started_at: Duration,
+    /// When the newest request was first sent.
+    pub requested_at: Duration,
+    id: RequestId,
+    /// The request and the time of its next transmission, until a response arrives.
+    retransmission: Option<(Message<M>, Duration)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct PeerHistory {
+    last_started_at: Duration,
+    /// No fetch starts before this time, after a failed one.
+    retry_at: Duration,
+}
+
+/// The fetches of one requester, and the deadline of its next scheduling pass.
+pub struct FetchTable<T, M> {
+    fetches: BTreeMap<ConnectionId, Fetch<T, M>>,
+    histories: BTreeMap<ConnectionId, PeerHistory>,
+    next_id: RequestId,
+    deadline: Option<Duration>,
+}
+
+impl<T, M> Default for FetchTable<T, M> {
+    fn default() -> Self {
+        Self { fetches: BTreeMap::new(), histories: BTreeMap::new(), next_id: 0, deadline: None }
+    }
+}
+
+impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    /// Makes a scheduling pass due no later than `time`.
+    pub fn schedule_pass(&mut self, time: Duration) {
+        self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    /// Clears the deadline and returns true, if it has passed.
+    pub fn start_pass(&mut self, now: Duration) -> bool {
+        self.deadline.take_if(|deadline| *deadline <= now).is_some()
+    }
+
+    pub fn get(&self, connection: ConnectionId) -> Option<&Fetch<T, M>> {
+        self.fetches.get(&connection)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Fetch<T, M>)> + Clone {
+        self.fetches.iter().map(|(connection, fetch)| (*connection, fetch))
+    }
+
+    /// Marks the start of a fetch, whose first request follows.
+    pub fn start_fetch(&mut self, now: Duration, connection: ConnectionId) {
+        self.histories.entry(connection).or_default().last_started_at = now;
+    }
+
+    /// Sends the next request of the fetch from `connection`, which replaces any outstanding one.
+    pub fn send_request(
+        &mut self,
+        context: &mut Context<M>,
+        connection: ConnectionId,
+        state: T,
+        retransmit_delay: Duration,
+        create_request: impl FnOnce(RequestId) -> Message<M>,
+    ) {
+        let (request, retransmit_at) =
+            (create_request(self.next_id), context.now + retransmit_delay);
+        context.peers.send(connection, request.clone());
+        self.insert_fetch(context.now, connection, state, Some((request, retransmit_at)));
+        self.schedule_pass(retransmit_at);
+    }
+
+    /// Keeps the fetch from `connection` open during local work. Returns the id that resumes it.
+    pub fn suspend_fetch(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        state: T,
+    ) -> RequestId {
+        self.insert_fetch(now, connection, state, None)
+    }
+
+    fn insert_fetch(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        state: T,
+        retransmission: Option<(Message<M>, Duration)>,
+    ) -> RequestId {
+        let id = self.next_id;
+        self.next_id = id.wrapping_add(1);
+        let started_at = self.histories.get(&connection).map_or(now, |it| it.last_started_at);
+        let fetch = Fetch { state, started_at, requested_at: now, id, retransmission };
+        self.fetches.insert(connection, fetch);
+        id
+    }
+
+    /// Ends the retransmission of request `id`. Returns false unless this is its first response.
+    pub fn accept_response(&mut self, connection: ConnectionId, id: RequestId) -> bool {
+        let fetch = self.fetches.get_mut(&connection).filter(|fetch| fetch.id == id);
+        fetch.is_some_and(|fetch| fetch.retransmission.take().is_some())
+    }
+
+    /// Removes the fetch from `connection` if its newest id is `id`.
+    pub fn take_fetch(&mut self, connection: ConnectionId, id: RequestId) -> Option<T> {
+        self.fetches.get(&connection).filter(|fetch| fetch.id == id)?;
+        self.schedule_pass(Duration::ZERO);
+        self.fetches.remove(&connection).map(|fetch| fetch.state)
+    }
+
+    pub fn cancel_fetches(&mut self, mut is_cancelled: impl FnMut(ConnectionId, &T) -> bool) {
+        self.fetches.retain(|connection, fetch| !is_cancelled(*connection, &fetch.state));
+    }
+
+    pub fn record_failure(&mut self, now: Duration, connection: ConnectionId) {
+        if let Some(history) = self.histories.get_mut(&connection) {
+            history.retry_at = now + FAILURE_DELAY;
+        }
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.histories.remove(&connection);
+        if self.fetches.remove(&connection).is_some() {
+            self.schedule_pass(Duration::ZERO);
+        }
+    }
+
+    /// Retransmits the late requests. Removes and returns the fetches that have timed out.
+    pub fn check_timeouts(&mut self, context: &mut Context<M>) -> Vec<(ConnectionId, T)> {
+        let now = context.now;
+        let expired = self.fetches.extract_if(.., |_, it| now >= it.requested_at + REQUEST_TIMEOUT);
+        let expired = Vec::from_iter(expired.map(|(connection, fetch)| (connection, fetch.state)));
+        for (connection, _) in &expired {
+            debug!(connection = connection.0, timeout = ?REQUEST_TIMEOUT, "a request timed out");
+            self.record_failure(now, *connection);
+        }
+        let deadlines = self.fetches.iter_mut().map(|(connection, fetch)| {
+            let timeout_at = fetch.requested_at + REQUEST_TIMEOUT;
+            let Some((request, retransmit_at)) = &mut fetch.retransmission else {
+                return timeout_at;
+            };
+            if now >= *retransmit_at {
+                *retransmit_at = timeout_at.min(now + (now - fetch.requested_at));
+                context.peers.send(*connection, request.clone());
+            }
+            *retransmit_at
+        });
+        if let Some(deadline) = deadlines.min() {
+            self.schedule_pass(deadline);
+        }
+        expired
+    }
+
+    /// Returns whether a fetch for which `is_competing` holds is too recent to be hedged. If so, a pass
+    /// is scheduled for the time at which that ends.
+    pub fn defers_hedge(&mut self, now: Duration, is_competing: impl Fn(&T) -> bool) -> bool {
+        let competing = self.fetches.values().filter(|fetch| is_competing(&fetch.state));
+        let hedge_times = competing.map(|fetch| {
+            (fetch.requested_at + HEDGE_DELAY).min(fetch.started_at + MAX_EXCLUSIVE_TIME)
+        });
+        hedge_times.max().is_some_and(|hedge_at| !self.has_reached(now, hedge_at))
+    }
+
+    /// Returns whether `now` is at least `time`, and otherwise schedules a pass for `time`.
+    pub fn has_reached(&mut self, now: Duration, time: Duration) -> bool {
+        if now < time {
+            self.schedule_pass(time);
+        }
+        now >= time
+    }
+
+    /// Returns whether `connection` can be asked now.
+    pub fn is_available(&mut self, now: Duration, connection: ConnectionId) -> bool {
+        let retry_at = self.histories.get(&connection).map_or(now, |history| history.retry_at);
+        !self.fetches.contains_key(&connection) && self.has_reached(now, retry_at)
+    }
+
+    /// Returns when the last fetch from `connection` started, unless that was long ago.
+    pub fn get_last_start(&self, now: Duration, connection: ConnectionId) -> Option<Duration> {
+        let started_at = self.histories.get(&connection)?.last_started_at;
+        (now < started_at + FETCH_ORDER_RETENTION).then_some(started_at)
+    }
+
+    /// Returns the available peer, of those that satisfy `is_candidate`, that was asked longest ago.
+    pub fn select_peer(
+        &mut self,
+        context: &Context<M>,
+        is_candidate: impl Fn(&Peer) -> bool,
+    ) -> Option<ConnectionId> {
+        let candidates = context.peers.iter().filter(|(_, peer)| is_candidate(peer));
+        let mut connections = Vec::from_iter(candidates.map(|(connection, _)| connection));
+        connections.retain(|connection| self.is_available(context.now, *connection));
+        connections.into_iter().min_by_key(|it| self.get_last_start(context.now, *it))
+    }
+}

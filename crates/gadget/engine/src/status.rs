@@ -1,0 +1,228 @@
+//! Works out what a node can say about finality (rules R4 and R5).
+
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use pawl_agreement::{Voter, VoterState};
+use pawl_certificate::BlockId;
+use pawl_status::{FinalityState, SignerState, SignerStatus, Status};
+
+use crate::{ChainSummary, CheckpointChain, Context, finalizer::Finalizer};
+
+/// Finality is paused once a block has been eligible, and no checkpoint executed, for this long.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
+/// A node is not syncing merely because a certificate has awaited execution for this long.
+const TOLERATED_LAG: Duration = Duration::from_secs(2);
+/// The same for this many certificates.
+const TOLERATED_LAG_HEIGHTS: u64 = 2;
+
+/// All that a status is computed from.
+pub(crate) struct StatusSource<'a, M> {
+    pub context: &'a Context<M>,
+    pub finalizer: &'a Finalizer,
+    pub voter: Option<&'a Voter>,
+    /// The reading of the clock of leases that corresponds to `context.now`.
+    pub lease_time: Duration,
+    pub tip: BlockId,
+    pub chain: ChainSummary,
+    pub confirmation_delay: Duration,
+    pub term_length: u64,
+}
+
+impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
+    pub fn create_status(&self) -> Status {
+        let Context { now, checkpoints, peers, .. } = self.context;
+        let (reported, reported_hash) = self.finalizer.get_reported();
+        let signer = self.voter.map(|voter| create_signer_status(voter, self.context));
+        let checkpoint_age =
+            *now - self.finalizer.finalized_at.unwrap_or(self.finalizer.started_at);
+        let staleness = peers.get_leases().get_age(self.lease_time);
+        let mut is_partitioned = false;
+        let (finality, reason) = if let Some(reason) = checkpoints.get_halt_reason() {
+            (FinalityState::Conflict, reason)
+        } else if let Some(reason) = self.find_lag_reason(*now) {
+            (FinalityState::Syncing, reason)
+        } else {
+            let progress = self.describe_progress(checkpoint_age, signer.as_ref());
+            is_partitioned = !peers.get_leases().is_valid(self.lease_time);
+            if is_partitioned { self.describe_missing_lease(progress) } else { progress }
+        };
+        let oldest_pivot_time = self.chain.oldest_pivot_time.unwrap_or_default();
+        let finality_lag = oldest_pivot_time.saturating_sub(self.confirmation_delay);
+        let mut status = Status {
+            finality,
+            reason,
+            is_partitioned,
+            staleness_ms: staleness.map(|age| age.as_millis() as u64),
+            finality_lag_ms: finality_lag.as_millis() as u64,
+            chain_id: checkpoints.get_chain_id(),
+            checkpoint_height: reported.height,
+            checkpoint_hash: *reported_hash,
+            finalized_hash: reported.pivot_hash,
+            finalized_height: reported.pivot_height,
+            certified_height: checkpoints.get_certified_height(),
+            checkpoint_age_ms: checkpoint_age.as_millis() as u64,
+            tip_hash: self.tip.hash,
+            tip_height: self.tip.height,
+            term: checkpoints.get_committee().get_record().term,
+            term_length: self.term_length,
+            confirmation_delay_ms: self.confirmation_delay.as_millis() as u64,
+            required_block: checkpoints.get_executed().required_block,
+            peer_count: peers.count_links(),
+            unfinalized_block_count: self.chain.unfinalized_block_count,
+            pending_transaction_count: self.chain.pending_transaction_count,
+            signer,
+        };
+        if !checkpoints.certificates.is_trusted() {
+            let genesis = checkpoints.certificates.get_genesis_checkpoint();
+            (status.checkpoint_height, status.checkpoint_hash) = (0, genesis.compute_hash());
+            (status.finalized_height, status.finalized_hash) = (0, genesis.pivot_hash);
+            status.certified_height = 0;
+        }
+        status
+    }
+
+    /// Returns the proof that the node is behind the network, if it has one.
+    fn find_lag_reason(&self, now: Duration) -> Option<String> {
+        let (height, certified_height) = (
+            self.context.checkpoints.get_executed().height,
+            self.context.checkpoints.get_certified_height(),
+        );
+        if let Some(history) = self.context.checkpoints.certificates.get_trusted_history() {
+            let trusted = history.get_trusted_checkpoint();
+            if let Some((first, last)) = history.get_missing_heights() {
+                return Some(format!(
+                    "nothing is final until a peer's checkpoints {first} to {last} are shown to lead to trusted_checkpoint {trusted}"
+                ));
+            }
+            if height < trusted.height {
+                return Some(format!("at checkpoint {height}, below trusted_checkpoint {trusted}"));
+            }
+        }
+        if certified_height > height + TOLERATED_LAG_HEIGHTS
+            || self.finalizer.behind_since.is_some_and(|since| now > since + TOLERATED_LAG)
+        {
+            return Some(format!(
+                "at checkpoint {height}; fetching the blocks up to checkpoint {certified_height}"
+            ));
+        }
+        // A vote at one height follows the certificate of the height before.
+        let voted_height = self.voter?.get_guard_record()?.height;
+        (voted_height > height + 1).then(|| {
+            format!(
+                "at checkpoint {height}; this signer has already voted at height {voted_height}"
+            )
+        })
+    }
+
+    /// Returns the state of a node without a lease, given the one that it would report with a lease.
+    fn describe_missing_lease(
+        &self,
+        (finality, progress): (FinalityState, String),
+    ) -> (FinalityState, String) {
+        let (leases, height) =
+            (self.context.peers.get_leases(), self.context.checkpoints.get_executed().height);
+        if !leases.has_contact(self.lease_time) {
+            let reason = "no peer is in contact, so newer checkpoints may exist";
+            return (FinalityState::Syncing, reason.into());
+        }
+        if let Some(pending_height) = leases.get_pending_height() {
+            let reason =
+                format!("at checkpoint {height}; a peer is at checkpoint {pending_height}");
+            return (FinalityState::Syncing, reason);
+        }
+        let reason = format!(
+            "this node may be in a minority partition: no third of the seats confirms that checkpoint {height} is the newest"
+        );
+        match finality {
+            FinalityState::Paused => (finality, format!("{progress}; {reason}")),
+            _ => (FinalityState::Syncing, reason),
+        }
+    }
+
+    fn describe_progress(
+        &self,
+        checkpoint_age: Duration,
+        signer: Option<&SignerStatus>,
+    ) -> (FinalityState, String) {
+        let delay = self.confirmation_delay;
+        let oldest_pivot_time = self.chain.oldest_pivot_time;
+        let eligible_time = oldest_pivot_time.and_then(|time| time.checked_sub(delay));
+        if let Some(stall) = eligible_time.map(|time| time.min(checkpoint_age))
+            && stall > PAUSE_THRESHOLD
+        {
+            let committee = self.context.checkpoints.get_committee();
+            let (quorum, total) = (committee.get_quorum(), committee.get_total_seats());
+            let mut reason = format!(
+                "no quorum of {quorum} of {total} seats has certified a block that has been eligible for {} s; mining continues",
+                stall.as_secs()
+            );
+            if let Some(signer) = signer.filter(|signer| signer.seats > 0) {
+                reason += &format!("; this signer reaches {} seats", signer.reachable_seats);
+                reason.extend(signer.reason.iter().map(|detail| format!("; {detail}")));
+            }
+            return (FinalityState::Paused, reason);
+        }
+        if self.finalizer.finalized_at.is_some()
+            && (checkpoint_age <= PAUSE_THRESHOLD || eligible_time.is_some())
+        {
+            return (FinalityState::Advancing, "certificates are arriving".into());
+        }
+        let reason = match oldest_pivot_time {
+            Some(time) if time < delay => {
+                format!(
+                    "the oldest unfinalized block is eligible in {} s",
+                    (delay - time).as_secs() + 1
+                )
+            }
+            Some(_) => "a block has just become eligible".into(),
+            None => "no block has been mined above the checkpoint".into(),
+        };
+        (FinalityState::Waiting, reason)
+    }
+}
+
+/// Returns an upper bound on the heights that the key of `voter` has signed, if its guard knows one.
+pub(crate) fn find_attested_height(voter: &Voter, checkpoints: &CheckpointChain) -> Option<u64> {
+    // In any other state the guard may lack signatures of its key.
+    let is_complete = matches!(voter.get_status().state, VoterState::Active | VoterState::SignOnly)
+        && !checkpoints.is_halted();
+    // A signature leaves only with the guard's response, which also updates this record.
+    let record = voter.get_guard_record().filter(|_| is_complete)?;
+    let signed_height = record.get_last_signed_height().max(record.sign_only_height);
+    let certified_height = checkpoints.get_certified_height().max(record.height.saturating_sub(1));
+    Some(signed_height.max(certified_height))
+}
+
+fn create_signer_status<M: BorshSerialize + Clone>(
+    voter: &Voter,
+    context: &Context<M>,
+) -> SignerStatus {
+    let Context { checkpoints, peers, .. } = context;
+    let (status, public_key) = (voter.get_status(), voter.get_public_key());
+    let (mut seats, mut reachable_seats) = (0, 0);
+    for member in &checkpoints.get_committee().get_record().members {
+        if member.public_key == public_key {
+            seats = member.seats;
+        }
+        if member.public_key == public_key || !peers.get_signer_links(&member.public_key).is_empty()
+        {
+            reachable_seats += member.seats;
+        }
+    }
+    SignerStatus {
+        public_key,
+        state: match status.state {
+            VoterState::Starting => SignerState::Starting,
+            VoterState::Recovering => SignerState::Recovering,
+            VoterState::SignOnly => SignerState::SignOnly,
+            VoterState::Active => SignerState::Active,
+            VoterState::Failed => SignerState::Failed,
+        },
+        reason: status.reason,
+        seats,
+        reachable_seats,
+        round: status.round,
+        last_signed_height: status.last_signed_height,
+    }
+}
