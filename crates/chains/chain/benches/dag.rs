@@ -1,4 +1,4 @@
-//! Cost per block of the DAG on SQLite, in a long pause and under attack shapes.
+//! Cost per block of the DAG on disk, in a long pause and under attack shapes.
 //!
 //! `cargo bench -p pawl-chain --bench dag -- [SCENARIO]` runs the scenarios whose name contains
 //! SCENARIO. The peak resident size is the process's, so it is meaningful for a single scenario.

@@ -170,11 +170,11 @@ impl Genesis {
         }
 
         let mut supply = 0u64;
-        let mut addresses = BTreeSet::new();
+        let repeated_index = self.find_repeated_account();
         for (index, account) in self.accounts.iter().enumerate() {
             let refuse =
                 |field, reason| GenesisError::new(format!("accounts[{index}].{field}"), reason);
-            if !addresses.insert(account.address) {
+            if repeated_index == Some(index) {
                 return Err(refuse("address", format!("{} is listed twice", account.address)));
             }
             let total = supply.checked_add(account.balance.0);
@@ -196,6 +196,17 @@ impl Genesis {
             supply = total.ok_or_else(|| refuse("amount", SUPPLY_OVERFLOW.into()))?;
         }
         Ok(())
+    }
+
+    /// Returns the index of the first account whose address an earlier one has. A set of the
+    /// addresses would take six times the memory, in small allocations that stay resident.
+    fn find_repeated_account(&self) -> Option<usize> {
+        let get_address = |index: usize| &self.accounts[index].address;
+        let mut indexes = Vec::from_iter(0..self.accounts.len());
+        indexes.sort_unstable_by_key(|index| (get_address(*index), *index));
+        let repeats =
+            indexes.windows(2).filter(|pair| get_address(pair[0]) == get_address(pair[1]));
+        repeats.map(|pair| pair[1]).min()
     }
 
     /// Checks every stake's registration, at two pairings each.

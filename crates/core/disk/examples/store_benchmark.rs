@@ -1,6 +1,7 @@
-//! Times the chain store under a ledger's writes, with one sync per checkpoint.
+//! Times the chain store under a ledger's reads and writes, with uniformly chosen accounts and one
+//! sync per checkpoint.
 //!
-//! Usage: `store_benchmark INDEX_ROW_COUNT TRANSFERS_PER_CHECKPOINT CHECKPOINT_COUNT`
+//! Usage: `store_benchmark ACCOUNT_COUNT TRANSFERS_PER_CHECKPOINT CHECKPOINT_COUNT`
 
 use std::{
     env,
@@ -11,99 +12,118 @@ use std::{
 
 use pawl_certificate::hash_value;
 use pawl_disk::DiskStore;
-use pawl_store::{Batch, Store, StoreReader, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreReader, Table};
 
-const ACCOUNT_COUNT: u64 = 10_000;
-const FILL_BATCH_ROW_COUNT: u64 = 10_000;
+const BODY_BYTES_PER_TRANSFER: usize = 151;
+const RECEIPT_BYTES: usize = 108;
+const FILL_BATCH_ROW_COUNT: u64 = 1024;
 const READ_COUNT: u32 = 100_000;
 
-/// Returns the key of a row that exists from the start. They ascend, so that filling is quick.
-fn compute_fill_key(index: u64, row_count: u64) -> [u8; 32] {
-    let mut key = compute_key(index);
-    key[..8].copy_from_slice(&(u64::MAX / row_count * index).to_be_bytes());
-    key
-}
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 fn compute_key(index: u64) -> [u8; 32] {
     hash_value("benchmark", &index).0
 }
 
-fn fill_index(store: &dyn Store, row_count: u64) -> StoreResult<()> {
-    for start in (0..row_count).step_by(FILL_BATCH_ROW_COUNT as usize) {
+fn create_accounts(store: &dyn Store, account_count: u64) -> Result<()> {
+    for start in (0..account_count).step_by(FILL_BATCH_ROW_COUNT as usize) {
         let mut batch = Batch::default();
-        for index in start..row_count.min(start + FILL_BATCH_ROW_COUNT) {
-            batch.put(Table::TransactionIndex, &compute_fill_key(index, row_count), &[index; 2]);
+        for index in start..account_count.min(start + FILL_BATCH_ROW_COUNT) {
+            batch.put(Table::Accounts, &compute_key(index), &[0_u64; 2]);
         }
         store.write(batch)?;
-        store.sync()?;
     }
-    // A scan empties the table's write buffer, so that none of the fill is timed.
-    store.scan(Table::TransactionIndex, &[], 1)?;
-    Ok(())
+    Ok(store.sync()?)
 }
 
-fn write_checkpoint(store: &dyn Store, height: u64, transfer_count: u64) -> StoreResult<()> {
+fn create_checkpoint_batch(
+    store: &dyn Store,
+    account_count: u64,
+    height: u64,
+    transfer_count: u64,
+) -> Result<Batch> {
     let mut batch = Batch::default();
     for index in height * transfer_count..(height + 1) * transfer_count {
-        batch.put(Table::TransactionIndex, &compute_key(index), &[index; 2]);
-        batch.put(Table::Accounts, &compute_key(index % ACCOUNT_COUNT), &[index; 2]);
+        batch.put(Table::TransactionIndex, &compute_key(index), &(height, Some(0_u32)));
+        for _ in 0..2 {
+            let key = compute_key(rand::random_range(0..account_count));
+            let [balance, nonce]: [u64; 2] =
+                store.load(Table::Accounts, &key)?.ok_or("missing account")?;
+            batch.put(Table::Accounts, &key, &[balance, nonce + 1]);
+        }
     }
-    let (key, bytes) = (height.to_be_bytes(), vec![1u8; 150 * transfer_count as usize]);
-    batch.put(Table::Bodies, &key, &bytes);
-    batch.put(Table::Receipts, &key, &bytes);
-    batch.put(Table::Blocks, &key, &[1u8; 300]);
-    batch.put(Table::Certificates, &key, &[1u8; 700]);
-    store.write(batch)?;
-    store.sync()
+    let key = height.to_be_bytes();
+    batch.put(Table::Bodies, &key, &vec![1_u8; BODY_BYTES_PER_TRANSFER * transfer_count as usize]);
+    batch.put(Table::Receipts, &key, &vec![1_u8; RECEIPT_BYTES * transfer_count as usize]);
+    batch.put(Table::Blocks, &key, &[1_u8; 300]);
+    batch.put(Table::Certificates, &key, &[1_u8; 700]);
+    Ok(batch)
 }
 
-fn count_written_bytes() -> Result<u64, Box<dyn Error>> {
-    let text = fs::read_to_string("/proc/self/io")?;
-    let count = text.lines().find_map(|line| line.strip_prefix("wchar: "));
-    Ok(count.ok_or("no wchar in /proc/self/io")?.parse()?)
+/// Returns the number after `label` in the file at `path`.
+fn read_counter(path: &str, label: &str) -> Result<f64> {
+    let text = fs::read_to_string(path)?;
+    let count = text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next());
+    Ok(count.ok_or(format!("no {label} in {path}"))?.parse()?)
 }
 
-/// Unlike elapsed time, this changes little on a loaded machine.
-fn read_cpu_time() -> Result<Duration, Box<dyn Error>> {
-    let text = fs::read_to_string("/proc/thread-self/schedstat")?;
-    Ok(Duration::from_nanos(text.split(' ').next().ok_or("empty schedstat")?.parse()?))
+fn read_cpu_microseconds(stat_path: &str) -> Result<f64> {
+    let text = fs::read_to_string(stat_path)?;
+    let tick_counts = text.split(' ').skip(13).take(2).map(str::parse::<f64>);
+    Ok(1e4 * tick_counts.sum::<std::result::Result<f64, _>>()?)
 }
 
-fn main() -> Result<(), Box<dyn Error>> {
+/// Returns the CPU microseconds of the process and of this thread, and the bytes written.
+fn read_usage() -> Result<[f64; 3]> {
+    Ok([
+        read_cpu_microseconds("/proc/self/stat")?,
+        read_cpu_microseconds("/proc/thread-self/stat")?,
+        read_counter("/proc/self/io", "write_bytes:")?,
+    ])
+}
+
+fn main() -> Result<()> {
     let arguments: Vec<u64> =
-        env::args().skip(1).map(|text| text.parse()).collect::<Result<_, _>>()?;
-    let [row_count, transfer_count, checkpoint_count] = arguments[..] else {
-        return Err("expected INDEX_ROW_COUNT TRANSFERS_PER_CHECKPOINT CHECKPOINT_COUNT".into());
+        env::args().skip(1).map(|text| Ok(text.parse()?)).collect::<Result<_>>()?;
+    let [account_count @ (1..), transfer_count @ (1..), checkpoint_count @ (1..)] = arguments[..]
+    else {
+        return Err(
+            "expected positive ACCOUNT_COUNT TRANSFERS_PER_CHECKPOINT CHECKPOINT_COUNT".into()
+        );
     };
     let directory = tempfile::tempdir()?;
     let store = DiskStore::open(directory.path())?;
-    fill_index(&store, row_count)?;
+    create_accounts(&store, account_count)?;
+    store.wait_for_compaction();
 
-    let (mut durations, initial_bytes) = (Vec::new(), count_written_bytes()?);
-    let cpu_start = read_cpu_time()?;
+    let (initial_usage, mut longest_write) = (read_usage()?, Duration::ZERO);
     for height in 0..checkpoint_count {
+        let batch = create_checkpoint_batch(&store, account_count, height, transfer_count)?;
         let start = Instant::now();
-        write_checkpoint(&store, height, transfer_count)?;
-        durations.push(start.elapsed());
+        store.write(batch)?;
+        longest_write = longest_write.max(start.elapsed());
+        store.sync()?;
     }
-    let mean = durations.iter().sum::<Duration>() / durations.len() as u32;
-    let cpu = (read_cpu_time()? - cpu_start) / durations.len().max(1) as u32;
-    let max = durations.iter().max().ok_or("CHECKPOINT_COUNT is 0")?;
-    let written_kib = (count_written_bytes()? - initial_bytes) / checkpoint_count / 1024;
+    store.wait_for_compaction();
+    let (usage, total_count) = (read_usage()?, transfer_count * checkpoint_count);
+    let [cpu, caller_cpu, byte_count] =
+        [0, 1, 2].map(|index| (usage[index] - initial_usage[index]) / total_count as f64);
     println!(
-        "checkpoint: mean {mean:.2?}, max {max:.1?}, CPU {cpu:.2?}, {written_kib} KiB written"
+        "transfer: CPU {cpu:.1} us, {caller_cpu:.1} of them the caller's, {byte_count:.0} bytes"
     );
+    let peak_rss_mib = read_counter("/proc/self/status", "VmHWM:")? / 1024.0;
+    println!("longest write: {longest_write:.1?}; peak RSS: {peak_rss_mib:.0} MiB");
 
-    let start = read_cpu_time()?;
-    for index in 0..READ_COUNT {
-        let key = compute_fill_key(u64::from(index) * 7919 % row_count, row_count);
-        store.get(Table::TransactionIndex, &key)?.ok_or("missing row")?;
+    let start = Instant::now();
+    for _ in 0..READ_COUNT {
+        let key = compute_key(rand::random_range(0..total_count));
+        store.get(Table::TransactionIndex, &key)?.ok_or("missing index row")?;
     }
-    println!("random read: CPU {:.1?}", (read_cpu_time()? - start) / READ_COUNT);
+    println!("index read: {:.1?}", start.elapsed() / READ_COUNT);
 
     drop(store);
-    let start = read_cpu_time()?;
+    let start = Instant::now();
     let _store = DiskStore::open(directory.path())?;
-    println!("open: CPU {:.1?}", read_cpu_time()? - start);
+    println!("open: {:.1?}; {} files", start.elapsed(), fs::read_dir(&directory)?.count());
     Ok(())
 }

@@ -114,6 +114,10 @@ fn find_table(name: &str) -> Option<Table> {
     Table::ALL.iter().copied().find(|table| table.get_name() == name)
 }
 
+fn create_write(table: Table, key: Vec<u8>, value: Option<Vec<u8>>) -> Write {
+    Write { table, key: key.into(), value: value.map(Into::into) }
+}
+
 fn copy_database(path: &Path, store: &DiskStore) -> Result<(), CopyError> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
@@ -139,7 +143,7 @@ fn copy_database(path: &Path, store: &DiskStore) -> Result<(), CopyError> {
         let mut statement = connection.prepare(&format!("SELECT key, value FROM [{table:?}]"))?;
         let mut rows = statement.query([])?;
         while let Some(row) = rows.next()? {
-            writer.add_write(Write { table, key: row.get(0)?, value: Some(row.get(1)?) })?;
+            writer.add_write(create_write(table, row.get(0)?, Some(row.get(1)?)))?;
         }
     }
     for write in read_write_log(&connection)? {
@@ -173,7 +177,7 @@ fn read_write_log(connection: &Connection) -> Result<impl Iterator<Item = Write>
             };
         }
     }
-    Ok(values.into_iter().map(|((table, key), value)| Write { table, key, value }))
+    Ok(values.into_iter().map(|((table, key), value)| create_write(table, key, value)))
 }
 
 struct BatchWriter<'a> {
@@ -184,7 +188,7 @@ struct BatchWriter<'a> {
 
 impl BatchWriter<'_> {
     fn add_write(&mut self, write: Write) -> StoreResult<()> {
-        self.byte_count += write.key.len() + write.value.as_ref().map_or(0, Vec::len);
+        self.byte_count += write.key.len() + write.value.as_deref().map_or(0, <[u8]>::len);
         if write.key.len() > pawl_store::MAX_KEY_BYTES {
             return Err(StoreError::corrupt_row(write.table, &write.key, "the key is too long"));
         }

@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use error::{StoreError, StoreResult};
 pub use memory::{MemoryStore, MemoryTables};
 pub use power_loss::PowerLossStore;
+use smallvec::SmallVec;
 pub use table::Table;
 
 pub const MAX_KEY_BYTES: usize = u8::MAX as usize;
@@ -30,6 +31,11 @@ pub trait StoreReader: Send + Sync {
 
     /// Returns up to `limit` entries whose keys are at least `start`, in ascending order.
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>>;
+
+    /// Returns whether a key starts with `prefix`. Unlike a scan, it visits no deleted row beyond.
+    fn contains_prefix(&self, table: Table, prefix: &[u8]) -> StoreResult<bool> {
+        Ok(self.scan(table, prefix, 1)?.iter().any(|(key, _)| key.starts_with(prefix)))
+    }
 }
 
 /// Tables that change in batches.
@@ -68,12 +74,15 @@ pub fn decode_value<T: BorshDeserialize>(table: Table, key: &[u8], bytes: &[u8])
     borsh::from_slice(bytes).map_err(|error| StoreError::corrupt_row(table, key, error))
 }
 
+/// A key or value in a batch. Hashes, addresses and accounts fit without an allocation.
+pub type Bytes = SmallVec<[u8; 32]>;
+
 /// One change to a table. A `value` of `None` deletes the key.
 #[derive(Clone, Debug)]
 pub struct Write {
     pub table: Table,
-    pub key: Vec<u8>,
-    pub value: Option<Vec<u8>>,
+    pub key: Bytes,
+    pub value: Option<Bytes>,
 }
 
 /// Writes that take effect together, in order. Integer keys are big-endian, so that they sort.
@@ -86,12 +95,12 @@ impl Batch {
     pub fn put(&mut self, table: Table, key: &[u8], value: &(impl BorshSerialize + ?Sized)) {
         // `borsh::to_vec` would reserve 1 KiB for each value, and up to twice a large one.
         let byte_count = borsh::object_length(value).expect("counting bytes cannot fail");
-        let mut bytes = Vec::with_capacity(byte_count);
+        let mut bytes = Bytes::with_capacity(byte_count);
         value.serialize(&mut bytes).expect("writing to a vector cannot fail");
-        self.writes.push(Write { table, key: key.to_vec(), value: Some(bytes) });
+        self.writes.push(Write { table, key: Bytes::from_slice(key), value: Some(bytes) });
     }
 
     pub fn delete(&mut self, table: Table, key: &[u8]) {
-        self.writes.push(Write { table, key: key.to_vec(), value: None });
+        self.writes.push(Write { table, key: Bytes::from_slice(key), value: None });
     }
 }

@@ -6,9 +6,9 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use crate::{Batch, Entry, Snapshot, Store, StoreReader, StoreResult, Table, Write};
+use crate::{Batch, Bytes, Entry, Snapshot, Store, StoreReader, StoreResult, Table, Write};
 
-type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+type Rows = BTreeMap<Bytes, Bytes>;
 
 /// All tables, in memory. Clones share a table until one of them writes to it, which copies it.
 #[derive(Clone)]
@@ -39,13 +39,13 @@ impl MemoryTables {
 
 impl StoreReader for MemoryTables {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        Ok(self.0[table as usize].get(key).cloned())
+        Ok(self.0[table as usize].get(key).map(|value| value.to_vec()))
     }
 
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
         let bounds = (Bound::Included(start), Bound::Unbounded);
         let entries = self.0[table as usize].range::<[u8], _>(bounds).take(limit);
-        Ok(entries.map(|(key, value)| (key.clone(), value.clone())).collect())
+        Ok(entries.map(|(key, value)| (key.to_vec(), value.to_vec())).collect())
     }
 }
 

@@ -180,7 +180,8 @@ impl Store for Disk {
     fn write(&self, batch: Batch) -> StoreResult<()> {
         let mut state = self.lock_state();
         let is_real = state.start_operation(Trigger::Write)?;
-        let byte_count = batch.writes.iter().flat_map(|write| &write.value).map(Vec::len).sum();
+        let byte_count =
+            batch.writes.iter().flat_map(|write| &write.value).map(|value| value.len()).sum();
         state.charge_operations(cost::STORE_WRITE, batch.writes.len(), byte_count);
         let inverse =
             batch.writes.into_iter().map(|write| state.tables.apply_write(write)).collect();

@@ -181,7 +181,8 @@ fn rewrite_rows(fixture: &Fixture) -> Vec<DirectoryImage> {
         let store = DiskStore::open_with_memtable_bytes(&directory, 16 << 10..=16 << 10).unwrap();
         for (key, mut value) in store.scan(table, &[], usize::MAX).unwrap() {
             value.iter_mut().take(1).for_each(|byte| *byte ^= 1);
-            store.write(Batch { writes: vec![Write { table, key, value: Some(value) }] }).unwrap();
+            let write = Write { table, key: key.into(), value: Some(value.into()) };
+            store.write(Batch { writes: vec![write] }).unwrap();
             store.wait_for_compaction();
         }
         store.sync().unwrap();

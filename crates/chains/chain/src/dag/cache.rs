@@ -1,4 +1,6 @@
-//! A store table behind a write buffer and a read cache of bounded size.
+//! A store table with a bounded cache of decoded rows, and the changes of the current operation.
+//!
+//! No write is deferred: each operation of the DAG ends by moving its changes to one batch.
 
 use std::{
     cell::RefCell,
@@ -138,8 +140,8 @@ impl<K: Key, V: Clone + BorshSerialize + BorshDeserialize> CachedTable<K, V> {
                 continue;
             };
             batch.put(self.table, key.encode().as_ref(), &*value);
-            let encoded = batch.writes.last().and_then(|write| write.value.as_ref());
-            self.clean.get_mut().insert(key, value, encoded.map_or(0, Vec::len));
+            let encoded = batch.writes.last().and_then(|write| write.value.as_deref());
+            self.clean.get_mut().insert(key, value, encoded.map_or(0, <[u8]>::len));
         }
     }
 }

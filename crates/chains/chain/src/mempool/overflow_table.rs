@@ -93,8 +93,7 @@ impl OverflowTable {
     }
 
     fn contains_nonce(&self, sender: &Address, nonce: u64) -> StoreResult<bool> {
-        let prefix = encode_prefix(sender, nonce);
-        Ok(self.store.scan(TABLE, &prefix, 1)?.iter().any(|(key, _)| key.starts_with(&prefix)))
+        self.store.contains_prefix(TABLE, &encode_prefix(sender, nonce))
     }
 
     /// Returns a nonce from `nonce` that no row of `sender` has: the first one if those rows are

@@ -123,6 +123,10 @@ impl StoreReader for DiskStore {
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
         self.create_snapshot().scan(table, start, limit)
     }
+
+    fn contains_prefix(&self, table: Table, prefix: &[u8]) -> StoreResult<bool> {
+        self.create_snapshot().contains_prefix(table, prefix)
+    }
 }
 
 impl Store for DiskStore {

@@ -9,7 +9,7 @@ use tracing::error;
 use super::{
     cursor::{Cursor, merge_rows},
     memtable::Memtable,
-    row::{KeyHasher, TableId, Value},
+    row::{KeyHasher, Row, TableId, Value},
     run::{BlockSource, Run, create_cursors, find_value},
 };
 
@@ -77,6 +77,24 @@ impl VersionReader {
         let frozen = self.version.frozen.as_deref().map(|memtable| (memtable, usize::MAX));
         [(&*self.version.active, self.visible_bytes)].into_iter().chain(frozen)
     }
+
+    /// Passes the rows from `start` on, tombstones too, to `visit` until it returns false.
+    fn visit_rows(
+        &self,
+        table: Table,
+        start: &[u8],
+        visit: impl FnMut(Row) -> StoreResult<bool>,
+    ) -> StoreResult<()> {
+        self.shared.run_operation(|| {
+            let table = self.shared.table_ids[table as usize];
+            let mut cursors =
+                Vec::from_iter(self.iter_memtables().map(|(memtable, visible_bytes)| {
+                    Box::new(memtable.create_cursor(table, start, visible_bytes)) as Box<dyn Cursor>
+                }));
+            cursors.extend(create_cursors(&self.version.runs, &self.shared.source, table, start)?);
+            merge_rows(cursors, visit)
+        })
+    }
 }
 
 impl StoreReader for VersionReader {
@@ -95,23 +113,25 @@ impl StoreReader for VersionReader {
     }
 
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
-        let shared = &self.shared;
-        shared.run_operation(|| {
-            let (table, mut entries) = (shared.table_ids[table as usize], Vec::new());
-            if limit == 0 {
-                return Ok(entries);
+        let mut entries = Vec::new();
+        self.visit_rows(table, start, |row| {
+            if limit > 0
+                && let Some(value) = self.shared.read_value(row.value.into_owned())?
+            {
+                entries.push((row.key.to_vec(), value));
             }
-            let mut cursors =
-                Vec::from_iter(self.iter_memtables().map(|(memtable, visible_bytes)| {
-                    Box::new(memtable.create_cursor(table, start, visible_bytes)) as Box<dyn Cursor>
-                }));
-            cursors.extend(create_cursors(&self.version.runs, &shared.source, table, start)?);
-            merge_rows(cursors, |row| {
-                let value = shared.read_value(row.value.into_owned())?;
-                entries.extend(value.map(|value| (row.key.to_vec(), value)));
-                Ok(entries.len() < limit)
-            })?;
-            Ok(entries)
-        })
+            Ok(entries.len() < limit)
+        })?;
+        Ok(entries)
+    }
+
+    fn contains_prefix(&self, table: Table, prefix: &[u8]) -> StoreResult<bool> {
+        let mut is_found = false;
+        self.visit_rows(table, prefix, |row| {
+            let has_prefix = row.key.starts_with(prefix);
+            is_found = has_prefix && !matches!(row.value, Value::Tombstone);
+            Ok(has_prefix && !is_found)
+        })?;
+        Ok(is_found)
     }
 }

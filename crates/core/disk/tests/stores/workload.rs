@@ -40,7 +40,7 @@ impl Workload {
         let value = length.map(|length| (0..length).map(|_| rng.random()).collect());
         Write {
             table: *TABLES.choose(rng).unwrap(),
-            key: create_key(rng.random_range(0..self.key_count)),
+            key: create_key(rng.random_range(0..self.key_count)).into(),
             value,
         }
     }
@@ -69,6 +69,11 @@ impl Workload {
                 assert_eq!(
                     actual.get(table, &key)?,
                     expected.get(table, &key)?,
+                    "{context}: {key:?}"
+                );
+                assert_eq!(
+                    actual.contains_prefix(table, &key)?,
+                    expected.contains_prefix(table, &key)?,
                     "{context}: {key:?}"
                 );
                 assert_eq!(
