@@ -16,6 +16,8 @@ pub(super) struct Block {
     bytes: Vec<u8>,
     offsets_start: usize,
     filter_start: usize,
+    /// The prefix of each key, or empty. A search in it misses the processor's cache less often.
+    key_prefixes: Vec<u64>,
 }
 
 impl Block {
@@ -25,11 +27,23 @@ impl Block {
         let counts = bytes[trailer_start..].as_chunks().0;
         let [row_count, word_count] = [0, 1].map(|index| u16::from_le_bytes(counts[index]));
         let filter_start = trailer_start - 8 * usize::from(word_count);
-        Self { offsets_start: filter_start - 2 * usize::from(row_count), filter_start, bytes }
+        Self {
+            offsets_start: filter_start - 2 * usize::from(row_count),
+            filter_start,
+            bytes,
+            key_prefixes: Vec::new(),
+        }
+    }
+
+    /// Speeds up the searches of a block that is cached.
+    pub fn index_key_prefixes(&mut self) {
+        let get_prefix =
+            |offset: &[u8; 2]| get_key_prefix(Row::decode_key(self.get_bytes_from(*offset)));
+        self.key_prefixes = self.get_offsets().iter().map(get_prefix).collect();
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.bytes.len()
+        self.bytes.len() + size_of_val(&self.key_prefixes[..])
     }
 
     fn get_offsets(&self) -> &[[u8; 2]] {
@@ -47,6 +61,10 @@ impl Block {
     /// Returns the index of the first row whose key is at least `key`, or the number of rows.
     pub fn find_lower_bound(&self, key: &[u8]) -> usize {
         let target = (get_key_prefix(key), key);
+        let index = self.key_prefixes.partition_point(|prefix| *prefix < target.0);
+        if self.key_prefixes.get(index).is_some_and(|prefix| *prefix > target.0) {
+            return index;
+        }
         self.get_offsets().partition_point(|offset| {
             let key = Row::decode_key(self.get_bytes_from(*offset));
             (get_key_prefix(key), key) < target

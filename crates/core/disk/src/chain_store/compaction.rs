@@ -92,10 +92,8 @@ impl Compactor {
         let version = self.shared.get_version();
         let memtable = version.frozen.as_ref().expect("a memtable was frozen for this flush");
         let rows = memtable.lock_rows();
-        let usage = ValueFileUsage {
-            file_bytes: log_end.offset,
-            live_bytes: rows.count_live_value_bytes(),
-        };
+        let usage =
+            ValueFileUsage { file_bytes: log_end.offset, live_bytes: rows.live_value_bytes };
         let mut writer =
             self.create_writer([(memtable.log_file.clone(), usage)].into(), &version.runs)?;
         for table in self.iter_tables() {

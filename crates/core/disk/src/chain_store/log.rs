@@ -59,10 +59,7 @@ fn decode_rows(record: &[u8]) -> impl Iterator<Item = (TableId, Row<'_>)> {
     iter::from_fn(move || {
         let table = *payload.split_off_first()?;
         let row = Row::decode(payload);
-        payload = &payload[row.count_encoded_bytes()..];
-        if let Value::Pointer(pointer) = row.value {
-            payload = &payload[pointer.extent.length as usize..];
-        }
+        payload = &payload[row.count_encoded_bytes() + row.count_external_bytes() as usize..];
         Some((table, row))
     })
 }

@@ -58,6 +58,8 @@ struct TableIndex {
 pub(super) struct Rows {
     arena: Arena,
     tables: Vec<TableIndex>,
+    /// The total length of the values in the log to which newest versions point.
+    pub live_value_bytes: u64,
 }
 
 impl Rows {
@@ -89,15 +91,6 @@ impl Rows {
         });
         keys.into_iter().map(|(_, offset)| self.arena.get_row(offset))
     }
-
-    /// Returns the total length of the values in the log to which newest versions point.
-    pub fn count_live_value_bytes(&self) -> u64 {
-        let measure_value = |slot: &Slot| match self.arena.get_row(slot.newest_offset).value {
-            Value::Pointer(pointer) => u64::from(pointer.extent.length),
-            _ => 0,
-        };
-        self.tables.iter().flat_map(|table| &table.slots).map(measure_value).sum()
-    }
 }
 
 pub(super) struct Memtable {
@@ -116,14 +109,14 @@ impl Memtable {
         Self {
             log_file: Arc::new(FileId::Log(log_number)),
             hasher,
-            rows: RwLock::new(Rows { arena: Arena::default(), tables }),
+            rows: RwLock::new(Rows { arena: Arena::default(), tables, live_value_bytes: 0 }),
             sorted_keys: (0..table_count).map(|_| Mutex::default()).collect(),
         }
     }
 
     /// Inserts the rows of one batch, which readers see all at once.
     pub fn insert_rows<'a>(&self, rows: impl Iterator<Item = (TableId, Row<'a>)>) {
-        let Rows { arena, tables } = &mut *self.rows.write();
+        let Rows { arena, tables, live_value_bytes } = &mut *self.rows.write();
         for (table, row) in rows {
             let TableIndex { slots, first_offsets } = &mut tables[usize::from(table)];
             let offset = u32::try_from(arena.0.len()).expect("a memtable is smaller than 4 GiB");
@@ -133,6 +126,8 @@ impl Memtable {
                 slots.entry(widen_hash(short_hash), has_key, |slot| widen_hash(slot.short_hash));
             let previous_offset = match entry {
                 Entry::Occupied(entry) => {
+                    *live_value_bytes -=
+                        arena.get_row(entry.get().newest_offset).count_external_bytes();
                     std::mem::replace(&mut entry.into_mut().newest_offset, offset)
                 }
                 Entry::Vacant(entry) => {
@@ -143,6 +138,7 @@ impl Memtable {
             };
             arena.0.extend_from_slice(&previous_offset.to_le_bytes());
             row.encode(&mut arena.0);
+            *live_value_bytes += row.count_external_bytes();
         }
     }
 

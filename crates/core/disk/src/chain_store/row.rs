@@ -102,6 +102,14 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// Returns the length of the value to which the row points, or zero.
+    pub fn count_external_bytes(&self) -> u64 {
+        match self.value {
+            Value::Pointer(pointer) => pointer.extent.length.into(),
+            _ => 0,
+        }
+    }
+
     pub fn count_encoded_bytes(&self) -> usize {
         let payload_bytes = match self.value {
             Value::Tombstone => 0,

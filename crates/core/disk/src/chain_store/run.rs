@@ -114,10 +114,13 @@ impl Run {
             return Ok(block);
         }
         let bytes = source.directory.read_extent(*self.reference, &self.file, extent)?;
-        let block = Arc::new(Block::new(bytes));
-        if level > 0 {
-            source.cache.insert(cache_key, block.clone());
+        let mut block = Block::new(bytes);
+        if level == 0 {
+            return Ok(Arc::new(block));
         }
+        block.index_key_prefixes();
+        let block = Arc::new(block);
+        source.cache.insert(cache_key, block.clone());
         Ok(block)
     }
 
