@@ -43,12 +43,6 @@ fn extract_fixture() -> Fixture {
 fn query_node(node: &Node, method: &str, parameters: &Value) -> Option<Value> {
     wait_until(method, || {
         let Some(mut response) = node.call_method(method, parameters) else { return Some(None) };
-        // These fields describe the node at the time of the query.
-        if let ("pawl_getDeposits" | "pawl_getAccount", Some(result)) =
-            (method, response["result"].as_object_mut())
-        {
-            result.retain(|field, _| !["finality", "checkpoint_height"].contains(&field.as_str()));
-        }
         match response["error"]["code"].as_i64() {
             Some(NOT_CURRENT_CODE) => None,
             Some(INTERNAL_ERROR_CODE) => Some(None),
@@ -58,15 +52,42 @@ fn query_node(node: &Node, method: &str, parameters: &Value) -> Option<Value> {
     })
 }
 
+/// Compares two values, of which `actual` may have further fields in its objects.
+fn contains_fields(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(fields)) => {
+            fields.iter().all(|(name, value)| contains_fields(&actual[name], value))
+        }
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && actual
+                    .iter()
+                    .zip(expected)
+                    .all(|(actual, expected)| contains_fields(actual, expected))
+        }
+        _ => actual == expected,
+    }
+}
+
+/// Removes the fields of a page, account or stake that describe the node at the time of the query.
+fn remove_status_fields(result: &mut Value) {
+    let fields = result.as_object_mut().unwrap();
+    fields.retain(|name, _| !["finality", "checkpoint_height"].contains(&name.as_str()));
+    fields
+        .get_mut("stakes")
+        .and_then(Value::as_array_mut)
+        .into_iter()
+        .flatten()
+        .for_each(remove_status_fields);
+}
+
 fn check_recorded_answers(fixture: &Fixture) {
     let node = fixture.start_node();
     for line in fixture.read_file("answers.jsonl").lines() {
         let answer: Value = serde_json::from_str(line).unwrap();
         let result =
             query_node(&node, answer["method"].as_str().unwrap(), &answer["params"]).unwrap();
-        for (field, expected) in answer["result"].as_object().unwrap() {
-            assert_eq!(result[field], *expected, "{field} of {line}");
-        }
+        assert!(contains_fields(&result, &answer["result"]), "{result}, expected {line}");
     }
     assert!(
         !fixture.get_path("data/chain.sqlite").exists()
@@ -87,8 +108,11 @@ fn collect_answers(fixture: &Fixture) -> Vec<Answer> {
     let (mut node, mut answers) = (fixture.start_node(), Vec::new());
     wait_for_final_tip(&node).unwrap();
     let mut record_answer = |method, parameters| {
-        let result = query_node(&node, method, &parameters).unwrap();
+        let mut result = query_node(&node, method, &parameters).unwrap();
         assert!(!result.is_number(), "{method} {parameters}: error {result}");
+        if matches!(method, "pawl_getDeposits" | "pawl_getAccount") {
+            remove_status_fields(&mut result);
+        }
         answers.push((method, parameters, result.clone()));
         result
     };
@@ -128,7 +152,7 @@ fn check_damaged_node(fixture: &Fixture, answers: &[Answer], description: &str) 
             let check_answer = |(method, parameters, expected): &Answer| {
                 let actual = query_node(&node, method, parameters)?;
                 assert!(
-                    actual == *expected,
+                    contains_fields(&actual, expected),
                     "{description}: {method} {parameters} gave {actual}, expected {expected}"
                 );
                 Some(())
