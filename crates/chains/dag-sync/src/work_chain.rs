@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_chain::{dag::BlockStatus, ledger};
-use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
+use pawl_finality::{BlockState, ExecutionResult, WorkChain};
 use pawl_store::StoreResult;
 
 use crate::DagBackend;
@@ -46,10 +46,10 @@ impl WorkChain for DagBackend {
         self.mirror.dag.limit_checkpoint(hash)
     }
 
-    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionSummary> {
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult> {
         let ledger::ExecutionSummary { block_count, receipt_count, receipts_root } =
             self.mirror.ledger.execute(&self.mirror.dag, pivot)?;
-        Ok(ExecutionSummary { block_count, receipt_count, receipts_root })
+        Ok(ExecutionResult { block_count, receipt_count, receipts_root })
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {

@@ -10,7 +10,7 @@ use pawl_certificate::{
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
 use crate::{
-    ExecutionSummary,
+    ExecutionResult,
     sortition::{apportion_seats, draw_cohort, list_seat_keys},
 };
 
@@ -125,7 +125,7 @@ impl HeightContext {
     pub fn create_checkpoint(
         &self,
         pivot: BlockId,
-        execution: ExecutionSummary,
+        execution: ExecutionResult,
         round: u32,
         vrf_proof: Signature,
     ) -> Checkpoint {

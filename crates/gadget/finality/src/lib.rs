@@ -9,4 +9,4 @@ pub mod sortition;
 pub mod trusted_history;
 mod work_chain;
 
-pub use work_chain::{BlockState, ExecutionSummary, WorkChain};
+pub use work_chain::{BlockState, ExecutionResult, WorkChain};

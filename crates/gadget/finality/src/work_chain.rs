@@ -19,7 +19,7 @@ pub enum BlockState {
 
 /// The outcome of executing the blocks that a checkpoint would finalize.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ExecutionSummary {
+pub struct ExecutionResult {
     pub block_count: u32,
     pub receipt_count: u32,
     pub receipts_root: Hash,
@@ -50,7 +50,7 @@ pub trait WorkChain {
     fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>>;
 
     /// Executes up to `pivot`, which is live and within [`Self::limit_checkpoint`].
-    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionSummary>;
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult>;
 
     /// Returns whether the held block `hash` is final once `pivot` is.
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool>;

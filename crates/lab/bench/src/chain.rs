@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
+use pawl_finality::{BlockState, ExecutionResult, WorkChain};
 use pawl_store::StoreResult;
 
 use crate::workload::{Workload, compute_block_hash, parse_block_height};
@@ -58,9 +58,9 @@ impl WorkChain for LinearChain<'_> {
         Ok(Some(create_block_id(parse_block_height(&hash.0))))
     }
 
-    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionSummary> {
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult> {
         let block_count = (parse_block_height(&pivot.0) - self.final_height) as u32;
-        Ok(ExecutionSummary { block_count, receipt_count: 0, receipts_root: Hash::ZERO })
+        Ok(ExecutionResult { block_count, receipt_count: 0, receipts_root: Hash::ZERO })
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {

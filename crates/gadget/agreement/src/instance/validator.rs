@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_certificate::{BlockId, Checkpoint, Hash};
-use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
+use pawl_finality::{BlockState, ExecutionResult, WorkChain};
 use pawl_store::StoreResult;
 use tracing::warn;
 
@@ -40,7 +40,7 @@ enum Rejection {
     #[error("it requires block {0}, which it makes final")]
     RequirementCovered(Hash),
     #[error("it states {stated:?}, but execution gives {actual:?}")]
-    WrongExecution { stated: ExecutionSummary, actual: ExecutionSummary },
+    WrongExecution { stated: ExecutionResult, actual: ExecutionResult },
 }
 
 #[derive(Debug, Default)]
@@ -136,7 +136,7 @@ fn validate_checkpoint(
         validity => return Ok(validity),
     }
     let Checkpoint { block_count, receipt_count, receipts_root, .. } = *checkpoint;
-    let stated = ExecutionSummary { block_count, receipt_count, receipts_root };
+    let stated = ExecutionResult { block_count, receipt_count, receipts_root };
     Ok(match chain.execute(&pivot.hash)? {
         actual if actual == stated => Validity::Valid,
         actual => Validity::Invalid(Rejection::WrongExecution { stated, actual }),

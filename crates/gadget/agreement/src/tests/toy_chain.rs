@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_store::StoreResult;
 
-use pawl_finality::{BlockState, ExecutionSummary, WorkChain};
+use pawl_finality::{BlockState, ExecutionResult, WorkChain};
 
 /// The branch of blocks that no node holds.
 pub const UNKNOWN_BRANCH: u8 = u8::MAX;
@@ -102,9 +102,9 @@ impl WorkChain for ToyChain {
         Ok(Some(self.get_block(branch, height.min(max_height))))
     }
 
-    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionSummary> {
+    fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult> {
         let block_count = (self.parse_pivot(pivot).1 - self.final_height) as u32;
-        Ok(ExecutionSummary {
+        Ok(ExecutionResult {
             block_count,
             receipt_count: 1,
             receipts_root: hash_value("toy", pivot),
