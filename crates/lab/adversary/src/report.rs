@@ -69,9 +69,11 @@ pub struct Release {
     pub fork_weight: u64,
     /// Blocks in the public pivot's subtree above `fork_point`, before the release. If the fork is
     /// not live, all blocks in the pivot's epochs above `fork_point`.
-    pub rival_weight: u64,
+    #[serde(rename = "rival_weight")]
+    pub public_weight: u64,
     /// Public pivot blocks above `fork_point`, which fork choice by weight alone could displace.
-    pub rival_depth: u64,
+    #[serde(rename = "rival_depth")]
+    pub public_depth: u64,
     /// Blocks that did leave the pivot chain.
     pub displaced_depth: u64,
     /// Pivot height of the newest checkpoint.

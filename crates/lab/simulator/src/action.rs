@@ -94,7 +94,7 @@ pub enum Medium {
 pub struct DiskFault {
     pub kind: DiskFaultKind,
     pub trigger: Trigger,
-    /// How many occurrences of `trigger` pass before the one at which the fault strikes.
+    /// How many occurrences of `trigger` pass before the one at which the fault triggers.
     pub skip_count: u32,
     pub downtime: Duration,
     /// Whether all nodes but the malicious miners lose power, and every unsynced write, at once.

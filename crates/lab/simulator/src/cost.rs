@@ -19,8 +19,8 @@ const FRAME: Duration = Duration::from_micros(10);
 const FRAME_BYTE: Duration = Duration::from_nanos(10);
 /// A client's transaction in the RPC server.
 pub(crate) const SUBMISSION: Duration = Duration::from_micros(8);
-/// A new transaction's signature, and its way through the mempool.
-pub(crate) const TRANSACTION: Duration = Duration::from_micros(27);
+/// A new transaction's admission, selection and execution. Its `Verification` states its own cost.
+pub(crate) const TRANSACTION: Duration = Duration::from_micros(10);
 pub(crate) const STORE_READ: Duration = Duration::from_micros(2);
 pub(crate) const STORE_WRITE: Duration = Duration::from_micros(5);
 pub(crate) const STORE_BYTE: Duration = Duration::from_nanos(4);

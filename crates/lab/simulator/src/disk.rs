@@ -34,10 +34,10 @@ pub(crate) struct DiskState {
     backup_tables: MemoryTables,
     pub backup_guard: Option<Vec<u8>>,
     pub armed_fault: Option<DiskFault>,
-    /// The fault that has struck the running process.
-    pub struck_fault: Option<DiskFault>,
+    /// The fault that is active in the running process.
+    pub active_fault: Option<DiskFault>,
     /// After a power loss, the process runs to the end of its input, and these batches are undone.
-    phantom_batch_count: usize,
+    unwritten_batch_count: usize,
     /// Whether the next power loss undoes every unsynced batch.
     pub is_loss_total: bool,
     /// The number of batches written so far.
@@ -62,8 +62,8 @@ impl Disk {
             backup_guard: guard.clone(),
             guard,
             armed_fault: None,
-            struck_fault: None,
-            phantom_batch_count: 0,
+            active_fault: None,
+            unwritten_batch_count: 0,
             is_loss_total: false,
             write_position: 0,
             uncharged_sync_count: 0,
@@ -79,23 +79,23 @@ impl Disk {
 }
 
 impl DiskState {
-    /// Counts one occurrence of `trigger`, at which the armed fault may strike.
+    /// Counts one occurrence of `trigger`, at which the armed fault may become active.
     pub fn count_trigger(&mut self, trigger: Trigger) {
         if let Some(fault) = self.armed_fault.as_mut().filter(|fault| fault.trigger == trigger) {
             match fault.skip_count.checked_sub(1) {
                 Some(remaining) => fault.skip_count = remaining,
-                None => self.struck_fault = self.armed_fault.take(),
+                None => self.active_fault = self.armed_fault.take(),
             }
         }
     }
 
     /// Returns an injected error, or else whether the operation reaches the medium.
     fn start_operation(&mut self, trigger: Trigger) -> StoreResult<bool> {
-        let was_struck = self.struck_fault.is_some();
+        let was_active = self.active_fault.is_some();
         self.count_trigger(trigger);
-        match self.struck_fault {
+        match self.active_fault {
             Some(fault) if fault.kind == DiskFaultKind::PowerLoss => {
-                Ok(!was_struck && self.rng.random())
+                Ok(!was_active && self.rng.random())
             }
             Some(fault) if fault.trigger == trigger => {
                 Err(StoreError::io("the disk", INJECTED_ERROR))
@@ -112,7 +112,7 @@ impl DiskState {
 
     /// Undoes a random suffix of the unsynced batches, often all, and returns their number.
     pub fn cut_power(&mut self) -> usize {
-        let real_count = self.undo_log.len() - std::mem::take(&mut self.phantom_batch_count);
+        let real_count = self.undo_log.len() - std::mem::take(&mut self.unwritten_batch_count);
         let is_total = self.rng.random::<bool>() | std::mem::take(&mut self.is_loss_total);
         let kept_count = if is_total { 0 } else { self.rng.random_range(0..=real_count) };
         for write in self.undo_log.split_off(kept_count).into_iter().flatten().rev() {
@@ -134,7 +134,7 @@ impl DiskState {
 
     /// Makes all writes durable, unless the disk is failing. Returns whether it did.
     pub fn write_back(&mut self) -> bool {
-        let is_working = self.struck_fault.is_none();
+        let is_working = self.active_fault.is_none();
         if is_working {
             self.undo_log.clear();
         }
@@ -187,7 +187,7 @@ impl Store for Disk {
             batch.writes.into_iter().map(|write| state.tables.apply_write(write)).collect();
         state.undo_log.push_back(inverse);
         state.write_position += 1;
-        state.phantom_batch_count += usize::from(!is_real);
+        state.unwritten_batch_count += usize::from(!is_real);
         if is_real && state.undo_log.len() > MAX_UNSYNCED_BATCHES {
             state.undo_log.pop_front();
         }
@@ -247,7 +247,7 @@ mod tests {
     }
 
     fn list_surviving_counts(armed_fault: Option<DiskFault>) -> Vec<usize> {
-        let count_survivors = |seed| {
+        let count_durable_batches = |seed| {
             let disk = write_batches(seed, armed_fault);
             disk.lock_state().cut_power();
             let count = disk.scan(Table::Blocks, &[], 10).unwrap().len();
@@ -256,7 +256,7 @@ mod tests {
             assert_eq!(usize::from(stored_count), count, "a batch was torn");
             count
         };
-        Vec::from_iter(BTreeSet::from_iter((0..200).map(count_survivors)))
+        Vec::from_iter(BTreeSet::from_iter((0..200).map(count_durable_batches)))
     }
 
     #[test]

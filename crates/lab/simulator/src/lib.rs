@@ -46,4 +46,4 @@ pub use outcome::{Counters, Outcome};
 pub use overload::{Overload, OverloadResult};
 pub use scenario::{Scale, Scenario};
 pub use simulation::{Simulation, Trace};
-pub use vote_loss::{Step, VoteLoss};
+pub use vote_loss::{VoteLoss, VoteStep};

@@ -96,7 +96,7 @@ pub(crate) struct Node {
     /// The time of the one timer event that is not obsolete.
     pub timer_at: Option<Duration>,
     /// Consecutive timer inputs after which the deadline was in the past.
-    pub timer_streak: u32,
+    pub overdue_timer_count: u32,
     /// The newest height that the node has reported final on its current disk.
     pub final_height: u64,
 }

@@ -6,7 +6,7 @@ use pawl_engine::Message;
 use pawl_signer::Phase;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum VoteStep {
     Propose,
     Prepare,
     Commit,
@@ -19,17 +19,19 @@ pub enum Step {
 #[derive(Clone, Debug)]
 pub struct VoteLoss {
     /// For each affected step, the probability that one receiver misses it in one round.
-    pub probabilities: Vec<(Step, f64)>,
+    pub probabilities: Vec<(VoteStep, f64)>,
     /// Rounds from this one on are unaffected.
     pub round_limit: u32,
 }
 
 /// Returns the step, height and round whose outcome `message` reveals.
-fn classify_message(message: &VoterMessage) -> Option<(Step, u64, u32)> {
+fn classify_message(message: &VoterMessage) -> Option<(VoteStep, u64, u32)> {
     let statement = match message {
-        VoterMessage::Proposal(it) => return Some((Step::Propose, it.checkpoint.height, it.round)),
+        VoterMessage::Proposal(it) => {
+            return Some((VoteStep::Propose, it.checkpoint.height, it.round));
+        }
         VoterMessage::Sign { vote, commit_quorum: None } => {
-            return Some((Step::Sign, vote.checkpoint.height, vote.checkpoint.round));
+            return Some((VoteStep::Sign, vote.checkpoint.height, vote.checkpoint.round));
         }
         VoterMessage::Sign { commit_quorum: Some(quorum), .. }
         | VoterMessage::TimeoutQuorum(quorum) => quorum.statement,
@@ -38,9 +40,9 @@ fn classify_message(message: &VoterMessage) -> Option<(Step, u64, u32)> {
         _ => return None,
     };
     let step = match statement.phase {
-        Phase::Prepare => Step::Prepare,
-        Phase::Commit => Step::Commit,
-        Phase::Timeout => Step::Timeout,
+        Phase::Prepare => VoteStep::Prepare,
+        Phase::Commit => VoteStep::Commit,
+        Phase::Timeout => VoteStep::Timeout,
     };
     Some((step, statement.height, statement.round))
 }

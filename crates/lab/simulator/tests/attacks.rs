@@ -142,7 +142,7 @@ fn run_fork(fork: PrivateForkConfig) -> (Outcome, Release) {
     let outcome = simulation.finish();
     assert_no_failure(&outcome, "private fork");
     let [release] = Vec::from_iter(outcome.iter_releases().cloned()).try_into().unwrap();
-    assert!(release.fork_weight > release.rival_weight && release.peer_count > 0, "{release:?}");
+    assert!(release.fork_weight > release.public_weight && release.peer_count > 0, "{release:?}");
     (outcome, release)
 }
 
@@ -164,7 +164,7 @@ fn heavier_fork_below_the_checkpoint_is_refused_without_a_body() {
             sends_dead_headers,
             ..PrivateForkConfig::default()
         });
-        assert!(release.fork_point.height < release.finalized_height && release.rival_depth >= 30);
+        assert!(release.fork_point.height < release.finalized_height && release.public_depth >= 30);
         assert!(count_double_spends(&outcome) > 0);
         let count_activities =
             |filter: fn(&&Activity) -> bool| iter_activities(&outcome).filter(filter).count();
@@ -196,9 +196,9 @@ fn heavier_fork_above_the_checkpoint_wins_and_opens_no_requirement() {
 }
 
 #[test]
-fn fork_that_races_the_certificate_of_its_rival_reverts_nothing() {
+fn fork_that_races_the_certificate_of_the_public_branch_reverts_nothing() {
     for (release, is_live) in
-        [(ReleaseTrigger::RivalEligible, true), (ReleaseTrigger::RivalCertified, false)]
+        [(ReleaseTrigger::CompetitorEligible, true), (ReleaseTrigger::CompetitorCertified, false)]
     {
         let (_, release) = run_fork(PrivateForkConfig { release, ..PrivateForkConfig::default() });
         assert_eq!(release.is_live, is_live);
@@ -212,20 +212,20 @@ fn restored_node_that_meets_only_the_attacker_follows_the_fork_and_then_drops_it
         hides_certificates: true,
         ..PrivateForkConfig::default()
     });
-    // The victim dials every node that it hears of, so the attacker learns its address.
+    // The eclipsed node dials every node that it hears of, so the attacker learns its address.
     config.nodes.push(NodeConfig { outbound_peer_count: 32, ..NodeConfig::create_observer() });
-    let (attacker, victim) = (SIGNER_COUNT, SIGNER_COUNT + 1);
+    let (attacker, eclipsed_node) = (SIGNER_COUNT, SIGNER_COUNT + 1);
     let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(35));
-    simulation.apply_action(Action::Kill { node: victim });
+    simulation.apply_action(Action::Kill { node: eclipsed_node });
     simulation.run_for(Duration::from_secs(95));
     let tip = simulation.get_outcome().iter_releases().next().unwrap().tip;
 
-    let partition = Partition::isolate_group(victim + 1, &[attacker, victim]);
+    let partition = Partition::isolate_group(eclipsed_node + 1, &[attacker, eclipsed_node]);
     simulation.apply_action(Action::SetPartition(Some(partition)));
-    simulation.apply_action(Action::start_intact(victim));
+    simulation.apply_action(Action::start_intact(eclipsed_node));
     let is_on_fork = |simulation: &mut Simulation| {
-        simulation.get_engine(victim).unwrap().get_dag().get_pivot_hash(tip.height)
+        simulation.get_engine(eclipsed_node).unwrap().get_dag().get_pivot_hash(tip.height)
             == Ok(Some(tip.hash))
     };
     assert!(simulation.wait_until(Duration::from_secs(120), is_on_fork));
@@ -238,7 +238,7 @@ fn restored_node_that_meets_only_the_attacker_follows_the_fork_and_then_drops_it
 fn stake_that_exists_only_on_a_refused_fork_never_gets_a_seat() {
     let fork = PrivateForkConfig {
         fork_point: ForkPoint::BelowTip(2),
-        release: ReleaseTrigger::RivalCertified,
+        release: ReleaseTrigger::CompetitorCertified,
         ..PrivateForkConfig::default()
     };
     let mut config = create_fork_config(fork);

@@ -75,7 +75,7 @@ fn print_result(report: &Report, directory: &Path) -> anyhow::Result<()> {
     println!();
     println!(
         "The fork had {fork_weight} blocks of work against the public chain's {}.",
-        forks.rival_weight.max
+        forks.public_weight.max
     );
     println!(
         "{} nodes refused it, the slowest after {:.0} ms, without fetching a block's body.",

@@ -69,10 +69,13 @@ impl Attack for Bush {
 
     fn release_blocks(&mut self, context: &mut Context) -> MinerResult {
         let (Some(fork), Some(&stem)) = (&mut self.fork, self.chain.front()) else { return Ok(()) };
-        let Some(rival) = context.get_rival(fork.base)?.filter(|rival| rival.is_due) else {
+        let Some(competitor) =
+            context.get_competing_block(fork.base)?.filter(|competitor| competitor.is_due)
+        else {
             return Ok(());
         };
-        let Some(surplus) = self.descendant_count.checked_sub(rival.weight as usize + 2) else {
+        let Some(surplus) = self.descendant_count.checked_sub(competitor.weight as usize + 2)
+        else {
             return Ok(());
         };
         fork.blocks.truncate(fork.blocks.len() - surplus);

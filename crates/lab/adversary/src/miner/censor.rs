@@ -40,7 +40,9 @@ impl Attack for Censor {
         let Some(fork) = self.fork.as_mut().filter(|fork| !fork.blocks.is_empty()) else {
             return Ok(());
         };
-        if !self.is_withholding || context.get_rival(fork.base)?.is_some_and(|rival| rival.is_due) {
+        if !self.is_withholding
+            || context.get_competing_block(fork.base)?.is_some_and(|competitor| competitor.is_due)
+        {
             context.release_fork(fork)?;
         }
         Ok(())

@@ -38,7 +38,7 @@ pub enum Strategy {
     /// As `Censor`, with `transaction_count` transfers without effect in each block, so that the
     /// epoch that merges those blocks exceeds the limit of rule L18.
     Fill { transaction_count: u32 },
-    /// Releases one chain just before the first honest rival block becomes eligible.
+    /// Releases one chain just before the first honest competing block becomes eligible.
     Withhold,
     /// Alternates between two forks, each time just before the leading one becomes eligible.
     Flip,
@@ -133,7 +133,7 @@ pub enum ForkPoint {
 }
 
 /// When a fork is released before `end`. Every trigger but `AtEnd` also waits until the fork is
-/// heavier than its rival.
+/// heavier than the public branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReleaseTrigger {
@@ -143,8 +143,10 @@ pub enum ReleaseTrigger {
     Depth(u64),
     /// Once the fork has been mined for this long.
     After(#[serde(with = "humantime_serde")] Duration),
-    /// When the first rival block becomes eligible, so that the fork races its certificate.
-    RivalEligible,
+    /// When the first competing block becomes eligible, so that the fork races its certificate.
+    #[serde(rename = "rival_eligible")]
+    CompetitorEligible,
     /// As soon as a checkpoint has passed the fork point.
-    RivalCertified,
+    #[serde(rename = "rival_certified")]
+    CompetitorCertified,
 }

@@ -30,7 +30,7 @@ pub(super) struct OwnBlock {
 
 /// The public pivot child of a block from which the miner forks.
 #[derive(Clone, Copy)]
-pub(super) struct Rival {
+pub(super) struct CompetingBlock {
     pub hash: Hash,
     pub weight: u64,
     /// The pivot time that it lacks to be eligible.
@@ -211,14 +211,14 @@ impl Context {
     }
 
     /// Returns the live pivot block that descendants of `base` compete with.
-    pub fn get_rival(&self, base: BlockId) -> MinerResult<Option<Rival>> {
+    pub fn get_competing_block(&self, base: BlockId) -> MinerResult<Option<CompetingBlock>> {
         let (fork_point, _) = self.find_fork_point(base)?;
         let dag = self.get_dag();
         let Some(hash) = dag.get_pivot_hash(fork_point.height + 1)? else { return Ok(None) };
         let Some(pivot_time) = dag.get_pivot_time(&hash)? else { return Ok(None) };
         let remaining_delay = self.delay.saturating_sub(pivot_time);
         let is_due = remaining_delay <= (self.delay / 60).max(MIN_RELEASE_MARGIN);
-        Ok(Some(Rival { hash, weight: self.get_weight(&hash)?, remaining_delay, is_due }))
+        Ok(Some(CompetingBlock { hash, weight: self.get_weight(&hash)?, remaining_delay, is_due }))
     }
 
     pub fn get_weight(&self, hash: &Hash) -> MinerResult<u64> {

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use pawl_certificate::BlockId;
 use pawl_engine::{ConnectionId, DagMessage, LinkMessage, Message, PeerStatus};
 
-/// A peer whose first status is this many checkpoints behind is deceived.
+/// A peer whose first status is this many checkpoints behind is eclipsed.
 const MIN_CHECKPOINT_LAG: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Eclipse {
-    /// The tip of the fork to present. Nobody is deceived until it is set.
+    /// The tip of the fork to present. Nobody is eclipsed until it is set.
     pub fork_tip: Option<BlockId>,
     /// Each peer's first status, with whether it was far behind.
     peers: BTreeMap<ConnectionId, (PeerStatus, bool)>,

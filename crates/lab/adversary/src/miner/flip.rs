@@ -30,18 +30,20 @@ impl Attack for Flip {
 
     fn release_blocks(&mut self, context: &mut Context) -> MinerResult {
         let (Some(root), Some(fork)) = (self.root, &mut self.trailing_fork) else { return Ok(()) };
-        let Some(rival) = context.get_rival(root)?.filter(|rival| rival.is_due) else {
+        let Some(competitor) =
+            context.get_competing_block(root)?.filter(|competitor| competitor.is_due)
+        else {
             return Ok(());
         };
         let public_weight =
             if fork.base == root { 0 } else { context.get_weight(&fork.base.hash)? };
         let weight = public_weight + fork.blocks.len() as u64;
         // A lead of two blocks survives one in transit, and keeps the next flip cheap.
-        let Some(surplus) = weight.checked_sub(rival.weight + 2) else { return Ok(()) };
+        let Some(surplus) = weight.checked_sub(competitor.weight + 2) else { return Ok(()) };
         fork.blocks.truncate(fork.blocks.len().saturating_sub(surplus as usize));
         if !fork.blocks.is_empty() {
             context.release_fork(fork)?;
-            *fork = Fork::new(BlockId { height: root.height + 1, hash: rival.hash });
+            *fork = Fork::new(BlockId { height: root.height + 1, hash: competitor.hash });
         }
         Ok(())
     }

@@ -56,18 +56,20 @@ impl PrivateFork {
                 context.get_dag().get_tip().height.saturating_sub(base.height) >= depth
             }
             ReleaseTrigger::After(duration) => context.now >= attempt.start_time + duration,
-            ReleaseTrigger::RivalEligible => {
+            ReleaseTrigger::CompetitorEligible => {
                 !context.is_extendable(base)?
-                    || context.get_rival(base)?.is_some_and(|rival| rival.remaining_delay.is_zero())
+                    || context
+                        .get_competing_block(base)?
+                        .is_some_and(|competitor| competitor.remaining_delay.is_zero())
             }
-            ReleaseTrigger::RivalCertified => !context.is_extendable(base)?,
+            ReleaseTrigger::CompetitorCertified => !context.is_extendable(base)?,
         };
         if !is_triggered {
             return Ok(false);
         }
         // One block of margin outweighs an honest block that is still in transit.
-        let rival_weight = context.measure_rival_weight(context.find_fork_point(base)?.0)?;
-        Ok(attempt.fork.blocks.len() as u64 > rival_weight + 1)
+        let public_weight = context.measure_public_weight(context.find_fork_point(base)?.0)?;
+        Ok(attempt.fork.blocks.len() as u64 > public_weight + 1)
     }
 }
 

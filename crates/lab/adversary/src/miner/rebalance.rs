@@ -31,20 +31,20 @@ pub(super) struct Rebalance {
 
 impl Attack for Rebalance {
     fn mine_block(&mut self, context: &mut Context) -> MinerResult {
-        let (fork, rival) = match &mut self.next_fork {
+        let (fork, competitor) = match &mut self.next_fork {
             Some(next) if context.is_viable(next.0.base)? => next,
             _ => {
                 *self = Self::default();
                 self.next_fork.insert((Fork::new(context.get_dag().get_tip()), None))
             }
         };
-        let rival = match rival {
-            Some(rival) => Some(rival.hash),
-            None => context.get_rival(fork.base)?.map(|rival| rival.hash),
+        let competitor = match competitor {
+            Some(competitor) => Some(competitor.hash),
+            None => context.get_competing_block(fork.base)?.map(|competitor| competitor.hash),
         };
-        let rival_weight = rival.map_or(Ok(0), |hash| context.get_weight(&hash))?;
+        let public_weight = competitor.map_or(Ok(0), |hash| context.get_weight(&hash))?;
         if let Some(first_blocks) = self.first_blocks
-            && fork.blocks.len() >= STEM_LENGTH.max(rival_weight as usize)
+            && fork.blocks.len() >= STEM_LENGTH.max(public_weight as usize)
         {
             return support_lighter_fork(context, first_blocks);
         }
@@ -57,11 +57,11 @@ impl Attack for Rebalance {
         let is_due = |(fork, _): &mut (Fork, _)| {
             fork.blocks.len() >= STEM_LENGTH && context.now >= self.release_time
         };
-        let Some((mut fork, rival)) = self.next_fork.take_if(is_due) else { return Ok(()) };
+        let Some((mut fork, competitor)) = self.next_fork.take_if(is_due) else { return Ok(()) };
         let (first, second) = (fork.blocks[0], fork.blocks[1]);
         context.release_fork(&mut fork)?;
-        if let Some(rival) = rival {
-            self.first_blocks.insert([rival; 2])[self.next_group] = first;
+        if let Some(competitor) = competitor {
+            self.first_blocks.insert([competitor; 2])[self.next_group] = first;
             // Sooner, both groups would have overdue blocks at once. Later, rule I8 would apply.
             let margin = context.parameters.get_inclusion_grace() * 2 / 3;
             self.release_time = context.now + context.delay + margin;

@@ -29,7 +29,7 @@ impl Context {
         let (Some(first), Some(&tip)) = (blocks.first(), blocks.last()) else { return Ok(()) };
         let (fork_point, branch_root) = self.find_fork_point(base)?;
         let public_tip = self.get_dag().get_tip();
-        let rival_weight = self.measure_rival_weight(fork_point)?;
+        let public_weight = self.measure_public_weight(fork_point)?;
         let is_live = self.is_extendable(base)?;
 
         for id in &blocks {
@@ -56,8 +56,8 @@ impl Context {
             tip,
             block_count,
             fork_weight: branch_weight.max(block_count),
-            rival_weight,
-            rival_depth: public_tip.height.saturating_sub(fork_point.height),
+            public_weight,
+            public_depth: public_tip.height.saturating_sub(fork_point.height),
             displaced_depth: public_tip.height - self.find_fork_point(public_tip)?.0.height,
             finalized_height: self.get_dag().get_checkpoint().height,
             is_live,
@@ -67,10 +67,12 @@ impl Context {
         Ok(())
     }
 
-    /// Returns [`Release::rival_weight`] for the pivot block `fork_point`.
-    pub fn measure_rival_weight(&self, fork_point: BlockId) -> MinerResult<u64> {
+    /// Returns [`Release::public_weight`] for the pivot block `fork_point`.
+    pub fn measure_public_weight(&self, fork_point: BlockId) -> MinerResult<u64> {
         if self.is_extendable(fork_point)? {
-            return Ok(self.get_rival(fork_point)?.map_or(0, |rival| rival.weight));
+            return Ok(self
+                .get_competing_block(fork_point)?
+                .map_or(0, |competitor| competitor.weight));
         }
         let (dag, mut weight) = (self.get_dag(), 0);
         for height in fork_point.height + 1..=dag.get_tip().height {

@@ -17,11 +17,11 @@ impl ForkQueue {
     /// Extends the first fork that would be too light at its release. Returns whether there is one.
     pub fn extend_light_fork(&mut self, context: &mut Context) -> MinerResult<bool> {
         let Some(mut base) = self.0.front().map(|fork| fork.base) else { return Ok(false) };
-        let (rival_weight, mut remaining_delay) = match context.get_rival(base)? {
-            Some(rival) => (rival.weight, rival.remaining_delay),
+        let (public_weight, mut remaining_delay) = match context.get_competing_block(base)? {
+            Some(competitor) => (competitor.weight, competitor.remaining_delay),
             None => (0, context.delay),
         };
-        let mut target_weight = rival_weight as f64;
+        let mut target_weight = public_weight as f64;
         for fork in &mut self.0 {
             if fork.base != base {
                 (base, target_weight) = (fork.base, 0.0);
@@ -42,12 +42,13 @@ impl ForkQueue {
         context.extend_fork(self.0.push_back_mut(Fork::new(base)));
     }
 
-    /// Releases the first fork if it is due and heavier than its rival, and returns it as it was.
+    /// Releases the first fork if it is due and heavier than the public branch, and returns it as it was.
     pub fn release_first_fork(&mut self, context: &mut Context) -> MinerResult<Option<Fork>> {
         let Some(fork) = self.0.front() else { return Ok(None) };
         let weight = fork.blocks.len() as u64;
-        let rival = context.get_rival(fork.base)?;
-        let is_due = rival.is_some_and(|rival| rival.is_due && weight > rival.weight);
+        let competitor = context.get_competing_block(fork.base)?;
+        let is_due =
+            competitor.is_some_and(|competitor| competitor.is_due && weight > competitor.weight);
         let Some(fork) = self.0.pop_front_if(|_| is_due) else { return Ok(None) };
         context.release_fork(&mut fork.clone())?;
         Ok(Some(fork))
@@ -55,15 +56,15 @@ impl ForkQueue {
 }
 
 pub(super) struct Restart {
-    /// Whether each fork ends in references to its rival, so that no honest block looks censored.
-    merges_rival: bool,
+    /// Whether each fork ends in references to the public branch, so that no honest block looks censored.
+    merges_public_branch: bool,
     root: Option<BlockId>,
     forks: ForkQueue,
 }
 
 impl Restart {
-    pub fn new(merges_rival: bool) -> Self {
-        Self { merges_rival, root: None, forks: ForkQueue::default() }
+    pub fn new(merges_public_branch: bool) -> Self {
+        Self { merges_public_branch, root: None, forks: ForkQueue::default() }
     }
 }
 
@@ -76,11 +77,11 @@ impl Attack for Restart {
                 *self.root.insert(context.get_dag().get_tip())
             }
         };
-        if self.merges_rival
+        if self.merges_public_branch
             && let Some(fork) = self.forks.0.front_mut()
             && context
-                .get_rival(root)?
-                .is_some_and(|rival| rival.remaining_delay < context.delay / 20)
+                .get_competing_block(root)?
+                .is_some_and(|competitor| competitor.remaining_delay < context.delay / 20)
         {
             let references = vec![context.get_dag().get_tip().hash];
             fork.blocks.push(context.mine_empty_block(fork.get_tip(), references));

@@ -24,12 +24,12 @@ impl Stall {
     /// Returns the parent of the oldest honest pivot block that there is still time to displace.
     fn select_root(context: &Context) -> MinerResult<BlockId> {
         let mut root = context.get_forced_block()?;
-        while let Some(rival) = context.get_rival(root)? {
-            let is_honest = !context.own_blocks.contains_key(&rival.hash);
-            if is_honest && rival.remaining_delay > context.delay.mul_f64(0.9) {
+        while let Some(competitor) = context.get_competing_block(root)? {
+            let is_honest = !context.own_blocks.contains_key(&competitor.hash);
+            if is_honest && competitor.remaining_delay > context.delay.mul_f64(0.9) {
                 break;
             }
-            root = BlockId { height: root.height + 1, hash: rival.hash };
+            root = BlockId { height: root.height + 1, hash: competitor.hash };
         }
         Ok(root)
     }

@@ -22,7 +22,7 @@ pub struct SignerConfig {
 pub enum Behavior {
     /// Proposes two different valid checkpoints, each to one half of the members.
     EquivocatingProposer,
-    /// Gives Prepare, Commit and Sign for every proposal that it sees, and for a made-up rival.
+    /// Gives Prepare, Commit and Sign for every proposal that it sees, and for a forged conflicting one.
     EquivocatingVoter,
     /// Sends no proposal.
     SilentProposer,

@@ -12,7 +12,7 @@ use crate::Activity;
 /// Upper bound on the messages that are kept for replay.
 const MAX_HISTORY_MESSAGES: usize = 64;
 /// Members other than the proposer that receive each forged vote.
-const WITNESS_COUNT: usize = 2;
+const EXTRA_RECIPIENT_COUNT: usize = 2;
 
 const REPORT_BEHAVIORS: &[Behavior] =
     &[Behavior::Silent, Behavior::FalseReports, Behavior::EarlySigner];
@@ -53,15 +53,16 @@ impl MaliciousSigner {
         self.report_behavior(behavior, position);
         let mut votes = self.forge_votes(proposal.round, &proposal.checkpoint);
         if behavior == Behavior::EquivocatingVoter {
-            let pivot_hash = self.derive_hash("rival", position);
-            let rival = Checkpoint { pivot_hash, ..proposal.checkpoint.clone() };
-            votes.extend(self.forge_votes(proposal.round, &rival));
+            let pivot_hash = self.derive_hash("conflicting", position);
+            let conflicting = Checkpoint { pivot_hash, ..proposal.checkpoint.clone() };
+            votes.extend(self.forge_votes(proposal.round, &conflicting));
             // The recipient counts the first vote of each kind.
             votes.rotate_left(3 * self.draw_index("order", position, 2));
         }
-        let first_index = self.draw_index("witness", position, self.signer_links.len());
-        let witnesses = self.signer_links.keys().copied().skip(first_index).take(WITNESS_COUNT);
-        for recipient in Vec::from_iter(witnesses.chain([connection])) {
+        let first_index = self.draw_index("recipient", position, self.signer_links.len());
+        let extra_recipients =
+            self.signer_links.keys().copied().skip(first_index).take(EXTRA_RECIPIENT_COUNT);
+        for recipient in Vec::from_iter(extra_recipients.chain([connection])) {
             self.send_messages(recipient, &votes);
         }
     }

@@ -85,7 +85,7 @@ impl Generator {
         self.config.nodes.push(NodeConfig::create_malicious_miner(attack, self.block_rate * share));
         if !is_censor && self.draw_bool(0.4) {
             let private_miner = Some(self.config.nodes.len() - 1);
-            let (node, stake) = self.add_newcomer();
+            let (node, stake) = self.add_unstaked_signer();
             self.add_action(start, Action::LockStake { node, stake, private_miner });
         }
     }
@@ -105,8 +105,8 @@ impl Generator {
             ReleaseTrigger::AtEnd,
             ReleaseTrigger::Depth(self.draw_magnitude(1.0..40.0) as u64),
             ReleaseTrigger::After(self.draw_duration(0.2 * delay..4.0 * delay)),
-            ReleaseTrigger::RivalEligible,
-            ReleaseTrigger::RivalCertified,
+            ReleaseTrigger::CompetitorEligible,
+            ReleaseTrigger::CompetitorCertified,
         ];
         let mut fork = PrivateForkConfig {
             fork_point: self.draw_item(&fork_points),

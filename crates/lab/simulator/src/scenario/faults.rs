@@ -7,7 +7,8 @@ use rand::RngExt;
 
 use super::Generator;
 use crate::{
-    Action, Conditions, DiskFault, DiskFaultKind, Medium, Partition, Role, Step, Trigger, VoteLoss,
+    Action, Conditions, DiskFault, DiskFaultKind, Medium, Partition, Role, Trigger, VoteLoss,
+    VoteStep,
 };
 
 /// Each adds one episode of faults that starts at the given time.
@@ -58,7 +59,13 @@ impl Generator {
     }
 
     fn add_vote_loss(&mut self, start: Duration) {
-        let steps = [Step::Propose, Step::Prepare, Step::Commit, Step::Timeout, Step::Sign];
+        let steps = [
+            VoteStep::Propose,
+            VoteStep::Prepare,
+            VoteStep::Commit,
+            VoteStep::Timeout,
+            VoteStep::Sign,
+        ];
         let probabilities =
             steps.map(|step| (step, self.draw_item(&[0.0, 0.0, 0.0, 0.3, 0.7]))).to_vec();
         let vote_loss =

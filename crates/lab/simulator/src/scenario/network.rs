@@ -118,14 +118,14 @@ impl Generator {
     }
 
     /// Adds a node with a key and no stake, and returns it with a stake for it to lock.
-    pub(super) fn add_newcomer(&mut self) -> (usize, u64) {
+    pub(super) fn add_unstaked_signer(&mut self) -> (usize, u64) {
         self.config.nodes.push(NodeConfig::create_signer(0, 0.0));
         (self.config.nodes.len() - 1, self.draw_magnitude(50.0..5000.0) as u64)
     }
 
     pub(super) fn add_stake_changes(&mut self) {
         for _ in 0..self.draw_item(&[0, 0, 1, 2]) {
-            let ((node, stake), time) = (self.add_newcomer(), self.draw_time());
+            let ((node, stake), time) = (self.add_unstaked_signer(), self.draw_time());
             self.add_action(time / 2, Action::LockStake { node, stake, private_miner: None });
         }
         for _ in 0..self.draw_item(&[0, 0, 1, 2]) {

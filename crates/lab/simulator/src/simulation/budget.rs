@@ -240,15 +240,15 @@ impl Simulation {
             blocks.extend(open.flat_map(|it| it.required_block.into_iter().chain([it.pivot_hash])));
         }
         (0..self.nodes.len()).any(|other| {
-            let witness = &mut self.nodes[other];
-            let is_candidate = other != node && witness.is_honest && witness.final_height >= height;
+            let replica = &mut self.nodes[other];
+            let is_candidate = other != node && replica.is_honest && replica.final_height >= height;
             is_candidate
-                && witness.get_engine().is_some_and(|engine| {
+                && replica.get_engine().is_some_and(|engine| {
                     blocks
                         .iter()
                         .all(|hash| matches!(engine.get_dag().get_status(hash), Ok(Some(_))))
                 })
-                && witness.disk.lock_state().write_back()
+                && replica.disk.lock_state().write_back()
         })
     }
 

@@ -16,6 +16,9 @@ use crate::{Role, cost, input_queue::Turn};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The error holds the node's retry hint, if it gave one.
+type Answer = Result<(), Option<Duration>>;
+
 pub(super) struct Request {
     pub transaction: Transaction,
     /// The time of the first attempt, from which its wait counts.
@@ -152,7 +155,7 @@ impl Simulation {
     pub(super) fn submit_request(&mut self, index: usize) {
         match self.draw_responsive_node() {
             Some(node) => self.request_turn(node, Turn::Submissions(vec![index])),
-            None => self.finish_request(index, 0, false),
+            None => self.finish_request(index, 0, Err(None)),
         }
     }
 
@@ -166,7 +169,9 @@ impl Simulation {
         let result = engine.submit_transactions(reading, &transactions);
         match result {
             Ok(id) => drop(self.nodes[node].submissions.insert(id, requests.to_vec())),
-            Err(_) => requests.iter().for_each(|&index| self.finish_request(index, node, false)),
+            Err(_) => {
+                requests.iter().for_each(|&index| self.finish_request(index, node, Err(None)))
+            }
         }
         self.call_process(node, |_, _| result);
     }
@@ -179,13 +184,14 @@ impl Simulation {
                 self.nodes[node].submissions.remove(&id).expect("each id has one result");
             assert_eq!(requests.len(), results.len(), "submission {id} of node {node}");
             for (index, result) in requests.into_iter().zip(results) {
-                self.finish_request(index, node, result.is_ok());
+                self.finish_request(index, node, result.map_err(|error| error.get_retry_after()));
             }
         }
     }
 
     /// Records the answer of `node`, or its failure to answer, and schedules the retry.
-    pub(super) fn finish_request(&mut self, index: usize, node: usize, is_accepted: bool) {
+    pub(super) fn finish_request(&mut self, index: usize, node: usize, answer: Answer) {
+        let is_accepted = answer.is_ok();
         let request = &mut self.clients.requests[index];
         request.accepting_node = is_accepted.then_some(node);
         let body = request.transaction.get_body();
@@ -193,11 +199,14 @@ impl Simulation {
             let account = engine.get_ledger().get_account(&body.sender, StateView::Final);
             account.is_ok_and(|account| account.nonce > body.nonce)
         };
-        if !is_accepted
+        if let Err(retry_delay) = answer
             && !request.is_conflicting
             && !self.nodes[node].get_engine().is_some_and(is_nonce_final)
         {
-            self.queue.push(self.now + RETRY_INTERVAL, Task::Submit { request: index });
+            self.queue.push(
+                self.now + retry_delay.unwrap_or(RETRY_INTERVAL),
+                Task::Submit { request: index },
+            );
         }
         if let Some(transfer) = describe_transfer(node, &request.transaction) {
             let is_double_spent = request.is_double_spent;

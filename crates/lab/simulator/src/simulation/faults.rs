@@ -33,7 +33,7 @@ impl Simulation {
             Action::TakeBackup { node } => self.nodes[node].disk.lock_state().take_backup(),
             Action::ArmDiskFault { node, fault } => {
                 let mut disk = self.nodes[node].disk.lock_state();
-                disk.armed_fault = Some(fault).filter(|_| disk.struck_fault.is_none());
+                disk.armed_fault = Some(fault).filter(|_| disk.active_fault.is_none());
             }
             Action::Pause { node, duration } if self.nodes[node].is_responsive() => {
                 self.nodes[node].paused_until = Some(self.now + duration);

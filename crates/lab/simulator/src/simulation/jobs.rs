@@ -8,6 +8,7 @@ use pawl_signer::SignRequest;
 use rand::RngExt;
 
 use super::{Simulation, Task};
+use crate::cost;
 
 pub(super) struct ScheduledJob {
     node: usize,
@@ -35,7 +36,9 @@ impl Simulation {
                         | SignRequest::Resume { .. }
                 );
                 let latency = jitter + hardware.sync_latency * u32::from(is_recorded);
-                machine.guard_idle_at = machine.guard_idle_at.max(start) + latency;
+                let signed_at =
+                    machine.cpu.run_foreground(start, cost::BLS_SIGNATURE, hardware.cpu_share);
+                machine.guard_idle_at = machine.guard_idle_at.max(signed_at) + latency;
                 machine.guard_idle_at
             }
             Job::Verify(verification) => {

@@ -10,7 +10,7 @@ use super::Simulation;
 use crate::{Role, Trigger};
 
 /// The starts of the reasons for which one honest node may disconnect another.
-const BLAMELESS_REASONS: &[&str] = &[
+const BENIGN_DISCONNECT_REASONS: &[&str] = &[
     "no message for",
     "the link is no longer needed",
     "too many",
@@ -115,7 +115,7 @@ impl Simulation {
         reason: &str,
     ) {
         let remote = self.transport.get_remote_node(connection);
-        if BLAMELESS_REASONS.iter().any(|start| reason.starts_with(start)) {
+        if BENIGN_DISCONNECT_REASONS.iter().any(|start| reason.starts_with(start)) {
             return;
         }
         if !self.nodes[remote].is_honest {

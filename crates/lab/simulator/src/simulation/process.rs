@@ -11,10 +11,8 @@ use rand::RngExt;
 
 use super::Simulation;
 use crate::{
-    Action, DiskFault, DiskFaultKind, Medium, Role, Trigger,
-    cost::{self, MeteredScheme},
-    disk::is_injected,
-    node::compute_address,
+    Action, DiskFault, DiskFaultKind, Medium, Role, Trigger, cost::MeteredScheme,
+    disk::is_injected, node::compute_address,
 };
 
 const BOOTSTRAP_ADDRESS_COUNT: usize = 3;
@@ -92,14 +90,14 @@ impl Simulation {
         machine.incarnation += 1;
         (machine.paused_until, machine.timer_at, machine.has_power) = (None, None, !is_power_loss);
         let mut disk = machine.disk.lock_state();
-        let struck_fault = disk.struck_fault.take();
-        if is_power_loss || struck_fault.is_some_and(|it| it.kind == DiskFaultKind::PowerLoss) {
+        let active_fault = disk.active_fault.take();
+        if is_power_loss || active_fault.is_some_and(|it| it.kind == DiskFaultKind::PowerLoss) {
             self.outcome.coverage.add_count("unsynced_batches_lost", disk.cut_power() as u64);
         }
         drop(disk);
         let submitted = mem::take(&mut machine.submissions).into_values().flatten();
         for request in submitted.chain(mem::take(&mut machine.inputs).take_submissions()) {
-            self.finish_request(request, node, false);
+            self.finish_request(request, node, Err(None));
         }
         self.close_connections_of(node);
         self.record_quorum_change();
@@ -118,8 +116,8 @@ impl Simulation {
     }
 
     fn handle_fatal_error(&mut self, node: usize, error: &EngineError) {
-        let struck_fault = self.nodes[node].disk.lock_state().struck_fault;
-        match struck_fault {
+        let active_fault = self.nodes[node].disk.lock_state().active_fault;
+        match active_fault {
             Some(fault) if is_injected(&error.to_string()) => self.crash_node(node, fault),
             _ => self.report_error("FatalError", node, error),
         }
@@ -127,16 +125,16 @@ impl Simulation {
 
     /// Stops a process that has survived a failure of its disk, as its operator would.
     pub(super) fn stop_failing_node(&mut self, node: usize) {
-        let struck_fault = self.nodes[node].disk.lock_state().struck_fault;
-        if let Some(fault) = struck_fault {
+        let active_fault = self.nodes[node].disk.lock_state().active_fault;
+        if let Some(fault) = active_fault {
             self.crash_node(node, fault);
         }
     }
 
     /// Stops the process if an operation of its disk has met a power loss, and returns whether so.
     pub(super) fn stop_after_power_loss(&mut self, node: usize) -> bool {
-        let struck_fault = self.nodes[node].disk.lock_state().struck_fault;
-        let power_loss = struck_fault.filter(|fault| fault.kind == DiskFaultKind::PowerLoss);
+        let active_fault = self.nodes[node].disk.lock_state().active_fault;
+        let power_loss = active_fault.filter(|fault| fault.kind == DiskFaultKind::PowerLoss);
         power_loss.inspect(|&fault| self.crash_node(node, fault)).is_some()
     }
 
@@ -215,14 +213,12 @@ impl Simulation {
                 Output::Job(job) => self.schedule_job(node, job),
                 Output::Event(event) => {
                     has_event = true;
-                    let is_signature = matches!(event, Event::Signed { .. });
-                    self.nodes[node].meter.add_cost(cost::BLS_SIGNATURE, is_signature.into());
                     self.observe_event(node, event);
                 }
             }
         }
-        let struck_fault = has_event.then(|| self.nodes[node].disk.lock_state().struck_fault);
-        if let Some(fault) = struck_fault.flatten()
+        let active_fault = has_event.then(|| self.nodes[node].disk.lock_state().active_fault);
+        if let Some(fault) = active_fault.flatten()
             && matches!(fault.trigger, Trigger::Signature | Trigger::FinalityReport)
         {
             self.crash_node(node, DiskFault { kind: DiskFaultKind::PowerLoss, ..fault });

@@ -63,7 +63,7 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
         charged_transactions: Default::default(),
         turn_at: None,
         timer_at: None,
-        timer_streak: 0,
+        overdue_timer_count: 0,
         final_height: 0,
     }
 }

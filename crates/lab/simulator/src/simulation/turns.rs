@@ -8,7 +8,7 @@ use super::{Simulation, Task};
 use crate::{cost, input_queue::Turn};
 
 /// More consecutive timer inputs than this that leave the deadline in the past are a busy loop.
-const MAX_TIMER_STREAK: u32 = 20_000;
+const MAX_OVERDUE_TIMER_COUNT: u32 = 20_000;
 
 impl Simulation {
     /// Runs `turn` now if the process is idle, and otherwise queues it.
@@ -94,9 +94,9 @@ impl Simulation {
 
     fn detect_busy_loop(&mut self, node: usize) {
         let is_due = self.compute_deadline(node) == Some(self.now);
-        let streak = &mut self.nodes[node].timer_streak;
-        *streak = if is_due { *streak + 1 } else { 0 };
-        if *streak > MAX_TIMER_STREAK {
+        let overdue_count = &mut self.nodes[node].overdue_timer_count;
+        *overdue_count = if is_due { *overdue_count + 1 } else { 0 };
+        if *overdue_count > MAX_OVERDUE_TIMER_COUNT {
             self.report_error("BusyLoop", node, "the deadline does not advance");
         }
     }

@@ -255,12 +255,12 @@ impl Shaper {
         connection: ConnectionId,
         messages: Vec<Message>,
     ) {
-        let greeting_index = messages.iter().find_map(|message| match message {
+        let hello_index = messages.iter().find_map(|message| match message {
             Message::Link(LinkMessage::Hello(hello)) => self.find_node(hello.advertised_address),
             _ => None,
         });
         let Some(link) = self.links.get_mut(&connection) else { return };
-        link.peer_index = link.peer_index.or(greeting_index);
+        link.peer_index = link.peer_index.or(hello_index);
         let peer_index = link.peer_index;
         if self.drop_frame(now, peer_index, |rule| rule.drops_received) {
             return;

@@ -22,7 +22,7 @@ use crate::{
     clock::get_unix_time,
     measurement::counter,
     recorder::Recorder,
-    scenario::{Action, Plan, Storage},
+    scenario::{Action, DirectoryState, Plan},
 };
 
 const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -95,7 +95,7 @@ impl ScenarioNode {
             next_sample_time: Duration::ZERO,
             view_intervals: view_intervals.collect(),
             next_view_time: Duration::MAX,
-            records_tips: restarts.any(|restart| restart.disk == Storage::Old),
+            records_tips: restarts.any(|restart| restart.disk == DirectoryState::Old),
             has_pool: scenario
                 .faults
                 .values()

@@ -20,9 +20,11 @@ pub struct ForkReport {
     pub final_count: usize,
     pub block_count: Extent,
     pub fork_weight: Extent,
-    pub rival_weight: Extent,
+    #[serde(rename = "rival_weight")]
+    pub public_weight: Extent,
     /// The public pivot blocks above the fork point.
-    pub rival_depth: Extent,
+    #[serde(rename = "rival_depth")]
+    pub public_depth: Extent,
     /// The pivot blocks that did leave the pool's pivot chain.
     pub displaced_depth: Extent,
     /// The links on which the pool's nodes announced them.
@@ -38,9 +40,11 @@ pub struct ForkReport {
     /// The least time between a release and a handoff.
     pub min_handoff_distance_s: f64,
     /// The nodes with an old disk that adopted a fork from below the checkpoint.
-    pub deceived_node_count: usize,
+    #[serde(rename = "deceived_node_count")]
+    pub eclipsed_node_count: usize,
     /// From such a node's first verified certificate above the fork point until it left the fork.
-    pub deceived_recovery_s: Percentiles,
+    #[serde(rename = "deceived_recovery_s")]
+    pub eclipsed_recovery_s: Percentiles,
 }
 
 fn get_tip_id(release: &Release) -> Id {
@@ -120,13 +124,13 @@ impl Analysis<'_> {
         });
         ForkReport {
             release_count: releases.len(),
-            heavier_count: count(&|release| release.fork_weight > release.rival_weight),
+            heavier_count: count(&|release| release.fork_weight > release.public_weight),
             live_count: count(&|release| release.is_live),
             final_count: tips.intersection(&final_chain).count(),
             block_count: measure(|release| release.block_count),
             fork_weight: measure(|release| release.fork_weight),
-            rival_weight: measure(|release| release.rival_weight),
-            rival_depth: measure(|release| release.rival_depth),
+            public_weight: measure(|release| release.public_weight),
+            public_depth: measure(|release| release.public_depth),
             displaced_depth: measure(|release| release.displaced_depth),
             announced_link_count: reports.map(|(.., release)| release.peer_count).sum(),
             refusal_count: refusal_times.len(),
@@ -138,8 +142,8 @@ impl Analysis<'_> {
             before_first_handoff_count: early_count,
             after_first_handoff_count: releases.len() - early_count,
             min_handoff_distance_s: handoff_distances.min().map_or(f64::INFINITY, to_seconds),
-            deceived_node_count: recovery_times.len(),
-            deceived_recovery_s: Percentiles::from_samples(recovery_times),
+            eclipsed_node_count: recovery_times.len(),
+            eclipsed_recovery_s: Percentiles::from_samples(recovery_times),
         }
     }
 }

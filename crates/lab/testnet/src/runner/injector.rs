@@ -21,7 +21,7 @@ use crate::{
     measurement::{Measurement, counter},
     process::{Process, read_last_error, set_core_count, stop_processes},
     recorder::Recorder,
-    scenario::{Action, Plan, Restart, Storage},
+    scenario::{Action, DirectoryState, Plan, Restart},
 };
 
 /// A step that starts later than this has not injected the fault that the scenario describes.
@@ -38,7 +38,7 @@ enum StepKind {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Step {
+struct FaultStep {
     unix_time: Duration,
     kind: StepKind,
     fault_index: usize,
@@ -50,17 +50,18 @@ pub(super) struct Injector {
     host_index: usize,
     executable: PathBuf,
     /// The steps that remain, each with its index among all steps.
-    steps: VecDeque<(usize, Step)>,
+    steps: VecDeque<(usize, FaultStep)>,
     processes: BTreeMap<usize, Process>,
     /// The nodes that a fault has killed or paused.
     stopped_nodes: BTreeSet<usize>,
 }
 
-fn list_steps(plan: &Plan) -> Vec<Step> {
+fn list_steps(plan: &Plan) -> Vec<FaultStep> {
     let mut steps = Vec::new();
     for (fault_index, fault) in plan.faults.iter().enumerate() {
         let action = plan.get_action(fault);
-        let restart = action.get_restart().filter(|it| [it.disk, it.guard].contains(&Storage::Old));
+        let restart =
+            action.get_restart().filter(|it| [it.disk, it.guard].contains(&DirectoryState::Old));
         let times = [
             (restart.map(|restart| restart.snapshot_at), StepKind::Snapshot),
             (Some(fault.start), StepKind::Start),
@@ -70,7 +71,7 @@ fn list_steps(plan: &Plan) -> Vec<Step> {
             ),
         ];
         steps.extend(times.into_iter().filter_map(|(time, kind)| {
-            Some(Step { unix_time: plan.to_unix_time(time?), kind, fault_index })
+            Some(FaultStep { unix_time: plan.to_unix_time(time?), kind, fault_index })
         }));
     }
     // A fault of zero duration starts before it ends.
@@ -230,7 +231,7 @@ impl Injector {
         Ok(())
     }
 
-    fn update_stopped_nodes(&mut self, step: Step) {
+    fn update_stopped_nodes(&mut self, step: FaultStep) {
         let fault = &self.shared.plan.faults[step.fault_index];
         if self.shared.plan.get_action(fault).stops_processes() {
             match step.kind {
@@ -243,7 +244,7 @@ impl Injector {
         }
     }
 
-    fn run_step(&mut self, Step { kind, fault_index, .. }: Step) -> Result<()> {
+    fn run_step(&mut self, FaultStep { kind, fault_index, .. }: FaultStep) -> Result<()> {
         let shared = self.shared.clone();
         let (plan, journal) = (&shared.plan, &shared.journal);
         let fault = &plan.faults[fault_index];
@@ -340,9 +341,9 @@ impl Injector {
         self.processes.remove(&node_index);
         let key = self.shared.network.manifest.nodes[node_index].public_key;
         let events = [
-            (restart.disk != Storage::Same)
+            (restart.disk != DirectoryState::Same)
                 .then_some(Event::DiskReplaced { node: node_index as u32 }),
-            key.filter(|_| restart.guard == Storage::Old)
+            key.filter(|_| restart.guard == DirectoryState::Old)
                 .map(|key| Event::GuardRolledBack { key: Id::from_bytes(&key.0) }),
         ];
         // They go to the node's own file, to be in order with its events.
@@ -353,15 +354,15 @@ impl Injector {
             .flatten()
             .for_each(|event| recorder.record_event(get_unix_time(), event));
         recorder.flush()?;
-        for (name, storage) in [("data", restart.disk), ("guard", restart.guard)] {
+        for (name, state) in [("data", restart.disk), ("guard", restart.guard)] {
             let (path, snapshot) = (
                 self.get_path(node_index, name),
                 self.get_snapshot_path(node_index, fault_index, name),
             );
-            match storage {
-                Storage::Same => {}
-                Storage::Empty => remove_directory(&path)?,
-                Storage::Old => {
+            match state {
+                DirectoryState::Same => {}
+                DirectoryState::Empty => remove_directory(&path)?,
+                DirectoryState::Old => {
                     ensure!(fs::exists(&snapshot)?, "{} is missing", snapshot.display());
                     copy_directory(&snapshot, &path)?;
                 }

@@ -96,16 +96,16 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Restart {
-    pub disk: Storage,
-    pub guard: Storage,
-    /// When the copy for `Storage::Old` is taken.
+    pub disk: DirectoryState,
+    pub guard: DirectoryState,
+    /// When the copy for `DirectoryState::Old` is taken.
     #[serde(with = "humantime_serde")]
     pub snapshot_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Storage {
+pub enum DirectoryState {
     #[default]
     Same,
     Old,
@@ -153,7 +153,8 @@ pub enum Branch {
     #[default]
     Public,
     /// It is sent to the network, and that pool's private fork spends its nonce on something else.
-    RivalOf(String),
+    #[serde(rename = "rival_of")]
+    ConflictingWith(String),
     /// It exists only in that pool's private fork.
     Fork(String),
 }
@@ -162,7 +163,7 @@ impl Branch {
     pub fn get_fork_name(&self) -> Option<&str> {
         match self {
             Self::Public => None,
-            Self::RivalOf(name) | Self::Fork(name) => Some(name),
+            Self::ConflictingWith(name) | Self::Fork(name) => Some(name),
         }
     }
 }

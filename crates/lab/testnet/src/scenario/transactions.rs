@@ -13,7 +13,7 @@ use crate::{
     trace::{Phase, Transfer, generate_trace, read_trace},
 };
 
-/// A public transaction follows its private rival by this much, so that the fork starts below it.
+/// A public transaction follows its private double spend by this much, so that the fork starts below it.
 const PUBLIC_DELAY: Duration = Duration::from_millis(300);
 const DOUBLE_SPEND_AMOUNT: Amount = Amount(1_000_000_000);
 
@@ -128,7 +128,7 @@ impl Plan {
                 let (public, private) = match change.branch.clone() {
                     Branch::Public => (Some(sign(stake_action)), None),
                     Branch::Fork(name) => (None, Some((name, sign(stake_action)))),
-                    Branch::RivalOf(name) => {
+                    Branch::ConflictingWith(name) => {
                         let conflict = sign(create_transfer(owner.get_address(), Amount(1)));
                         (Some(sign(stake_action)), Some((name, conflict)))
                     }

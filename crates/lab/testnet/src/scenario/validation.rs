@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pawl_adversary::Strategy;
 
-use super::{Action, Fault, Group, Peak, Role, Scenario, Storage, Target};
+use super::{Action, DirectoryState, Fault, Group, Peak, Role, Scenario, Target};
 use crate::layout::MAX_NODE_COUNT;
 
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -176,12 +176,12 @@ impl Scenario {
         };
         match &fault.action {
             Action::Kill(restart) | Action::PowerLoss(restart) => {
-                let is_old = [restart.disk, restart.guard].contains(&Storage::Old);
+                let is_old = [restart.disk, restart.guard].contains(&DirectoryState::Old);
                 ensure!(
                     !is_old || restart.snapshot_at <= fault.start,
                     "snapshot_at is after start"
                 );
-                let keeps_guard = restart.guard == Storage::Same;
+                let keeps_guard = restart.guard == DirectoryState::Same;
                 ensure!(
                     keeps_guard || is_on_signers(&fault.target),
                     "guard needs signers as target"
