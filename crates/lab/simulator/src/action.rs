@@ -121,6 +121,8 @@ pub enum Trigger {
     Signature,
     /// Just after the node has reported a checkpoint final. Always a power loss.
     FinalityReport,
+    /// Just after the node has accepted a client's transaction. Always a power loss.
+    Acceptance,
 }
 
 impl Action {

@@ -36,7 +36,8 @@ fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
         duplication empty_disk guard_error kill live_fork_release loss missing_guard node_lag \
         old_disk old_guard one_way_partition partition pause power_loss reordering \
         seconds_of_jitter signer_misbehavior stake_lock stake_unlock wall_clock_step \
-        slow_cpu slow_disk slow_jobs crash_before_job_effect crash_before_job_completion";
+        slow_cpu slow_disk slow_jobs crash_before_job_effect crash_before_job_completion \
+        crash_after_acceptance";
     for name in expected_faults.split(' ') {
         assert!(campaign.faults.get_count(name) > 0, "no seed injected {name}");
     }

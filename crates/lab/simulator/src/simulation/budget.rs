@@ -14,7 +14,7 @@ use pawl_certificate::Committee;
 use pawl_chain::{Genesis, Parameters};
 use pawl_finality::election::{ElectionParameters, create_genesis_committee};
 use pawl_history::{Event, Id};
-use pawl_signer::{GuardRecord, GuardStatus, Signer};
+use pawl_signer::{GuardRecord, Signer};
 
 use super::Simulation;
 use crate::{Action, node::Node};
@@ -32,8 +32,6 @@ pub(super) struct Budget {
     /// The nodes whose guard is missing or rolled back. Each is faulty until it is active above
     /// its height.
     lost_guards: BTreeMap<usize, u64>,
-    /// The `sign_only_height` of each guard that was repaired when its twin stopped, until it votes.
-    repaired_guards: BTreeMap<usize, u64>,
     is_quorum_lost: bool,
 }
 
@@ -48,7 +46,6 @@ impl Budget {
             terms: vec![term],
             past_terms: Vec::new(),
             lost_guards: BTreeMap::new(),
-            repaired_guards: BTreeMap::new(),
             is_quorum_lost: false,
         }
     }
@@ -142,13 +139,6 @@ impl Simulation {
             {
                 self.outcome.coverage.increment("malicious_role_changes");
                 self.restart_with_repaired_guard(index, could_misbehave[index]);
-                if index != owner {
-                    let record = self.nodes[index].read_guard().filter(|_| could_misbehave[index]);
-                    self.budget.repaired_guards.remove(&owner);
-                    self.budget
-                        .repaired_guards
-                        .extend(record.map(|it| (owner, it.sign_only_height)));
-                }
                 // A twin must not vote in a term in which its key was honest. For a malicious signer,
                 // `create_process` sets the same bound.
                 if index != owner
@@ -250,21 +240,6 @@ impl Simulation {
                 })
                 && replica.disk.lock_state().write_back()
         })
-    }
-
-    /// Repairs a guard again if its signer has discarded it, as it must when members have just heard
-    /// its twin. The budget counts that key as correct.
-    pub(super) fn repeat_guard_repairs(&mut self) {
-        for (node, height) in self.budget.repaired_guards.clone() {
-            let Some(record) = self.nodes[node].read_guard() else { continue };
-            if record.height > height && record.get_position().is_some() {
-                self.budget.repaired_guards.remove(&node);
-            } else if record.status == GuardStatus::Stale || record.sign_only_height > height {
-                self.stop_process(node, false);
-                self.replace_guard(node, height);
-                self.schedule_action(self.now, Action::start_intact(node));
-            }
-        }
     }
 
     /// Returns the seats of the keys that have recovered from the loss of a guard to the budget.

@@ -12,7 +12,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Simulation, Task, setup::get_stake_account};
-use crate::{Role, cost, input_queue::Turn};
+use crate::{Role, Trigger, cost, input_queue::Turn};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -192,6 +192,9 @@ impl Simulation {
     /// Records the answer of `node`, or its failure to answer, and schedules the retry.
     pub(super) fn finish_request(&mut self, index: usize, node: usize, answer: Answer) {
         let is_accepted = answer.is_ok();
+        if is_accepted {
+            self.nodes[node].disk.lock_state().count_trigger(Trigger::Acceptance);
+        }
         let request = &mut self.clients.requests[index];
         request.accepting_node = is_accepted.then_some(node);
         let body = request.transaction.get_body();

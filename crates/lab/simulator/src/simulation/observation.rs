@@ -193,7 +193,6 @@ impl Simulation {
             self.query_status(node);
         }
         self.release_recovered_guards();
-        self.repeat_guard_repairs();
         for node in 0..self.nodes.len() {
             self.stop_failing_node(node);
         }

@@ -142,6 +142,7 @@ impl Simulation {
         self.print_trace(node, &fault);
         self.outcome.faults.increment(match (fault.kind, fault.trigger) {
             (_, Trigger::Signature) => "crash_after_signature",
+            (_, Trigger::Acceptance) => "crash_after_acceptance",
             (_, Trigger::FinalityReport) => "crash_after_finality_report",
             (DiskFaultKind::PowerLoss, Trigger::GuardSave) => "crash_at_guard_save",
             (DiskFaultKind::PowerLoss, Trigger::Sync) => "crash_at_sync",
@@ -192,7 +193,7 @@ impl Simulation {
         }
         let machine = &mut self.nodes[node];
         let send_time = machine.finish_turn(self.now);
-        let (final_height, mut has_event) = (machine.final_height, false);
+        let final_height = machine.final_height;
         self.collect_adversary_reports(node);
         while let Some(output) = self.nodes[node]
             .process
@@ -211,22 +212,22 @@ impl Simulation {
                     self.close_connection(connection);
                 }
                 Output::Job(job) => self.schedule_job(node, job),
-                Output::Event(event) => {
-                    has_event = true;
-                    self.observe_event(node, event);
-                }
+                Output::Event(event) => self.observe_event(node, event),
             }
         }
-        let active_fault = has_event.then(|| self.nodes[node].disk.lock_state().active_fault);
-        if let Some(fault) = active_fault.flatten()
-            && matches!(fault.trigger, Trigger::Signature | Trigger::FinalityReport)
+        self.collect_submission_results(node);
+        let active_fault = self.nodes[node].disk.lock_state().active_fault;
+        if let Some(fault) = active_fault
+            && matches!(
+                fault.trigger,
+                Trigger::Signature | Trigger::FinalityReport | Trigger::Acceptance
+            )
         {
             self.crash_node(node, DiskFault { kind: DiskFaultKind::PowerLoss, ..fault });
             return false;
         }
         self.nodes[node].finish_turn(self.now);
         self.set_timer(node);
-        self.collect_submission_results(node);
         self.update_budget(node);
         if self.nodes[node].final_height > final_height {
             self.handle_new_finality(node);
