@@ -3,7 +3,6 @@
 use std::{
     future::poll_fn,
     io::Cursor,
-    net::IpAddr,
     pin::pin,
     sync::{Arc, Mutex},
 };
@@ -14,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     budget::{ChargedBuffer, Reservation},
     listener::ServerState,
-    scheduler::{FlowId, Permit},
+    scheduler::{ClientId, FlowId, Permit},
 };
 
 /// JSON up to this size is parsed and serialized on the connections' thread, in about the time
@@ -24,7 +23,7 @@ pub(super) const MAX_INLINE_BYTES: usize = 4096;
 pub(super) struct Connection {
     pub server: Arc<ServerState>,
     pub id: u64,
-    pub client_address: IpAddr,
+    pub client: ClientId,
     /// Closes the connection.
     pub cancellation: CancellationToken,
 }
@@ -49,7 +48,7 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub(super) fn new(connection: &Arc<Connection>, method: &str) -> Self {
-        let flow = FlowId::new(connection.client_address, method, connection.id);
+        let flow = FlowId::new(connection.client, method, connection.id);
         Self { flow, connection: connection.clone(), retained_permit: Arc::default() }
     }
 

@@ -29,6 +29,7 @@ use super::{
     Caller,
     budget::ChargedBuffer,
     caller::Connection,
+    connection_table::ConnectionSlot,
     dispatch::Dispatcher,
     message::{ProtocolError, RequestId, encode_error},
     websocket::serve_websocket,
@@ -59,17 +60,17 @@ fn create_refusal(code: StatusCode, reason: impl std::fmt::Display) -> HttpRespo
     create_response(code, "text/plain", format!("{reason}\n"))
 }
 
-/// Calls `record_request` for each request. Returns when the connection is closed or upgraded.
+/// Returns when the connection is closed or upgraded.
 pub(super) async fn serve_http(
     connection: Arc<Connection>,
     stream: TcpStream,
-    record_request: impl Fn(),
+    slot: ConnectionSlot,
 ) {
     let is_loopback =
         stream.local_addr().map_or(true, |address| address.ip().to_canonical().is_loopback());
     let has_request = AtomicBool::new(false);
     let service = service_fn(|request| {
-        record_request();
+        slot.record_request();
         has_request.store(true, Ordering::Relaxed);
         let connection = connection.clone();
         async move { Ok::<_, Infallible>(handle_request(&connection, request, is_loopback).await) }
@@ -168,7 +169,8 @@ async fn read_body(
 }
 
 fn upgrade_connection(connection: &Arc<Connection>, request: HttpRequest) -> HttpResponse {
-    let Ok(slot) = connection.server.websocket_slots.clone().try_acquire_owned() else {
+    let Connection { server, id, client, cancellation } = &**connection;
+    let Some(slot) = server.websockets.add_connection(*id, *client, cancellation) else {
         return create_refusal(StatusCode::TOO_MANY_REQUESTS, "too many WebSocket connections");
     };
     let response = match Server::new().receive_request(&request) {

@@ -1,32 +1,26 @@
 //! The thread that accepts and serves connections. It starts with the first connection, and its
 //! worker threads start with their jobs.
 
-use std::{
-    collections::HashMap,
-    io,
-    sync::{Arc, Mutex},
-    thread,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, thread, time::Duration};
 
 use futures::future::BoxFuture;
-use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::Semaphore,
-    task::{self, JoinSet},
-};
+use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
-    Caller, HttpResponse, Registry, RpcConfig, Scheduler, access::AccessPolicy,
-    budget::MemoryBudget, caller::Connection, http::serve_http,
+    Caller, HttpResponse, Registry, RpcConfig, Scheduler,
+    access::AccessPolicy,
+    budget::MemoryBudget,
+    caller::Connection,
+    connection_table::{ConnectionTable, OverflowPolicy},
+    http::serve_http,
+    scheduler::ClientId,
 };
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Workers take at most half of the cores, and at most this many.
 const MAX_WORKER_COUNT: usize = 4;
 const IS_REGISTERED: &str = "the socket is registered with the current runtime";
-const NO_PANIC: &str = "no code panics while it holds a request time";
 
 /// What a server serves.
 pub(crate) struct Application {
@@ -41,7 +35,7 @@ pub(super) struct ServerState {
     pub access_policy: AccessPolicy,
     pub request_budget: MemoryBudget,
     pub response_budget: MemoryBudget,
-    pub websocket_slots: Arc<Semaphore>,
+    pub websockets: Arc<ConnectionTable>,
     pub workers: Scheduler,
 }
 
@@ -99,16 +93,11 @@ fn spawn_thread(
                 },
                 request_budget: MemoryBudget::new(config.max_request_bytes),
                 response_budget: MemoryBudget::new(config.max_unsent_bytes),
-                websocket_slots: Arc::new(Semaphore::new(config.max_connections as usize)),
+                websockets: ConnectionTable::new(config.max_connections, OverflowPolicy::Refuse),
                 workers: Scheduler::new(worker_count as u32),
             };
-            accept_connections(
-                listener,
-                first_stream,
-                Arc::new(server),
-                config.max_connections as usize,
-            )
-            .await;
+            accept_connections(listener, first_stream, Arc::new(server), config.max_connections)
+                .await;
         }));
     })?;
     Ok(())
@@ -146,9 +135,11 @@ async fn accept_connections(
     listener: TcpListener,
     first_stream: TcpStream,
     server: Arc<ServerState>,
-    limit: usize,
+    limit: u32,
 ) {
-    let (mut connections, mut first_stream) = (Connections::new(limit), Some(first_stream));
+    // Idle connections must not lock out the other clients of a proxy.
+    let connections = ConnectionTable::new(limit, OverflowPolicy::ReplaceOwnConnection);
+    let mut first_stream = Some(first_stream);
     for id in 0.. {
         let stream = match first_stream.take() {
             Some(stream) => stream,
@@ -158,48 +149,10 @@ async fn accept_connections(
         let Ok(address) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else {
             continue;
         };
-        let (client_address, cancellation) = (address.ip(), CancellationToken::new());
-        let connection =
-            Arc::new(Connection { server: server.clone(), id, client_address, cancellation });
-        let last_request_time = Arc::new(Mutex::new(Instant::now()));
-        let request_time = last_request_time.clone();
-        let record_request = move || *request_time.lock().expect(NO_PANIC) = Instant::now();
-        connections
-            .add_connection(last_request_time, serve_http(connection, stream, record_request));
-    }
-}
-
-/// The open HTTP connections. Dropping it closes them.
-struct Connections {
-    limit: usize,
-    tasks: JoinSet<()>,
-    last_request_times: HashMap<task::Id, (Arc<Mutex<Instant>>, task::AbortHandle)>,
-}
-
-impl Connections {
-    fn new(limit: usize) -> Self {
-        Self { limit, tasks: JoinSet::new(), last_request_times: HashMap::new() }
-    }
-
-    /// At the limit, closes the least recently used connection, so that idle ones lock nobody out.
-    fn add_connection(
-        &mut self,
-        last_request_time: Arc<Mutex<Instant>>,
-        connection: impl Future + Send + 'static,
-    ) {
-        while let Some(result) = self.tasks.try_join_next_with_id() {
-            self.last_request_times.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+        let (client, cancellation) = (ClientId::new(address.ip()), CancellationToken::new());
+        if let Some(slot) = connections.add_connection(id, client, &cancellation) {
+            let connection = Connection { server: server.clone(), id, client, cancellation };
+            tokio::spawn(serve_http(Arc::new(connection), stream, slot));
         }
-        if self.last_request_times.len() >= self.limit
-            && let Some((_, task)) = self
-                .last_request_times
-                .values()
-                .min_by_key(|(time, _)| *time.lock().expect(NO_PANIC))
-        {
-            task.abort();
-            self.last_request_times.remove(&task.id());
-        }
-        let task = self.tasks.spawn(async move { drop(connection.await) });
-        self.last_request_times.insert(task.id(), (last_request_time, task));
     }
 }

@@ -5,6 +5,7 @@ mod access;
 mod budget;
 mod caller;
 mod config;
+mod connection_table;
 mod dispatch;
 mod http;
 mod listener;

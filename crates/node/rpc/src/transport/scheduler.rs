@@ -11,20 +11,28 @@ use std::{
 
 use tokio::sync::oneshot;
 
+/// An IPv4 address, or the /64 network of an IPv6 address, all of which one host can use.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct ClientId(u64);
+
+impl ClientId {
+    pub fn new(address: IpAddr) -> Self {
+        Self(match address.to_canonical() {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
+        })
+    }
+}
+
 /// The keys of a request's address, method and connection.
 #[derive(Clone, Copy)]
 pub(crate) struct FlowId([u64; 3]);
 
 impl FlowId {
-    pub fn new(address: IpAddr, method: &str, connection_id: u64) -> Self {
-        let address_key = match address.to_canonical() {
-            IpAddr::V4(address) => address.to_bits().into(),
-            // One host has a whole /64 network.
-            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
-        };
+    pub fn new(client: ClientId, method: &str, connection_id: u64) -> Self {
         let mut hasher = DefaultHasher::new();
         method.hash(&mut hasher);
-        Self([address_key, hasher.finish(), connection_id])
+        Self([client.0, hasher.finish(), connection_id])
     }
 }
 
@@ -205,7 +213,7 @@ mod tests {
     use super::*;
 
     fn create_flow(address: u8, method: &str, connection_id: u64) -> FlowId {
-        FlowId::new([127, 0, 0, address].into(), method, connection_id)
+        FlowId::new(ClientId::new([127, 0, 0, address].into()), method, connection_id)
     }
 
     /// A request joins the queue when it is first polled.
