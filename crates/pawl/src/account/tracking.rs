@@ -10,12 +10,14 @@ use pawl_client::{Client, ClientError};
 use pawl_node::{STANDARD_ERROR, format_state};
 use tokio::time::{Instant, sleep};
 
-const FINALITY_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The pivot blocks above a mined transaction after which concurrent blocks are ordered.
 const CONFIRMATION_DEPTH: u64 = 2;
 /// The wait for confirmation ends if the tip does not change for this long.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a node behind a load balancer may lack a transaction that another one has.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reports each change of a transaction's status on standard error.
 pub struct TransactionTracker<'a> {
@@ -24,23 +26,29 @@ pub struct TransactionTracker<'a> {
     last_progress: Option<String>,
     /// Once the node has answered, its restart only prolongs the wait.
     has_node_answered: bool,
+    /// When a node last had the transaction.
+    last_seen_time: Option<Instant>,
 }
 
 impl<'a> TransactionTracker<'a> {
     pub fn new(client: &'a Client, hash: Hash) -> Self {
-        Self { client, hash, last_progress: None, has_node_answered: false }
+        Self { client, hash, last_progress: None, has_node_answered: false, last_seen_time: None }
     }
 
     /// Returns a tracker for a transaction that the node has just accepted.
     pub fn for_accepted(client: &'a Client, hash: Hash) -> Self {
-        Self { has_node_answered: true, ..Self::new(client, hash) }
+        Self {
+            has_node_answered: true,
+            last_seen_time: Some(Instant::now()),
+            ..Self::new(client, hash)
+        }
     }
 
     pub async fn wait_for_finality(&mut self) -> Result<TransactionInfo> {
         loop {
             match self.poll_status().await? {
                 Some(info) if info.status == TransactionStatus::Final => return Ok(info),
-                _ => sleep(FINALITY_POLL_INTERVAL).await,
+                _ => sleep(MAX_POLL_INTERVAL).await,
             }
         }
     }
@@ -52,7 +60,8 @@ impl<'a> TransactionTracker<'a> {
         &mut self,
         body: &TransactionBody,
     ) -> Result<TransactionInfo> {
-        let (mut tip_hash, mut tip_time) = (None, Instant::now());
+        let start_time = Instant::now();
+        let (mut tip_hash, mut tip_time) = (None, start_time);
         // The block that holds the transaction, and the tip height when that was first seen.
         let mut mined_position: Option<(Hash, u64)> = None;
         loop {
@@ -81,7 +90,7 @@ impl<'a> TransactionTracker<'a> {
                     return Ok(info);
                 }
             }
-            sleep(CONFIRMATION_POLL_INTERVAL).await;
+            sleep((start_time.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
         }
     }
 
@@ -93,7 +102,13 @@ impl<'a> TransactionTracker<'a> {
     /// Returns `None` after a temporary error. Fails if the transaction has failed.
     async fn poll_status(&mut self) -> Result<Option<TransactionInfo>> {
         let (hash, result) = (self.hash, self.client.get_transaction(self.hash).await);
+        if result.as_ref().is_err_and(|error| error.has_code(ErrorCode::NotFound))
+            && self.last_seen_time.is_some_and(|time| time.elapsed() < RELAY_TIMEOUT)
+        {
+            return Ok(None);
+        }
         let Some(info) = self.filter_error(result)? else { return Ok(None) };
+        self.last_seen_time = Some(Instant::now());
         if info.status == TransactionStatus::Failed {
             bail!(
                 "transaction {hash} failed and has no effect: another final transaction used its nonce"

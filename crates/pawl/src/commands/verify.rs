@@ -38,7 +38,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Err(refusal) => {
-            eprintln!("{refusal}");
+            drop(writeln!(io::stderr(), "{refusal}"));
             Ok(refusal.get_exit_code().into())
         }
     }

@@ -15,6 +15,8 @@ use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, Node, OWNER};
 
+const SEND: &str = "pawl_sendTransaction";
+
 /// Sends `request` to the node at `address`, and returns its response.
 fn forward_request(address: &str, request: &Value) -> Value {
     let (mut socket, body) = (TcpStream::connect(address).unwrap(), request.to_string());
@@ -24,11 +26,12 @@ fn forward_request(address: &str, request: &Value) -> Value {
     serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
 }
 
-/// Returns the URL of a proxy to `node`. `intercept_send` answers each `pawl_sendTransaction`, given
+/// Returns the URL of a proxy to `node`. `intercept_call` answers each call of `method`, given
 /// a function that forwards it. A result of `None` closes the connection.
 fn start_proxy(
     node: &Node,
-    intercept_send: impl Fn(&dyn Fn() -> Value) -> Option<Value> + Send + 'static,
+    method: &'static str,
+    intercept_call: impl Fn(&dyn Fn() -> Value) -> Option<Value> + Send + 'static,
 ) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -44,9 +47,9 @@ fn start_proxy(
             reader.read_exact(&mut body).unwrap();
             let request: Value = serde_json::from_slice(&body).unwrap();
             let forward = || forward_request(&address, &request);
-            let is_send = request["method"] == "pawl_sendTransaction";
+            let is_intercepted = request["method"] == method;
             if let Some(mut response) =
-                if is_send { intercept_send(&forward) } else { Some(forward()) }
+                if is_intercepted { intercept_call(&forward) } else { Some(forward()) }
             {
                 (response["jsonrpc"], response["id"]) = ("2.0".into(), request["id"].clone());
                 let text = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{response}");
@@ -109,7 +112,7 @@ fn equal_payments_with_one_nonce_on_two_nodes_have_one_success() {
         let commands =
             [(&nodes[0], "first-home"), (&nodes[1], "second-home")].map(|(node, home)| {
                 let barrier = barrier.clone();
-                let url = start_proxy(node, move |forward| {
+                let url = start_proxy(node, SEND, move |forward| {
                     barrier.wait();
                     Some(forward())
                 });
@@ -128,7 +131,7 @@ fn retry_after_a_lost_response_pays_once() {
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
     for (nonce, is_forwarded) in [true, false].into_iter().enumerate() {
-        let url = start_proxy(&node, move |forward| is_forwarded.then(forward).and(None));
+        let url = start_proxy(&node, SEND, move |forward| is_forwarded.then(forward).and(None));
         fixture.expect_failure(&format_send(&url), &format!("with `--nonce {nonce}`"));
         let retry = format!("{} --nonce {nonce} --wait", format_send(&node.rpc_url));
         assert_eq!(fixture.run_pawl(&retry), fixture.run_pawl(&retry));
@@ -142,7 +145,7 @@ fn retry_does_not_report_an_equal_payment_that_took_its_nonce() {
     let fixture = Fixture::new();
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
-    fixture.expect_failure(&format_send(&start_proxy(&node, |_| None)), "with `--nonce 0`");
+    fixture.expect_failure(&format_send(&start_proxy(&node, SEND, |_| None)), "with `--nonce 0`");
     fixture.run_pawl(&format_send(&node.rpc_url));
     fixture.expect_failure(&format!("{} --nonce 0", format_send(&node.rpc_url)), "refused");
     assert_eq!(count_payments(&fixture, &node), 1);
@@ -156,7 +159,7 @@ fn payment_is_repeated_after_overload_and_needs_no_home_directory() {
     let attempt_count = AtomicUsize::new(0);
     let refusal =
         json!({ "error": { "code": 1012, "message": "", "data": { "retry_after_ms": 10 } } });
-    let url = start_proxy(&node, move |forward| {
+    let url = start_proxy(&node, SEND, move |forward| {
         Some(if attempt_count.fetch_add(1, Ordering::Relaxed) < 2 {
             refusal.clone()
         } else {
@@ -166,5 +169,19 @@ fn payment_is_repeated_after_overload_and_needs_no_home_directory() {
     let outputs =
         run_concurrently(&fixture, &[(format_send(&url), "genesis.json/not-a-directory")]);
     assert!(outputs[0].status.success(), "{outputs:?}");
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn payment_succeeds_if_a_load_balancer_asks_a_node_before_the_relay() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let call_count = AtomicUsize::new(0);
+    let url = start_proxy(&node, "pawl_getTransaction", move |forward| {
+        let is_known = call_count.fetch_add(1, Ordering::Relaxed) >= 2;
+        Some(if is_known { forward() } else { json!({ "error": { "code": 1004, "message": "" } }) })
+    });
+    fixture.run_pawl(&format_send(&url));
     assert_eq!(count_payments(&fixture, &node), 1);
 }
