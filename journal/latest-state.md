@@ -1,5 +1,7 @@
 # The latest state and the final state in bounded memory
 
+The write-back tables that are chosen here were later replaced; see [transfer-cost.md](transfer-cost.md).
+
 ## Problem
 
 The latest state must be small and cheap at the standard load (2,000 to 20,000 unfinalized transfers, 32 MiB for the whole node), and must also

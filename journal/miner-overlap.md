@@ -1,0 +1,36 @@
+# Concurrent miners select the same transfers
+
+## Problem
+
+All miners select by the same rank. With `λ` blocks per second and a relay time `d`, a transfer is in `1 + λd` blocks. A saturated network had 212 MB of bodies for 26 MB of transfers,
+and each copy made relay slower still.
+
+## Method
+
+`run_miners` in `pawl-chain/tests/ledger/sharding.rs` is a model on the real mempool and DAG: 300 Zipf transfers a second from 1,000 senders, known to all miners at once, and Poisson blocks
+that become known after `d`. No miner sees its own block early, so it overstates the overlap of few miners. One seed; 600 s at 2 blocks/s and 60 s at 20, of which the second half counts.
+Each cell is the copies per transfer, then the p99 wait for the first block.
+
+| `λ`, `d` | No shards | Shards, all blocks after 3 s (83becc7) | Shards, halved each second (32dcbb0) |
+|---|---|---|---|
+| 2, 0.2 s | 1.37; 2.9 s | 1.37; 2.9 s | 1.37; 2.9 s |
+| 2, 0.5 s | 2.00; 2.9 s | 1.62; 4.9 s | 1.95; 3.2 s |
+| 2, 1 s | 2.95; 2.9 s | 2.19; 5.4 s | 2.85; 3.2 s |
+| 2, 2 s | 4.79; 2.9 s | 3.74; 5.6 s | 4.61; 3.3 s |
+| 2, 5 s | 10.3; 2.9 s | 9.43; 5.6 s | 10.2; 3.2 s |
+| 20, 0.1 s | 2.90; 0.2 s | 1.40; 1.5 s | 1.40; 1.2 s |
+| 20, 0.5 s | 11.6; 0.2 s | 8.81; 3.2 s | 1.84; 2.4 s |
+| 20, 2 s | 45.0; 0.2 s | 42.3; 3.3 s | 20.7; 2.4 s |
+
+## Options
+
+A block takes a random shard of the senders, so that a sender's nonces stay together. The shard count follows the observed duplicates. A miner can raise those at will,
+so the deferral needs a bound that it cannot influence: the transaction's age.
+
+1. **Every block takes a transaction after 3 s.** The wait for a shard is exponential, and all concurrent blocks repeat its tail. That version also counted a block again whenever a reorg executed it again,
+   which raised the shard count. The two faults were not separated.
+2. **The shard count halves for each second of age.** Chosen. It fails once `d` exceeds the few seconds that a deposit may be deferred.
+3. **A fixed shard for each miner.** Not built: miners do not know each other or their shares, and a censor would own its shard.
+
+At 2 blocks/s, removing a quarter of the copies costs 2.5 s of the p99 wait, and the wait is what users see. Option 2 gained 3% there for 0.3 s. So sharding is off below 4 blocks/s,
+and at the standard rate the answer to overlap is that a copy is cheap ([transfer-cost.md](transfer-cost.md)).
