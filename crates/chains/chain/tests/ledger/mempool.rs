@@ -209,15 +209,16 @@ fn discarded_transfers_are_mined_again_although_the_mempool_is_full() {
 #[test]
 fn one_side_of_a_double_spend_becomes_final_and_the_other_fails() {
     let mut node = create_node();
-    let (deposit, rival) = (node.sign_transfer(1, 0, 2, 900), node.sign_transfer(1, 0, 3, 900));
+    let (deposit, conflicting) =
+        (node.sign_transfer(1, 0, 2, 900), node.sign_transfer(1, 0, 3, 900));
     node.submit(&deposit).unwrap();
     node.mine();
-    node.extend(node.chain_id, 2, std::slice::from_ref(&rival));
+    node.extend(node.chain_id, 2, std::slice::from_ref(&conflicting));
     assert_eq!(node.get_state(&deposit), Some(TransactionState::Pending));
     node.mine();
     node.finalize_tip();
     node.restart();
-    assert!(node.is_final(&rival));
+    assert!(node.is_final(&conflicting));
     assert_eq!(node.get_state(&deposit), Some(TransactionState::Failed));
     assert_eq!(node.get_balance(2, StateView::Final), BALANCE);
 }
@@ -337,7 +338,7 @@ fn transfers_behind_a_stake_transaction_that_is_skipped_cannot_fill_the_mempool(
 }
 
 #[test]
-fn transfers_whose_funds_a_rival_spent_do_not_keep_the_mempool_full() {
+fn transfers_whose_funds_a_conflicting_one_spent_do_not_keep_the_mempool_full() {
     let mut node = Node::new(SMALL_LIMITS);
     let transfers: Vec<_> = (0..20).map(|nonce| node.sign_transfer(1, nonce, 2, 1)).collect();
     node.submit_batch(&transfers, Origin::Peer);

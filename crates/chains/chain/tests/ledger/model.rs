@@ -318,14 +318,14 @@ impl Run {
         self.assert_ledger();
         for transaction in &self.transactions {
             let body = transaction.get_body();
-            let is_rival = |other: &Transaction| {
+            let is_conflicting = |other: &Transaction| {
                 let other_body = other.get_body();
                 other != transaction
                     && (other_body.sender, other_body.nonce) == (body.sender, body.nonce)
             };
             if self.tracked_hashes.contains(&transaction.get_hash())
                 && body.action.uses_nonce()
-                && !self.transactions.iter().any(is_rival)
+                && !self.transactions.iter().any(is_conflicting)
             {
                 assert_eq!(self.final_model.clone().apply(transaction), None, "lost {body:?}");
             }

@@ -136,13 +136,13 @@ fn stake_of_a_displaced_branch_never_reaches_the_stake_table() {
     let first_tip = node.extend(node.chain_id, 30, &[node.sign(1, 0, create_lock(1, 1, 100))]);
     node.ledger.execute(&node.dag, &first_tip).unwrap();
     assert!(get_stake(&node, 1, StateView::Latest).is_some());
-    let rival = node.extend(node.chain_id, 30, &[node.sign(1, 0, create_lock(2, 1, 100))]);
-    node.extend(rival, 1, &[]);
+    let fork_tip = node.extend(node.chain_id, 30, &[node.sign(1, 0, create_lock(2, 1, 100))]);
+    node.extend(fork_tip, 1, &[]);
     assert_eq!(get_stake(&node, 1, StateView::Latest), None);
 
     let change = TermChange { seated_keys: Vec::new(), absent_keys: vec![get_public_key(0)] };
     let entry = StakeEntry { public_key: get_public_key(2), amount: Amount(100) };
-    assert_eq!(node.finalize(rival, Some(&change)).unwrap().entries, [entry]);
+    assert_eq!(node.finalize(fork_tip, Some(&change)).unwrap().entries, [entry]);
 }
 
 #[test]

@@ -22,9 +22,8 @@ use self::{effects_log::EffectsLog, memory_layer::MemoryLayer, stored_layer::Sto
 use super::{Account, Stake};
 use crate::dag::Dag;
 
-/// Blocks that are overdue for finality may use one part in this many of the memory limit, and so may
-/// blocks that are not in the log.
-const MEMORY_SHARE_DIVISOR: usize = 64;
+/// Blocks that are not in the log may use one part in this many of the memory limit.
+const UNLOGGED_MEMORY_DIVISOR: usize = 64;
 
 /// What one block changed.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -137,23 +136,20 @@ impl LatestState {
     }
 
     /// Moves the oldest blocks, which are in the ledger order of `dag`, to the store while memory is
-    /// above its limit. The limit is lower once their pivot time exceeds `overdue_time`. Then logs
-    /// all but the newest of the others.
+    /// above its limit or their pivot time exceeds `overdue_time`. Then logs all but the newest of
+    /// the others.
     pub fn spill_blocks(&mut self, dag: &Dag, overdue_time: Duration) -> StoreResult<()> {
-        let memory_share = self.memory_limit / MEMORY_SHARE_DIVISOR;
-        while self.memory.count_bytes_from(0) > memory_share {
-            let oldest = self.memory.iter_blocks().next().expect("only blocks use memory");
-            if self.memory.count_bytes_from(0) <= self.memory_limit
-                && dag.get_pivot_time(&oldest.pivot.hash)? <= Some(overdue_time)
-            {
-                break;
-            }
+        while self.memory.count_blocks() > 0
+            && (self.memory.count_bytes_from(0) > self.memory_limit
+                || dag.get_pivot_time(&self.memory.get_block(0).pivot.hash)? > Some(overdue_time))
+        {
             let effects = self.memory.pop_front().expect("the oldest block exists");
             let mut batch = Batch::default();
             self.log.delete_front(&mut batch);
             self.stored.push_back(effects, batch)?;
         }
-        while self.memory.count_bytes_from(self.log.count_blocks()) > memory_share {
+        let unlogged_limit = self.memory_limit / UNLOGGED_MEMORY_DIVISOR;
+        while self.memory.count_bytes_from(self.log.count_blocks()) > unlogged_limit {
             self.log.push_back(self.memory.get_block(self.log.count_blocks()))?;
         }
         Ok(())
