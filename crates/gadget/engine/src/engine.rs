@@ -15,8 +15,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     ChainBackend, ChainInput, CheckpointChain, Completion, Context, EngineError, GadgetConfig,
-    GadgetGenesis, Input, Job, MESSAGE_COST, Message, Output, Persistence, StakeAction, Verdict,
-    WritePosition,
+    GadgetGenesis, Input, Job, MESSAGE_COST, Message, Output, Persistence, Priority, StakeAction,
+    Verdict, Verification, WritePosition,
     certificate_sync::CertificateSync,
     finalizer::Finalizer,
     guard_queue::SignPurpose,
@@ -281,6 +281,12 @@ impl<B: ChainBackend> Gadget<B> {
                         ChainInput::PeerTip { connection, tip: status.tip },
                     )?;
                 }
+                while let Some(batch) = links.poll_record_batch() {
+                    let cost = batch.estimate_cost();
+                    context.start_verification(Verification::new(Priority::Chain, cost, || {
+                        batch.verify_records()
+                    }));
+                }
             }
             Message::Certificate(certificate) => {
                 sync.handle_certificate(
@@ -324,6 +330,14 @@ impl<B: ChainBackend> Gadget<B> {
         };
         let verdict = match verdict.downcast() {
             Ok(verdict) => return self.certificate_sync.handle_verdict(&mut self.context, verdict),
+            Err(verdict) => verdict,
+        };
+        let verdict = match verdict.downcast() {
+            Ok(verdict) => {
+                let Context { now, peers, checkpoints, .. } = &mut self.context;
+                let view = &LinkView(checkpoints, &self.backend);
+                return self.links.handle_record_verdict(*now, verdict, peers, view);
+            }
             Err(verdict) => verdict,
         };
         let input = match verdict.downcast() {

@@ -38,8 +38,4 @@ impl SignedAddressRecord {
         });
         scheme.verify_batch(&Vec::from_iter(batch))
     }
-
-    pub(crate) fn is_valid(&self, scheme: &dyn SignatureScheme, chain_id: &Hash) -> bool {
-        Self::verify_batch(std::slice::from_ref(self), scheme, chain_id)
-    }
 }

@@ -1,13 +1,45 @@
-//! Decides whether an authenticated connection becomes a link (rule S1).
+//! Decides whether a connection becomes a link (rule S1).
 
+use pawl_certificate::Hash;
 use pawl_store::StoreResult;
 
-use crate::{ChainView, ConnectionId, Peer, Peers, WireMessage};
+use crate::{ChainView, ConnectionId, Hello, NodeId, Peer, Peers, WIRE_VERSION, WireMessage};
 
 /// Upper bound on the links to one signing key. More than one is needed only across a move.
 const MAX_LINKS_PER_SIGNER: usize = 2;
 /// Upper bound on inbound links of staked keys that are not members, such as starting signers.
 const MAX_UNSEATED_SIGNER_LINKS: usize = 512;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HelloError {
+    #[error("wire version is {0}, expected {WIRE_VERSION}")]
+    WireVersion(u16),
+    #[error("chain id is {actual}, expected {expected}")]
+    ChainId { actual: Hash, expected: Hash },
+    #[error("invalid address record")]
+    AddressRecord,
+}
+
+/// `node_id` is the connection's, and `is_signature_valid` is the verdict on the address record, if any.
+pub(crate) fn authenticate_hello(
+    hello: &Hello,
+    chain_id: Hash,
+    node_id: NodeId,
+    is_signature_valid: bool,
+) -> Result<(), HelloError> {
+    if hello.wire_version != WIRE_VERSION {
+        return Err(HelloError::WireVersion(hello.wire_version));
+    }
+    if hello.chain_id != chain_id {
+        return Err(HelloError::ChainId { actual: hello.chain_id, expected: chain_id });
+    }
+    match &hello.address_record {
+        Some(signed) if !is_signature_valid || signed.record.node_id != node_id => {
+            Err(HelloError::AddressRecord)
+        }
+        _ => Ok(()),
+    }
+}
 
 /// Inbound relay links, members and other signers have separate limits, and none of them counts
 /// against outbound links, so that no group can exhaust the capacity of another.

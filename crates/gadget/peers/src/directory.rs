@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use pawl_certificate::{Hash, PublicKey, SignatureScheme, hash_value};
 use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
 
-use crate::{AddressRecord, ChainView, LinkConfig, MAX_ADDRESS_RECORDS, SignedAddressRecord};
+use crate::{
+    AddressRecord, ChainView, ConnectionId, LinkConfig, MAX_ADDRESS_RECORDS, RecordBatch,
+    SignedAddressRecord,
+};
 
 /// At 300 bytes each, the directory holds at most 4.7 MiB.
 const MAX_RECORDS: usize = 16_384;
@@ -15,14 +18,6 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 struct Entry {
     signed: SignedAddressRecord,
     updatable_at: Duration,
-}
-
-/// The result of offering a record.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum RecordOutcome {
-    Stored,
-    Ignored,
-    Invalid,
 }
 
 pub(crate) struct Directory {
@@ -144,32 +139,26 @@ impl Directory {
         }
     }
 
-    /// Verifies and stores a record of a staked key, if it is new.
-    pub fn add_record(
-        &mut self,
-        now: Duration,
-        signed: &SignedAddressRecord,
-    ) -> StoreResult<RecordOutcome> {
-        if !self.is_new(now, &signed.record) {
-            return Ok(RecordOutcome::Ignored);
+    pub fn create_batch(
+        &self,
+        source: ConnectionId,
+        records: Vec<SignedAddressRecord>,
+    ) -> RecordBatch {
+        RecordBatch {
+            hello: None,
+            source,
+            records,
+            scheme: self.scheme.clone(),
+            chain_id: self.chain_id,
         }
-        if !signed.is_valid(&*self.scheme, &self.chain_id) {
-            return Ok(RecordOutcome::Invalid);
-        }
-        self.insert_record(now, signed.clone())?;
-        Ok(RecordOutcome::Stored)
     }
 
-    /// Verifies `records` of staked keys in one batch, and stores and returns the new ones. `None` if
-    /// any is invalid.
-    pub fn add_records(
+    /// Stores and returns the new ones of `records`, which must be verified and of staked keys.
+    pub fn add_verified_records(
         &mut self,
         now: Duration,
         records: Vec<SignedAddressRecord>,
-    ) -> StoreResult<Option<Vec<SignedAddressRecord>>> {
-        if !SignedAddressRecord::verify_batch(&records, &*self.scheme, &self.chain_id) {
-            return Ok(None);
-        }
+    ) -> StoreResult<Vec<SignedAddressRecord>> {
         let mut stored_records = Vec::new();
         for signed in records {
             if self.is_new(now, &signed.record) {
@@ -177,15 +166,7 @@ impl Directory {
                 stored_records.push(signed);
             }
         }
-        Ok(Some(stored_records))
-    }
-
-    /// Returns whether the key of `signed` has named its `node_id`. Costs a pairing only if no held
-    /// record says the same.
-    pub fn is_authentic(&self, signed: &SignedAddressRecord) -> bool {
-        let held = self.get_record(&signed.record.public_key);
-        held.is_some_and(|held| held.node_id == signed.record.node_id)
-            || signed.is_valid(&*self.scheme, &self.chain_id)
+        Ok(stored_records)
     }
 
     fn insert_record(&mut self, now: Duration, signed: SignedAddressRecord) -> StoreResult<()> {

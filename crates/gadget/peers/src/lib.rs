@@ -27,3 +27,4 @@ pub use manager::LinkManager;
 pub use message::*;
 pub use peers::{LinkChange, Peer, Peers};
 pub use quota::Quota;
+pub use record_gossip::{RecordBatch, RecordVerdict};

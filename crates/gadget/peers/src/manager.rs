@@ -2,17 +2,18 @@
 
 use std::{collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration};
 
-use pawl_certificate::{Hash, PublicKey, SignatureScheme};
+use pawl_certificate::{PublicKey, SignatureScheme};
 use pawl_store::{Store, StoreResult};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     AddressRecord, ChainView, ConnectionId, Endpoint, Hello, LinkConfig, LinkMessage, LinkOutput,
-    MAX_ADDRESSES, NodeId, Peer, PeerStatus, Peers, SignedAddressRecord, WIRE_VERSION, WireMessage,
-    admission::{close_superseded_links, has_inbound_capacity},
+    MAX_ADDRESSES, Peer, PeerStatus, Peers, RecordBatch, RecordVerdict, SignedAddressRecord,
+    WIRE_VERSION, WireMessage,
+    admission::{authenticate_hello, close_superseded_links, has_inbound_capacity},
     dialer::Dialer,
-    directory::{Directory, RecordOutcome},
+    directory::Directory,
     discovery::Discovery,
     handshake::Handshakes,
     heartbeat::{Heartbeat, take_due_status},
@@ -22,16 +23,6 @@ use crate::{
 };
 
 const ADDRESS_GOSSIP_INTERVAL: Duration = Duration::from_secs(30);
-
-#[derive(Debug, thiserror::Error)]
-enum HelloError {
-    #[error("wire version is {0}, expected {WIRE_VERSION}")]
-    WireVersion(u16),
-    #[error("chain id is {actual}, expected {expected}")]
-    ChainId { actual: Hash, expected: Hash },
-    #[error("invalid address record")]
-    AddressRecord,
-}
 
 pub struct LinkManager {
     config: LinkConfig,
@@ -108,6 +99,25 @@ impl LinkManager {
         self.refresh_own_record(now, chain)?;
         self.send_due_hellos(now, peers, chain);
         Ok(())
+    }
+
+    /// Returns address records to verify. The host answers with [`Self::handle_record_verdict`].
+    pub fn poll_record_batch(&mut self) -> Option<RecordBatch> {
+        self.handshakes.poll_batch().or_else(|| self.record_gossip.poll_batch())
+    }
+
+    pub fn handle_record_verdict<M: WireMessage>(
+        &mut self,
+        now: Duration,
+        verdict: RecordVerdict,
+        peers: &mut Peers<M>,
+        chain: &impl ChainView,
+    ) -> StoreResult<()> {
+        let RecordBatch { source, hello: Some(hello), .. } = &verdict.batch else {
+            return self.record_gossip.handle_verdict(now, verdict, peers, &mut self.directory);
+        };
+        self.handshakes.end_verification(*source);
+        self.complete_handshake(now, *source, hello, verdict.is_valid, peers, chain)
     }
 
     /// Returns whether a link is being opened, so that the next tick should come soon.
@@ -361,44 +371,47 @@ impl LinkManager {
         }
         let handshake = self.handshakes.get(connection).filter(|_| self.can_send_hello());
         let Some(handshake) = handshake else { return Ok(()) };
-        match self.authenticate_hello(now, handshake.endpoint.node_id, hello, chain)? {
-            Ok(signer) => {
-                let peer = Peer::new(now, &handshake, hello, signer);
-                self.admit_peer(now, connection, peer, peers, chain)?;
+        let unverified = hello.address_record.as_ref().filter(|signed| {
+            self.directory.get_signed_record(&signed.record.public_key) != Some(signed)
+        });
+        match unverified.map(|signed| self.directory.create_batch(connection, vec![signed.clone()]))
+        {
+            Some(batch) if !handshake.endpoint.is_outbound => {
+                let hello = Some(Box::new(hello.clone()));
+                self.handshakes.start_verification(RecordBatch { hello, ..batch });
+                Ok(())
             }
-            Err(error) => self.abort_handshake(now, connection, peers, &error.to_string()),
+            // An acceptor's next messages follow at once, and this node sets the rate of its dials.
+            batch => {
+                let is_signature_valid = batch.is_none_or(|batch| batch.verify_records().is_valid);
+                self.complete_handshake(now, connection, hello, is_signature_valid, peers, chain)
+            }
         }
-        Ok(())
     }
 
-    /// Returns the signing key that the peer holds, if any.
-    fn authenticate_hello(
+    fn complete_handshake<M: WireMessage>(
         &mut self,
         now: Duration,
-        node_id: NodeId,
+        connection: ConnectionId,
         hello: &Hello,
+        is_signature_valid: bool,
+        peers: &mut Peers<M>,
         chain: &impl ChainView,
-    ) -> StoreResult<Result<Option<PublicKey>, HelloError>> {
-        if hello.wire_version != WIRE_VERSION {
-            return Ok(Err(HelloError::WireVersion(hello.wire_version)));
+    ) -> StoreResult<()> {
+        let Some(handshake) = self.handshakes.get(connection) else { return Ok(()) };
+        let (chain_id, node_id) = (self.config.chain_id, handshake.endpoint.node_id);
+        if let Err(error) = authenticate_hello(hello, chain_id, node_id, is_signature_valid) {
+            self.abort_handshake(now, connection, peers, &error.to_string());
+            return Ok(());
         }
-        let (actual, expected) = (hello.chain_id, self.config.chain_id);
-        if actual != expected {
-            return Ok(Err(HelloError::ChainId { actual, expected }));
+        if let Some(signed) = &hello.address_record
+            && chain.is_staked(&signed.record.public_key)?
+        {
+            let stored = self.directory.add_verified_records(now, vec![signed.clone()])?;
+            stored.into_iter().for_each(|record| self.record_gossip.queue_record(record));
         }
-        let Some(signed) = &hello.address_record else { return Ok(Ok(None)) };
-        let key = signed.record.public_key;
-        let outcome = match chain.is_staked(&key)? {
-            true => self.directory.add_record(now, signed)?,
-            false => RecordOutcome::Ignored,
-        };
-        if outcome == RecordOutcome::Stored {
-            self.record_gossip.queue_record(signed.clone());
-        }
-        let is_valid = signed.record.node_id == node_id
-            && outcome != RecordOutcome::Invalid
-            && self.directory.is_authentic(signed);
-        Ok(if is_valid { Ok(Some(key)) } else { Err(HelloError::AddressRecord) })
+        let signer = hello.address_record.as_ref().map(|signed| signed.record.public_key);
+        self.admit_peer(now, connection, Peer::new(now, &handshake, hello, signer), peers, chain)
     }
 
     fn admit_peer<M: WireMessage>(

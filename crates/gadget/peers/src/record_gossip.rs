@@ -1,22 +1,59 @@
 //! Relays new address records, and repairs lost ones (rule S8).
 
-use std::{mem, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
-use pawl_certificate::PublicKey;
+use pawl_certificate::{Hash, PublicKey, SignatureScheme};
 use pawl_store::StoreResult;
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    ChainView, ConnectionId, LinkMessage, MAX_ADDRESS_RECORDS, Peers, SignedAddressRecord,
+    ChainView, ConnectionId, Hello, LinkMessage, MAX_ADDRESS_RECORDS, Peers, SignedAddressRecord,
     WireMessage, directory::Directory,
 };
 
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 const PAIRING_COST: Duration = Duration::from_micros(1200);
 const REPAIR_COST: Duration = Duration::from_millis(5);
+/// Beyond this, new records are left to a later repair. At 2 x 224 bytes each, that is 1.8 MiB.
+const MAX_UNVERIFIED_RECORDS: usize = 4096;
+
+/// A peer's new address records, which the host verifies on any thread.
+pub struct RecordBatch {
+    pub(crate) source: ConnectionId,
+    pub(crate) records: Vec<SignedAddressRecord>,
+    /// The `Hello` that has the record and awaits the verdict. `None` for gossip.
+    pub(crate) hello: Option<Box<Hello>>,
+    pub(crate) scheme: Arc<dyn SignatureScheme>,
+    pub(crate) chain_id: Hash,
+}
+
+pub struct RecordVerdict {
+    pub(crate) batch: RecordBatch,
+    pub(crate) is_valid: bool,
+}
+
+impl RecordBatch {
+    pub fn estimate_cost(&self) -> Duration {
+        PAIRING_COST * self.records.len() as u32
+    }
+
+    pub fn verify_records(self) -> RecordVerdict {
+        let is_valid =
+            SignedAddressRecord::verify_batch(&self.records, &*self.scheme, &self.chain_id);
+        RecordVerdict { batch: self, is_valid }
+    }
+}
 
 pub(crate) struct RecordGossip {
+    batches: VecDeque<RecordBatch>,
+    /// The records of the batches without a verdict, so that copies from other peers cost nothing.
+    unverified_records: HashSet<SignedAddressRecord>,
     /// New records, each with the link that it came from, to be relayed at the next tick.
     queue: Vec<(SignedAddressRecord, Option<ConnectionId>)>,
     repair_at: Duration,
@@ -25,7 +62,13 @@ pub(crate) struct RecordGossip {
 
 impl RecordGossip {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        Self { queue: Vec::new(), repair_at: Duration::ZERO, rng }
+        Self {
+            batches: VecDeque::new(),
+            unverified_records: HashSet::new(),
+            queue: Vec::new(),
+            repair_at: Duration::ZERO,
+            rng,
+        }
     }
 
     pub fn queue_record(&mut self, record: SignedAddressRecord) {
@@ -67,21 +110,47 @@ impl RecordGossip {
         connection: ConnectionId,
         records: Vec<SignedAddressRecord>,
         peers: &mut Peers<M>,
-        directory: &mut Directory,
+        directory: &Directory,
         chain: &impl ChainView,
     ) -> StoreResult<()> {
         let mut new_records = Vec::new();
         for signed in records {
             if directory.is_new(now, &signed.record)
+                && self.unverified_records.len() < MAX_UNVERIFIED_RECORDS
+                && !self.unverified_records.contains(&signed)
                 && chain.is_staked(&signed.record.public_key)?
                 && peers.charge_peer(now, connection, PAIRING_COST)
             {
+                self.unverified_records.insert(signed.clone());
                 new_records.push(signed);
             }
         }
-        match directory.add_records(now, new_records)? {
-            Some(stored) => self.queue.extend(stored.into_iter().map(|it| (it, Some(connection)))),
-            None => peers.disconnect(connection, "invalid address record"),
+        if !new_records.is_empty() {
+            self.batches.push_back(directory.create_batch(connection, new_records));
+        }
+        Ok(())
+    }
+
+    pub fn poll_batch(&mut self) -> Option<RecordBatch> {
+        self.batches.pop_front()
+    }
+
+    pub fn handle_verdict<M: WireMessage>(
+        &mut self,
+        now: Duration,
+        verdict: RecordVerdict,
+        peers: &mut Peers<M>,
+        directory: &mut Directory,
+    ) -> StoreResult<()> {
+        let RecordBatch { source, records, .. } = verdict.batch;
+        for record in &records {
+            assert!(self.unverified_records.remove(record), "a verdict answers one batch");
+        }
+        if verdict.is_valid {
+            let stored = directory.add_verified_records(now, records)?;
+            self.queue.extend(stored.into_iter().map(|record| (record, Some(source))));
+        } else if peers.get(source).is_some() {
+            peers.disconnect(source, "invalid address record");
         }
         Ok(())
     }
