@@ -12,6 +12,7 @@ use std::{
 use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header};
 use pawl_chain::{Block, Parameters, dag::Dag};
 use pawl_disk::DiskStore;
+use pawl_finality::pivot_time::PivotChain;
 use pawl_store::{Batch, Store};
 use tempfile::TempDir;
 

@@ -11,6 +11,7 @@ use pawl_chain::{
     verifier::Verifier,
 };
 use pawl_finality::election::{ElectionParameters, Handoff};
+use pawl_finality::pivot_time::PivotChain;
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis,
     MESSAGE_COST, StakeAction, StakeStatus, SyncTicket,
@@ -331,9 +332,8 @@ impl ChainBackend for DagBackend {
 
     fn create_summary(&self) -> StoreResult<ChainSummary> {
         let dag = &self.mirror.dag;
-        let oldest_hash = dag.get_pivot_hash(dag.get_checkpoint().height + 1)?;
         Ok(ChainSummary {
-            oldest_pivot_time: oldest_hash.map_or(Ok(None), |hash| dag.get_pivot_time(&hash))?,
+            oldest_pivot_time: dag.get_oldest_pivot_time()?,
             unfinalized_block_count: dag.count_unfinalized_blocks(),
             pending_transaction_count: self.mirror.mempool.count_pending_transactions(),
         })

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_chain::{dag::BlockStatus, ledger};
-use pawl_finality::{BlockState, ExecutionResult, WorkChain};
+use pawl_finality::{BlockState, ExecutionResult, WorkChain, pivot_time::PivotChain};
 use pawl_store::StoreResult;
 
 use crate::DagBackend;

@@ -5,6 +5,7 @@
 pub mod certificate_chain;
 pub mod election;
 pub mod history_reader;
+pub mod pivot_time;
 pub mod sortition;
 pub mod trusted_history;
 mod work_chain;

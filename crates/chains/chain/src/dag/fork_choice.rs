@@ -244,7 +244,8 @@ impl Dag {
                 self.set_unmerged(index, false);
             }
         }
-        self.get_record_mut(block.index)?.pivot_since = self.state.clock;
+        let clock = self.state.clock;
+        self.get_record_mut(block.index)?.pivot_timer.start_period(clock);
         let height = block.header.height;
         self.first_untimed_height = Some(self.first_untimed_height.unwrap_or(height).min(height));
         self.pivot_chain.put(height, block.index);
@@ -259,14 +260,14 @@ impl Dag {
         let weight = 1 + self.side_weights.get(height)?;
         self.side_weights.set(height, 0)?;
         self.side_weights.set(height - 1, self.side_weights.get(height - 1)? + weight)?;
-        let pivot_time = self.compute_pivot_time(&block);
+        let clock = self.state.clock;
         for index in block.iter_epoch() {
             self.get_record_mut(index)?.pivot_merger = None;
             self.set_unmerged(index, true);
         }
         let record = self.get_record_mut(block.index)?;
         record.weight = weight;
-        record.completed_pivot_time = pivot_time;
+        record.pivot_timer.end_period(clock);
         self.pivot_chain.delete(height);
         self.state.tip = self.get_record(block.parent)?.get_id();
         Ok(())

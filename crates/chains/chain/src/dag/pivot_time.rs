@@ -1,8 +1,9 @@
-//! Cumulative time on the pivot chain, and eligibility.
+//! The DAG's clock, and its pivot chain as the gadget's eligibility rule reads it.
 
 use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
+use pawl_finality::pivot_time::PivotChain;
 use pawl_store::StoreResult;
 
 use super::{Dag, record::Record};
@@ -23,7 +24,7 @@ impl Dag {
             let first_height = first_height.max(self.state.checkpoint.height + 1);
             for height in (first_height..=self.state.tip.height).rev() {
                 let index = self.get_pivot_record(height)?.index;
-                self.get_record_mut(index)?.pivot_since = clock;
+                self.get_record_mut(index)?.pivot_timer.start_period(clock);
                 self.spill_changes()?;
             }
         }
@@ -54,74 +55,28 @@ impl Dag {
         Ok(block.map(|block| Duration::from_nanos(self.compute_pivot_time(&block))))
     }
 
-    /// Returns the newest live pivot block whose pivot time has reached the confirmation delay.
-    pub fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
-        let height = self.find_eligible_height()?;
-        if height == self.state.checkpoint.height {
-            return Ok(None);
-        }
-        Ok(Some(self.get_pivot_record(height)?.get_id()))
-    }
-
-    /// Returns how long it takes until the next pivot block is eligible, if the pivot chain stays.
-    pub fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>> {
-        let height = self.find_eligible_height()?;
-        if height == self.state.tip.height {
-            return Ok(None);
-        }
-        self.compute_remaining_delay(height + 1).map(Some)
-    }
-
-    /// Returns the newest block above the checkpoint that is eligible within `lead_time` if the
-    /// pivot chain stays, and how long it takes until that is another block. `lead_time` is limited
-    /// to a quarter of the confirmation delay, since newer blocks often leave the pivot chain.
-    pub fn forecast_eligible(
-        &self,
-        lead_time: Duration,
-    ) -> StoreResult<(Option<BlockId>, Option<Duration>)> {
-        let lead_time = lead_time.min(self.parameters.get_confirmation_delay() / 4);
-        let height = self.find_height_eligible_within(lead_time)?;
-        let block = (height > self.state.checkpoint.height).then(|| self.get_pivot_record(height));
-        let delay =
-            (height < self.state.tip.height).then(|| self.compute_remaining_delay(height + 1));
-        Ok((
-            block.transpose()?.map(|block| block.get_id()),
-            delay.transpose()?.map(|delay| delay.saturating_sub(lead_time)),
-        ))
-    }
-
-    /// Rule T1. Returns nanoseconds.
+    /// Returns nanoseconds.
     pub(super) fn compute_pivot_time(&self, block: &Record) -> u64 {
-        let current_period =
-            if block.is_pivot() { self.state.clock.saturating_sub(block.pivot_since) } else { 0 };
-        block.completed_pivot_time + current_period
+        block.pivot_timer.get_time_ns(self.state.clock, block.is_pivot())
     }
 
-    fn compute_remaining_delay(&self, pivot_height: u64) -> StoreResult<Duration> {
-        let pivot_time = self.compute_pivot_time(&*self.get_pivot_record(pivot_height)?);
-        let delay = self.parameters.get_confirmation_delay();
-        Ok(delay.saturating_sub(Duration::from_nanos(pivot_time)))
-    }
-
-    /// Rule T2. Returns the height of the newest eligible pivot block, or of the checkpoint.
+    /// Returns the height of the newest eligible pivot block, or of the checkpoint.
     pub(super) fn find_eligible_height(&self) -> StoreResult<u64> {
-        self.find_height_eligible_within(Duration::ZERO)
+        Ok(self.get_newest_eligible()?.unwrap_or(self.state.checkpoint).height)
+    }
+}
+
+impl PivotChain for Dag {
+    fn get_confirmation_delay(&self) -> Duration {
+        self.parameters.get_confirmation_delay()
     }
 
-    /// Pivot time never increases with height, so this is an exponential search from the checkpoint.
-    fn find_height_eligible_within(&self, lead_time: Duration) -> StoreResult<u64> {
-        let (mut eligible, mut ineligible) =
-            (self.state.checkpoint.height, self.state.tip.height + 1);
-        let mut step = 1;
-        while ineligible - eligible > 1 {
-            let height = eligible + step.min((ineligible - eligible) / 2);
-            if self.compute_remaining_delay(height)? <= lead_time {
-                eligible = height;
-                step = step.saturating_mul(2);
-            } else {
-                ineligible = height;
-            }
-        }
-        Ok(eligible)
+    fn get_height_range(&self) -> (u64, u64) {
+        (self.state.checkpoint.height, self.state.tip.height)
+    }
+
+    fn get_timed_block(&self, height: u64) -> StoreResult<(BlockId, Duration)> {
+        let block = self.get_pivot_record(height)?;
+        Ok((block.get_id(), Duration::from_nanos(self.compute_pivot_time(&block))))
     }
 }

@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Hash, Header};
+pub use pawl_finality::pivot_time::Clock;
+use pawl_finality::pivot_time::PivotTimer;
 
 /// Version of every format in this file.
 pub const STORAGE_VERSION: u16 = 1;
@@ -11,9 +13,6 @@ pub const MAX_MERGERS: usize = 8;
 
 /// A block's position in this node's arrival order, which is a topological order. Genesis is 0.
 pub type Index = u64;
-
-/// Nanoseconds for which this DAG has been open, summed over all processes.
-pub type Clock = u64;
 
 /// Locates a block without a read of its record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,10 +45,7 @@ pub struct Record {
     /// Size of the subtree. Maintained off the pivot chain only, for a child of a pivot block.
     pub weight: u64,
     pub first_seen: Clock,
-    /// Duration of the completed periods on the pivot chain, in nanoseconds.
-    pub completed_pivot_time: u64,
-    /// Start of the current period on the pivot chain.
-    pub pivot_since: Clock,
+    pub pivot_timer: PivotTimer,
     pub checkpoint_height: Option<u64>,
 }
 
@@ -72,8 +68,7 @@ impl Record {
             pivot_merger: None,
             weight: 0,
             first_seen,
-            completed_pivot_time: 0,
-            pivot_since: 0,
+            pivot_timer: PivotTimer::default(),
             checkpoint_height: None,
         }
     }

@@ -3,6 +3,7 @@
 //! It defeats a rule that discards the required block once a checkpoint passes its parent.
 
 use pawl_certificate::MAX_REFERENCES;
+use pawl_finality::pivot_time::PivotChain;
 
 use super::{
     Attack, MinerResult,

@@ -10,6 +10,7 @@ use pawl_adversary::{Activity, Release};
 use pawl_api::Status;
 use pawl_certificate::{Hash, PublicKey};
 use pawl_engine::{DagMessage, Engine, Event, Message};
+use pawl_finality::pivot_time::PivotChain;
 use pawl_history::{Event as HistoryEvent, NodeIndex};
 use pawl_observer::{NodeObserver, to_id};
 use pawl_store::StoreResult;

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use pawl_finality::pivot_time::PivotChain;
+
 use super::fixture::{Fixture, GENESIS};
 use crate::{Parameters, dag::storage::Limits};
 

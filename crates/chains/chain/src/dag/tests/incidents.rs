@@ -1,5 +1,6 @@
 //! Failures of deployed chains: long stalls, withheld forks and floods.
 
+use pawl_finality::pivot_time::PivotChain;
 use pawl_store::{Batch, Table};
 
 use super::fixture::{Fixture, GENESIS};

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pawl_certificate::Hash;
+use pawl_finality::pivot_time::PivotChain;
 
 use super::fixture::{Fixture, GENESIS};
 use crate::dag::BlockStatus;

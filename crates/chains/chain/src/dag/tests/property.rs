@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use pawl_certificate::{Hash, MAX_REFERENCES};
+use pawl_finality::pivot_time::PivotChain;
 use proptest::{collection::vec, prelude::*};
 
 use super::{fixture::Fixture, reference::ReferenceDag};

@@ -1,0 +1,92 @@
+//! Cumulative time on the pivot chain, and eligibility, for any chain (rules T1 to T3).
+//!
+//! A chain stores one [`PivotTimer`] with each unfinalized block and implements [`PivotChain`].
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::BlockId;
+use pawl_store::StoreResult;
+
+/// Nanoseconds for which the node has run, summed over all processes. The chain stores it atomically
+/// with its timers (rule T3).
+pub type Clock = u64;
+
+/// The total time for which one block has been on the pivot chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PivotTimer {
+    completed_time_ns: u64,
+    period_start: Clock,
+}
+
+impl PivotTimer {
+    /// Called when the block joins the pivot chain, and again with the first `clock` that was read
+    /// after that, so that the time in between does not count (rule T1).
+    pub fn start_period(&mut self, clock: Clock) {
+        self.period_start = clock;
+    }
+
+    /// `clock` was read before the block left the pivot chain.
+    pub fn end_period(&mut self, clock: Clock) {
+        self.completed_time_ns = self.get_time_ns(clock, true);
+    }
+
+    pub fn get_time_ns(self, clock: Clock, is_pivot: bool) -> u64 {
+        self.completed_time_ns + if is_pivot { clock.saturating_sub(self.period_start) } else { 0 }
+    }
+}
+
+/// The pivot chain above the checkpoint, along which pivot time never increases with height.
+pub trait PivotChain {
+    fn get_confirmation_delay(&self) -> Duration;
+
+    /// Returns the heights of the checkpoint's pivot block and of the tip.
+    fn get_height_range(&self) -> (u64, u64);
+
+    /// Returns the block at `height`, above the checkpoint and up to the tip, and its pivot time.
+    fn get_timed_block(&self, height: u64) -> StoreResult<(BlockId, Duration)>;
+
+    /// Returns the pivot time of the first block above the checkpoint.
+    fn get_oldest_pivot_time(&self) -> StoreResult<Option<Duration>> {
+        let (checkpoint_height, tip_height) = self.get_height_range();
+        (checkpoint_height < tip_height)
+            .then(|| Ok(self.get_timed_block(checkpoint_height + 1)?.1))
+            .transpose()
+    }
+
+    /// Returns the newest block whose pivot time has reached the confirmation delay (rule T2).
+    fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
+        Ok(self.forecast_eligible(Duration::ZERO)?.0)
+    }
+
+    /// Returns how long it takes until the next block is eligible, if the pivot chain stays.
+    fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>> {
+        Ok(self.forecast_eligible(Duration::ZERO)?.1)
+    }
+
+    /// Returns the newest block that is eligible within `lead_time` if the pivot chain stays, and how
+    /// long it takes until that is another block. `lead_time` is limited to a quarter of the
+    /// confirmation delay, since newer blocks often leave the pivot chain.
+    fn forecast_eligible(
+        &self,
+        lead_time: Duration,
+    ) -> StoreResult<(Option<BlockId>, Option<Duration>)> {
+        let delay = self.get_confirmation_delay();
+        let required_time = delay - lead_time.min(delay / 4);
+        let (mut eligible_height, tip_height) = self.get_height_range();
+        let (mut ineligible_height, mut step) = (tip_height + 1, 1_u64);
+        let (mut newest_eligible, mut remaining_time) = (None, None);
+        // An exponential search from the checkpoint, so that the cost does not grow with a pause.
+        while ineligible_height - eligible_height > 1 {
+            let height = eligible_height + step.min((ineligible_height - eligible_height) / 2);
+            let (block, pivot_time) = self.get_timed_block(height)?;
+            if pivot_time >= required_time {
+                (eligible_height, newest_eligible, step) =
+                    (height, Some(block), step.saturating_mul(2));
+            } else {
+                (ineligible_height, remaining_time) = (height, Some(required_time - pivot_time));
+            }
+        }
+        Ok((newest_eligible, remaining_time))
+    }
+}
