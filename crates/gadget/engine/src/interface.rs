@@ -1,6 +1,6 @@
 //! The contract between a state machine and the host that gives it sockets and timers.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_finality::trusted_history::CheckpointId;
@@ -8,6 +8,10 @@ use pawl_peers::{ConnectionId, NodeId};
 use pawl_store::StoreError;
 
 use crate::{Completion, Event, Job, Message};
+
+/// Frames and completions carry the votes and only queue chain work, which timers then do. So a host
+/// delivers them first, and defers a due timer or a client's request by at most this much work.
+pub const MAX_PRIORITY_TIME: Duration = Duration::from_millis(5);
 
 /// `M` is the message type of the chain.
 #[derive(Debug)]

@@ -31,7 +31,7 @@ pub use context::Context;
 pub use engine::Gadget;
 pub use event::Event;
 pub use fetch_table::{Fetch, FetchTable, HEDGE_DELAY, RETRANSMIT_DELAY};
-pub use interface::{EngineError, Input, Output};
+pub use interface::{EngineError, Input, MAX_PRIORITY_TIME, Output};
 pub use job::{Completion, Job, JobRunner, PAIRING_COST, Priority, Verdict, Verification};
 pub use message::{
     CertificatePage, MAX_RESPONSE_CERTIFICATES, MESSAGE_COST, Message, RESPONSE_TARGET_BYTES,

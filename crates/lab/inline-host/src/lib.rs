@@ -8,7 +8,7 @@ use std::{
 
 use pawl_chain::{Block, Genesis, Transaction, TransactionError};
 use pawl_engine::{
-    Engine, EngineConfig, EngineError, Input, JobRunner, Output, Protocol, Queries, Resources,
+    Engine, EngineConfig, EngineError, Input, Job, JobRunner, Output, Protocol, Queries, Resources,
 };
 
 /// More timer inputs than this at one instant are a busy loop.
@@ -19,6 +19,8 @@ pub struct InlineEngine {
     engine: Engine,
     runner: JobRunner,
     outputs: VecDeque<Output>,
+    is_deferred: fn(&Job) -> bool,
+    deferred_jobs: Vec<Job>,
     /// The greatest time of any input.
     now: Duration,
 }
@@ -32,7 +34,14 @@ impl InlineEngine {
     ) -> Result<Self, EngineError> {
         let engine = Engine::open(config, genesis, &resources, now)?;
         let runner = JobRunner::new(resources.store, resources.signer);
-        let mut inline_engine = Self { engine, runner, outputs: VecDeque::new(), now };
+        let mut inline_engine = Self {
+            engine,
+            runner,
+            outputs: VecDeque::new(),
+            is_deferred: |_| false,
+            deferred_jobs: Vec::new(),
+            now,
+        };
         inline_engine.run_jobs(now)?;
         Ok(inline_engine)
     }
@@ -63,6 +72,29 @@ impl InlineEngine {
         self.run_due_work(now)
     }
 
+    /// From now on, queues the jobs for which `is_deferred` holds.
+    pub fn defer_jobs(&mut self, is_deferred: fn(&Job) -> bool) {
+        self.is_deferred = is_deferred;
+    }
+
+    pub fn count_deferred_jobs(&self) -> usize {
+        self.deferred_jobs.len()
+    }
+
+    /// Completes the queued jobs in order. Later jobs are still deferred.
+    pub fn run_deferred_jobs(&mut self, now: Duration) -> Result<(), EngineError> {
+        for job in std::mem::take(&mut self.deferred_jobs) {
+            self.engine.handle_input(now, Input::Completed(self.runner.run_job(job)))?;
+        }
+        self.run_due_work(now)
+    }
+
+    /// Completes the queued jobs, and defers no more.
+    pub fn resume_jobs(&mut self, now: Duration) -> Result<(), EngineError> {
+        self.is_deferred = |_| false;
+        self.run_deferred_jobs(now)
+    }
+
     /// Completes jobs and delivers timers until the engine has nothing to do at `now`.
     pub fn run_due_work(&mut self, now: Duration) -> Result<(), EngineError> {
         let now = now.max(self.now);
@@ -79,6 +111,7 @@ impl InlineEngine {
     fn run_jobs(&mut self, now: Duration) -> Result<(), EngineError> {
         while let Some(output) = self.engine.poll_output() {
             match output {
+                Output::Job(job) if (self.is_deferred)(&job) => self.deferred_jobs.push(job),
                 Output::Job(job) => {
                     self.engine.handle_input(now, Input::Completed(self.runner.run_job(job)))?
                 }

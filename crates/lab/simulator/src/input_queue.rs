@@ -3,9 +3,10 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    time::Duration,
 };
 
-use pawl_engine::Input;
+use pawl_engine::{Input, MAX_PRIORITY_TIME};
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
@@ -24,7 +25,8 @@ enum Source {
     Network,
 }
 
-/// Like the runtime's event loop, it serves its sources at random and its connections round-robin.
+/// Like the runtime's event loop, it serves frames and completions first, the sources of one priority
+/// at random, and the connections round-robin.
 #[derive(Default)]
 pub(crate) struct InputQueue {
     is_timer_due: bool,
@@ -33,6 +35,8 @@ pub(crate) struct InputQueue {
     /// By connection id; no queue is empty.
     network_inputs: BTreeMap<u64, VecDeque<Input>>,
     next_connection: u64,
+    /// The CPU time at which a turn was first preferred to a waiting timer or client.
+    preferred_since: Option<Duration>,
 }
 
 impl InputQueue {
@@ -57,8 +61,20 @@ impl InputQueue {
         }
     }
 
-    pub fn pop_turn(&mut self, rng: &mut ChaCha8Rng) -> Option<Turn> {
-        match self.iter_ready_sources().choose(rng)? {
+    /// `cpu_time` is the node's total so far.
+    pub fn pop_turn(&mut self, cpu_time: Duration, rng: &mut ChaCha8Rng) -> Option<Turn> {
+        let has_priority = |source: &Source| matches!(source, Source::Jobs | Source::Network);
+        let priority_source = self.iter_ready_sources().filter(has_priority).choose(rng);
+        let other_source = self.iter_ready_sources().filter(|it| !has_priority(it)).choose(rng);
+        let since = self.preferred_since.take().unwrap_or(cpu_time);
+        let source = match (priority_source, other_source) {
+            (Some(source), Some(_)) if cpu_time < since + MAX_PRIORITY_TIME => {
+                self.preferred_since = Some(since);
+                source
+            }
+            _ => other_source.or(priority_source)?,
+        };
+        match source {
             Source::Timer => {
                 self.is_timer_due = false;
                 Some(Turn::Input(Input::Timer))

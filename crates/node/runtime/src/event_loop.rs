@@ -5,27 +5,28 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
-    pin::pin,
+    pin::{Pin, pin},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use pawl_engine::{
-    Completion, ConnectionId, Input, NodeId, Output, Protocol, decode_frame, encode_frame,
+    Completion, ConnectionId, Input, MAX_PRIORITY_TIME, NodeId, Output, Protocol, decode_frame,
+    encode_frame,
 };
 use pawl_network::{Network, NetworkEvent};
 use pawl_rpc::RpcServer;
 use pawl_store::Store;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
-    time::sleep_until,
+    time::{Sleep, sleep_until},
 };
 use tracing::{debug, error, info, warn};
 
 use crate::{
-    NodeConfig, NodeHooks, bootstrap::BootstrapResolver, job_pool::JobPool, logging::Logger,
-    metrics::Metrics, suspend::read_suspended_time,
+    NodeConfig, bootstrap::BootstrapResolver, job_pool::JobPool, logging::Logger, metrics::Metrics,
+    suspend::read_suspended_time,
 };
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
@@ -57,7 +58,7 @@ enum Wakeup {
     Stop,
 }
 
-pub(crate) struct EventLoop<H> {
+pub(crate) struct EventLoop {
     pub config_path: PathBuf,
     pub config: NodeConfig,
     /// The instant at which the protocol's clock reads zero.
@@ -69,7 +70,6 @@ pub(crate) struct EventLoop<H> {
     pub rpc: Option<RpcServer>,
     pub resolver: BootstrapResolver,
     pub signals: Signals,
-    pub hooks: H,
     pub logger: Logger,
     pub metrics: Metrics,
 }
@@ -81,11 +81,19 @@ async fn wait_for_requests(rpc: &mut Option<RpcServer>) {
     }
 }
 
-impl<H: NodeHooks> EventLoop<H> {
+async fn select_in_order<T>(first: impl Future<Output = T>, second: impl Future<Output = T>) -> T {
+    tokio::select! {
+        biased;
+        value = first => value,
+        value = second => value,
+    }
+}
+
+impl EventLoop {
     /// Returns `Ok` after SIGTERM or SIGINT, with all writes durable.
     pub async fn run_until_stopped(mut self) -> Result<()> {
         let mut timer = pin!(sleep_until(self.clock_origin.into()));
-        let mut busy_duration = Duration::ZERO;
+        let (mut busy_duration, mut priority_duration) = (Duration::ZERO, Duration::ZERO);
         let mut deadline = self.finish_turn()?;
         loop {
             if timer.deadline() != deadline.into() {
@@ -93,18 +101,8 @@ impl<H: NodeHooks> EventLoop<H> {
             }
             // Tokio rounds timers up to a millisecond, which work that is already due skips.
             let is_due = deadline <= Instant::now();
-            // `select!` starts at a random branch, so no source starves another.
-            let wakeup = tokio::select! {
-                () = async {}, if is_due => Wakeup::Timer,
-                () = &mut timer, if !is_due => Wakeup::Timer,
-                event = poll_fn(|context| self.network.poll_event(context)) => Wakeup::Network(event),
-                completion = self.jobs.wait_for_completion() => Wakeup::Completed(completion),
-                () = wait_for_requests(&mut self.rpc) => Wakeup::Rpc,
-                addresses = self.resolver.wait_for_addresses() => Wakeup::Resolved(addresses),
-                _ = self.signals.hangup.recv() => Wakeup::Reload,
-                _ = self.signals.terminate.recv() => Wakeup::Stop,
-                _ = self.signals.interrupt.recv() => Wakeup::Stop,
-            };
+            let wakeup = self.wait_for_wakeup(timer.as_mut(), is_due, priority_duration).await;
+            let is_priority = matches!(wakeup, Wakeup::Network(_) | Wakeup::Completed(_));
             let now = self.clock_origin.elapsed();
             self.protocol.get_engine().set_suspended_time(read_suspended_time());
             match wakeup {
@@ -130,6 +128,8 @@ impl<H: NodeHooks> EventLoop<H> {
             deadline = self.finish_turn()?;
             let turn_duration = self.clock_origin.elapsed() - now;
             self.metrics.record_input_duration(turn_duration);
+            priority_duration =
+                if is_priority { priority_duration + turn_duration } else { Duration::ZERO };
             busy_duration += turn_duration;
             if busy_duration >= YIELD_INTERVAL {
                 busy_duration = Duration::ZERO;
@@ -139,6 +139,39 @@ impl<H: NodeHooks> EventLoop<H> {
         self.store.sync()?;
         info!("node stopped");
         Ok(())
+    }
+
+    /// Frames and completions go first, until `priority_duration`, the sum of their turns since the
+    /// last other turn, reaches [`MAX_PRIORITY_TIME`].
+    async fn wait_for_wakeup(
+        &mut self,
+        timer: Pin<&mut Sleep>,
+        is_due: bool,
+        priority_duration: Duration,
+    ) -> Wakeup {
+        // `select!` starts at a random branch, so no source starves another of its group.
+        let priority_wakeup = async {
+            tokio::select! {
+                event = poll_fn(|context| self.network.poll_event(context)) => Wakeup::Network(event),
+                completion = self.jobs.wait_for_completion() => Wakeup::Completed(completion),
+            }
+        };
+        let other_wakeup = async {
+            tokio::select! {
+                () = async {}, if is_due => Wakeup::Timer,
+                () = timer, if !is_due => Wakeup::Timer,
+                () = wait_for_requests(&mut self.rpc) => Wakeup::Rpc,
+                addresses = self.resolver.wait_for_addresses() => Wakeup::Resolved(addresses),
+                _ = self.signals.hangup.recv() => Wakeup::Reload,
+                _ = self.signals.terminate.recv() => Wakeup::Stop,
+                _ = self.signals.interrupt.recv() => Wakeup::Stop,
+            }
+        };
+        if priority_duration < MAX_PRIORITY_TIME {
+            select_in_order(priority_wakeup, other_wakeup).await
+        } else {
+            select_in_order(other_wakeup, priority_wakeup).await
+        }
     }
 
     /// Performs the outputs and the periodic work. Returns the protocol's deadline.
@@ -168,7 +201,6 @@ impl<H: NodeHooks> EventLoop<H> {
                 }
                 Output::Job(job) => self.jobs.submit_job(job),
                 Output::Event(event) => {
-                    self.hooks.observe_event(&event).context("the event observer failed")?;
                     self.logger.log_event(&event);
                     self.metrics.record_event(&event);
                     if let Some(rpc) = &self.rpc {

@@ -9,14 +9,14 @@ use std::{
 use anyhow::{Context, Result, bail};
 use pawl_certificate::{Bls, Hash};
 use pawl_disk::{DiskStore, SqliteGuardStore, migrate_data_directory};
-use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Resources};
+use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Protocol, Resources};
 use pawl_network::{Limits, Network};
 use pawl_rpc::RpcServer;
 use pawl_signer::{SecretKey, Signer};
 use tracing::{error, info, warn};
 
 use crate::{
-    NodeConfig, NodeHooks, StartContext,
+    NodeConfig, StartContext,
     bootstrap::{BootstrapResolver, resolve_addresses},
     config::{RpcConfig, SignerConfig},
     event_loop::{EventLoop, Signals},
@@ -35,7 +35,15 @@ const OPEN_FILE_LIMIT: u64 = 8192;
 /// Runs the node that the file at `config_path` describes, until SIGTERM, SIGINT or a fatal error.
 ///
 /// It takes over the process: it installs signal handlers and a log subscriber, and a panic exits.
-pub fn run_node(config_path: &Path, hooks: impl NodeHooks) -> Result<()> {
+pub fn run_node(config_path: &Path) -> Result<()> {
+    run_wrapped_node(config_path, |engine, _| Ok(Box::new(engine)))
+}
+
+/// As [`run_node`], but the event loop drives what `wrap_engine` returns.
+pub fn run_wrapped_node(
+    config_path: &Path,
+    wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
+) -> Result<()> {
     let config = NodeConfig::load(config_path)?;
     initialize_logging(&config.log);
     let open_file_limit = rlimit::increase_nofile_limit(OPEN_FILE_LIMIT)?;
@@ -45,17 +53,17 @@ pub fn run_node(config_path: &Path, hooks: impl NodeHooks) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The loop yields by elapsed time. Tokio's budget would interrupt a broadcast after 128 writes.
     runtime.block_on(tokio::task::unconstrained(async {
-        let event_loop = start_node(config_path, config, hooks).await?;
+        let event_loop = start_node(config_path, config, wrap_engine).await?;
         let result = event_loop.run_until_stopped().await;
         result.inspect_err(|error| error!(error = format!("{error:#}"), "stopping after an error"))
     }))
 }
 
-async fn start_node<H: NodeHooks>(
+async fn start_node(
     config_path: &Path,
     config: NodeConfig,
-    mut hooks: H,
-) -> Result<EventLoop<H>> {
+    wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
+) -> Result<EventLoop> {
     let signals = Signals::install()?;
     let genesis = read_genesis_file(&config.genesis_file).context("genesis_file")?;
     genesis.validate().context("genesis_file")?;
@@ -90,18 +98,17 @@ async fn start_node<H: NodeHooks>(
     engine_config.bootstrap_addresses = bootstrap_addresses;
     let clock_origin = Instant::now();
     engine_config.unix_time_origin = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    hooks.adjust_config(&mut engine_config);
-    let public_key = key.as_ref().map(|key| key.get_public_key().to_string());
+    let public_key = key.as_ref().map(|key| key.get_public_key());
     let resources = Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer };
     let engine = Engine::open(engine_config.clone(), &genesis, &resources, Duration::ZERO)?;
     let context = StartContext {
         node_config: &config,
         engine_config: &engine_config,
         genesis: &genesis,
-        key,
+        public_key,
         now: clock_origin.elapsed(),
     };
-    let protocol = hooks.wrap_engine(engine, context)?;
+    let protocol = wrap_engine(engine, context)?;
     info!(
         version = env!("CARGO_PKG_VERSION"),
         network = genesis.name,
@@ -109,7 +116,7 @@ async fn start_node<H: NodeHooks>(
         %listen_address,
         rpc_url = rpc.as_ref().map(|rpc| format!("http://{}", rpc.get_local_address())),
         hash_rate = engine_config.hash_rate,
-        public_key,
+        public_key = public_key.map(|key| key.to_string()),
         "node started"
     );
     Ok(EventLoop {
@@ -123,7 +130,6 @@ async fn start_node<H: NodeHooks>(
         network,
         rpc,
         signals,
-        hooks,
         logger: Logger::default(),
         metrics: Metrics::new(),
     })

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use pawl_node::{NoHooks, run_node};
+use pawl_node::run_node;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -12,6 +12,6 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    run_node(&arguments.config, NoHooks)?;
+    run_node(&arguments.config)?;
     Ok(ExitCode::SUCCESS)
 }

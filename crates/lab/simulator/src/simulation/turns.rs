@@ -35,7 +35,7 @@ impl Simulation {
         let (machine, now) = (&mut self.nodes[node], self.now);
         if machine.turn_at.take_if(|turn_at| *turn_at == now).is_some()
             && machine.get_ready_time() <= now
-            && let Some(turn) = machine.inputs.pop_turn(&mut self.rng)
+            && let Some(turn) = machine.inputs.pop_turn(machine.cpu.total_time, &mut self.rng)
         {
             self.run_turn(node, turn);
         }

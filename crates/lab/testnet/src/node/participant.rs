@@ -10,7 +10,7 @@ use pawl_adversary::{
 use pawl_certificate::hash_value;
 use pawl_chain::Transaction;
 use pawl_engine::Engine;
-use pawl_node::StartContext;
+use pawl_node::{StartContext, signer_files::unlock_keystore};
 
 use crate::scenario::{Action, Plan, PlannedFault};
 
@@ -82,10 +82,18 @@ impl Builder<'_> {
                 changes.push(self.create_start(fault_index, Change::StartMisbehaving));
                 let Range { start, end } = self.get_monotonic_interval(fault);
                 let config = SignerConfig { start, end: Some(end), behaviors: behaviors.clone() };
-                let key = self.context.key.clone().context("a misbehaving node needs a key")?;
+                let files = self
+                    .context
+                    .node_config
+                    .signer
+                    .as_ref()
+                    .context("a misbehaving node needs a key")?;
+                let (_, key) =
+                    unlock_keystore(&files.keystore_file, files.password_file.as_deref())?;
                 let setup = self.create_setup(self.node_index);
                 let genesis = self.context.genesis;
-                let signer = MaliciousSigner::new(engine, genesis, config, key, setup);
+                let signer =
+                    MaliciousSigner::new(engine, genesis, config, std::sync::Arc::new(key), setup);
                 Participant::Signer(Box::new(signer))
             }
             _ => {

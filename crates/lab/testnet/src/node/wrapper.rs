@@ -72,7 +72,7 @@ impl ScenarioNode {
     ) -> anyhow::Result<Self> {
         let (participant, changes) =
             Builder { context, plan, node_index }.build_participant(engine)?;
-        let key = context.key.as_ref().map(|key| key.get_public_key());
+        let key = context.public_key;
         let scenario = plan.get_scenario();
         let lags = plan.faults.iter().filter(|it| matches!(plan.get_action(it), Action::Lag(_)));
         let view_intervals = lags.filter(|_| key.is_some()).map(|fault| {

@@ -7,6 +7,7 @@ mod claims;
 mod confirmation_delay;
 mod durability;
 mod forks;
+mod jobs;
 mod large_supply;
 mod links;
 mod message_cost;
