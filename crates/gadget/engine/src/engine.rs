@@ -434,16 +434,8 @@ impl<B: ChainBackend> Gadget<B> {
     /// Lets each component react to what the input, or another component, has changed.
     fn propagate_changes(&mut self) -> StoreResult<()> {
         self.certificate_sync.advance(&mut self.context)?;
-        let revision = Some(self.context.checkpoints.get_revision());
-        let mut has_new_data = mem::replace(&mut self.checkpoint_revision, revision) != revision;
-        if has_new_data {
-            self.certificate_sync.schedule_pass();
-            self.backend.handle_input(&mut self.context, ChainInput::CheckpointsChanged)?;
-            self.fetch_required_block()?;
-        }
+        self.observe_revisions()?;
         let Self { context, backend, certificate_sync: sync, signing, finalizer, .. } = self;
-        let index_end = backend.get_next_arrival_index();
-        has_new_data |= mem::replace(&mut self.arrival_index_end, index_end) != index_end;
         while let Some(change) = context.peers.poll_change() {
             match (change, &mut *signing) {
                 (LinkChange::Dialed(connection), _) => {
@@ -461,11 +453,29 @@ impl<B: ChainBackend> Gadget<B> {
             }
         }
         if let Some(signing) = signing {
-            signing.is_stale |= has_new_data;
             signing.advance(context, backend, sync)?;
         }
-        finalizer.is_due |= has_new_data && context.checkpoints.is_behind();
         finalizer.observe_checkpoints(context);
+        // The voter may have aggregated a certificate.
+        self.observe_revisions()
+    }
+
+    /// Tells the components of new checkpoints and blocks.
+    fn observe_revisions(&mut self) -> StoreResult<()> {
+        let revision = Some(self.context.checkpoints.get_revision());
+        let has_new_revision = mem::replace(&mut self.checkpoint_revision, revision) != revision;
+        if has_new_revision {
+            self.certificate_sync.schedule_pass();
+            self.backend.handle_input(&mut self.context, ChainInput::CheckpointsChanged)?;
+            self.fetch_required_block()?;
+        }
+        let index_end = self.backend.get_next_arrival_index();
+        if mem::replace(&mut self.arrival_index_end, index_end) != index_end || has_new_revision {
+            self.finalizer.is_due |= self.context.checkpoints.is_behind();
+            if let Some(signing) = &mut self.signing {
+                signing.is_stale = true;
+            }
+        }
         Ok(())
     }
 
