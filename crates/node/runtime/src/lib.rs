@@ -1,5 +1,7 @@
 //! Runs the engine on sockets, disk and timers.
 
+#[cfg(target_env = "gnu")]
+mod allocator;
 mod bootstrap;
 pub mod config;
 mod event_loop;

@@ -44,6 +44,8 @@ pub fn run_wrapped_node(
     config_path: &Path,
     wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
 ) -> Result<()> {
+    #[cfg(target_env = "gnu")]
+    crate::allocator::set_allocator_thresholds();
     let config = NodeConfig::load(config_path)?;
     initialize_logging(&config.log);
     let open_file_limit = rlimit::increase_nofile_limit(OPEN_FILE_LIMIT)?;
