@@ -1,4 +1,4 @@
-//! Times the RPC on a SQLite store, with the client and the node on one thread.
+//! Times the RPC on a disk store, with the client and the node on one thread.
 //!
 //! `DEPOSIT_COUNT` (default 60,000) deposits are finalized first, `CHECKPOINT_SIZE` (6,000) at a time.
 

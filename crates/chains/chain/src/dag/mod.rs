@@ -18,7 +18,7 @@ mod template;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
 use pawl_store::{Batch, Store, StoreError, StoreResult};
@@ -134,6 +134,8 @@ pub struct Dag {
     discard: DiscardProgress,
     /// Rule I9. The dead blocks that are kept with their past. Empty after a restart.
     retained_tips: BTreeSet<Index>,
+    /// No unmerged block has a lower index. A scan from here skips the rows that were deleted before.
+    min_unmerged_index: Cell<Index>,
 }
 
 impl Dag {

@@ -77,6 +77,7 @@ impl Dag {
             next_deep_reorg: 0,
             discard: DiscardProgress::default(),
             retained_tips: BTreeSet::new(),
+            min_unmerged_index: 0.into(),
         };
         if is_new {
             dag.records.put(0, Record::create_genesis(chain_id));
@@ -127,6 +128,7 @@ impl Dag {
     /// Returns the first `limit` blocks from `start` on that are not in the past of the tip.
     /// Reads the store, so all changes must have been written.
     pub(super) fn scan_unmerged(&self, start: Index, limit: usize) -> StoreResult<Vec<Index>> {
+        let start = start.max(self.min_unmerged_index.get());
         let entries = self.store.scan(Table::UnmergedBlocks, &start.to_be_bytes(), limit)?;
         let decode_key = |key: Vec<u8>| {
             let bytes = key.try_into().map_err(|key: Vec<u8>| {
@@ -134,11 +136,17 @@ impl Dag {
             });
             bytes.map(Index::from_be_bytes)
         };
-        entries.into_iter().map(|(key, _)| decode_key(key)).collect()
+        let indexes: Vec<_> =
+            entries.into_iter().map(|(key, _)| decode_key(key)).collect::<StoreResult<_>>()?;
+        if start == self.min_unmerged_index.get() && limit > 0 {
+            self.min_unmerged_index.set(indexes.first().copied().unwrap_or(self.state.next_index));
+        }
+        Ok(indexes)
     }
 
     pub(super) fn set_unmerged(&mut self, index: Index, is_unmerged: bool) {
         if is_unmerged {
+            self.min_unmerged_index.update(|minimum| minimum.min(index));
             self.pending.put(Table::UnmergedBlocks, &index.to_be_bytes(), &());
         } else {
             self.pending.delete(Table::UnmergedBlocks, &index.to_be_bytes());
