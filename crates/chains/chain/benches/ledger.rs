@@ -146,7 +146,6 @@ impl Bench {
     }
 
     fn mine_block(&mut self, expected_count: usize) {
-        self.dag.advance_clock(Duration::from_millis(500 * self.dag.get_tip().height)).unwrap();
         let template = self.measure("dag", |bench| bench.dag.create_template().unwrap());
         let body = self.measure("select", |Self { dag, ledger, mempool, .. }| {
             mempool.select_transactions(dag, ledger, &template, 0).unwrap()
@@ -169,7 +168,7 @@ impl Bench {
 
     fn submit_transfers(&mut self, transfers: &[Transaction]) {
         let submission = self.measure("prepare", |Self { ledger, mempool, .. }| {
-            mempool.prepare_submission(ledger, transfers, Origin::Peer, AdmissionLimit::UNLIMITED)
+            mempool.prepare_submission(ledger, transfers, Origin::Peer, |_| Ok(()))
         });
         let verified = self.measure("signatures", |it| submission.unwrap().verify(&it.verifier));
         self.measure("complete", |it| {

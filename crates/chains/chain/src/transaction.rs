@@ -103,6 +103,11 @@ impl Transaction {
         self.0.hash
     }
 
+    /// Returns the first 8 bytes of the hash, big-endian.
+    pub fn get_short_id(&self) -> u64 {
+        crate::transaction_map::get_short_id(&self.0.hash)
+    }
+
     /// Returns the length of the Borsh encoding.
     pub fn get_byte_count(&self) -> usize {
         self.0.byte_count

@@ -32,7 +32,7 @@ impl<V> Default for TransactionMap<V> {
     }
 }
 
-fn get_short_id(hash: &Hash) -> u64 {
+pub(crate) fn get_short_id(hash: &Hash) -> u64 {
     u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has more than 8 bytes"))
 }
 

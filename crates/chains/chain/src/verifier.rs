@@ -23,7 +23,7 @@ const PAIRING_TRANSACTION_COST: Duration = Duration::from_millis(2);
 pub struct UnverifiedBody {
     transactions: Vec<Transaction>,
     /// The distinct transactions that this node has not verified before.
-    unverified: Vec<Transaction>,
+    pub(crate) unverified: Vec<Transaction>,
 }
 
 /// A block's body that is valid in every state. Rule L5.

@@ -1,18 +1,19 @@
 //! Takes transactions from clients and peers into the mempool. Their signatures are verified
 //! concurrently, and they are admitted in order of arrival.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use pawl_chain::{
     Transaction, TransactionError,
-    mempool::{Admission, AdmissionLimit, Origin, VerifiedSubmission},
+    mempool::{Admission, Origin, VerifiedSubmission},
 };
 use pawl_gadget::{Priority, SyncTicket, Verification};
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 
 use crate::{
-    Context, DagMessage, Mirror, peer_error::PeerError, transaction_relay::TransactionRelay,
+    Context, DagMessage, Mirror, peer_error::PeerError, saturation::RateLimiter,
+    transaction_relay::TransactionRelay,
 };
 
 /// While this many batches are queued, peers' transactions wait in the inbox. Each takes up to 20 ms
@@ -38,11 +39,15 @@ struct QueuedBatch {
     id: SubmissionId,
     source: Source,
     transactions: Vec<Transaction>,
+    /// The transactions that hold a token of the rate limiter.
+    charged_indexes: Vec<usize>,
     verified: Option<VerifiedSubmission>,
+    queued_at: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
+    pub limiter: RateLimiter,
     batches: VecDeque<QueuedBatch>,
     next_id: SubmissionId,
     /// Clients' results, which wait for a sync.
@@ -50,16 +55,14 @@ pub(crate) struct AdmissionQueue {
 }
 
 impl AdmissionQueue {
-    /// Returns whether `message` may leave the inbox. It may depend on its sender's last transactions.
+    pub fn can_accept_batch(&self, connection: ConnectionId) -> bool {
+        self.batches.len() < MAX_QUEUED_BATCHES
+            && self.batches.iter().all(|it| it.source != Source::Peer(connection))
+    }
+
+    /// Returns whether `message` may leave the inbox.
     pub fn is_ready(&self, connection: ConnectionId, message: &DagMessage) -> bool {
-        let is_sender_idle = || self.batches.iter().all(|it| it.source != Source::Peer(connection));
-        match message {
-            DagMessage::Transactions(_) => {
-                self.batches.len() < MAX_QUEUED_BATCHES && is_sender_idle()
-            }
-            DagMessage::Announce(_) => is_sender_idle(),
-            DagMessage::Request { .. } | DagMessage::Response { .. } => true,
-        }
+        !matches!(message, DagMessage::Transactions(_)) || self.can_accept_batch(connection)
     }
 
     /// Checks `transactions` against the latest state, and starts the verification of the new ones.
@@ -72,8 +75,16 @@ impl AdmissionQueue {
     ) -> StoreResult<SubmissionId> {
         let Mirror { ledger, mempool, verifier, .. } = mirror;
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
+        let mut charged_indexes = Vec::new();
+        let acquire_token = |index: usize| {
+            if source == Source::Client {
+                self.limiter.acquire_token(&transactions[index].get_body().sender)?;
+                charged_indexes.push(index);
+            }
+            Ok(())
+        };
         let submission =
-            mempool.prepare_submission(ledger, &transactions, origin, AdmissionLimit::UNLIMITED)?;
+            mempool.prepare_submission(ledger, &transactions, origin, acquire_token)?;
         let (id, cost, verifier) = (self.next_id, submission.estimate_cost(), verifier.clone());
         self.next_id += 1;
         if let Source::Peer(connection) = source {
@@ -86,13 +97,24 @@ impl AdmissionQueue {
             context.start_verification(Verification::new(Priority::Chain, cost, verify_batch));
             None
         };
-        self.batches.push_back(QueuedBatch { id, source, transactions, verified });
+        self.batches.push_back(QueuedBatch {
+            id,
+            source,
+            transactions,
+            charged_indexes,
+            verified,
+            queued_at: context.now,
+        });
         Ok(id)
     }
 
     pub fn handle_verdict(&mut self, SubmissionVerdict(id, verified): SubmissionVerdict) {
         let batch = self.batches.iter_mut().find(|batch| batch.id == id);
         batch.expect("a batch stays queued until its verdict").verified = Some(verified);
+    }
+
+    pub fn find_oldest_time(&self) -> Option<Duration> {
+        self.batches.front().map(|batch| batch.queued_at)
     }
 
     pub fn has_verified_batch(&self) -> bool {
@@ -106,12 +128,22 @@ impl AdmissionQueue {
         mirror: &mut Mirror,
         relay: &mut TransactionRelay,
     ) -> StoreResult<usize> {
-        let Some(QueuedBatch { id, source, transactions, verified: Some(verified) }) =
-            self.batches.pop_front_if(|batch| batch.verified.is_some())
+        let Some(QueuedBatch {
+            id,
+            source,
+            transactions,
+            charged_indexes,
+            verified: Some(verified),
+            ..
+        }) = self.batches.pop_front_if(|batch| batch.verified.is_some())
         else {
             return Ok(0);
         };
         let results = mirror.mempool.complete_submission(&mirror.ledger, verified)?;
+        for index in charged_indexes.into_iter().filter(|it| results[*it] != Ok(Admission::Added)) {
+            self.limiter.release_token(&transactions[index].get_body().sender);
+        }
+        let needs_sync = results.iter().any(Result::is_ok);
         let added =
             transactions.iter().zip(&results).filter(|(_, it)| **it == Ok(Admission::Added));
         let added = Vec::from_iter(added.map(|(transaction, _)| transaction.clone()));
@@ -124,9 +156,13 @@ impl AdmissionQueue {
                 PeerError::Transaction(error).close_link(context, connection);
             }
         } else {
-            relay.queue_client_transactions(context, &added);
+            relay.queue_client_transactions(context, mirror, &added);
             if source == Source::Client {
-                let ticket = context.persistence.request_sync();
+                let ticket = if needs_sync {
+                    context.persistence.request_sync()
+                } else {
+                    SyncTicket::default()
+                };
                 self.unsynced_results.push_back((ticket, id, results.collect()));
             }
         }

@@ -14,7 +14,7 @@ use pawl_finality::election::{ElectionParameters, Handoff};
 use pawl_finality::pivot_time::PivotChain;
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis,
-    MESSAGE_COST, StakeAction, StakeStatus, SyncTicket,
+    MESSAGE_COST, StakeAction, StakeStatus, SyncTicket, count_bytes, estimate_response_cost,
 };
 use pawl_peers::{ConnectionId, Quota};
 use pawl_status::RefusedFork;
@@ -31,7 +31,11 @@ use crate::{
     message::TRANSACTION_COST,
     miner::Miner,
     peer_error::PeerError,
+    request_tracker::RequestTracker,
+    saturation::{DelayMonitor, estimate_propagation_time},
     serve::answer_request,
+    transaction_fetcher::TransactionFetcher,
+    transaction_rate::TransactionRate,
     transaction_relay::TransactionRelay,
 };
 
@@ -39,6 +43,8 @@ use crate::{
 const SLICE_COST: Duration = Duration::from_millis(1);
 /// The estimated cost of a pass of block sync, which stores at most one block.
 const PASS_COST: Duration = Duration::from_micros(200);
+/// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
+const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
 /// A node that is further behind cannot tell which transactions apply, and mines none.
 const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
 
@@ -51,6 +57,8 @@ pub struct DagConfig {
     pub transaction_batch_delay: Duration,
     /// How many links get a frame when that time is over.
     pub transaction_push_count: usize,
+    /// From this many transactions per second, they are announced by short id.
+    pub max_transaction_push_rate: usize,
     /// Whether pivot times are written at every tick, as a signer needs (rule T3).
     pub saves_pivot_times: bool,
     /// Unix time at monotonic time zero. Used for block timestamps only.
@@ -76,11 +84,14 @@ pub struct DagBackend {
     block_sync: BlockSync,
     admission: AdmissionQueue,
     relay: TransactionRelay,
+    fetcher: TransactionFetcher,
+    delay_monitor: DelayMonitor,
     miner: Miner,
     saves_pivot_times: bool,
     /// A miner that lacks a certified block waits for it (rule S6).
     is_mining_suspended: bool,
     is_tick_due: bool,
+    latest_updated_at: Option<Duration>,
 }
 
 impl DagBackend {
@@ -108,15 +119,20 @@ impl DagBackend {
                 ledger,
                 mempool,
                 verifier: Verifier::new(scheme, chain_id),
+                requests: RequestTracker::default(),
+                transaction_rate: TransactionRate::new(config.max_transaction_push_rate, now),
             },
             inbox: Inbox::default(),
             block_sync: BlockSync::default(),
             admission: AdmissionQueue::default(),
             relay: TransactionRelay::new(config, ChaCha8Rng::from_rng(rng)),
+            fetcher: TransactionFetcher::new(config.transaction_batch_delay / 2),
+            delay_monitor: DelayMonitor::default(),
             miner,
             saves_pivot_times: config.saves_pivot_times,
             is_mining_suspended: true,
             is_tick_due: false,
+            latest_updated_at: None,
         })
     }
 
@@ -140,6 +156,7 @@ impl DagBackend {
         context: &mut Context,
         transactions: &[Transaction],
     ) -> StoreResult<SubmissionId> {
+        self.update_rate_limit(context);
         self.start_admission(context, Source::Client, transactions.to_vec())
     }
 
@@ -154,9 +171,40 @@ impl DagBackend {
     /// Brings the latest state and the mempool to the pivot tip.
     pub fn update_latest(&mut self, context: &mut Context) -> StoreResult<()> {
         self.mirror.mempool.update(&self.mirror.dag, &mut self.mirror.ledger)?;
+        self.latest_updated_at = Some(context.now);
         let restored = self.mirror.mempool.take_restored_transactions();
         self.relay.queue_transactions(context, &restored, None);
         Ok(())
+    }
+
+    /// As [`Self::update_latest`], but at a high rate only every `MAX_LATEST_STATE_AGE`.
+    pub fn update_latest_for_admission(&mut self, context: &mut Context) -> StoreResult<()> {
+        let is_recent =
+            self.latest_updated_at.is_some_and(|time| context.now < time + MAX_LATEST_STATE_AGE);
+        if is_recent && self.mirror.transaction_rate.is_high() {
+            Ok(())
+        } else {
+            self.update_latest(context)
+        }
+    }
+
+    fn sample_queue_delay(&mut self, now: Duration) {
+        let times = [
+            self.inbox.find_oldest_time(),
+            self.admission.find_oldest_time(),
+            self.block_sync.find_oldest_verification_time(),
+        ];
+        self.delay_monitor.record_sample(now, times.into_iter().flatten().min());
+    }
+
+    /// Rule S11. At a low rate, transactions are not the cause of a delay.
+    fn update_rate_limit(&mut self, context: &Context) {
+        self.sample_queue_delay(context.now);
+        let is_high = self.mirror.transaction_rate.is_high();
+        let delay =
+            if is_high { self.delay_monitor.compute_delay(context) } else { Duration::ZERO };
+        self.admission.limiter.refill_tokens(context.now, delay);
+        self.mirror.mempool.set_min_selection_age(estimate_propagation_time(delay));
     }
 
     fn start_admission(
@@ -165,7 +213,7 @@ impl DagBackend {
         source: Source,
         transactions: Vec<Transaction>,
     ) -> StoreResult<SubmissionId> {
-        self.update_latest(context)?;
+        self.update_latest_for_admission(context)?;
         self.admission.start_batch(context, &mut self.mirror, source, transactions)
     }
 
@@ -180,25 +228,36 @@ impl DagBackend {
         let mut charge_quota =
             |quota, cost| context.peers.charge_quota(now, connection, quota, cost);
         let is_accepted = match &message {
-            DagMessage::Transactions(list) if list.len() > MAX_MESSAGE_TRANSACTIONS => {
+            DagMessage::Transactions(list) | DagMessage::RequestedTransactions(list)
+                if list.len() > MAX_MESSAGE_TRANSACTIONS =>
+            {
                 return PeerError::TransactionCount(list.len()).close_link(context, connection);
             }
-            DagMessage::Transactions(_) => {
+            DagMessage::RequestedTransactions(_) => {
+                // The debt delays the next request.
+                charge_quota(Quota::Transactions, cost);
+                self.fetcher.accept_response(connection)
+            }
+            DagMessage::Transactions(_) | DagMessage::TransactionIds(_) => {
                 charge_quota(Quota::Transactions, cost)
                     && context.checkpoints.count_unexecuted() <= MAX_ADMISSION_LAG_HEIGHTS
             }
-            DagMessage::Announce(_) => charge_quota(Quota::Announcements, cost),
-            DagMessage::Request { .. } => charge_quota(Quota::Requests, Duration::ZERO),
+            DagMessage::Announce(_) | DagMessage::QueueDelay { .. } => {
+                charge_quota(Quota::Announcements, cost)
+            }
+            DagMessage::Request { .. } | DagMessage::GetTransactions(_) => {
+                charge_quota(Quota::Requests, Duration::ZERO)
+            }
             DagMessage::Response { id, response } => {
                 // Requested headers are always handled. The debt delays the offer that asks for more.
-                if matches!(response, Response::Headers(_)) {
+                if matches!(response, Response::Headers(_) | Response::ShortIds(_)) {
                     charge_quota(Quota::Announcements, cost);
                 }
                 self.block_sync.accept_response(connection, *id)
             }
         };
         if is_accepted {
-            self.inbox.push_message(connection, message);
+            self.inbox.push_message(now, connection, message);
         }
     }
 
@@ -227,8 +286,32 @@ impl DagBackend {
                 }
             }
             DagMessage::Transactions(transactions) => {
-                self.relay.unqueue_transactions(connection, &transactions);
+                self.relay.unqueue_transactions(
+                    connection,
+                    transactions.iter().map(Transaction::get_short_id),
+                );
                 self.start_admission(context, Source::Peer(connection), transactions)?;
+            }
+            DagMessage::TransactionIds(short_ids) => {
+                self.fetcher.add_announced_ids(connection, &short_ids);
+                self.relay.unqueue_transactions(connection, short_ids.into_iter());
+            }
+            DagMessage::GetTransactions(short_ids) => {
+                if context.peers.charge_quota(now, connection, Quota::Requests, Duration::ZERO) {
+                    let find_transaction = |id| mirror.mempool.find_by_short_id(&mirror.dag, id);
+                    let found = short_ids.into_iter().filter_map(find_transaction);
+                    let response = DagMessage::RequestedTransactions(found.collect());
+                    cost += estimate_response_cost(count_bytes(&response));
+                    context.peers.charge_quota(now, connection, Quota::Requests, cost);
+                    context.peers.send(connection, response);
+                }
+            }
+            DagMessage::RequestedTransactions(transactions) => {
+                self.fetcher.finish_request(mirror, connection, &transactions);
+                self.start_admission(context, Source::Peer(connection), transactions)?;
+            }
+            DagMessage::QueueDelay { delay_ms } => {
+                self.delay_monitor.record_report(now, connection, delay_ms);
             }
         }
         Ok(cost)
@@ -236,7 +319,8 @@ impl DagBackend {
 
     /// Does the periodic work, handles messages up to `SLICE_COST`, and mines a block, each if it is due.
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
-        self.relay.handle_timer(context);
+        self.sample_queue_delay(context.now);
+        self.relay.handle_timer(context, &self.mirror);
         if mem::take(&mut self.is_tick_due) {
             self.handle_tick(context)?;
         }
@@ -246,10 +330,11 @@ impl DagBackend {
             if self.block_sync.run_pass(context, &mut self.mirror)? {
                 cost += PASS_COST;
             } else if self.admission.has_verified_batch() {
-                self.update_latest(context)?;
+                self.update_latest_for_admission(context)?;
                 let count =
                     self.admission.finish_batch(context, &mut self.mirror, &mut self.relay)?;
                 self.block_sync.retry_offers();
+                self.fetcher.schedule_pass();
                 cost += MESSAGE_COST + TRANSACTION_COST * count as u32;
             } else if let Some((connection, message)) = self
                 .inbox
@@ -260,11 +345,20 @@ impl DagBackend {
                 break;
             }
         }
+        self.fetcher.run_pass(context, &mut self.mirror, |it| self.admission.can_accept_batch(it));
         if self.is_mining_suspended { Ok(()) } else { self.mine_block(context) }
     }
 
     fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
         self.block_sync.schedule_pass();
+        self.fetcher.schedule_pass();
+        self.mirror.requests.remove_expired(context.now);
+        self.mirror
+            .transaction_rate
+            .record_sample(context.now, self.mirror.mempool.count_insertions());
+        self.delay_monitor.handle_tick(context);
+        self.update_rate_limit(context);
+        self.admission.limiter.handle_tick();
         if !context.checkpoints.is_behind() {
             // The mempool takes back the transactions of a block before its body is deleted.
             self.update_latest(context)?;
@@ -345,10 +439,15 @@ impl ChainBackend for DagBackend {
         handoff: Option<Handoff>,
         batch: &mut Batch,
     ) -> StoreResult<FinalizationEffects> {
-        let (Mirror { dag, ledger, .. }, height, pivot) =
+        let (Mirror { dag, ledger, parameters, .. }, height, pivot) =
             (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
+        let pivot_time = dag.get_pivot_time(pivot)?.unwrap_or_default();
+        self.delay_monitor
+            .record_checkpoint(pivot_time.saturating_sub(parameters.get_confirmation_delay()));
         let change = handoff
             .map(|Handoff { seated_keys, absent_keys }| TermChange { seated_keys, absent_keys });
+        // The mempool must see the new final state before it admits a transaction.
+        self.latest_updated_at = None;
         let stake_table = ledger.finalize(dag, height, pivot, change.as_ref(), batch)?;
         let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
         Ok(FinalizationEffects { stake_table, reorg_depth })
@@ -374,7 +473,8 @@ impl ChainBackend for DagBackend {
             ChainInput::LinkClosed(connection) => {
                 self.inbox.remove_peer(connection);
                 self.block_sync.remove_peer(connection);
-                self.relay.take_messages(connection);
+                self.relay.remove_peer(connection);
+                self.fetcher.remove_peer(&mut self.mirror, connection);
             }
             ChainInput::CheckpointsChanged => {
                 let checkpoints = &context.checkpoints;
@@ -397,7 +497,7 @@ impl ChainBackend for DagBackend {
     }
 
     fn take_deferred_messages(&mut self, connection: ConnectionId) -> Vec<DagMessage> {
-        self.relay.take_messages(connection)
+        self.relay.take_messages(&self.mirror, connection)
     }
 
     fn get_deadline(&self) -> Option<Duration> {
@@ -412,6 +512,7 @@ impl ChainBackend for DagBackend {
             is_due.then_some(Duration::ZERO),
             self.block_sync.get_deadline(),
             self.relay.get_deadline(),
+            self.fetcher.get_deadline(),
             self.miner.get_deadline().filter(|_| !self.is_mining_suspended),
         ];
         deadlines.into_iter().flatten().min()

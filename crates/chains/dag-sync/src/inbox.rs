@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Bound,
+    time::Duration,
 };
 
 use pawl_gadget::count_bytes;
@@ -15,9 +16,15 @@ use crate::DagMessage;
 const MAX_INBOX_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 
+struct Entry {
+    message: DagMessage,
+    byte_count: usize,
+    queued_at: Duration,
+}
+
 #[derive(Default)]
 struct PeerQueue {
-    messages: VecDeque<(DagMessage, usize)>,
+    messages: VecDeque<Entry>,
     byte_count: usize,
 }
 
@@ -32,14 +39,15 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     /// Queues `message`. If the inbox is full, drops the last messages of the longest queue.
-    pub fn push_message(&mut self, connection: ConnectionId, message: DagMessage) {
+    pub fn push_message(&mut self, now: Duration, connection: ConnectionId, message: DagMessage) {
         let byte_count = ENTRY_BYTES + count_bytes(&message);
         let queue = self.queues.entry(connection).or_default();
         // An announcement must follow the transactions that it names. Nothing else waits for them.
         let is_gossip =
             |it: &DagMessage| matches!(it, DagMessage::Announce(_) | DagMessage::Transactions(_));
-        let index = queue.messages.partition_point(|(it, _)| is_gossip(&message) || !is_gossip(it));
-        queue.messages.insert(index, (message, byte_count));
+        let index =
+            queue.messages.partition_point(|it| is_gossip(&message) || !is_gossip(&it.message));
+        queue.messages.insert(index, Entry { message, byte_count, queued_at: now });
         queue.byte_count += byte_count;
         self.byte_count += byte_count;
         while self.byte_count > MAX_INBOX_BYTES
@@ -57,7 +65,7 @@ impl Inbox {
     ) -> Option<ConnectionId> {
         let start = self.cursor.map_or(Bound::Unbounded, Bound::Excluded);
         let mut queues = self.queues.range((start, Bound::Unbounded)).chain(&self.queues);
-        queues.find(|(id, queue)| is_ready(**id, &queue.messages[0].0)).map(|(id, _)| *id)
+        queues.find(|(id, queue)| is_ready(**id, &queue.messages[0].message)).map(|(id, _)| *id)
     }
 
     /// Removes the first message of the peer that [`Self::find_ready_peer`] returns.
@@ -70,6 +78,11 @@ impl Inbox {
         Some((connection, self.remove_message(connection, VecDeque::pop_front)?))
     }
 
+    /// Returns the earliest arrival time among the peers' first messages.
+    pub fn find_oldest_time(&self) -> Option<Duration> {
+        self.queues.values().map(|queue| queue.messages[0].queued_at).min()
+    }
+
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.byte_count -= self.queues.remove(&connection).map_or(0, |queue| queue.byte_count);
     }
@@ -77,10 +90,10 @@ impl Inbox {
     fn remove_message(
         &mut self,
         connection: ConnectionId,
-        pop_entry: impl FnOnce(&mut VecDeque<(DagMessage, usize)>) -> Option<(DagMessage, usize)>,
+        pop_entry: impl FnOnce(&mut VecDeque<Entry>) -> Option<Entry>,
     ) -> Option<DagMessage> {
         let queue = self.queues.get_mut(&connection)?;
-        let (message, byte_count) = pop_entry(&mut queue.messages)?;
+        let Entry { message, byte_count, .. } = pop_entry(&mut queue.messages)?;
         queue.byte_count -= byte_count;
         self.byte_count -= byte_count;
         if queue.messages.is_empty() {
@@ -99,7 +112,7 @@ mod tests {
 
     fn create_request(id: u32, index_count: usize) -> DagMessage {
         let request =
-            Request::BlockTransactions { hash: Hash::ZERO, indexes: vec![0; index_count] };
+            Request::BlockTransactions { hashes: vec![Hash::ZERO], indexes: vec![0; index_count] };
         DagMessage::Request { id, request }
     }
 
@@ -107,9 +120,9 @@ mod tests {
     fn flood_from_one_peer_displaces_and_delays_no_other() {
         let mut inbox = Inbox::default();
         for id in 0..100 {
-            inbox.push_message(ConnectionId(1), create_request(id, 1 << 16));
+            inbox.push_message(Duration::ZERO, ConnectionId(1), create_request(id, 1 << 16));
         }
-        inbox.push_message(ConnectionId(2), create_request(0, 1 << 17));
+        inbox.push_message(Duration::ZERO, ConnectionId(2), create_request(0, 1 << 17));
         assert!(inbox.byte_count <= MAX_INBOX_BYTES);
         let senders = std::iter::from_fn(|| Some(inbox.pop_message(|_, _| true)?.0.0));
         assert_eq!(Vec::from_iter(senders)[..3], [1, 2, 1]);
@@ -121,7 +134,7 @@ mod tests {
         let (mut inbox, transactions) = (Inbox::default(), DagMessage::Transactions(Vec::new()));
         let expected = [create_request(0, 0), create_request(1, 0), transactions];
         for index in [2, 0, 1] {
-            inbox.push_message(ConnectionId(1), expected[index].clone());
+            inbox.push_message(Duration::ZERO, ConnectionId(1), expected[index].clone());
         }
         let messages = std::iter::from_fn(|| Some(inbox.pop_message(|_, _| true)?.1));
         assert_eq!(Vec::from_iter(messages), expected);

@@ -10,7 +10,11 @@ mod message;
 mod miner;
 mod mirror;
 mod peer_error;
+mod request_tracker;
+mod saturation;
 mod serve;
+mod transaction_fetcher;
+mod transaction_rate;
 mod transaction_relay;
 mod work_chain;
 
@@ -21,5 +25,6 @@ pub use message::{
     Response,
 };
 pub use mirror::Mirror;
+pub use serve::create_body_response;
 
 type Context = pawl_gadget::Context<DagMessage>;

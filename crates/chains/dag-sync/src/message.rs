@@ -16,7 +16,7 @@ pub const MAX_BODIES: usize = 2048;
 pub const MAX_MESSAGE_TRANSACTIONS: usize = 1024;
 
 /// A lookup and a node of the transactions root.
-const SHORT_ID_COST: Duration = Duration::from_nanos(200);
+pub(crate) const SHORT_ID_COST: Duration = Duration::from_nanos(200);
 /// A hash and the lookups of a block and its dependencies.
 const HEADER_COST: Duration = Duration::from_micros(5);
 /// The decoding and lookup of a transaction.
@@ -35,6 +35,20 @@ pub enum DagMessage {
         id: RequestId,
         response: Response,
     },
+    /// The short ids of transactions that the sender holds.
+    TransactionIds(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_TRANSACTIONS>")] Vec<u64>,
+    ),
+    /// Asks for announced transactions, by short id.
+    GetTransactions(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_TRANSACTIONS>")] Vec<u64>,
+    ),
+    /// Answers `GetTransactions` with those that the sender still holds.
+    RequestedTransactions(Vec<Transaction>),
+    /// How long chain data waits at the sender (rule S11).
+    QueueDelay {
+        delay_ms: u16,
+    },
 }
 
 impl DagMessage {
@@ -42,19 +56,29 @@ impl DagMessage {
     pub(crate) fn estimate_cost(&self) -> Duration {
         let (item_cost, item_count) = match self {
             Self::Announce(announcement) => (SHORT_ID_COST, announcement.short_ids.len()),
-            Self::Transactions(transactions)
-            | Self::Response { response: Response::BlockTransactions(transactions), .. } => {
-                (TRANSACTION_COST, transactions.len())
-            }
+            Self::TransactionIds(ids) | Self::GetTransactions(ids) => (SHORT_ID_COST, ids.len()),
             Self::Response { response: Response::Headers(headers), .. } => {
                 (HEADER_COST, headers.len())
             }
-            Self::Response { response: Response::Bodies(bodies), .. } => {
-                (TRANSACTION_COST, bodies.iter().map(Vec::len).sum())
+            Self::Response { response: Response::ShortIds(bodies), .. } => {
+                (SHORT_ID_COST, bodies.iter().map(Vec::len).sum())
             }
-            Self::Request { .. } | Self::Response { .. } => (Duration::ZERO, 0),
+            _ => (TRANSACTION_COST, self.get_transaction_lists().iter().map(Vec::len).sum()),
         };
         pawl_gadget::MESSAGE_COST + item_cost * item_count as u32
+    }
+
+    /// Returns the whole transactions that this message carries.
+    pub fn get_transaction_lists(&self) -> &[Vec<Transaction>] {
+        match self {
+            Self::Transactions(list)
+            | Self::RequestedTransactions(list)
+            | Self::Response { response: Response::BlockTransactions(list), .. } => {
+                std::slice::from_ref(list)
+            }
+            Self::Response { response: Response::Bodies(bodies), .. } => bodies,
+            _ => &[],
+        }
     }
 }
 
@@ -87,8 +111,17 @@ pub enum Request {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
         hashes: Vec<Hash>,
     },
-    /// The transactions at these positions of one block.
-    BlockTransactions { hash: Hash, indexes: Vec<u32> },
+    /// The transactions at these ascending indexes of the concatenated bodies of these blocks.
+    BlockTransactions {
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
+        hashes: Vec<Hash>,
+        indexes: Vec<u32>,
+    },
+    /// As `Bodies`, with short ids instead of transactions.
+    ShortIds {
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
+        hashes: Vec<Hash>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -101,13 +134,11 @@ pub enum Response {
     BlockTransactions(Vec<Transaction>),
     /// The responder does not hold what was asked for.
     Unavailable,
+    ShortIds(#[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")] Vec<Vec<u64>>),
 }
 
 impl Announcement {
     pub fn new(header: Header, transactions: &[Transaction]) -> Self {
-        let compute_short_id = |transaction: &Transaction| {
-            u64::from_be_bytes(*transaction.get_hash().0.first_chunk().expect("32 exceeds 8"))
-        };
-        Self { header, short_ids: transactions.iter().map(compute_short_id).collect() }
+        Self { header, short_ids: transactions.iter().map(Transaction::get_short_id).collect() }
     }
 }

@@ -11,7 +11,7 @@ use pawl_chain::{
 use pawl_gadget::Event;
 use pawl_store::StoreResult;
 
-use crate::Context;
+use crate::{Context, request_tracker::RequestTracker, transaction_rate::TransactionRate};
 
 pub struct Mirror {
     pub parameters: Parameters,
@@ -19,6 +19,8 @@ pub struct Mirror {
     pub ledger: Ledger,
     pub mempool: Mempool,
     pub(crate) verifier: Verifier,
+    pub(crate) requests: RequestTracker,
+    pub(crate) transaction_rate: TransactionRate,
 }
 
 impl Mirror {

@@ -22,7 +22,7 @@ pub(crate) enum PeerError {
     UnrelatedHeader(Hash),
     #[error("a response does not match its request")]
     UnexpectedResponse,
-    #[error("an announcement lists too many transactions: {0}")]
+    #[error("a message lists too many transactions: {0}")]
     ShortIdCount(usize),
     #[error("a message has {0} transactions; the limit is {MAX_MESSAGE_TRANSACTIONS}")]
     TransactionCount(usize),

@@ -17,27 +17,44 @@ pub(crate) fn answer_request(
     request: Request,
     mirror: &Mirror,
 ) -> StoreResult<(Response, Duration)> {
-    let mut read_bytes = 0;
+    let (mut read_bytes, mut empty_count) = (0, 0);
     let (dag, max_blocks) = (&mirror.dag, mirror.parameters.max_epoch_blocks as usize);
-    let response = match request {
-        Request::Epochs { target, locator } => serve_epochs(&target, &locator, dag, max_blocks)?,
-        Request::Bodies { hashes } => serve_bodies(&hashes, dag)?,
-        Request::BlockTransactions { hash, indexes } => {
-            let body = dag.get_transactions(&hash)?;
-            read_bytes = body.iter().flatten().map(Transaction::get_byte_count).sum();
-            let body = body.filter(|_| indexes.is_sorted_by(|a, b| a < b));
-            let select = |body: Vec<Transaction>| {
-                indexes.iter().map(|index| body.get(*index as usize).cloned()).collect()
-            };
-            body.and_then(select).map(Response::BlockTransactions)
+    let response = match &request {
+        Request::Epochs { target, locator } => {
+            serve_epochs(target, locator, dag, max_blocks)?.unwrap_or(Response::Unavailable)
+        }
+        Request::Bodies { hashes }
+        | Request::ShortIds { hashes }
+        | Request::BlockTransactions { hashes, .. } => {
+            let bodies;
+            (bodies, read_bytes) = load_bodies(hashes, dag)?;
+            empty_count = bodies.iter().filter(|body| body.is_empty()).count() as u32;
+            create_body_response(&request, bodies)
         }
     };
-    let response = response.unwrap_or(Response::Unavailable);
-    let mut cost = estimate_response_cost(count_bytes(&response).max(read_bytes));
-    if let Response::Bodies(bodies) = &response {
-        cost += EMPTY_BODY_COST * bodies.iter().filter(|body| body.is_empty()).count() as u32;
+    let cost = estimate_response_cost(count_bytes(&response).max(read_bytes));
+    Ok((response, cost + EMPTY_BODY_COST * empty_count))
+}
+
+/// Answers `request` from the `bodies` of a prefix of the blocks that it names.
+pub fn create_body_response(request: &Request, bodies: Vec<Vec<Transaction>>) -> Response {
+    match request {
+        _ if bodies.is_empty() => Response::Unavailable,
+        Request::Bodies { .. } => Response::Bodies(bodies),
+        Request::ShortIds { .. } => {
+            let list_ids = |body: &Vec<_>| body.iter().map(Transaction::get_short_id).collect();
+            Response::ShortIds(bodies.iter().map(list_ids).collect())
+        }
+        Request::BlockTransactions { indexes, .. } if indexes.is_sorted_by(|a, b| a < b) => {
+            let transactions = Vec::from_iter(bodies.iter().flatten());
+            let selected =
+                indexes.iter().map(|it| transactions.get(*it as usize).copied().cloned());
+            selected
+                .collect::<Option<_>>()
+                .map_or(Response::Unavailable, Response::BlockTransactions)
+        }
+        Request::BlockTransactions { .. } | Request::Epochs { .. } => Response::Unavailable,
     }
-    Ok((response, cost))
 }
 
 /// Rule S5.
@@ -75,7 +92,8 @@ fn load_headers(hashes: &[Hash], dag: &Dag) -> StoreResult<Option<Response>> {
     Ok(headers.filter(|headers| !headers.is_empty()).map(Response::Headers))
 }
 
-fn serve_bodies(hashes: &[Hash], dag: &Dag) -> StoreResult<Option<Response>> {
+/// Returns the bodies of the prefix of `hashes` that fits a response, and their size in bytes.
+fn load_bodies(hashes: &[Hash], dag: &Dag) -> StoreResult<(Vec<Vec<Transaction>>, usize)> {
     let (mut bodies, mut byte_count) = (Vec::new(), 0);
     for hash in hashes {
         let Some(body) = dag.get_transactions(hash)? else { break };
@@ -85,5 +103,5 @@ fn serve_bodies(hashes: &[Hash], dag: &Dag) -> StoreResult<Option<Response>> {
             break;
         }
     }
-    Ok((!bodies.is_empty()).then_some(Response::Bodies(bodies)))
+    Ok((bodies, byte_count))
 }

@@ -1,4 +1,4 @@
-//! Sends transactions to the relay peers, in batches (rule S3).
+//! Sends transactions, or at a high rate their short ids, to the relay peers, in batches (rule S3).
 
 use std::{
     cmp::Reverse,
@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use pawl_certificate::Hash;
 use pawl_chain::Transaction;
 use pawl_peers::ConnectionId;
 use rand::seq::IteratorRandom;
@@ -72,43 +71,50 @@ impl TransactionRelay {
     pub fn queue_client_transactions(
         &mut self,
         context: &mut Context,
+        mirror: &Mirror,
         transactions: &[Transaction],
     ) {
         self.queue_transactions(context, transactions, None);
         if !transactions.is_empty() && context.now >= self.first_hop_at {
             self.first_hop_at = context.now + self.batch_delay;
-            self.send_longest_queues(context, usize::MAX);
+            self.send_longest_queues(context, mirror, usize::MAX);
         }
     }
 
-    /// Drops from a link's queue the transactions that its peer has just sent.
-    pub fn unqueue_transactions(&mut self, connection: ConnectionId, received: &[Transaction]) {
+    /// Drops from a link's queue the transactions that its peer has just sent or announced.
+    pub fn unqueue_transactions(
+        &mut self,
+        connection: ConnectionId,
+        short_ids: impl Iterator<Item = u64>,
+    ) {
         if let Some(queue) = self.queues.get_mut(&connection) {
-            let hashes: HashSet<Hash> = received.iter().map(Transaction::get_hash).collect();
-            queue.retain(|transaction| !hashes.contains(&transaction.get_hash()));
+            let short_ids: HashSet<u64> = short_ids.collect();
+            queue.retain(|transaction| !short_ids.contains(&transaction.get_short_id()));
         }
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.queues.remove(&connection);
     }
 
     /// Empties the queue of `connection`.
-    pub fn take_messages(&mut self, connection: ConnectionId) -> Vec<DagMessage> {
-        let queue = self.queues.remove(&connection).unwrap_or_default();
-        let batches = queue.chunks(MAX_MESSAGE_TRANSACTIONS);
-        batches.map(|batch| DagMessage::Transactions(batch.to_vec())).collect()
+    pub fn take_messages(&mut self, mirror: &Mirror, connection: ConnectionId) -> Vec<DagMessage> {
+        create_messages(mirror, &self.queues.remove(&connection).unwrap_or_default())
     }
 
-    pub fn handle_timer(&mut self, context: &mut Context) {
+    pub fn handle_timer(&mut self, context: &mut Context, mirror: &Mirror) {
         if self.batch_deadline.is_some_and(|deadline| deadline <= context.now) {
-            self.send_longest_queues(context, self.push_count);
+            self.send_longest_queues(context, mirror, self.push_count);
         }
     }
 
-    fn send_longest_queues(&mut self, context: &mut Context, link_count: usize) {
+    fn send_longest_queues(&mut self, context: &mut Context, mirror: &Mirror, link_count: usize) {
         self.batch_deadline = None;
         let mut queues =
             Vec::from_iter(self.queues.iter().map(|(id, it)| (Reverse(it.len()), *id)));
         queues.sort_unstable();
         for (_, connection) in queues.into_iter().take(link_count) {
-            for message in self.take_messages(connection) {
+            for message in self.take_messages(mirror, connection) {
                 context.peers.send(connection, message);
             }
         }
@@ -117,8 +123,8 @@ impl TransactionRelay {
     /// Sends the pending transactions, which clients may have submitted while the node had no link.
     pub fn send_pending(context: &mut Context, mirror: &mut Mirror, connection: ConnectionId) {
         let pending = mirror.mempool.collect_pending_transactions(MAX_INITIAL_TRANSACTIONS);
-        for batch in pending.chunks(MAX_REBROADCAST_TRANSACTIONS) {
-            context.peers.send(connection, DagMessage::Transactions(batch.to_vec()));
+        for message in create_messages(mirror, &pending) {
+            context.peers.send(connection, message);
         }
     }
 
@@ -131,7 +137,18 @@ impl TransactionRelay {
         if !stale.is_empty()
             && let Some((connection, _)) = context.peers.iter_relay().choose(&mut self.rng)
         {
-            context.peers.send(connection, DagMessage::Transactions(stale));
+            for message in create_messages(mirror, &stale) {
+                context.peers.send(connection, message);
+            }
         }
     }
+}
+
+fn create_messages(mirror: &Mirror, transactions: &[Transaction]) -> Vec<DagMessage> {
+    let is_pushed = mirror.transaction_rate.allows_push(transactions.len());
+    let create_message = |batch: &[Transaction]| match is_pushed {
+        true => DagMessage::Transactions(batch.to_vec()),
+        false => DagMessage::TransactionIds(batch.iter().map(Transaction::get_short_id).collect()),
+    };
+    transactions.chunks(MAX_MESSAGE_TRANSACTIONS).map(create_message).collect()
 }

@@ -16,6 +16,8 @@ pub struct Config {
     pub voter: VoterConfig,
     /// Replaces the engine's default `transaction_batch_delay` and `transaction_push_count`.
     pub transaction_batching: Option<(Duration, usize)>,
+    /// Replaces the engine's default.
+    pub max_transaction_push_rate: Option<usize>,
     pub nodes: Vec<NodeConfig>,
     /// One-way delay by the sender's and the receiver's `site`.
     pub site_delays: Vec<Vec<Duration>>,
@@ -138,6 +140,7 @@ impl Config {
             },
             voter: VoterConfig::default(),
             transaction_batching: None,
+            max_transaction_push_rate: None,
             nodes: vec![NodeConfig::create_signer(100, 2.0 / signer_count as f64); signer_count],
             site_delays: vec![vec![Duration::from_millis(40)]],
             conditions: Conditions::default(),

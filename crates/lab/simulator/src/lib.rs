@@ -25,6 +25,7 @@ mod config;
 mod cost;
 mod cpu;
 mod disk;
+mod gossip;
 mod input_queue;
 mod network;
 mod node;

@@ -42,7 +42,7 @@ pub struct Outcome {
     pub faults: Counters,
     /// The rare states that the run reached.
     pub coverage: Counters,
-    /// Messages sent by kind, `frames`, and `frame_bytes` if frames are encoded.
+    /// Messages sent by kind, `frames`, `transaction_copies`, and `frame_bytes` if frames are encoded.
     pub messages: Counters,
     /// What the adversaries did, with the node of each.
     pub adversary_reports: Vec<(usize, pawl_adversary::Report)>,

@@ -26,6 +26,9 @@ pub struct EngineConfig {
     pub transaction_batch_delay: Duration,
     /// How many links get a frame when that time is over. The others wait for their next message.
     pub transaction_push_count: usize,
+    /// From this many transactions per second, they are announced by short id and requested once.
+    /// Below it, duplicates cost less than the frames of the requests.
+    pub max_transaction_push_rate: usize,
     pub voter: VoterConfig,
     /// The node refuses every history without this checkpoint (rule C13).
     pub trusted_checkpoint: Option<CheckpointId>,
@@ -47,6 +50,7 @@ impl EngineConfig {
             max_inbound_peer_count: 32,
             transaction_batch_delay: Duration::from_millis(200),
             transaction_push_count: 2,
+            max_transaction_push_rate: 256,
             voter: VoterConfig::default(),
             trusted_checkpoint: None,
             random_seed,

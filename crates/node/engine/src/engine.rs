@@ -38,6 +38,7 @@ impl Engine {
             hash_rate: config.hash_rate,
             transaction_batch_delay: config.transaction_batch_delay,
             transaction_push_count: config.transaction_push_count,
+            max_transaction_push_rate: config.max_transaction_push_rate,
             saves_pivot_times: signer.is_some(),
             unix_time_origin: config.unix_time_origin,
         };
@@ -94,7 +95,7 @@ impl Engine {
 
     /// Returns the status, which names the newest durable checkpoint (rule R2).
     pub fn report_status(&mut self, now: Duration) -> Result<Status, EngineError> {
-        self.call_backend(now, DagBackend::update_latest)?;
+        self.call_backend(now, DagBackend::update_latest_for_admission)?;
         Ok(self.create_status()?)
     }
 
@@ -104,6 +105,7 @@ impl Engine {
         if !self.prepare_query(now)? {
             return Ok(None);
         }
+        self.call_backend(now, DagBackend::update_latest)?;
         Ok(Some(Queries {
             status: self.report_status(now)?,
             dag: self.get_dag(),

@@ -13,7 +13,7 @@ pub use config::{EngineConfig, Resources};
 pub use engine::Engine;
 pub use pawl_dag_sync::{
     Announcement, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, Request, Response, SubmissionId,
-    SubmissionResults,
+    SubmissionResults, create_body_response,
 };
 pub use pawl_finality::trusted_history::CheckpointId;
 pub use pawl_gadget::{

@@ -13,11 +13,11 @@ mod sender_queue;
 mod sharding;
 mod submission;
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreResult};
-pub use submission::{AdmissionLimit, AdmissionResult, Submission, VerifiedSubmission};
+pub use submission::{AdmissionResult, Submission, VerifiedSubmission};
 
 use self::{
     pool::Pool, rebroadcast::RebroadcastCursor, sharding::Sharding, submission::SubmissionTracker,
@@ -133,16 +133,24 @@ impl Mempool {
         self.pool.rebalance_capacity(ledger, is_expiry_due)
     }
 
-    /// Makes every check except those of signatures, so that a refused transaction costs none. Beyond
-    /// `limit`, it refuses new transactions without reading their accounts. Rule L14.
+    /// Makes every check except those of signatures, so that a refused transaction costs none. Rule L14.
+    ///
+    /// `acquire_token` gets the index of each transaction that is not pending. If it returns a retry
+    /// hint, the transaction is refused without a read of its account, unless it is urgent.
     pub fn prepare_submission(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        limit: AdmissionLimit,
+        acquire_token: impl FnMut(usize) -> Result<(), Duration>,
     ) -> StoreResult<Submission> {
-        self.submissions.prepare_submission(&mut self.pool, ledger, transactions, origin, limit)
+        self.submissions.prepare_submission(
+            &mut self.pool,
+            ledger,
+            transactions,
+            origin,
+            acquire_token,
+        )
     }
 
     /// Admits the valid transactions that are still admissible. Returns one result for each
@@ -171,10 +179,39 @@ impl Mempool {
         })
     }
 
+    /// Regards the unverified transactions of `body` as being verified, and returns their hashes for
+    /// [`Self::untrack_verification`]. Meanwhile short ids find them, and peers' copies are ignored.
+    pub fn track_verification(&mut self, body: &UnverifiedBody) -> Vec<Hash> {
+        body.unverified.iter().for_each(|it| self.submissions.verifying.insert(it.clone(), ()));
+        body.unverified.iter().map(Transaction::get_hash).collect()
+    }
+
+    pub fn untrack_verification(&mut self, hashes: &[Hash]) {
+        hashes.iter().for_each(|hash| self.submissions.verifying.remove(hash));
+    }
+
+    pub fn is_verifying(&self, hash: &Hash) -> bool {
+        self.submissions.verifying.contains(hash)
+    }
+
+    /// Returns the unverified transactions of `body` that are being verified for another source.
+    pub fn list_verifying(&self, body: &UnverifiedBody) -> Vec<Hash> {
+        body.unverified
+            .iter()
+            .map(Transaction::get_hash)
+            .filter(|it| self.is_verifying(it))
+            .collect()
+    }
+
     /// Takes the transactions of a block that was just stored and is not about to be finalized, so
     /// that they are mined again if that block is never ordered.
     pub fn observe_body(&mut self, ledger: &Ledger, body: &VerifiedBody) -> StoreResult<()> {
         self.pool.recover_transactions(ledger, body.get_transactions())
+    }
+
+    /// Excludes the transactions that arrived less than `min_age` ago from new blocks. Rule S11.
+    pub fn set_min_selection_age(&mut self, min_age: Duration) {
+        self.sharding.set_min_age(min_age);
     }
 
     /// Returns the transactions for a block on `template`, within the limits of a body. `seed` is

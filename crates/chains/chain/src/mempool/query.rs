@@ -105,6 +105,11 @@ impl Mempool {
         Ok(transfers)
     }
 
+    /// Returns the number of transactions that have entered the mempool since the start.
+    pub fn count_insertions(&self) -> u64 {
+        self.pool.get_pending().get_next_sequence()
+    }
+
     /// Returns the number of transactions in the mempool and its overflow table.
     pub fn count_pending_transactions(&self) -> usize {
         self.pool.get_pending().count_transactions()

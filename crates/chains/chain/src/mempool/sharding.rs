@@ -15,6 +15,8 @@ const MAX_HALVINGS: usize = 4;
 const MAX_SHARD_COUNT: u64 = (2 << MAX_HALVINGS) - 1;
 /// With fewer shards, most transactions are in every shard before the first block takes them.
 const MIN_SHARD_COUNT: u64 = 4;
+/// Upper bound on `Sharding::min_age`.
+const MAX_MIN_AGE: Duration = Duration::from_secs(2);
 /// The resolution of a transaction's age.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 /// The shard count is revised after this many blocks and this long.
@@ -35,6 +37,8 @@ struct Window {
 pub(super) struct Sharding {
     shard_count: u64,
     window: Option<Window>,
+    /// No block takes a younger transaction. The halvings count from this age.
+    min_age: Duration,
     /// The mempool's next sequence number at recent times, oldest first.
     marks: VecDeque<(Duration, u64)>,
 }
@@ -43,23 +47,29 @@ pub(super) struct Sharding {
 pub(super) struct ShardFilter {
     shard_count: u64,
     multiplier: u64,
-    /// Transactions below element `i` have waited for `i + 1` seconds.
+    /// Transactions below element `i` have waited for `i + 1` seconds beyond the minimum age.
     end_sequences: [u64; MAX_HALVINGS],
+    /// Transactions below it have the minimum age.
+    end_sequence: u64,
 }
 
 impl Default for Sharding {
     fn default() -> Self {
-        Self { shard_count: 1, window: None, marks: VecDeque::new() }
+        Self { shard_count: 1, window: None, min_age: Duration::ZERO, marks: VecDeque::new() }
     }
 }
 
 impl Sharding {
+    pub fn set_min_age(&mut self, min_age: Duration) {
+        self.min_age = min_age.min(MAX_MIN_AGE);
+    }
+
     /// Records that the transactions below `next_sequence` arrived by `now`.
     pub fn advance_time(&mut self, now: Duration, next_sequence: u64) {
         if self.marks.back().is_none_or(|(time, _)| *time + MARK_INTERVAL <= now) {
             self.marks.push_back((now, next_sequence));
         }
-        let max_age = Duration::from_secs(MAX_HALVINGS as u64);
+        let max_age = MAX_MIN_AGE + Duration::from_secs(MAX_HALVINGS as u64);
         while self.marks.get(1).is_some_and(|(time, _)| *time + max_age <= now) {
             self.marks.pop_front();
         }
@@ -104,11 +114,20 @@ impl Sharding {
 
     /// Returns the filter for one block. `seed` is random, and selects the shard.
     pub fn create_filter(&self, now: Duration, seed: u64) -> ShardFilter {
-        let end_sequences = std::array::from_fn(|index| {
-            let age = Duration::from_secs(index as u64 + 1);
+        let find_sequence = |age: Duration| {
             self.marks.iter().rfind(|(time, _)| *time + age <= now).map_or(0, |mark| mark.1)
+        };
+        let end_sequences = std::array::from_fn(|index| {
+            find_sequence(self.min_age + Duration::from_secs(index as u64 + 1))
         });
-        ShardFilter { shard_count: self.shard_count, multiplier: seed | 1, end_sequences }
+        let end_sequence =
+            if self.min_age.is_zero() { u64::MAX } else { find_sequence(self.min_age) };
+        ShardFilter {
+            shard_count: self.shard_count,
+            multiplier: seed | 1,
+            end_sequences,
+            end_sequence,
+        }
     }
 }
 
@@ -118,6 +137,7 @@ impl ShardFilter {
         let prefix = u64::from_le_bytes(*sender.0.first_chunk().expect("an address has 32 bytes"));
         // Multiplicative hashing: the product of two odd numbers, one of them random, is uniform.
         let hash = (prefix | 1).wrapping_mul(self.multiplier);
-        hash <= u64::MAX / (self.shard_count >> halving_count).max(1)
+        sequence < self.end_sequence
+            && hash <= u64::MAX / (self.shard_count >> halving_count).max(1)
     }
 }

@@ -23,21 +23,10 @@ const MAX_PAIRING_TRANSACTIONS: usize = 64;
 const MAX_VERIFYING_TRANSACTIONS: usize = 1 << 16;
 /// The estimated time of the checks of a transaction that is not pending, which may read the store.
 const CHECK_COST: Duration = Duration::from_micros(3);
+/// The retry hint at [`MAX_VERIFYING_TRANSACTIONS`].
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub type AdmissionResult = Result<Admission, TransactionError>;
-
-/// How many new transactions a node has time for. Rule L14.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AdmissionLimit {
-    pub transaction_count: usize,
-    /// The hint in the [`TransactionError::Overloaded`] of each further transaction.
-    pub retry_after: Duration,
-}
-
-impl AdmissionLimit {
-    pub const UNLIMITED: Self =
-        Self { transaction_count: usize::MAX, retry_after: Duration::from_secs(1) };
-}
 
 enum Slot {
     Decided(AdmissionResult),
@@ -65,7 +54,7 @@ pub struct VerifiedSubmission {
 }
 
 impl Submission {
-    /// Returns the number of new transactions, which is what counts toward an [`AdmissionLimit`].
+    /// Returns the number of new transactions.
     pub fn count_unverified(&self) -> usize {
         self.unverified.len()
     }
@@ -102,7 +91,7 @@ impl SubmissionTracker {
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        limit: AdmissionLimit,
+        mut acquire_token: impl FnMut(usize) -> Result<(), Duration>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
         let mut checker = BatchChecker::default();
@@ -115,18 +104,18 @@ impl SubmissionTracker {
                 slots.push(Slot::Repeated(first_indexes[&hash]));
                 continue;
             }
-            let is_overloaded = checker.accepted.len() >= limit.transaction_count
-                || self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS;
+            let is_full = self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS;
             let decision = if pool.get_pending().contains(&hash)
                 || (!is_client && self.verifying.contains(&hash))
             {
                 Decision::Known
-            } else if is_overloaded && !pool.get_pending().is_urgent(transaction.get_body()) {
+            } else if let Err(retry_after) =
+                if is_full { Err(RETRY_DELAY) } else { acquire_token(index) }
+                && !pool.get_pending().is_urgent(transaction.get_body())
+            {
                 match is_client && ledger.has_taken_effect(&hash)? {
                     true => Decision::Known,
-                    false => Decision::Refuse(TransactionError::Overloaded {
-                        retry_after: limit.retry_after,
-                    }),
+                    false => Decision::Refuse(TransactionError::Overloaded { retry_after }),
                 }
             } else {
                 check_count += 1;

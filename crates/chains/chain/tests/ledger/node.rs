@@ -213,8 +213,7 @@ impl Node {
         transactions: &[Transaction],
         origin: Origin,
     ) -> Submission {
-        let limit = AdmissionLimit::UNLIMITED;
-        self.mempool.prepare_submission(&self.ledger, transactions, origin, limit).unwrap()
+        self.mempool.prepare_submission(&self.ledger, transactions, origin, |_| Ok(())).unwrap()
     }
 
     pub fn complete_submission(&mut self, submission: Submission) -> Vec<AdmissionResult> {

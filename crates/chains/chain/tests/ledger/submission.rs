@@ -22,9 +22,10 @@ fn submit_limited(
     transactions: &[Transaction],
     transaction_count: usize,
 ) -> Vec<AdmissionResult> {
-    let limit = AdmissionLimit { transaction_count, retry_after: RETRY_AFTER };
+    let mut tokens = 0..transaction_count;
+    let acquire_token = |_| tokens.next().map(drop).ok_or(RETRY_AFTER);
     let submission =
-        node.mempool.prepare_submission(&node.ledger, transactions, Origin::Client, limit);
+        node.mempool.prepare_submission(&node.ledger, transactions, Origin::Client, acquire_token);
     node.complete_submission(submission.unwrap())
 }
 

@@ -3,11 +3,14 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_chain::{Block, Transaction};
+use pawl_chain::Block;
 use pawl_gadget::{FetchTable, RETRANSMIT_DELAY};
 use pawl_store::StoreResult;
 
-use super::headers::{CheckedHeaders, create_locator};
+use super::{
+    headers::{CheckedHeaders, create_locator},
+    partial_bodies::PartialBodies,
+};
 use crate::{Announcement, DagMessage, Mirror, Request};
 
 /// A response with bodies is large, and is far more often late than lost.
@@ -36,19 +39,16 @@ pub(super) enum Target {
 /// What a download waits for.
 pub(super) enum Stage {
     /// Headers that end above this height.
-    Headers {
-        above_height: u64,
-    },
+    Headers { above_height: u64 },
     Bodies {
         headers: CheckedHeaders,
         hashes: Vec<Hash>,
+        /// Those of a prefix of `hashes`, once their short ids have arrived.
+        partial: Option<PartialBodies>,
     },
-    /// The transactions for the empty `slots`.
-    Transactions {
-        announcement: Arc<Announcement>,
-        slots: Vec<Option<Transaction>>,
-    },
-    /// The verdict on the body of the first block.
+    /// The missing transactions of an announced block.
+    Transactions { announcement: Arc<Announcement>, partial: PartialBodies },
+    /// The verdict on the body of the first block, or on its `awaited_hashes`.
     Verification(ReceivedBlocks),
 }
 
@@ -57,11 +57,13 @@ pub(super) struct ReceivedBlocks {
     pub blocks: VecDeque<(Hash, Block)>,
     /// The headers that remain after them. `None` for an announced block.
     pub headers: Option<CheckedHeaders>,
+    /// The transactions of the first block that are being verified for another source.
+    pub awaited_hashes: Vec<Hash>,
 }
 
 impl ReceivedBlocks {
     pub fn from_announced(hash: Hash, block: Block) -> Self {
-        Self { blocks: [(hash, block)].into(), headers: None }
+        Self { blocks: [(hash, block)].into(), headers: None, awaited_hashes: Vec::new() }
     }
 }
 
@@ -91,18 +93,21 @@ impl Stage {
         Ok((stage, Request::Epochs { target, locator: create_locator(&mirror.dag, hint)? }))
     }
 
-    /// Asks for the transactions of the announced block `hash` that the mempool lacks.
-    pub fn request_transactions(
-        mirror: &Mirror,
-        hash: Hash,
-        announcement: Arc<Announcement>,
-    ) -> (Self, Request) {
-        let find_transaction =
-            |short_id: &u64| mirror.mempool.find_by_short_id(&mirror.dag, *short_id);
-        let slots = Vec::from_iter(announcement.short_ids.iter().map(find_transaction));
-        let indexes = (0..).zip(&slots).filter(|(_, slot)| slot.is_none()).map(|(index, _)| index);
-        let request = Request::BlockTransactions { hash, indexes: indexes.collect() };
-        (Self::Transactions { announcement, slots }, request)
+    /// Lets other downloads request the transactions that this stage waits for.
+    pub fn cancel_request(&self, mirror: &mut Mirror) {
+        if let Self::Transactions { partial, .. } | Self::Bodies { partial: Some(partial), .. } =
+            self
+        {
+            partial.cancel_request(mirror);
+        }
+    }
+
+    pub fn get_partial_bodies(&mut self) -> Option<&mut PartialBodies> {
+        match self {
+            Self::Bodies { partial, .. } => partial.as_mut(),
+            Self::Transactions { partial, .. } => Some(partial),
+            Self::Headers { .. } | Self::Verification(_) => None,
+        }
     }
 
     /// Returns the stored blocks that must not be discarded while the download is in this stage.

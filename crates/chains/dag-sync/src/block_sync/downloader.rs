@@ -1,6 +1,6 @@
 //! Runs downloads: sends their requests, checks the responses and stores the blocks.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_chain::{
@@ -17,7 +17,7 @@ use super::{
     download::{Download, DownloadTable, ReceivedBlocks, Stage, Target},
     headers::CheckedHeaders,
     offers::OfferTable,
-    response::{Progress, check_response, has_body},
+    response::{Progress, check_rebuilt_bodies, check_response, has_body},
 };
 use crate::{Context, DagMessage, MAX_BODIES, Mirror, Request, Response, peer_error::PeerError};
 
@@ -29,12 +29,16 @@ const MAX_BODIES_HEDGE_DELAY: Duration = Duration::from_secs(6);
 pub(crate) struct BodyVerdict {
     connection: ConnectionId,
     id: RequestId,
+    /// The transactions that the mempool regards as being verified.
+    tracked_hashes: Vec<Hash>,
     result: Result<VerifiedBody, TransactionError>,
 }
 
 #[derive(Default)]
 pub(super) struct Downloader {
     pub downloads: DownloadTable,
+    /// The downloads that wait for transactions which are requested or verified for another source.
+    suspended_ids: BTreeMap<ConnectionId, RequestId>,
     /// No download of headers starts before this time, unless bodies arrive first.
     resume_at: Duration,
     /// The same for distant offers, which only another such offer defers.
@@ -54,6 +58,65 @@ impl Downloader {
         self.send_request(context, connection, target, request);
     }
 
+    /// Completes the announced block `target` from the mempool and from `connection`.
+    pub fn start_rebuild(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        offers: &mut OfferTable,
+        source: (ConnectionId, Target),
+        stage: Stage,
+    ) -> StoreResult<()> {
+        self.downloads.start_fetch(context.now, source.0);
+        self.apply_progress(context, mirror, offers, source, Progress::Partial(stage))
+    }
+
+    fn suspend_download(&mut self, now: Duration, connection: ConnectionId, download: Download) {
+        let id = self.downloads.suspend_fetch(now, connection, download);
+        self.suspended_ids.insert(connection, id);
+    }
+
+    pub fn has_suspended_downloads(&self) -> bool {
+        !self.suspended_ids.is_empty()
+    }
+
+    /// Continues the suspended downloads that have nothing left to wait for.
+    pub fn resume_downloads(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        offers: &mut OfferTable,
+    ) -> StoreResult<()> {
+        for (connection, id) in mem::take(&mut self.suspended_ids) {
+            let is_waiting = match self.downloads.get(connection).map(|it| &it.state.stage) {
+                Some(Stage::Verification(received)) => {
+                    received.awaited_hashes.iter().rev().any(|it| mirror.mempool.is_verifying(it))
+                }
+                Some(
+                    Stage::Transactions { partial, .. }
+                    | Stage::Bodies { partial: Some(partial), .. },
+                ) => {
+                    let hedge_at = partial.hedge_at;
+                    partial.is_waiting(context.now, mirror)
+                        && !self.downloads.has_reached(context.now, hedge_at)
+                }
+                _ => false,
+            };
+            if is_waiting {
+                self.suspended_ids.insert(connection, id);
+            } else if let Some(Download { target, stage }) =
+                self.downloads.take_fetch(connection, id)
+            {
+                let progress = match stage {
+                    Stage::Verification(received) => Progress::Received(received),
+                    stage => Progress::Partial(stage),
+                };
+                self.apply_progress(context, mirror, offers, (connection, target), progress)?;
+            }
+        }
+        Ok(())
+    }
+
     fn send_request(
         &mut self,
         context: &mut Context,
@@ -61,7 +124,7 @@ impl Downloader {
         target: Target,
         (stage, request): (Stage, Request),
     ) {
-        if let Request::Bodies { hashes } = &request {
+        if let Request::Bodies { hashes } | Request::ShortIds { hashes } = &request {
             context.emit_event(Event::BodiesRequested { hashes: hashes.clone() });
         }
         let delay = stage.get_retransmit_delay();
@@ -95,7 +158,7 @@ impl Downloader {
         if matches!((&stage, &response), (Stage::Bodies { .. }, Response::Bodies(_))) {
             (self.resume_at, self.distant_resume_at) = (Duration::ZERO, Duration::ZERO);
         }
-        let progress = check_response(mirror, target, stage, response)?;
+        let progress = check_response(context.now, mirror, target, stage, response)?;
         self.apply_progress(context, mirror, offers, (connection, target), progress)
     }
 
@@ -117,8 +180,9 @@ impl Downloader {
         context: &mut Context,
         mirror: &mut Mirror,
         offers: &mut OfferTable,
-        BodyVerdict { connection, id, result }: BodyVerdict,
+        BodyVerdict { connection, id, tracked_hashes, result }: BodyVerdict,
     ) -> StoreResult<()> {
+        mirror.mempool.untrack_verification(&tracked_hashes);
         let Some(Download { target, stage: Stage::Verification(received) }) =
             self.downloads.take_fetch(connection, id)
         else {
@@ -153,14 +217,44 @@ impl Downloader {
                     self.store_blocks(context, mirror, offers, source, received, None)?;
                 return self.apply_progress(context, mirror, offers, source, progress);
             }
+            (Progress::Partial(mut stage), _) => {
+                let partial = stage.get_partial_bodies().expect("the stage has partial bodies");
+                if partial.fill_from_mempool(mirror) {
+                    if matches!(stage, Stage::Bodies { .. }) {
+                        (self.resume_at, self.distant_resume_at) = (Duration::ZERO, Duration::ZERO);
+                    }
+                    self.downloads.schedule_pass(Duration::ZERO);
+                    let progress = check_rebuilt_bodies(mirror, target, stage)?;
+                    return self.apply_progress(context, mirror, offers, source, progress);
+                } else if let Some(request) = partial.create_request(context.now, mirror) {
+                    self.send_request(context, connection, target, (stage, request));
+                } else {
+                    self.downloads.schedule_pass(partial.hedge_at);
+                    self.suspend_download(context.now, connection, Download { target, stage });
+                }
+            }
             // A rebuilt block does not replace another download. Its offer stays queued.
             (Progress::Unverified(..), _) if self.downloads.get(connection).is_some() => {}
-            (Progress::Unverified(received, body), _) => {
+            (Progress::Unverified(mut received, body), _) => {
+                // A block waits once, so a peer that repeats a forged transaction cannot stall it.
+                if mem::take(&mut received.awaited_hashes).is_empty() {
+                    received.awaited_hashes = mirror.mempool.list_verifying(&body);
+                }
+                let is_waiting = !received.awaited_hashes.is_empty();
                 let download = Download { target, stage: Stage::Verification(received) };
+                if is_waiting {
+                    self.suspend_download(context.now, connection, download);
+                    return Ok(());
+                }
                 let id = self.downloads.suspend_fetch(context.now, connection, download);
+                let tracked_hashes = mirror.mempool.track_verification(&body);
                 let (cost, verifier) = (body.estimate_cost(), mirror.verifier.clone());
-                let verify_body =
-                    move || BodyVerdict { connection, id, result: verifier.verify_body(body) };
+                let verify_body = move || BodyVerdict {
+                    connection,
+                    id,
+                    tracked_hashes,
+                    result: verifier.verify_body(body),
+                };
                 context.start_verification(Verification::new(Priority::Chain, cost, verify_body));
             }
             (Progress::Continue(request), _) => {
@@ -225,6 +319,7 @@ impl Downloader {
                     Err(error) => return Ok(Progress::Invalid(PeerError::Body(error))),
                 }
             }
+            received.awaited_hashes.clear();
             let event = Event::BlockReceived { hash, transaction_count: block.transactions.len() };
             match mirror.store_block(context, &block, event)? {
                 Ok(BlockStatus::Live) if !is_certified && hash == target.get_hash() => {
@@ -274,8 +369,13 @@ impl Downloader {
         }
         let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
         let hashes = Vec::from_iter(with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash));
-        let request = Request::Bodies { hashes: hashes.clone() };
-        Ok(Progress::Continue((Stage::Bodies { headers, hashes }, request)))
+        let request = if mirror.transaction_rate.was_recently_high() && !headers.has_wrong_short_ids
+        {
+            Request::ShortIds { hashes: hashes.clone() }
+        } else {
+            Request::Bodies { hashes: hashes.clone() }
+        };
+        Ok(Progress::Continue((Stage::Bodies { headers, hashes, partial: None }, request)))
     }
 
     /// Returns whether the outstanding requests for the body of `hash` are recent enough to wait for.

@@ -31,6 +31,8 @@ pub(super) struct CheckedHeaders {
     pub missing: VecDeque<(Hash, Header)>,
     /// The stored blocks that `missing` depends on.
     pub dependencies: Vec<Hash>,
+    /// Whether short ids have resolved to another body than the header's.
+    pub has_wrong_short_ids: bool,
 }
 
 pub(super) enum HeadersError {
@@ -86,5 +88,5 @@ pub(super) fn check_headers(
         Some(is_live) => *is_live,
         None => mirror.is_extendable(&last.hash)? == Some(true),
     };
-    Ok(Ok(CheckedHeaders { last, is_live, missing, dependencies }))
+    Ok(Ok(CheckedHeaders { last, is_live, missing, dependencies, has_wrong_short_ids: false }))
 }

@@ -7,6 +7,7 @@ mod download;
 mod downloader;
 mod headers;
 mod offers;
+mod partial_bodies;
 mod response;
 
 use std::{cmp::Reverse, collections::VecDeque, sync::Arc, time::Duration};
@@ -14,6 +15,7 @@ use std::{cmp::Reverse, collections::VecDeque, sync::Arc, time::Duration};
 use download::{Download, OVERLAP_HEIGHT_RANGE, Stage, Target};
 use downloader::{BodyVerdict, Downloader};
 use offers::{MissingPart, OfferState, OfferTable};
+use partial_bodies::PartialBodies;
 use pawl_certificate::{BlockId, Hash};
 use pawl_chain::Block;
 use pawl_gadget::{HEDGE_DELAY, MAX_RESPONSE_CERTIFICATES, RequestId};
@@ -61,9 +63,16 @@ impl BlockSync {
 
     /// Lets the open offers use the transactions that the mempool has just admitted.
     pub fn retry_offers(&mut self) {
-        if !self.offers.is_empty() {
+        if !self.offers.is_empty() || self.downloader.has_suspended_downloads() {
             self.schedule_pass();
         }
+    }
+
+    /// Returns since when the oldest received body has waited for a verification.
+    pub fn find_oldest_verification_time(&self) -> Option<Duration> {
+        let fetches = self.downloader.downloads.iter().map(|(_, fetch)| fetch);
+        let verifying = fetches.filter(|it| matches!(it.state.stage, Stage::Verification(_)));
+        verifying.map(|fetch| fetch.requested_at).min()
     }
 
     pub fn get_refused_forks(&self) -> &[RefusedFork] {
@@ -159,6 +168,7 @@ impl BlockSync {
                 .handle_verdict(context, mirror, &mut self.offers, verdict)
                 .map(|()| true);
         }
+        self.downloader.resume_downloads(context, mirror, &mut self.offers)?;
         self.needed_blocks.retain(|block| block.expires_at > context.now);
         for (connection, download) in self.downloader.downloads.check_timeouts(context) {
             if let Target::Offered(block) = download.target {
@@ -197,7 +207,7 @@ impl BlockSync {
     fn schedule_certified_blocks(
         &mut self,
         context: &mut Context,
-        mirror: &Mirror,
+        mirror: &mut Mirror,
     ) -> StoreResult<()> {
         let (certificates, downloads) =
             (context.checkpoints.get_certificates(), &mut self.downloader.downloads);
@@ -211,7 +221,11 @@ impl BlockSync {
         }
         // Otherwise a peer could keep its link busy with uncertified blocks.
         downloads.cancel_fetches(|_, it| {
-            !is_certified(it) && !matches!(it.stage, Stage::Verification(_))
+            let is_cancelled = !is_certified(it) && !matches!(it.stage, Stage::Verification(_));
+            if is_cancelled {
+                it.stage.cancel_request(mirror);
+            }
+            is_cancelled
         });
         if self.downloader.is_deferred(context.now, false) {
             return Ok(());
@@ -308,7 +322,7 @@ impl BlockSync {
     fn download_offer(
         &mut self,
         context: &mut Context,
-        mirror: &Mirror,
+        mirror: &mut Mirror,
         connection: ConnectionId,
         hash: Hash,
         part: MissingPart,
@@ -348,17 +362,24 @@ impl BlockSync {
         {
             return Ok(());
         }
+        if let Some(preempted) = self.downloader.downloads.get(connection) {
+            preempted.state.stage.cancel_request(mirror);
+        }
         let parent = header.map(|it| BlockId { height: block.height - 1, hash: it.parent_hash });
-        let request = match (part, announcement.clone()) {
-            (MissingPart::Transactions, Some(announcement)) => {
-                Stage::request_transactions(mirror, hash, announcement)
-            }
-            _ => {
-                self.limit_offer_downloads();
-                let has_parent = parent.map_or(Ok(false), |it| mirror.has_block(&it.hash))?;
-                Stage::request_epochs(mirror, hash, parent.filter(|_| has_parent))?
-            }
-        };
+        if let (MissingPart::Transactions, Some(announcement)) = (part, announcement.clone()) {
+            let partial = PartialBodies::new(now, [(hash, &announcement.short_ids)]);
+            let stage = Stage::Transactions { announcement, partial };
+            return self.downloader.start_rebuild(
+                context,
+                mirror,
+                &mut self.offers,
+                (connection, target),
+                stage,
+            );
+        }
+        self.limit_offer_downloads();
+        let has_parent = parent.map_or(Ok(false), |it| mirror.has_block(&it.hash))?;
+        let request = Stage::request_epochs(mirror, hash, parent.filter(|_| has_parent))?;
         self.downloader.start_download(context, connection, target, request);
         Ok(())
     }

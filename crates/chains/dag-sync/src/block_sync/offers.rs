@@ -23,7 +23,7 @@ const MAX_OFFERS: usize = 8;
 const MAX_REFUSED_BLOCKS: usize = 8;
 const MAX_REPORTED_FORKS: usize = 16;
 /// No transaction is shorter than 100 bytes, so a peer's offers hold at most 1.3 MiB.
-const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
+pub(super) const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
 /// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
 const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
 /// While this many peers have open offers, a signer link's tip counts only in that link's turn.

@@ -1,6 +1,6 @@
 //! Checks a response against the stage of its download.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::Header;
 use pawl_chain::{Block, Transaction, compute_transactions_root, verifier::UnverifiedBody};
@@ -9,12 +9,16 @@ use pawl_store::StoreResult;
 use super::{
     download::{ReceivedBlocks, Stage, Target},
     headers::{CheckedHeaders, HeadersError, check_headers},
+    offers::MAX_SHORT_IDS,
+    partial_bodies::PartialBodies,
 };
 use crate::{Mirror, Request, Response, peer_error::PeerError};
 
 /// What a response leads to.
 pub(super) enum Progress {
     Continue((Stage, Request)),
+    /// The stage has partial bodies, and no outstanding request.
+    Partial(Stage),
     Received(ReceivedBlocks),
     /// The body of the first block has signatures that this node has not verified.
     Unverified(ReceivedBlocks, UnverifiedBody),
@@ -31,6 +35,7 @@ pub(super) enum Progress {
 }
 
 pub(super) fn check_response(
+    now: Duration,
     mirror: &Mirror,
     target: Target,
     stage: Stage,
@@ -42,22 +47,55 @@ pub(super) fn check_response(
         }
         (Stage::Headers { .. }, Response::NoCommonAncestor) => Progress::NoCommonAncestor,
         (Stage::Bodies { headers, .. }, Response::Bodies(bodies)) if !bodies.is_empty() => {
-            receive_bodies(mirror, headers, bodies)?
+            receive_bodies(mirror, headers, bodies, false)?
         }
-        (Stage::Transactions { announcement, slots }, Response::BlockTransactions(received)) => {
-            let (header, mut received) = (announcement.header.clone(), received.into_iter());
-            let filled = slots.into_iter().map_while(|slot| slot.or_else(|| received.next()));
-            let transactions = Vec::from_iter(filled);
-            if compute_transactions_root(&transactions) == header.transactions_root {
-                let block = Block { header, transactions };
-                Progress::Received(ReceivedBlocks::from_announced(target.get_hash(), block))
-            } else {
-                Progress::Continue(Stage::request_epochs(mirror, target.get_hash(), None)?)
+        (Stage::Bodies { headers, hashes, partial: None }, Response::ShortIds(bodies))
+            if !bodies.is_empty() && !headers.has_wrong_short_ids =>
+        {
+            // A response ends with the block that exceeds its target size.
+            let short_id_count = bodies.iter().map(Vec::len).sum();
+            if short_id_count > 2 * MAX_SHORT_IDS {
+                return Ok(Progress::Invalid(PeerError::ShortIdCount(short_id_count)));
+            }
+            let partial = Some(PartialBodies::new(now, hashes.iter().copied().zip(&bodies)));
+            Progress::Partial(Stage::Bodies { headers, hashes, partial })
+        }
+        (mut stage, Response::BlockTransactions(received)) => {
+            match stage.get_partial_bodies().is_some_and(|it| it.fill_from_response(received)) {
+                true => Progress::Partial(stage),
+                false => Progress::Invalid(PeerError::UnexpectedResponse),
             }
         }
         (_, Response::Unavailable) => Progress::Failed,
         _ => Progress::Invalid(PeerError::UnexpectedResponse),
     })
+}
+
+/// Compares the completed partial bodies of `stage` with their headers. If a short id has matched
+/// another transaction, the body is fetched whole.
+pub(super) fn check_rebuilt_bodies(
+    mirror: &Mirror,
+    target: Target,
+    stage: Stage,
+) -> StoreResult<Progress> {
+    match stage {
+        Stage::Bodies { headers, partial: Some(partial), .. } => {
+            receive_bodies(mirror, headers, partial.into_bodies(), true)
+        }
+        Stage::Transactions { announcement, partial } => {
+            let (hash, header) = (target.get_hash(), announcement.header.clone());
+            let transactions = partial.into_bodies().swap_remove(0);
+            Ok(if compute_transactions_root(&transactions) == header.transactions_root {
+                Progress::Received(ReceivedBlocks::from_announced(
+                    hash,
+                    Block { header, transactions },
+                ))
+            } else {
+                Progress::Continue(Stage::request_epochs(mirror, hash, None)?)
+            })
+        }
+        _ => unreachable!("the stage has no partial bodies"),
+    }
 }
 
 pub(super) fn has_body(header: &Header) -> bool {
@@ -83,7 +121,11 @@ fn receive_headers(
         }
         _ => headers.is_live && headers.last.height > above_height,
     };
-    if is_acceptable { receive_bodies(mirror, headers, Vec::new()) } else { Ok(Progress::Failed) }
+    if is_acceptable {
+        receive_bodies(mirror, headers, Vec::new(), false)
+    } else {
+        Ok(Progress::Failed)
+    }
 }
 
 /// Completes the missing blocks in order, for as long as their bodies are empty or in `bodies`.
@@ -91,6 +133,7 @@ fn receive_bodies(
     mirror: &Mirror,
     mut headers: CheckedHeaders,
     bodies: Vec<Vec<Transaction>>,
+    is_rebuilt: bool,
 ) -> StoreResult<Progress> {
     let (mut bodies, mut blocks) = (bodies.into_iter(), VecDeque::new());
     while let Some((hash, header)) = headers.missing.pop_front() {
@@ -101,11 +144,20 @@ fn receive_bodies(
                 break;
             };
             if compute_transactions_root(&transactions) != header.transactions_root {
-                return Ok(Progress::Invalid(PeerError::BodyMismatch(hash)));
+                if !is_rebuilt {
+                    return Ok(Progress::Invalid(PeerError::BodyMismatch(hash)));
+                }
+                headers.has_wrong_short_ids = true;
+                headers.missing.push_front((hash, header));
+                break;
             }
             blocks.push_back((hash, Block { header, transactions }));
         }
         headers.dependencies.push(hash);
     }
-    Ok(Progress::Received(ReceivedBlocks { blocks, headers: Some(headers) }))
+    Ok(Progress::Received(ReceivedBlocks {
+        blocks,
+        headers: Some(headers),
+        awaited_hashes: Vec::new(),
+    }))
 }

@@ -2,7 +2,10 @@
 
 use pawl_certificate::{BlockId, Hash, Header};
 use pawl_chain::{Block, MAX_BLOCK_TRANSACTION_BYTES, Transaction};
-use pawl_engine::{DagMessage, Input, LinkMessage, Message, Output, Protocol, Request, Response};
+use pawl_engine::{
+    DagMessage, Input, LinkMessage, Message, Output, Protocol, Request, Response,
+    create_body_response,
+};
 
 use super::{MinerResult, context::Context};
 use crate::Activity;
@@ -59,12 +62,11 @@ impl Context {
     fn answer_request(&mut self, request: &Request) -> MinerResult<Option<Response>> {
         let subject = match request {
             Request::Epochs { target, .. } => Some(target),
-            Request::Bodies { hashes } => hashes.first(),
-            Request::BlockTransactions { hash, .. } => Some(hash),
+            Request::Bodies { hashes }
+            | Request::ShortIds { hashes }
+            | Request::BlockTransactions { hashes, .. } => hashes.first(),
         };
-        let Some((hash, block)) =
-            subject.and_then(|hash| Some((hash, self.get_released_block(hash)?)))
-        else {
+        let Some(hash) = subject.filter(|hash| self.get_released_block(hash).is_some()) else {
             return Ok(None);
         };
         if self.get_dag().get_status(hash)?.is_some() {
@@ -72,12 +74,10 @@ impl Context {
         }
         Ok(match request {
             Request::Epochs { target, locator } => Some(self.answer_epochs(*target, locator)),
-            Request::Bodies { hashes } => Some(self.answer_bodies(hashes)),
-            Request::BlockTransactions { indexes, .. } => {
-                let get_transaction = |&index| block.transactions.get(index as usize).cloned();
-                let transactions: Option<_> = indexes.iter().map(get_transaction).collect();
-                self.report_activity(Activity::DeadBodiesServed { block_count: 1 });
-                Some(transactions.map_or(Response::Unavailable, Response::BlockTransactions))
+            Request::Bodies { hashes }
+            | Request::ShortIds { hashes }
+            | Request::BlockTransactions { hashes, .. } => {
+                Some(create_body_response(request, self.list_bodies(hashes)))
             }
         })
     }
@@ -132,7 +132,7 @@ impl Context {
         Response::Headers(headers.into_iter().rev().take(limit).cloned().collect())
     }
 
-    fn answer_bodies(&mut self, hashes: &[Hash]) -> Response {
+    fn list_bodies(&mut self, hashes: &[Hash]) -> Vec<Vec<Transaction>> {
         let mut byte_count = 0;
         let bodies: Vec<Vec<Transaction>> = hashes
             .iter()
@@ -144,6 +144,6 @@ impl Context {
             .map(|block| block.transactions.clone())
             .collect();
         self.report_activity(Activity::DeadBodiesServed { block_count: bodies.len() });
-        Response::Bodies(bodies)
+        bodies
     }
 }

@@ -82,11 +82,15 @@ impl Session {
             }
             2 => {
                 let hashes = choices.choose_list(3, |choices| self.choose_block(choices).hash);
-                Request::Bodies { hashes }
+                if choices.is_rare() {
+                    Request::ShortIds { hashes }
+                } else {
+                    Request::Bodies { hashes }
+                }
             }
             _ => {
                 let indexes = choices.choose_list(3, |choices| choices.vary_u32(0));
-                Request::BlockTransactions { hash: target, indexes }
+                Request::BlockTransactions { hashes: vec![target], indexes }
             }
         };
         Message::Chain(DagMessage::Request { id, request })
@@ -123,19 +127,18 @@ impl Session {
             _ if choices.is_rare() => Response::Unavailable,
             _ if choices.is_rare() => Response::NoCommonAncestor,
             Request::Epochs { target, .. } => Response::Headers(self.list_missing_headers(target)),
-            Request::Bodies { hashes } => {
-                Response::Bodies(hashes.iter().map(|hash| self.get_body(hash)).collect())
-            }
-            Request::BlockTransactions { hash, indexes } => {
-                let body = self.get_body(&hash);
-                let selected = indexes.iter().filter_map(|index| body.get(*index as usize));
-                Response::BlockTransactions(selected.cloned().collect())
+            Request::Bodies { ref hashes }
+            | Request::ShortIds { ref hashes }
+            | Request::BlockTransactions { ref hashes, .. } => {
+                let bodies = hashes.iter().map(|hash| self.get_body(hash)).collect();
+                pawl_engine::create_body_response(&request, bodies)
             }
         };
         match &mut response {
             Response::Headers(headers) => damage_list(headers, choices),
             Response::Bodies(bodies) => damage_list(bodies, choices),
             Response::BlockTransactions(transactions) => damage_list(transactions, choices),
+            Response::ShortIds(bodies) => bodies.iter_mut().for_each(|it| damage_list(it, choices)),
             Response::NoCommonAncestor | Response::Unavailable => {}
         }
         self.send_message(peer, Message::Chain(DagMessage::Response { id, response }));

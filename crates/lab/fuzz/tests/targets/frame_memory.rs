@@ -77,7 +77,13 @@ fn longest_lists_of_the_smallest_items() {
             "sequences",
             Message::Link(LinkMessage::GetAddressRecords(create_long_list((PublicKey::ZERO, 0)))),
         ),
-        ("indexes", request(Request::BlockTransactions { hash, indexes: create_long_list(0) })),
+        (
+            "indexes",
+            request(Request::BlockTransactions {
+                hashes: vec![hash],
+                indexes: create_long_list(0),
+            }),
+        ),
         ("hashes", request(Request::Bodies { hashes: vec![hash; MAX_BODIES] })),
         ("headers", respond(Response::Headers(create_long_list(header)))),
         ("members", respond_with_record(CommitteeRecord { members, ..record.clone() })),

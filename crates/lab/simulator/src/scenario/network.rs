@@ -27,6 +27,8 @@ impl Generator {
             block_rate: rng.random_range(0.4..2.2),
             rng,
         };
+        // The traffic of a random run is too low to reach the default rate.
+        generator.config.max_transaction_push_rate = seed.is_multiple_of(3).then_some(0);
         if uses_bls {
             generator.config.signatures = Signatures::Bls;
         }

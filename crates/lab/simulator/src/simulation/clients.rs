@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use pawl_certificate::{Address, Amount, PublicKey, hash_value};
-use pawl_chain::{AccountKey, Action, Transaction, ledger::StateView, mempool::TransactionState};
+use pawl_chain::{
+    AccountKey, Action, Transaction, TransactionError, ledger::StateView, mempool::TransactionState,
+};
 use pawl_engine::Engine;
 use pawl_history::{Event, Id, Submission};
 use pawl_observer::describe_transfer;
@@ -184,6 +186,13 @@ impl Simulation {
                 self.nodes[node].submissions.remove(&id).expect("each id has one result");
             assert_eq!(requests.len(), results.len(), "submission {id} of node {node}");
             for (index, result) in requests.into_iter().zip(results) {
+                if matches!(result, Err(TransactionError::Overloaded { .. })) {
+                    let is_idle = self.nodes[node].hardware.cpu_share.is_infinite();
+                    self.outcome.coverage.increment("overload_refusals");
+                    self.outcome
+                        .coverage
+                        .add_count("overload_refusals_by_idle_nodes", is_idle.into());
+                }
                 self.finish_request(index, node, result.map_err(|error| error.get_retry_after()));
             }
         }

@@ -41,6 +41,9 @@ impl Simulation {
             honest_nodes.take(BOOTSTRAP_ADDRESS_COUNT).map(compute_address).collect();
         config.outbound_peer_count = settings.outbound_peer_count;
         config.voter = self.config.voter.clone();
+        if let Some(rate) = self.config.max_transaction_push_rate {
+            config.max_transaction_push_rate = rate;
+        }
         if let Some(batching) = self.config.transaction_batching {
             (config.transaction_batch_delay, config.transaction_push_count) = batching;
         }

@@ -66,6 +66,10 @@ fn get_message_name(message: &Message) -> &'static str {
         Message::Link(LinkMessage::Status(_)) => "status",
         Message::Chain(DagMessage::Announce(_)) => "announce",
         Message::Chain(DagMessage::Transactions(_)) => "transactions",
+        Message::Chain(DagMessage::TransactionIds(_)) => "transaction_ids",
+        Message::Chain(DagMessage::GetTransactions(_)) => "get_transactions",
+        Message::Chain(DagMessage::RequestedTransactions(_)) => "requested_transactions",
+        Message::Chain(DagMessage::QueueDelay { .. }) => "queue_delay",
         Message::Certificate(_) => "certificate",
         Message::GetCertificates { .. } | Message::Chain(DagMessage::Request { .. }) => "request",
         Message::Certificates { .. } | Message::Chain(DagMessage::Response { .. }) => "response",
@@ -133,6 +137,10 @@ impl Simulation {
         self.outcome.messages.increment("frames");
         for message in &messages {
             self.outcome.messages.increment(get_message_name(message));
+            if let Message::Chain(message) = message {
+                let count: usize = message.get_transaction_lists().iter().map(Vec::len).sum();
+                self.outcome.messages.add_count("transaction_copies", count as u64);
+            }
         }
         if self.config.encodes_frames {
             let bytes = encode_frame(&messages);

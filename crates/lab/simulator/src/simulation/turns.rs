@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_engine::{DagMessage, Input, Message, Response};
+use pawl_engine::{Input, Message};
 
 use super::{Simulation, Task};
 use crate::{cost, input_queue::Turn};
@@ -74,20 +74,11 @@ impl Simulation {
         let machine = &mut self.nodes[node];
         machine.meter.add_frame(messages);
         for message in messages {
-            match message {
-                Message::Chain(DagMessage::Transactions(transactions))
-                | Message::Chain(DagMessage::Response {
-                    response: Response::BlockTransactions(transactions),
-                    ..
-                }) => {
-                    machine.charge_transactions(transactions);
-                }
-                Message::Chain(DagMessage::Response {
-                    response: Response::Bodies(bodies), ..
-                }) => {
-                    bodies.iter().for_each(|body| machine.charge_transactions(body));
-                }
-                _ => {}
+            if let Message::Chain(message) = message {
+                message
+                    .get_transaction_lists()
+                    .iter()
+                    .for_each(|it| machine.charge_transactions(it));
             }
         }
     }
