@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use pawl_certificate::Hash;
 use pawl_signer::GuardStore;
 use pawl_store::{
     Batch, Entry, MemoryTables, Snapshot, Store, StoreError, StoreReader, StoreResult, Table, Write,
@@ -42,6 +43,8 @@ pub(crate) struct DiskState {
     pub is_loss_total: bool,
     /// The number of batches written so far.
     pub write_position: u64,
+    /// The stored blocks that may not be durable, oldest first, each with the next `write_position`.
+    recent_blocks: VecDeque<(Hash, u64)>,
     pub uncharged_sync_count: u32,
     meter: CpuMeter,
     /// Reads, scanned entries and writes.
@@ -66,6 +69,7 @@ impl Disk {
             unwritten_batch_count: 0,
             is_loss_total: false,
             write_position: 0,
+            recent_blocks: VecDeque::new(),
             uncharged_sync_count: 0,
             meter,
             operation_count: 0,
@@ -130,6 +134,22 @@ impl DiskState {
             self.undo_log.drain(..batch_count);
         }
         Ok(())
+    }
+
+    fn get_durable_position(&self) -> u64 {
+        self.write_position - self.undo_log.len() as u64
+    }
+
+    /// Notes that one of the batches so far holds the block `hash`.
+    pub fn record_block(&mut self, hash: Hash) {
+        let durable_position = self.get_durable_position();
+        while self.recent_blocks.pop_front_if(|it| it.1 <= durable_position).is_some() {}
+        self.recent_blocks.push_back((hash, self.write_position));
+    }
+
+    /// Returns whether a power loss can remove the stored block `hash`.
+    pub fn is_block_unsynced(&self, hash: &Hash) -> bool {
+        self.recent_blocks.iter().any(|it| it.0 == *hash && it.1 > self.get_durable_position())
     }
 
     /// Makes all writes durable, unless the disk is failing. Returns whether it did.

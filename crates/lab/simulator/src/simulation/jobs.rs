@@ -56,12 +56,26 @@ impl Simulation {
         self.queue.push((start + completion_time) / 2, Task::RunJob(Box::new(job)));
     }
 
+    /// An honest signer prepares only blocks that are durable on its disk.
+    fn check_vote_durability(&mut self, node: usize, job: &Job) {
+        let Job::Sign(SignRequest::Prepare { checkpoint, .. }) = job else { return };
+        let machine = &self.nodes[node];
+        let mut blocks = checkpoint.required_block.iter().chain([&checkpoint.pivot_hash]);
+        let unsynced_block = blocks.find(|hash| machine.disk.lock_state().is_block_unsynced(hash));
+        if let Some(hash) = unsynced_block.filter(|_| machine.is_honest) {
+            let message =
+                format!("prepared block {hash:?} at height {} before its sync", checkpoint.height);
+            self.report_error("UnsyncedVote", node, message);
+        }
+    }
+
     pub(super) fn run_job(&mut self, job: ScheduledJob) {
         let ScheduledJob { node, incarnation, job, write_position, completion_time } = job;
-        let machine = &mut self.nodes[node];
-        if machine.incarnation != incarnation {
+        if self.nodes[node].incarnation != incarnation {
             return self.outcome.faults.increment("crash_before_job_effect");
         }
+        self.check_vote_durability(node, &job);
+        let machine = &mut self.nodes[node];
         let uncharged_cost = machine.meter.take_cost();
         let completion = match job {
             Job::Persist => {

@@ -30,6 +30,9 @@ impl Simulation {
             let time = if is_block { self.nodes[node].cpu.busy_until } else { self.now };
             self.recorder.record_event(time.max(self.now), event);
         }
+        if let Event::BlockMined { hash, .. } | Event::BlockReceived { hash, .. } = event {
+            self.nodes[node].disk.lock_state().record_block(hash);
+        }
         match event {
             Event::BlockMined { transaction_count, .. } => {
                 self.outcome.coverage.add_count("mined_transactions", transaction_count as u64);
@@ -172,6 +175,7 @@ impl Simulation {
             let is_durable = status.is_some();
             Ok((status.map_or_else(|| engine.report_status(reading), Ok)?, is_durable))
         })?;
+        self.record_unreported_certificates(node, status.checkpoint_height)?;
         self.nodes[node].final_height = status.checkpoint_height;
         // A crash may have omitted the event.
         self.final_height = self.final_height.max(status.checkpoint_height);
@@ -185,6 +189,22 @@ impl Simulation {
             self.recorder.record_event(self.now, event);
         }
         Some(status)
+    }
+
+    /// Reads the certificates up to `final_height` for which `node` emitted no event, because it
+    /// crashed between their sync and its completion. `None` if the process does not survive that.
+    fn record_unreported_certificates(&mut self, node: usize, final_height: u64) -> Option<()> {
+        let is_honest = self.nodes[node].is_honest;
+        for height in (self.nodes[node].final_height + 1..=final_height).filter(|_| is_honest) {
+            let stored = self.call_process(node, |process, _| {
+                let chain = process.get_engine().get_certificates();
+                Ok(chain.get_certificate(height)?.zip(chain.get_committee(height)?))
+            })?;
+            if let Some((certificate, committee)) = stored {
+                self.recorder.record_certificate(self.now, &certificate, &committee);
+            }
+        }
+        Some(())
     }
 
     /// Queries one random node, and restarts those whose disk has failed under a running process.
