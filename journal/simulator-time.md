@@ -49,7 +49,8 @@ separately, and keep sending later nonces.
 |---|---|---|
 | Stalls in 19 of 2,000 seeds; the ones traced had twins | A signer discarded its repaired guard because members had just heard its stopped twin. | 5b1a6b0 repeated the repair. It was removed once such a report only suspended the signer. |
 | Seed 2541: final without a certificate | The honest nodes stopped after a checkpoint's write and before its report, so none emitted the event. | The observer reads such certificates from the restarted node. |
-| A planted vote before its sync's completion passed | It does harm only if a whole quorum loses the block within one sync. | `UnsyncedVote` checks the disk at every Prepare. |
+| A planted vote before its sync's completion passed | It does harm only if a whole quorum loses the block within one sync. | `UnsyncedVote` checks the disk at every Prepare. Seed 30 showed that it must exempt one with a prepare quorum, which needs no blocks (rule A6). |
+| The planted missing guard passed 15 minutes of search | It needs a proposer that loses its guard before any member has its proposal. | That is now a fault of its own. |
 | By reasoning | A node can enter a term before it reports the previous one's end. | The fault budget follows executed heights. |
 
 Slow nodes also lose power directly after an acceptance, a finality report, a signature or a restart.

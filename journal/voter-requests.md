@@ -62,8 +62,8 @@ Pending requests are part of a signer's state, and an honest proposer can now pr
 
 The last model lets a signer use inputs earlier than they arose, which only adds executions. Without the guard's lock check it finds two signed checkpoints after 1,537 states.
 
-## A planted bug that the simulator misses
+## A planted bug that the simulator missed
 
 A voter that requests the sync of its blocks and does not wait for it (`vote-before-sync-completes.patch` in c63c7fe) failed `P6` in no seed of two searches
-of about 75 s each. No checker compares a vote with the disk, so a run fails only if every holder of a block loses power within one sync.
+of about 75 s each. No checker compared a vote with the disk, as `UnsyncedVote` now does (`simulator-time.md`).
 The test `first_vote_of_a_height_waits_for_the_store_and_then_for_the_guard` does fail with that patch.

@@ -119,6 +119,8 @@ pub enum Trigger {
     GuardSave,
     /// Just after a signature has left the node. Always a power loss.
     Signature,
+    /// The same, for the signature of a proposal.
+    Proposal,
     /// Just after the node has reported a checkpoint final. Always a power loss.
     FinalityReport,
     /// Just after the node has accepted a client's transaction. Always a power loss.

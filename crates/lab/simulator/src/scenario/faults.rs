@@ -213,6 +213,23 @@ impl Generator {
         self.add_action(start, Action::ArmDiskFault { node, fault });
     }
 
+    /// Deletes the guard of a proposer whose proposal no member has received. Only that signer's
+    /// refusal to vote then prevents a second proposal in the round.
+    pub(super) fn add_proposer_guard_losses(&mut self) {
+        for _ in 0..self.draw_item(&[0, 0, 0, 4]) {
+            let fault = DiskFault {
+                kind: DiskFaultKind::PowerLoss,
+                trigger: Trigger::Proposal,
+                skip_count: 0,
+                downtime: self.draw_duration(0.01..5.0),
+                is_widespread: true,
+                guard: Medium::Empty,
+            };
+            let (time, node) = (self.draw_time(), self.draw_fault_target());
+            self.add_action(time, Action::ArmDiskFault { node, fault });
+        }
+    }
+
     /// Stops all nodes, or half of them, at one instant.
     fn add_outage(&mut self, start: Duration) {
         let (probability, downtime) = (self.draw_item(&[0.5, 1.0]), self.draw_duration(0.01..60.0));

@@ -88,6 +88,7 @@ impl Scenario {
         generator.add_malicious_miner();
         generator.add_faults();
         generator.add_slow_hardware();
+        generator.add_proposer_guard_losses();
         let Generator { config, mut actions, duration, .. } = generator;
         actions.sort_by_key(|&(time, _)| time);
         Self { config, actions, duration }

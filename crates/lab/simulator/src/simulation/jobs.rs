@@ -56,9 +56,11 @@ impl Simulation {
         self.queue.push((start + completion_time) / 2, Task::RunJob(Box::new(job)));
     }
 
-    /// An honest signer prepares only blocks that are durable on its disk.
+    /// Without a prepare quorum, an honest signer prepares only durable blocks (rule A6).
     fn check_vote_durability(&mut self, node: usize, job: &Job) {
-        let Job::Sign(SignRequest::Prepare { checkpoint, .. }) = job else { return };
+        let Job::Sign(SignRequest::Prepare { checkpoint, prepare_quorum: None, .. }) = job else {
+            return;
+        };
         let machine = &self.nodes[node];
         let mut blocks = checkpoint.required_block.iter().chain([&checkpoint.pivot_hash]);
         let unsynced_block = blocks.find(|hash| machine.disk.lock_state().is_block_unsynced(hash));

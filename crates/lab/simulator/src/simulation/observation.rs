@@ -1,6 +1,7 @@
 //! Watches the nodes: events, status answers, adversaries' reports and coverage.
 
 use pawl_adversary::Activity;
+use pawl_agreement::VoteKind;
 use pawl_api::Status;
 use pawl_certificate::Certificate;
 use pawl_engine::{ConnectionId, Event};
@@ -58,8 +59,12 @@ impl Simulation {
                     self.observe_new_checkpoint(&certificate);
                 }
             }
-            Event::Signed { .. } => {
-                self.nodes[node].disk.lock_state().count_trigger(Trigger::Signature);
+            Event::Signed { kind, .. } => {
+                let mut disk = self.nodes[node].disk.lock_state();
+                disk.count_trigger(Trigger::Signature);
+                if kind == VoteKind::Propose {
+                    disk.count_trigger(Trigger::Proposal);
+                }
             }
             Event::MemberIgnored { member, reason } => {
                 let is_malicious = (0..self.nodes.len()).any(|other| {

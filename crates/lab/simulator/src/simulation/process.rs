@@ -144,7 +144,7 @@ impl Simulation {
     fn crash_node(&mut self, node: usize, fault: DiskFault) {
         self.print_trace(node, &fault);
         self.outcome.faults.increment(match (fault.kind, fault.trigger) {
-            (_, Trigger::Signature) => "crash_after_signature",
+            (_, Trigger::Signature | Trigger::Proposal) => "crash_after_signature",
             (_, Trigger::Acceptance) => "crash_after_acceptance",
             (_, Trigger::FinalityReport) => "crash_after_finality_report",
             (DiskFaultKind::PowerLoss, Trigger::GuardSave) => "crash_at_guard_save",
@@ -223,7 +223,10 @@ impl Simulation {
         if let Some(fault) = active_fault
             && matches!(
                 fault.trigger,
-                Trigger::Signature | Trigger::FinalityReport | Trigger::Acceptance
+                Trigger::Signature
+                    | Trigger::Proposal
+                    | Trigger::FinalityReport
+                    | Trigger::Acceptance
             )
         {
             self.crash_node(node, DiskFault { kind: DiskFaultKind::PowerLoss, ..fault });
