@@ -1,7 +1,5 @@
 //! Signatures on one message, verified only in sum. Rule A9.
 
-use std::collections::BTreeMap;
-
 use pawl_certificate::{
     Committee, Hash, MemberIndex, Seats, Signature, SignatureScheme, SignerSet,
 };
@@ -15,7 +13,8 @@ pub(crate) struct Shares {
     verified_signers: SignerSet,
     /// Together these are the signature of `verified_signers`.
     verified_sums: Vec<Signature>,
-    unverified: BTreeMap<MemberIndex, Signature>,
+    /// In ascending order of member.
+    unverified: Vec<(MemberIndex, Signature)>,
     /// These have the same sum as `unverified`. Sorted, so that equal states compare equal.
     unverified_sums: Vec<Signature>,
     seats: Seats,
@@ -41,8 +40,15 @@ impl Shares {
 
     /// Adds the share of `member`, unless it has one.
     pub fn add_share(&mut self, committee: &Committee, member: MemberIndex, signature: Signature) {
-        if !self.verified_signers.contains(member) && !self.unverified.contains_key(&member) {
-            self.unverified.insert(member, signature);
+        if !self.verified_signers.contains(member)
+            && let Err(index) = self.unverified.binary_search_by_key(&member, |share| share.0)
+        {
+            if self.unverified.is_empty() {
+                // Each malicious member can have a statement of its own in every round and phase.
+                self.unverified.reserve_exact(1);
+                self.unverified_sums.reserve_exact(1);
+            }
+            self.unverified.insert(index, (member, signature));
             self.unverified_sums.push(signature);
             self.unverified_sums.sort_unstable();
             self.seats += get_seats(committee, member);
@@ -87,7 +93,7 @@ impl Shares {
         let parts = self.verified_sums.iter().chain(&self.unverified_sums);
         let signature = scheme.aggregate_signatures(&parts.copied().collect::<Vec<_>>())?;
         let mut signers = self.verified_signers.clone();
-        signers.extend(self.unverified.keys().copied());
+        signers.extend(self.unverified.iter().map(|(member, _)| *member));
         Some((signers, signature))
     }
 
@@ -101,17 +107,17 @@ impl Shares {
         let records = &verifier.committee.get_record().members;
         let (members, shares): (Vec<_>, Vec<_>) = unverified
             .iter()
-            .map(|(&member, &share)| (member, (&records[usize::from(member)].public_key, share)))
+            .map(|&(member, share)| (member, (&records[usize::from(member)].public_key, share)))
             .unzip();
         let indexes = verifier.scheme.find_invalid_shares(&shares, &verifier.message);
         let invalid_members = Vec::from_iter(indexes.into_iter().map(|index| members[index]));
         for member in &invalid_members {
-            unverified.remove(member);
             self.seats -= get_seats(verifier.committee, *member);
         }
-        self.verified_signers.extend(unverified.keys().copied());
+        unverified.retain(|(member, _)| !invalid_members.contains(member));
+        self.verified_signers.extend(unverified.iter().map(|(member, _)| *member));
         // Each later sum then decompresses one point for all of these.
-        let signatures = Vec::from_iter(unverified.into_values());
+        let signatures = Vec::from_iter(unverified.into_iter().map(|(_, share)| share));
         let sum = verifier.scheme.aggregate_signatures(&signatures);
         self.verified_sums.extend(sum.map_or(signatures, |sum| vec![sum]));
         invalid_members
