@@ -7,7 +7,7 @@ use pawl_chain::{Transaction, TransactionError};
 use pawl_engine::{Engine, EngineError, SubmissionId};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::timeout,
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::{
@@ -18,6 +18,10 @@ use crate::{
 
 /// No call joins a group that has this many transactions.
 const MAX_GROUP_TRANSACTIONS: usize = 1024;
+/// A smaller group waits for further calls, since a group costs a sync and four thread wakeups.
+const MIN_IMMEDIATE_GROUP_TRANSACTIONS: usize = 128;
+const GROUP_INTERVAL_PER_TRANSACTION: Duration = Duration::from_millis(1);
+const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 /// Groups that the engine has not answered.
 const MAX_OUTSTANDING_GROUPS: usize = 8;
 /// Transactions that the engine has not answered. Further ones wait in the scheduler, in a fair order.
@@ -61,10 +65,19 @@ impl Submitter {
     }
 }
 
-async fn merge_calls(
-    mut calls: mpsc::Receiver<(Submission, Permit)>,
+/// Returns how long after a group of `transaction_count` a small group starts. A client that sends
+/// one transaction at a time never waits, and no client is held below 1,000 transactions a second.
+fn compute_group_interval(transaction_count: usize) -> Duration {
+    let interval = GROUP_INTERVAL_PER_TRANSACTION * transaction_count.saturating_sub(1) as u32;
+    interval.min(MAX_GROUP_INTERVAL)
+}
+
+/// Holds each call's permit, of type `P`, until the call is answered.
+async fn merge_calls<P: Send + 'static>(
+    mut calls: mpsc::Receiver<(Submission, P)>,
     groups: mpsc::Sender<Submission>,
 ) {
+    let mut deadline = Instant::now();
     while let Ok(slot) = groups.reserve().await
         && let mut next_call @ Some(_) = calls.recv().await
     {
@@ -77,7 +90,12 @@ async fn merge_calls(
             next_call = (transactions.len() < MAX_GROUP_TRANSACTIONS)
                 .then(|| calls.try_recv().ok())
                 .flatten();
+            let is_small = transactions.len() < MIN_IMMEDIATE_GROUP_TRANSACTIONS;
+            if next_call.is_none() && is_small && Instant::now() < deadline {
+                next_call = timeout_at(deadline, calls.recv()).await.ok().flatten();
+            }
         }
+        deadline = Instant::now() + compute_group_interval(transactions.len());
         let (reply, results) = oneshot::channel();
         slot.send(Submission { transactions, reply });
         tokio::spawn(async move {
@@ -143,5 +161,37 @@ fn convert_error(status: &Status, error: TransactionError) -> RpcError {
             RpcError::new(ErrorCode::InvalidTransaction, message)
         }
         (None, _) => create_state_error(status, ErrorCode::InapplicableTransaction, message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::{Amount, Hash};
+    use pawl_chain::{AccountKey, Action};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn small_group_waits_unless_the_previous_one_had_one_transaction() {
+        let key = AccountKey::derive_test_key(0);
+        let action = Action::Transfer {
+            recipient: key.get_address(),
+            amount: Amount(1),
+            memo: String::new(),
+        };
+        let transaction = key.sign_transaction(&Hash::ZERO, 0, action);
+        let ((calls, queue), (group_sender, mut groups)) = (mpsc::channel(1), mpsc::channel(1));
+        tokio::spawn(merge_calls(queue, group_sender));
+        let start_time = Instant::now();
+        for transaction_count in [MIN_IMMEDIATE_GROUP_TRANSACTIONS, 1] {
+            let transactions = vec![transaction.clone(); transaction_count];
+            calls
+                .send((Submission { transactions, reply: oneshot::channel().0 }, ()))
+                .await
+                .unwrap();
+            assert_eq!(groups.recv().await.unwrap().transactions.len(), transaction_count);
+        }
+        assert!(start_time.elapsed() >= MAX_GROUP_INTERVAL);
+        assert_eq!(compute_group_interval(1), Duration::ZERO);
     }
 }
