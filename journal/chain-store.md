@@ -1,64 +1,81 @@
-# The chain store on SQLite
+# The chain store: a log with sorted runs
 
-Figures are from `store_benchmark` (in `pawl-storage/examples`) and from real processes, on a shared 32-vCPU virtual
-machine at a load average of 25 to 200. Elapsed times there vary fourfold between runs, so the comparisons use CPU time and bytes
-written. Each row is one run; the variants ran side by side.
+All figures are from a shared 32-vCPU virtual machine at a load average of 30 to 60, so they are CPU time and bytes. `chain-store-sqlite.md` has the predecessor.
 
 ## Problem
 
-Two workloads pull in different directions. An ordinary node writes a dozen rows a second and syncs at each checkpoint, and
-2,000 of them share a disk. A busy node inserts 6,000 random keys a second into an index of 10 million.
+SQLite took 71 of a transfer's 121 µs and wrote 6.4 KB for it. It also served damage: 43 of 200 flipped bits gave a wrong amount or balance.
+The replacement must notice stale and missing rows, never block a write during a sync, and fit 2,000 idle nodes on one machine.
 
-## First version: one open transaction (203c3d0)
+## Candidates
 
-Batches go into one transaction, which commits after a second or at a sync. A sync is a commit and one `fdatasync` of the
-write-ahead log, through a second handle, because `PRAGMA synchronous` cannot change inside a transaction. Exclusive locking mode
-removes the lock system calls. Tables have a rowid and a unique index; `WITHOUT ROWID` was not tried, since values reach 2 MiB and
-would sit in the tree that is searched. The first error poisons the store, so half a batch is never committed.
+1. **fjall 3.1.14** (7a26e23, removed in 16337b2): four keyspaces of 16 MiB, key-value separation, a 32 MiB cache, and a checksum over each row's table, key and value. It was not tuned further.
+2. **A log with sorted runs** (a906f4b, kept). A batch is one record. Values above 512 bytes stay in the log file, unless more than half of that becomes garbage or it holds under 2 MiB of them.
+   A hash table indexes the newest records; a thread writes it out as a run, and runs merge fourfold.
 
-Its cost is a page per row: each random key is read, written to the log, read again and written to the database.
+Three nodes, a million accounts, 6,000 transfers a second, a 20 s delay, one binary, side by side, one run:
 
-## Second version: a write buffer with its own log
+| | fjall | Log and runs |
+|---|---|---|
+| µs per transfer: entry nodes; the exchange's node | 126, 123; 92 | 90, 88; 45 |
+| Of an entry node's, by `perf`: reads; writes; background; syncs | 33; 15; 7; 3 | 5; 5; 5; 8 |
+| Bytes per transfer: entry nodes; the exchange's node | 1,300; 970 | 1,020, 1,060; 710 |
+| RSS of an entry node | 240 MiB | 123 MiB |
+| Wait p99 | 7.2 s | 3.0 s |
+| A write 50 ms into a sync of 500 ms | 456 ms | 4 ms |
+| A write after a failed sync | Refused | Refused |
+| Wrong answers in 100 trials each: flipped bit; zeroed page; stale page; truncated file; deleted file | 4; 42; 3; 41; 49 | 0 |
 
-A batch appends one row to a log table and updates a map. Every 30 s or 64 MiB the map is frozen, and later batches move it to the
-tables in key order, a piece each. Per checkpoint:
+The last three rows are from `engine_faults` in 7a26e23. fjall holds its journal's lock during a sync, which is presumably also why it spent less on syncs.
+It truncates its journal at the first record that does not decode, and stores a block's checksum beside the block.
 
-| Index rows, transfers | Direct | Buffer, boxed keys (aef3897) | Buffer, inline keys (kept) | Inline, 12 MiB limit |
+## Integrity
+
+The first plan was a layer above any engine, with a checksum in each row. The fjall column is that plan: an old version of a row has a valid checksum, and a lost row has none.
+A hash over all rows would detect both only by a full scan, after the answer has left. A hash tree above the engine would add several writes to each. Neither was built.
+
+So each reference holds the checksum of its target: manifest, run footer, index blocks with their filters, data block, large value. It costs 0.5 µs per transfer.
+Log records chain their checksums. `chain.synced` records how far the log was synced, which tells damage from a torn end without a second `fdatasync`.
+That file is synced only at a clean stop. After a power loss it can be as old as the kernel's write-back delay, and damage to the records of those seconds then reads as
+an older, consistent store. So does a restore of all files together. The protocol treats both as an old disk.
+
+| Trials | Each of | Reported | Right answers | Wrong |
 |---|---|---|---|---|
-| 10 million, 6,000 | 193 ms, 51 MiB | 81 ms, 19 MiB | 68 ms, 17 MiB | 141 ms, 40 MiB |
-| 10,000, 6,000 | 120 ms, 35 MiB | 49 ms, 6.2 MiB | 39 ms, 6.0 MiB | 48 ms, 8.8 MiB |
-| 10,000, 11 | 0.63 ms, 157 KiB | 0.36 ms, 21 KiB | 0.30 ms, 21 KiB | 0.38 ms, 40 KiB |
-| Random read, first row | 9.5 µs | 14.8 µs | 8.7 µs | 9.6 µs |
-| Reopening, first row | 1 ms | 1.1 s | 0.29 s | 0.06 s |
-| Peak RSS, first row | 15 MiB | 88 MiB | 88 MiB | 31 MiB |
+| A `pawl node` process and 1,300 RPC queries: flipped bit; zeroed page; stale page | 668 | 312; 335; 458 | 356; 333; 210 | 0 |
+| The same: stale file; truncated file; deleted file | 668 | 569; 668; 668 | 99; 0; 0 | 0 |
+| The store alone, all six kinds | 1,000 | 5,283 | 717 | 0 |
+| `chain.sqlite` before its migration: 668 flipped bits; 332 zeroed pages | | 307; 251 | 361; 81 | 0 |
 
-The benchmark runs faster than real time and starts with an empty buffer, so it flatters the buffer: the 30 s limit seldom applies, and
-the last generation is never moved. Mean elapsed time in the first row was 660 ms direct and 190 ms with the buffer, the worst checkpoint
-1.7 s and 1.2 s. `journal/node-io.md` has real nodes.
+With the comparison of block checksums removed, or that of the sync marker, the store's test fails within a second.
 
-- Boxed keys made reads slower than no buffer at all: a search of 300,000 entries missed the cache at each comparison.
-- A 12 MiB limit would keep a syncing node near its usual memory, but loses half the gain on a large index. With the age limit, only
-  a node that writes fast holds much, so 64 MiB stays. A node that syncs a long history does reach it.
-- A scan moves that table's buffered entries first, instead of merging three sorted sources. The scanned tables have ascending keys, or are small.
-- Not tried: sorted runs with Bloom filters. At 10 million rows a generation still has only a few keys per index page, so that is the
-  next step if the index limits throughput.
+## Migration
 
-A wrong guess: the benchmark's 1.1 GB of RSS looked like SQLite's statement journal. It was `borsh::to_vec`, which reserves 1 KiB for
-each 16-byte value; `Batch::put` now reserves 64 bytes.
+The copy gets valid checksums whatever it holds, so it is verified before it replaces the database: certificates by signature, blocks by hash, receipts by `receipts_root`,
+and each account's nonce, balance and stake by a randomly weighted sum over the genesis and all receipts. Nothing certifies a stake's flags, the newest stake tables or pivot times;
+they get range checks at most. SQLite takes a damaged write-ahead log for a power loss.
 
-## Padding the write-ahead log: rejected (a079839)
+200,000 transfers and 95 MB took 2.5 s and became 65 MB. After 13 kills during the migration, all deposits and 1,500 accounts equalled the old binary's.
+So they did between two nodes after 63 further kills of one, at 4,000 transfers a second.
 
-A sync of a growing file also writes its metadata. Padding the log with zeros in steps of 256 KiB, together with `fdatasync` for the
-guard, cut the disk waits of 1,000 guard saves from 2,859, 2,600 and 3,019 to 2,626, 2,376 and 2,695, and added 15% to the blocks written.
-Latency did not change beyond noise, and real nodes wrote 110 KiB/s with it against 79 without. The file system here has no journal; on one that has, it may be worth measuring again.
+## Footprint
 
-## The guard
+An idle store has no thread, three descriptors plus one per run, no preallocated space, and one `fdatasync` per sync. Anonymous memory of a node after its start, in MiB, one run each:
 
-One row, one `fdatasync` per save (1,001 for 1,000 saves, plus 22 for creation and log checkpoints), p50 0.2 to 1.4 ms.
+| Genesis accounts; start | 626f18d | Streamed genesis, new store | Also fixed `mallopt` thresholds |
+|---|---|---|---|
+| 100 | 1.5 | 1.1 | 1.0 |
+| 150,000; first, restart | 59, 33 | 6.1, 3.6 | 2.4, 1.2 |
+| A million; first, restart | 183, 187 | 14, 8.7 | 5.1, 1.2 |
 
-SQLite by itself breaks "corrupt is never missing" in two ways. An empty file is a valid empty database, so the guard is built under a
-temporary name and renamed, and a database without the row is corrupt. A damaged or deleted log is silently ignored, which rolls the
-guard back; so after each sync the save count is written, unsynced, into the lock file, and a database below that count is corrupt.
-Both stores sync at open, because a killed process can leave a commit that is readable and not durable.
+A restart with a million accounts takes 3 s, against 0.02 s with 100, because it still parses and hashes the genesis file.
+The memtable follows the write rate. The DAG's `pause` benchmark, which inserts 518,400 blocks in 7 s, therefore peaks at 107 MiB, against 13 MiB on SQLite.
 
-No power-loss test was run on either store; the tests copy the files of an open store, which is what a kill leaves.
+## Further attempts and wrong guesses
+
+- `store_benchmark 10000000 50000 40`, with two uncached reads and three small writes per transfer, takes 32.2, 30.4 and 28.1 µs and 680 to 870 bytes. Most is processor cache misses in the index of each run.
+  Searching cached blocks by an array of key prefixes, with one pass less in a flush, gave 28.1, 27.1 and 28.4 µs: less than the profile promised. Opening takes at most 0.5 s.
+  At 100,000 transfers a second, account reads must leave the serial thread or come from memory.
+- Scans walk over deleted rows. A block template took 4 ms after a burst of blocks, until the DAG kept the index of its oldest unmerged block: 0.4 ms, all of it in the first call.
+  `contains_prefix` spares the overflow table the same walk.
+- The DAG's table cache looked like a third write-back cache. It defers no write beyond one operation, and without its decoded rows an insertion into a long side branch takes 194 µs instead of 17. It stays.
+- Review found that recovery compared the sync marker with the last log file only, so an empty successor hid a damaged predecessor. The random trials never had two log files.

@@ -42,3 +42,25 @@ Selection, which now reads no account, went from 6.2 to 1.4 µs at 6,000 a secon
 - What remains is mostly cache misses. Loading a block's index entries in a tight loop first gained nothing (6.6 µs against 6.9 in the update), nor did huge pages (7.0). Neither was committed.
 - The benchmark's 38 µs is not the node's. On three processes at 6,000 a second and a load average of 53 (5e443d6, one run), an entry node used 95 µs and the exchange's node 55; 626f18d used 137 and 123 beside them.
   In a profile of an entry node with a 15 s delay, the kernel took 26 µs, much of it for switches between threads, the C library 13, much of it the allocator, signatures 19, and `pawl-chain` 18.
+
+## The node around the ledger
+
+Three processes, a million accounts, 6,000 transfers a second, a 5 s delay, 40 s of steady state, a load average of 34 to 59. The variants of one comparison ran side by side, once.
+CPU µs per transfer:
+
+| Comparison | Variant | Entry nodes | The exchange's node | Kept |
+|---|---|---|---|---|
+| Longest wait of a small group of client transactions | None | 109, 106 | 52 | |
+| | 10 ms | 84, 82 | 51 | |
+| | 20 ms | 75, 74 | 51 | Yes. Bytes fell from 1,170 to 920. |
+| Allocator | glibc | 71, 70 | 47 | Yes |
+| | mimalloc 2.0, preloaded | 71, 68 | 48 | No. It also kept 6 MiB of a genesis of 150,000 accounts. |
+| Code generation | As is | 72, 75 | 50 | Yes |
+| | `Batch::put` serializes into a slice | 72, 75 | 50 | No |
+| | Also thin LTO | 71, 74 | 49 | No. Each link took 10 CPU-minutes. |
+
+A group costs a sync and several thread wakeups. Its wait is 1 ms for each transaction of the previous group but the first, so a sequential client never waits, nor does a group of 128.
+The price is for clients that keep between 2 and 127 transactions in flight: they get 1,000 to 6,000 a second.
+
+The allocator was a wrong guess: replacing it gained nothing. Of an entry node's remaining 68 µs in `perf`, signatures take 18, the store 14 (reads 5, writes 3, syncs 3, background 3),
+the RPC threads 8 and the update of the latest state 8. The rest is flat. Not tried: a cache of decompressed sender keys, which needs our own batch verifier.
