@@ -204,7 +204,7 @@ impl DagBackend {
         let delay =
             if is_high { self.delay_monitor.compute_delay(context) } else { Duration::ZERO };
         self.admission.limiter.refill_tokens(context.now, delay);
-        self.mirror.mempool.set_min_selection_age(estimate_propagation_time(delay));
+        self.mirror.mempool.set_min_selection_age(context.now, estimate_propagation_time(delay));
     }
 
     fn start_admission(

@@ -210,8 +210,8 @@ impl Mempool {
     }
 
     /// Excludes the transactions that arrived less than `min_age` ago from new blocks. Rule S11.
-    pub fn set_min_selection_age(&mut self, min_age: Duration) {
-        self.sharding.set_min_age(min_age);
+    pub fn set_min_selection_age(&mut self, now: Duration, min_age: Duration) {
+        self.sharding.set_min_age(now, min_age);
     }
 
     /// Returns the transactions for a block on `template`, within the limits of a body. `seed` is

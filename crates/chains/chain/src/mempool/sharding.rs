@@ -17,6 +17,10 @@ const MAX_SHARD_COUNT: u64 = (2 << MAX_HALVINGS) - 1;
 const MIN_SHARD_COUNT: u64 = 4;
 /// Upper bound on `Sharding::min_age`.
 const MAX_MIN_AGE: Duration = Duration::from_secs(2);
+/// It falls by at most one part in this many of the elapsed time.
+const MIN_AGE_DECAY_DIVISOR: u32 = 4;
+/// From this minimum age the node is saturated, and shards without waiting for duplicates.
+const SATURATED_MIN_AGE: Duration = Duration::from_millis(300);
 /// The resolution of a transaction's age.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 /// The shard count is revised after this many blocks and this long.
@@ -39,6 +43,9 @@ pub(super) struct Sharding {
     window: Option<Window>,
     /// No block takes a younger transaction. The halvings count from this age.
     min_age: Duration,
+    min_age_set_at: Duration,
+    /// The greatest shard count that the block rate allows.
+    max_shard_count: u64,
     /// The mempool's next sequence number at recent times, oldest first.
     marks: VecDeque<(Duration, u64)>,
 }
@@ -55,13 +62,23 @@ pub(super) struct ShardFilter {
 
 impl Default for Sharding {
     fn default() -> Self {
-        Self { shard_count: 1, window: None, min_age: Duration::ZERO, marks: VecDeque::new() }
+        Self {
+            shard_count: 1,
+            window: None,
+            min_age: Duration::ZERO,
+            min_age_set_at: Duration::ZERO,
+            max_shard_count: 1,
+            marks: VecDeque::new(),
+        }
     }
 }
 
 impl Sharding {
-    pub fn set_min_age(&mut self, min_age: Duration) {
-        self.min_age = min_age.min(MAX_MIN_AGE);
+    /// The age falls slowly, or the next few blocks would all take the same released transactions.
+    pub fn set_min_age(&mut self, now: Duration, min_age: Duration) {
+        let max_decrease =
+            (now - mem::replace(&mut self.min_age_set_at, now)) / MIN_AGE_DECAY_DIVISOR;
+        self.min_age = min_age.clamp(self.min_age.saturating_sub(max_decrease), MAX_MIN_AGE);
     }
 
     /// Records that the transactions below `next_sequence` arrived by `now`.
@@ -98,7 +115,9 @@ impl Sharding {
         let needed_count =
             TARGET_DUPLICATE_DIVISOR * self.shard_count * duplicate_count / effective_count.max(1);
         // Each shard gets at least one block per second.
-        let mut shard_count = needed_count.min(compute_rate(block_count)).min(MAX_SHARD_COUNT);
+        let max_count = compute_rate(block_count).min(MAX_SHARD_COUNT);
+        self.max_shard_count = if max_count < MIN_SHARD_COUNT { 1 } else { max_count };
+        let mut shard_count = needed_count.min(max_count);
         if shard_count < MIN_SHARD_COUNT || compute_rate(effective_count) < MIN_TRANSACTION_RATE {
             shard_count = 1;
         }
@@ -122,8 +141,9 @@ impl Sharding {
         });
         let end_sequence =
             if self.min_age.is_zero() { u64::MAX } else { find_sequence(self.min_age) };
+        let is_saturated = self.min_age >= SATURATED_MIN_AGE;
         ShardFilter {
-            shard_count: self.shard_count,
+            shard_count: if is_saturated { self.max_shard_count } else { self.shard_count },
             multiplier: seed | 1,
             end_sequences,
             end_sequence,
@@ -139,5 +159,26 @@ impl ShardFilter {
         let hash = (prefix | 1).wrapping_mul(self.multiplier);
         sequence < self.end_sequence
             && hash <= u64::MAX / (self.shard_count >> halving_count).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn minimum_age_is_bounded_and_falls_slowly() {
+        let mut sharding = Sharding::default();
+        // One transaction arrives per mark.
+        let mut count_excluded = |sequence: u64, min_age| {
+            let now = MARK_INTERVAL * sequence as u32;
+            sharding.advance_time(now, sequence);
+            sharding.set_min_age(now, min_age);
+            let filter = sharding.create_filter(now, 1);
+            (0..sequence).filter(|it| !filter.accepts_transaction(&Address([1; 32]), *it)).count()
+        };
+        assert_eq!((0..=50).map(|it| count_excluded(it, Duration::MAX)).max(), Some(20));
+        let counts = Vec::from_iter((51..=130).map(|it| count_excluded(it, Duration::ZERO)));
+        assert_eq!([counts[39], counts[79]], [10, 0]);
     }
 }
