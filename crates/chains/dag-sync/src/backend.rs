@@ -32,7 +32,7 @@ use crate::{
     miner::Miner,
     peer_error::PeerError,
     request_tracker::RequestTracker,
-    saturation::{DelayMonitor, estimate_propagation_time},
+    saturation::{DelayMonitor, compute_extra_batch_delay, estimate_propagation_time},
     serve::answer_request,
     transaction_fetcher::TransactionFetcher,
     transaction_rate::TransactionRate,
@@ -203,6 +203,8 @@ impl DagBackend {
         let is_high = self.mirror.transaction_rate.is_high();
         let delay =
             if is_high { self.delay_monitor.compute_delay(context) } else { Duration::ZERO };
+        self.relay.set_extra_delay(compute_extra_batch_delay(delay));
+        self.fetcher.set_extra_delay(compute_extra_batch_delay(delay));
         self.admission.limiter.refill_tokens(context.now, delay);
         self.mirror.mempool.set_min_selection_age(context.now, estimate_propagation_time(delay));
     }

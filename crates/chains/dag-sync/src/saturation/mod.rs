@@ -14,7 +14,13 @@ const TARGET_DELAY: Duration = Duration::from_millis(250);
 /// The queue delay of an unsaturated node stays below this.
 const NORMAL_DELAY: Duration = Duration::from_millis(25);
 /// About this many queues lie between an entry node and the last node.
-const PROPAGATION_QUEUE_COUNT: u32 = 8;
+const PROPAGATION_QUEUE_COUNT: u32 = 12;
+const MAX_EXTRA_BATCH_DELAY: Duration = Duration::from_millis(150);
+
+/// Returns how much longer gossip waits to fill a batch at a queue `delay`.
+pub(crate) fn compute_extra_batch_delay(delay: Duration) -> Duration {
+    (2 * delay.saturating_sub(NORMAL_DELAY)).min(MAX_EXTRA_BATCH_DELAY)
+}
 
 /// Returns how long a queue `delay` holds back a transaction on its way to all nodes. A block
 /// without younger transactions passes those queues, because no node has to verify anything for it.
