@@ -76,9 +76,10 @@ impl AdmissionQueue {
         let Mirror { ledger, mempool, verifier, .. } = mirror;
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
         let mut charged_indexes = Vec::new();
-        let acquire_token = |index: usize| {
+        let acquire_token = |index: usize, missing_nonce_count| {
             if source == Source::Client {
-                self.limiter.acquire_token(&transactions[index].get_body().sender)?;
+                self.limiter
+                    .acquire_token(&transactions[index].get_body().sender, missing_nonce_count)?;
                 charged_indexes.push(index);
             }
             Ok(())

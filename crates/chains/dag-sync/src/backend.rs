@@ -45,6 +45,8 @@ const SLICE_COST: Duration = Duration::from_millis(1);
 const PASS_COST: Duration = Duration::from_micros(200);
 /// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
 const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
+/// Below this share of all transactions, refusing its clients' would not lower a node's own delay.
+const MIN_CLIENT_SHARE: f64 = 0.1;
 /// A node that is further behind cannot tell which transactions apply, and mines none.
 const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
 
@@ -201,11 +203,21 @@ impl DagBackend {
     fn update_rate_limit(&mut self, context: &Context) {
         self.sample_queue_delay(context.now);
         let is_high = self.mirror.transaction_rate.is_high();
-        let delay =
-            if is_high { self.delay_monitor.compute_delay(context) } else { Duration::ZERO };
+        let (local_delay, network_delay) = match is_high {
+            true => (
+                self.delay_monitor.get_local_delay(),
+                self.delay_monitor.compute_network_delay(context),
+            ),
+            false => (Duration::ZERO, Duration::ZERO),
+        };
+        let delay = local_delay.max(network_delay);
         self.relay.set_extra_delay(compute_extra_batch_delay(delay));
         self.fetcher.set_extra_delay(compute_extra_batch_delay(delay));
-        self.admission.limiter.refill_tokens(context.now, delay);
+        let min_rate = MIN_CLIENT_SHARE * self.mirror.transaction_rate.get_rate();
+        let is_major_source = self.admission.limiter.get_admitted_rate() >= min_rate;
+        self.admission
+            .limiter
+            .refill_tokens(context.now, if is_major_source { delay } else { network_delay });
         self.mirror.mempool.set_min_selection_age(context.now, estimate_propagation_time(delay));
     }
 

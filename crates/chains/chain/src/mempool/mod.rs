@@ -135,14 +135,15 @@ impl Mempool {
 
     /// Makes every check except those of signatures, so that a refused transaction costs none. Rule L14.
     ///
-    /// `acquire_token` gets the index of each transaction that is not pending. If it returns a retry
-    /// hint, the transaction is refused without a read of its account, unless it is urgent.
+    /// `acquire_token` gets the index of each transaction that is not pending, and the number of missing
+    /// nonces before it. If it returns a retry hint, the transaction is refused without a read of
+    /// its account, unless it is urgent.
     pub fn prepare_submission(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        acquire_token: impl FnMut(usize) -> Result<(), Duration>,
+        acquire_token: impl FnMut(usize, u64) -> Result<(), Duration>,
     ) -> StoreResult<Submission> {
         self.submissions.prepare_submission(
             &mut self.pool,

@@ -119,6 +119,12 @@ impl SenderQueue {
             && self.entries.get(index).is_some_and(|entry| count_missing(entry) <= max_count)
     }
 
+    /// Returns the number of unused nonces below `nonce` that have no entry.
+    pub fn count_missing_nonces(&self, nonce: u64) -> u64 {
+        let (Ok(index) | Err(index)) = self.find_index(nonce);
+        nonce.saturating_sub(self.account.nonce) - index as u64
+    }
+
     /// Returns a lower bound on the leading entries that are certain to take effect.
     pub fn count_ready_entries(&self) -> usize {
         let consecutive_count = (self.next_nonce - self.account.nonce) as usize;

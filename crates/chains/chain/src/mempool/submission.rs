@@ -91,7 +91,7 @@ impl SubmissionTracker {
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        mut acquire_token: impl FnMut(usize) -> Result<(), Duration>,
+        mut acquire_token: impl FnMut(usize, u64) -> Result<(), Duration>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
         let mut checker = BatchChecker::default();
@@ -109,9 +109,11 @@ impl SubmissionTracker {
                 || (!is_client && self.verifying.contains(&hash))
             {
                 Decision::Known
-            } else if let Err(retry_after) =
-                if is_full { Err(RETRY_DELAY) } else { acquire_token(index) }
-                && !pool.get_pending().is_urgent(transaction.get_body())
+            } else if let Err(retry_after) = if is_full {
+                Err(RETRY_DELAY)
+            } else {
+                acquire_token(index, count_missing_nonces(pool, transaction))
+            } && !pool.get_pending().is_urgent(transaction.get_body())
             {
                 match is_client && ledger.has_taken_effect(&hash)? {
                     true => Decision::Known,
@@ -175,6 +177,12 @@ impl SubmissionTracker {
         pool.write_batch(batch)?;
         Ok(results)
     }
+}
+
+/// It is 0 for a sender without pending transactions, whose account is not read.
+fn count_missing_nonces(pool: &Pool, transaction: &Transaction) -> u64 {
+    let body = transaction.get_body();
+    pool.get_pending().get_queue(&body.sender).map_or(0, |it| it.count_missing_nonces(body.nonce))
 }
 
 /// Checks the transactions of one submission, of which a later one may depend on the earlier ones.

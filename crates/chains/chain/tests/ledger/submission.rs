@@ -23,7 +23,7 @@ fn submit_limited(
     transaction_count: usize,
 ) -> Vec<AdmissionResult> {
     let mut tokens = 0..transaction_count;
-    let acquire_token = |_| tokens.next().map(drop).ok_or(RETRY_AFTER);
+    let acquire_token = |_, _| tokens.next().map(drop).ok_or(RETRY_AFTER);
     let submission =
         node.mempool.prepare_submission(&node.ledger, transactions, Origin::Client, acquire_token);
     node.complete_submission(submission.unwrap())

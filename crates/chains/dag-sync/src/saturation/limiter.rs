@@ -24,7 +24,9 @@ const MIN_CAPACITY: f64 = 8.0;
 /// The limit ends once the delay has been below half of the target for this long.
 const LIMIT_RETENTION: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The hints invite this many retries per second, beyond the admitted rate.
+const MIN_RETRY_RATE: f64 = 200.0;
 /// 4 MiB. A further sender counts as one without recent transactions.
 const MAX_TRACKED_SENDERS: usize = 1 << 16;
 /// Each doubling of a sender's recent transactions closes one of this many parts of the bucket to it.
@@ -38,6 +40,7 @@ pub(crate) struct RateLimiter {
     capacity: f64,
     limited_until: Duration,
     retry_delay: Duration,
+    last_retry_at: Duration,
     /// Each sender's admitted transactions, halved at each tick.
     sender_counts: HashMap<Address, u16>,
 }
@@ -63,17 +66,27 @@ impl RateLimiter {
         }
     }
 
+    pub fn get_admitted_rate(&self) -> f64 {
+        self.admitted_rate
+    }
+
     fn is_limited(&self) -> bool {
         self.updated_at < self.limited_until
     }
 
-    /// Takes the token for one transaction of `sender`, or returns the retry hint.
-    pub fn acquire_token(&mut self, sender: &Address) -> Result<(), Duration> {
+    /// Takes the token for one transaction of `sender`, or returns the retry hint. Earlier nonces
+    /// that are missing count as recent transactions, so the tokens go to those that can be mined.
+    pub fn acquire_token(
+        &mut self,
+        sender: &Address,
+        missing_nonce_count: u64,
+    ) -> Result<(), Duration> {
         if self.is_limited() {
             let count = self.sender_counts.get(sender).copied().unwrap_or(0).saturating_add(1);
-            let reserve = self.capacity * f64::from(count.ilog2()) / PRIORITY_LEVEL_COUNT;
-            if self.token_count < reserve + 1.0 {
-                return Err(self.retry_delay);
+            let level =
+                missing_nonce_count.saturating_add(count.into()).min(u16::MAX.into()).ilog2();
+            if self.token_count < self.capacity * f64::from(level) / PRIORITY_LEVEL_COUNT + 1.0 {
+                return Err(if level == 0 { self.retry_delay } else { self.schedule_retry() });
             }
             self.token_count -= 1.0;
             if count > 1 || self.sender_counts.len() < MAX_TRACKED_SENDERS {
@@ -82,6 +95,14 @@ impl RateLimiter {
         }
         self.admitted_rate += 1.0 / AVERAGING_TIME_S;
         Ok(())
+    }
+
+    /// Spaces the retries, so that their cost stays constant while the clients' backlog grows.
+    fn schedule_retry(&mut self) -> Duration {
+        let interval = Duration::from_secs_f64(1.0 / (MIN_RETRY_RATE + self.admitted_rate));
+        let delay = (self.last_retry_at + interval).saturating_sub(self.updated_at);
+        self.last_retry_at = self.updated_at + delay.min(MAX_RETRY_DELAY);
+        delay.clamp(self.retry_delay, MAX_RETRY_DELAY)
     }
 
     /// Returns the token of a transaction that was not admitted, and may not be from `sender`.
@@ -105,7 +126,7 @@ mod tests {
     const FLOODING_SENDER: Address = Address([1; 32]);
 
     fn count_admitted(limiter: &mut RateLimiter, offered_count: usize) -> usize {
-        (0..offered_count).filter(|_| limiter.acquire_token(&FLOODING_SENDER).is_ok()).count()
+        (0..offered_count).filter(|_| limiter.acquire_token(&FLOODING_SENDER, 0).is_ok()).count()
     }
 
     /// The server takes 1 ms per transaction, and gets five times that.
@@ -117,7 +138,7 @@ mod tests {
             limiter.refill_tokens(step * STEP, backlog);
             backlog += Duration::from_millis(count_admitted(&mut limiter, 50) as u64);
             if step % 100 == 99 {
-                assert_eq!(limiter.acquire_token(&Address([2; 32])), Ok(()), "step {step}");
+                assert_eq!(limiter.acquire_token(&Address([2; 32]), 0), Ok(()), "step {step}");
                 limiter.handle_tick();
             }
             let range = TARGET_DELAY / 4..2 * TARGET_DELAY;
@@ -132,7 +153,7 @@ mod tests {
         let mut limiter = RateLimiter::default();
         limiter.refill_tokens(STEP, 9 * TARGET_DELAY);
         for _ in 0..100 {
-            assert_eq!(limiter.acquire_token(&FLOODING_SENDER), Ok(()));
+            assert_eq!(limiter.acquire_token(&FLOODING_SENDER, 0), Ok(()));
             limiter.release_token(&FLOODING_SENDER);
         }
         assert!(count_admitted(&mut limiter, 100) <= MIN_CAPACITY as usize);

@@ -61,14 +61,18 @@ impl DelayMonitor {
         }
     }
 
-    /// Returns the greatest of the delays. Only peers that this node chose, or that have stake, count.
-    pub fn compute_delay(&self, context: &Context) -> Duration {
+    pub fn get_local_delay(&self) -> Duration {
+        self.local_delay
+    }
+
+    /// Returns the greatest delay of others. Only peers that this node chose, or that have stake, count.
+    pub fn compute_network_delay(&self, context: &Context) -> Duration {
         let compute_median = |is_counted: fn(&Peer) -> bool| {
             let peers = context.peers.iter_relay().filter(|(_, peer)| is_counted(peer));
             let get_delay = |(id, _)| self.reports.get(&id).map_or(Duration::ZERO, |it| it.0);
             find_majority_delay(peers.map(get_delay).collect())
         };
-        (self.local_delay.max(self.compute_committee_delay(context.now)))
+        self.compute_committee_delay(context.now)
             .max(compute_median(|peer| peer.is_outbound))
             .max(compute_median(|peer| peer.signer.is_some()))
     }
