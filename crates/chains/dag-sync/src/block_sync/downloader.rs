@@ -234,7 +234,9 @@ impl Downloader {
                 }
             }
             // A rebuilt block does not replace another download. Its offer stays queued.
-            (Progress::Unverified(..), _) if self.downloads.get(connection).is_some() => {}
+            (Progress::Unverified(..), _) if self.downloads.get(connection).is_some() => {
+                offers.mark_unverified(connection, &target.get_hash());
+            }
             (Progress::Unverified(mut received, body), _) => {
                 // A block waits once, so a peer that repeats a forged transaction cannot stall it.
                 if mem::take(&mut received.awaited_hashes).is_empty() {

@@ -286,7 +286,9 @@ impl BlockSync {
         let (mut all_offers, mut open_offers) = (offers.list_offers(), Vec::new());
         all_offers.sort_by_key(|(id, _)| downloader.downloads.get_last_start(context.now, *id));
         for (connection, hash) in all_offers {
-            if downloader.is_verifying(&hash) {
+            let is_blocked = downloader.downloads.get(connection).is_some()
+                && offers.get_offer(connection, &hash).is_some_and(|it| it.is_unverified);
+            if is_blocked || downloader.is_verifying(&hash) {
                 continue;
             }
             match offers.settle_offer(context, mirror, connection, &hash)? {

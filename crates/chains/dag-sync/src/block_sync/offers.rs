@@ -43,6 +43,8 @@ pub(super) struct Offer {
     resolved_count: usize,
     /// Whether the short ids resolved to another body than the header's. No pass hashes it again.
     has_wrong_body: bool,
+    /// Whether the rebuilt body needs a verification. No pass rebuilds it while its peer is busy.
+    pub is_unverified: bool,
 }
 
 /// What an offer needs next.
@@ -67,7 +69,14 @@ impl Offer {
         announcement: Option<Arc<Announcement>>,
         fetchable_at: Duration,
     ) -> Self {
-        Self { block, announcement, fetchable_at, resolved_count: 0, has_wrong_body: false }
+        Self {
+            block,
+            announcement,
+            fetchable_at,
+            resolved_count: 0,
+            has_wrong_body: false,
+            is_unverified: false,
+        }
     }
 
     /// Rule S4.
@@ -153,6 +162,11 @@ impl OfferTable {
         if queue.is_empty() {
             self.queues.remove(&connection);
         }
+    }
+
+    pub fn mark_unverified(&mut self, connection: ConnectionId, hash: &Hash) {
+        let offers = self.queues.get_mut(&connection).into_iter().flatten();
+        offers.filter(|it| it.block.hash == *hash).for_each(|it| it.is_unverified = true);
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
