@@ -331,6 +331,21 @@ impl DagBackend {
         Ok(cost)
     }
 
+    /// Handles up to one message per peer, and adds to `cost`. Returns whether there was any. A pass
+    /// reads every peer's offers, so one per message would cost the square of the peer count.
+    fn handle_round(&mut self, context: &mut Context, cost: &mut Duration) -> StoreResult<bool> {
+        let peer_count = self.inbox.count_ready_peers(|id, it| self.admission.is_ready(id, it));
+        for _ in 0..peer_count {
+            if *cost < SLICE_COST
+                && let Some((connection, message)) =
+                    self.inbox.pop_message(|id, it| self.admission.is_ready(id, it))
+            {
+                *cost += self.handle_message(context, connection, message)?;
+            }
+        }
+        Ok(peer_count > 0)
+    }
+
     /// Does the periodic work, handles messages up to `SLICE_COST`, and mines a block, each if it is due.
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
         self.sample_queue_delay(context.now);
@@ -340,7 +355,7 @@ impl DagBackend {
         }
         let mut cost = Duration::ZERO;
         while cost < SLICE_COST {
-            // A pass follows each message, so that a burst of announcements overflows no offer queue.
+            // A pass follows each round, so that a burst of announcements overflows no offer queue.
             if self.block_sync.run_pass(context, &mut self.mirror)? {
                 cost += PASS_COST;
             } else if self.admission.has_verified_batch() {
@@ -350,12 +365,7 @@ impl DagBackend {
                 self.block_sync.retry_offers();
                 self.fetcher.schedule_pass();
                 cost += MESSAGE_COST + TRANSACTION_COST * count as u32;
-            } else if let Some((connection, message)) = self
-                .inbox
-                .pop_message(|connection, message| self.admission.is_ready(connection, message))
-            {
-                cost += self.handle_message(context, connection, message)?;
-            } else {
+            } else if !self.handle_round(context, &mut cost)? {
                 break;
             }
         }
@@ -367,9 +377,11 @@ impl DagBackend {
         self.block_sync.schedule_pass();
         self.fetcher.schedule_pass();
         self.mirror.requests.remove_expired(context.now);
-        self.mirror
-            .transaction_rate
-            .record_sample(context.now, self.mirror.mempool.count_insertions());
+        self.mirror.transaction_rate.record_sample(
+            context.now,
+            self.mirror.mempool.count_insertions(),
+            self.delay_monitor.is_saturated(),
+        );
         self.delay_monitor.handle_tick(context);
         self.update_rate_limit(context);
         self.admission.limiter.handle_tick();

@@ -78,6 +78,10 @@ impl Inbox {
         Some((connection, self.remove_message(connection, VecDeque::pop_front)?))
     }
 
+    pub fn count_ready_peers(&self, is_ready: impl Fn(ConnectionId, &DagMessage) -> bool) -> usize {
+        self.queues.iter().filter(|(id, queue)| is_ready(**id, &queue.messages[0].message)).count()
+    }
+
     /// Returns the earliest arrival time among the peers' first messages.
     pub fn find_oldest_time(&self) -> Option<Duration> {
         self.queues.values().map(|queue| queue.messages[0].queued_at).min()

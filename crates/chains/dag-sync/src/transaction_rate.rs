@@ -23,12 +23,14 @@ impl TransactionRate {
         Self { max_push_rate, last_sample: (now, 0), rate: 0.0, exceeded_at: None }
     }
 
-    pub fn record_sample(&mut self, now: Duration, insertion_count: u64) {
+    /// A high rate lasts while the node `is_saturated`, because saturation itself lowers the count.
+    pub fn record_sample(&mut self, now: Duration, insertion_count: u64, is_saturated: bool) {
+        let is_retained = is_saturated && self.is_high();
         let (time, count) = mem::replace(&mut self.last_sample, (now, insertion_count));
         if now > time {
             self.rate = (insertion_count - count) as f64 / (now - time).as_secs_f64();
         }
-        if self.rate >= self.max_push_rate as f64 {
+        if is_retained || self.rate >= self.max_push_rate as f64 {
             self.exceeded_at = Some(now);
         }
     }

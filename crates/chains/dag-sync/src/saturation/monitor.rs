@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use pawl_peers::{ConnectionId, Peer};
 
-use super::NORMAL_DELAY;
+use super::{NORMAL_DELAY, TARGET_DELAY};
 use crate::{Context, DagMessage};
 
 /// The time constant of the moving average of the local delay.
@@ -59,6 +59,10 @@ impl DelayMonitor {
             let report = DagMessage::QueueDelay { delay_ms: self.local_delay.as_millis() as u16 };
             context.peers.relay(&report.into(), |_, _| true);
         }
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.local_delay > TARGET_DELAY
     }
 
     pub fn get_local_delay(&self) -> Duration {
