@@ -107,6 +107,7 @@ impl SubmissionTracker {
             let is_full = self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS;
             let decision = if pool.get_pending().contains(&hash)
                 || (!is_client && self.verifying.contains(&hash))
+                || (is_client && ledger.has_taken_effect(&hash)?)
             {
                 Decision::Known
             } else if let Err(retry_after) = if is_full {
@@ -115,10 +116,7 @@ impl SubmissionTracker {
                 acquire_token(index, count_missing_nonces(pool, transaction))
             } && !pool.get_pending().is_urgent(transaction.get_body())
             {
-                match is_client && ledger.has_taken_effect(&hash)? {
-                    true => Decision::Known,
-                    false => Decision::Refuse(TransactionError::Overloaded { retry_after }),
-                }
+                Decision::Refuse(TransactionError::Overloaded { retry_after })
             } else {
                 check_count += 1;
                 checker.check_transaction(pool, ledger, transaction, is_client)?
