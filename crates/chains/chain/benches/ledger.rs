@@ -62,11 +62,11 @@ impl Bench {
             balance: Amount(1 << 40),
         };
         let genesis = Genesis {
-            version: FORMAT_VERSION,
             name: "benchmark".into(),
             parameters: Parameters::default(),
             accounts: keys.iter().map(fund).collect(),
             stakes: Vec::new(),
+            ..Genesis::default()
         };
         let (store, chain_id) =
             (Arc::new(DiskStore::open(directory).unwrap()), genesis.compute_chain_id());

@@ -1,93 +1,17 @@
 //! The genesis file: a network's parameters, balances and stake.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Address, Amount, FORMAT_VERSION, Hash, MAX_SEATS, Seats, SignatureScheme, StakeEntry,
-    StakeRegistration, StakeTable, hash_value,
+    Address, Amount, BlockId, Committee, Hash, PROTOCOL_VERSION, Parameters, SignatureScheme,
+    StakeEntry, StakeRegistration, StakeTable, hash_value,
 };
+use pawl_finality::election::create_genesis_committee;
 use serde::{Deserialize, Serialize};
 
 const MAX_NAME_BYTES: usize = 64;
-/// 30 days. Keeps sums of durations far from overflow.
-const MAX_DURATION_MS: u64 = 30 * 24 * 3600 * 1000;
-/// Keeps sums and products of heights and terms far from overflow.
-const MAX_COUNT: u64 = u32::MAX as u64;
-/// The headers of one epoch must fit one network frame.
-const MAX_EPOCH_BLOCKS: u64 = 3072;
 const SUPPLY_OVERFLOW: &str = "the total of balances and stakes exceeds 2^64 - 1";
-
-/// Rules that all nodes of a network share.
-#[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Parameters {
-    /// Expected number of hashes per block.
-    pub difficulty: u64,
-    pub confirmation_delay_ms: u64,
-    pub inclusion_grace_ms: u64,
-    /// Upper bound on the blocks of one epoch, and of one checkpoint.
-    pub max_epoch_blocks: u32,
-    pub seat_count: Seats,
-    /// Must divide `seat_count`.
-    pub cohort_count: u32,
-    /// Checkpoint heights per term. At least 2.
-    pub term_length: u64,
-    /// Terms for which stake stays locked after its last seat.
-    pub evidence_terms: u64,
-    pub minimum_stake: Amount,
-}
-
-impl Default for Parameters {
-    fn default() -> Self {
-        Self {
-            difficulty: 1024,
-            confirmation_delay_ms: 180_000,
-            inclusion_grace_ms: 30_000,
-            max_epoch_blocks: 2048,
-            seat_count: 300,
-            cohort_count: 6,
-            term_length: 3600,
-            evidence_terms: 336,
-            minimum_stake: Amount(1_000_000),
-        }
-    }
-}
-
-impl Parameters {
-    pub fn get_confirmation_delay(&self) -> Duration {
-        Duration::from_millis(self.confirmation_delay_ms)
-    }
-
-    pub fn get_inclusion_grace(&self) -> Duration {
-        Duration::from_millis(self.inclusion_grace_ms)
-    }
-
-    fn validate(&self) -> Result<(), GenesisError> {
-        let ranges = [
-            ("difficulty", self.difficulty, 1..=u64::MAX),
-            ("confirmation_delay_ms", self.confirmation_delay_ms, 0..=MAX_DURATION_MS),
-            ("inclusion_grace_ms", self.inclusion_grace_ms, 0..=MAX_DURATION_MS),
-            ("max_epoch_blocks", self.max_epoch_blocks.into(), 2..=MAX_EPOCH_BLOCKS),
-            ("seat_count", self.seat_count.into(), 1..=MAX_SEATS.into()),
-            ("cohort_count", self.cohort_count.into(), 1..=self.seat_count.into()),
-            ("term_length", self.term_length, 2..=MAX_COUNT),
-            ("evidence_terms", self.evidence_terms, 0..=MAX_COUNT),
-            ("minimum_stake", self.minimum_stake.0, 1..=u64::MAX),
-        ];
-        for (name, value, range) in ranges {
-            check_range(&format!("parameters.{name}"), value, range)?;
-        }
-        let Self { seat_count, cohort_count, .. } = *self;
-        if !seat_count.is_multiple_of(cohort_count) {
-            let reason = format!("{cohort_count} does not divide seat_count {seat_count}");
-            return Err(GenesisError::new("parameters.cohort_count", reason));
-        }
-        Ok(())
-    }
-}
 
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -110,9 +34,7 @@ pub struct GenesisStake {
 }
 
 /// Stored as JSON.
-#[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     pub version: u16,
@@ -120,6 +42,12 @@ pub struct Genesis {
     pub parameters: Parameters,
     pub accounts: Vec<GenesisAccount>,
     pub stakes: Vec<GenesisStake>,
+    /// Unix time of the network's creation. Version 1 lacks this field and those below.
+    #[serde(default)]
+    pub time_ms: u64,
+    /// The block of an existing work chain from which finality starts.
+    #[serde(default)]
+    pub anchor: Option<BlockId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -135,15 +63,33 @@ impl GenesisError {
     }
 }
 
-fn check_range(field: &str, value: u64, range: RangeInclusive<u64>) -> Result<(), GenesisError> {
-    if range.contains(&value) {
-        return Ok(());
+/// The newest version, with no name, account or stake.
+impl Default for Genesis {
+    fn default() -> Self {
+        Self {
+            version: PROTOCOL_VERSION,
+            name: String::new(),
+            parameters: Parameters::DEFAULT,
+            accounts: Vec::new(),
+            stakes: Vec::new(),
+            time_ms: 0,
+            anchor: None,
+        }
     }
-    let (minimum, maximum) = range.into_inner();
-    Err(GenesisError::new(field, format!("{value} is outside the range {minimum} to {maximum}")))
 }
 
 impl Genesis {
+    /// Returns the committee of term 0. `chain_id` is the result of [`Self::compute_chain_id`].
+    pub fn create_committee(&self, chain_id: Hash) -> Committee {
+        create_genesis_committee(
+            chain_id,
+            self.version,
+            self.time_ms,
+            &self.parameters,
+            &self.get_stake_table(),
+        )
+    }
+
     /// Returns the chain id, which is also the hash of the genesis block.
     pub fn compute_chain_id(&self) -> Hash {
         hash_value("pawl/genesis", self)
@@ -151,8 +97,17 @@ impl Genesis {
 
     /// Checks ranges, duplicates and the total supply. Costs no pairing. Rule L1.
     pub fn validate(&self) -> Result<(), GenesisError> {
-        let version = u64::from(FORMAT_VERSION);
-        check_range("version", self.version.into(), version..=version)?;
+        if !(1..=PROTOCOL_VERSION).contains(&self.version) {
+            let reason = format!("{} is outside the range 1 to {PROTOCOL_VERSION}", self.version);
+            return Err(GenesisError::new("version", reason));
+        }
+        if self.version == 1
+            && (self.time_ms, self.anchor, self.parameters)
+                != (0, None, self.parameters.to_version_1())
+        {
+            let reason = "time_ms, anchor and the parameters after minimum_stake require version 2";
+            return Err(GenesisError::new("version", reason));
+        }
         let is_printable = !self.name.chars().any(char::is_control);
         if !is_printable || !(1..=MAX_NAME_BYTES).contains(&self.name.len()) {
             let reason = format!("expected 1 to {MAX_NAME_BYTES} bytes without control characters");
@@ -161,7 +116,9 @@ impl Genesis {
         if self.name.trim() != self.name {
             return Err(GenesisError::new("name", "expected no leading or trailing whitespace"));
         }
-        self.parameters.validate()?;
+        self.parameters.validate().map_err(|error| {
+            GenesisError::new(format!("parameters.{}", error.field), error.reason)
+        })?;
         if self.stakes.is_empty() {
             return Err(GenesisError::new(
                 "stakes",

@@ -5,6 +5,7 @@
 mod block;
 pub mod dag;
 mod genesis;
+mod genesis_encoding;
 pub mod ledger;
 pub mod mempool;
 mod transaction;
@@ -14,5 +15,6 @@ pub mod verifier;
 pub use block::{
     Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, has_valid_work, solve_work,
 };
-pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisStake, Parameters};
+pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisStake};
+pub use pawl_certificate::Parameters;
 pub use transaction::{AccountKey, Action, Transaction, TransactionBody, TransactionError};

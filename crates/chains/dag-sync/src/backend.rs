@@ -10,7 +10,7 @@ use pawl_chain::{
     mempool::{MEMPOOL_BYTES, Mempool},
     verifier::Verifier,
 };
-use pawl_finality::election::{ElectionParameters, Handoff};
+use pawl_finality::election::Handoff;
 use pawl_finality::pivot_time::PivotChain;
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis,
@@ -69,13 +69,11 @@ pub struct DagConfig {
 
 /// Returns the part of `genesis` that the gadget reads.
 pub fn create_gadget_genesis(genesis: &Genesis) -> GadgetGenesis {
-    let Parameters { seat_count, cohort_count, term_length, evidence_terms, .. } =
-        genesis.parameters;
     GadgetGenesis {
         chain_id: genesis.compute_chain_id(),
-        election: ElectionParameters { seat_count, cohort_count, term_length },
-        evidence_terms,
-        confirmation_delay: genesis.parameters.get_confirmation_delay(),
+        version: genesis.version,
+        time_ms: genesis.time_ms,
+        parameters: genesis.parameters,
         stake_table: genesis.get_stake_table(),
     }
 }
@@ -106,7 +104,7 @@ impl DagBackend {
         rng: &mut ChaCha8Rng,
         now: Duration,
     ) -> StoreResult<Self> {
-        let (chain_id, parameters) = (gadget_genesis.chain_id, genesis.parameters.clone());
+        let (chain_id, parameters) = (gadget_genesis.chain_id, genesis.parameters);
         let committee = gadget_genesis.create_committee();
         let seated = Vec::from_iter(committee.get_record().members.iter().map(|it| it.public_key));
         let dag = Dag::open(store.clone(), chain_id, &parameters, now)?;
@@ -459,6 +457,12 @@ impl ChainBackend for DagBackend {
         })
     }
 
+    fn set_parameters(&mut self, version: u16, parameters: &Parameters) -> StoreResult<()> {
+        self.mirror.parameters = *parameters;
+        self.mirror.dag.set_parameters(parameters);
+        self.mirror.ledger.set_parameters(version, parameters)
+    }
+
     fn finalize_checkpoint(
         &mut self,
         checkpoint: &Checkpoint,
@@ -470,8 +474,10 @@ impl ChainBackend for DagBackend {
         let pivot_time = dag.get_pivot_time(pivot)?.unwrap_or_default();
         self.delay_monitor
             .record_checkpoint(pivot_time.saturating_sub(parameters.get_confirmation_delay()));
-        let change = handoff
-            .map(|Handoff { seated_keys, absent_keys }| TermChange { seated_keys, absent_keys });
+        let change = handoff.map(|Handoff { seated_keys, absent_keys, .. }| TermChange {
+            seated_keys,
+            absent_keys,
+        });
         // The mempool must see the new final state before it admits a transaction.
         self.latest_updated_at = None;
         let stake_table = ledger.finalize(dag, height, pivot, change.as_ref(), batch)?;

@@ -37,6 +37,12 @@ macro_rules! define_hex_bytes {
             pub const ZERO: Self = Self([0; $length]);
         }
 
+        impl Default for $name {
+            fn default() -> Self {
+                Self::ZERO
+            }
+        }
+
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
                 formatter.pad(const_hex::Buffer::<$length, true>::new().format(&self.0))

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Committee, FORMAT_VERSION, Hash, Signature, SignatureScheme, SignedMessage,
-    SignerSet, VerifyError, error::require_hash,
+    Checkpoint, Committee, Hash, Signature, SignatureScheme, SignedMessage, SignerSet, VerifyError,
+    error::require_hash,
 };
 
 /// Certificates for one checkpoint may differ in `signers`; derive nothing from those bytes.
@@ -60,16 +60,16 @@ impl Certificate {
 
     fn check_fields(&self, committee: &Committee) -> Result<(), VerifyError> {
         let (checkpoint, record) = (&self.checkpoint, committee.get_record());
-        if checkpoint.version != FORMAT_VERSION {
-            return Err(VerifyError::UnsupportedVersion(checkpoint.version));
-        }
+        checkpoint.check_version()?;
         require_hash("checkpoint_hash", self.checkpoint_hash, checkpoint.compute_hash())?;
         require_hash("chain_id", checkpoint.chain_id, record.chain_id)?;
         if !committee.covers_height(checkpoint.height) {
             let (first, last) = (record.first_height, record.last_height);
             return Err(VerifyError::WrongTerm { height: checkpoint.height, first, last });
         }
-        require_hash("committee_hash", checkpoint.committee_hash, committee.get_hash())
+        require_hash("committee_hash", checkpoint.committee_hash, committee.get_hash())?;
+        let (actual, expected) = (checkpoint.version, record.version);
+        (actual == expected).then_some(()).ok_or(VerifyError::WrongVersion { actual, expected })
     }
 }
 

@@ -4,14 +4,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, FORMAT_VERSION, Hash, Receipt, Signature, SignerSet, VerifyError,
-    compute_receipts_root, error::require_hash, hash_value,
+    Announcement, BlockId, DefenseWindow, Hash, Receipt, Signature, SignerSet, VerifyError,
+    compute_receipts_root,
+    error::require_hash,
+    hash_value,
+    version::{impl_versioned_encoding, is_default},
 };
 
 /// One step of finality: everything in the past of `pivot_hash` is final.
-#[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Checkpoint {
     pub version: u16,
@@ -38,6 +39,48 @@ pub struct Checkpoint {
     pub participation: Option<Participation>,
     /// The block that fork choice must include, while a requirement is open.
     pub required_block: Option<Hash>,
+    /// Certified Unix time, which never decreases. Version 1 lacks this field and those below.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub time_ms: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub defense: Option<DefenseWindow>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub announcement: Option<Box<Announcement>>,
+    /// Set once per term.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub state_root: Option<StateRoot>,
+}
+
+impl_versioned_encoding!(
+    Checkpoint,
+    [
+        chain_id,
+        height,
+        parent_hash,
+        pivot_hash,
+        pivot_height,
+        block_count,
+        receipt_count,
+        receipts_root,
+        committee_hash,
+        next_committee_hash,
+        round,
+        vrf_proof,
+        seed,
+        participation,
+        required_block
+    ],
+    [time_ms, defense, announcement, state_root]
+);
+
+/// The Merkle root of the sorted final state after the checkpoint at `height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StateRoot {
+    pub height: u64,
+    pub root: Hash,
 }
 
 /// An aggregate of Sign signatures on an earlier checkpoint of the same term, of any weight.
@@ -53,9 +96,10 @@ pub struct Participation {
 
 impl Checkpoint {
     /// Returns checkpoint 0, which has no certificate. The genesis block's hash is `chain_id`.
+    /// It has the encoding of version 1 on every chain.
     pub fn create_genesis(chain_id: Hash, committee_hash: Hash) -> Self {
         Self {
-            version: FORMAT_VERSION,
+            version: 1,
             chain_id,
             height: 0,
             parent_hash: Hash::ZERO,
@@ -71,6 +115,10 @@ impl Checkpoint {
             seed: chain_id,
             participation: None,
             required_block: None,
+            time_ms: 0,
+            defense: None,
+            announcement: None,
+            state_root: None,
         }
     }
 
@@ -86,7 +134,9 @@ impl Checkpoint {
             return Err(VerifyError::WrongHeight { actual, expected });
         }
         require_hash("parent_hash", self.parent_hash, parent.compute_hash())?;
-        require_hash("committee_hash", self.committee_hash, parent.next_committee_hash)
+        require_hash("committee_hash", self.committee_hash, parent.next_committee_hash)?;
+        let (actual, parent) = (self.time_ms, parent.time_ms);
+        (actual >= parent).then_some(()).ok_or(VerifyError::DecreasingTime { actual, parent })
     }
 
     /// Rule F13. Checks that `receipts` are all that this checkpoint finalizes, in order.

@@ -4,8 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FORMAT_VERSION, Hash, MemberIndex, PublicKey, Signature, SignatureScheme, SignerSet,
-    VerifyError, error::require_hash, hash_value,
+    Hash, MemberIndex, Parameters, PublicKey, Signature, SignatureScheme, SignerSet, VerifyError,
+    error::require_hash,
+    hash_value,
+    version::{impl_versioned_encoding, is_default},
 };
 
 /// Voting weight.
@@ -29,9 +31,7 @@ pub struct Member {
 }
 
 /// The committee of one term: all that an outsider needs to check that term's certificates.
-#[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct CommitteeRecord {
     pub version: u16,
@@ -49,6 +49,48 @@ pub struct CommitteeRecord {
     pub seed: Hash,
     /// Hash of the stake table of that draw.
     pub stake_table_hash: Hash,
+    /// The time of the checkpoint that names this record, or of the genesis. Zero if that has none.
+    /// Version 1 lacks this field and those below.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub time_ms: u64,
+    /// The parameters that govern this term.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub parameters: Option<Parameters>,
+    /// The root of the accumulator of the checkpoints before the one that names this record.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub accumulator_root: Hash,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub accumulator_size: u64,
+}
+
+impl_versioned_encoding!(
+    CommitteeRecord,
+    [
+        chain_id,
+        term,
+        first_height,
+        last_height,
+        members,
+        seat_holders,
+        cohort_size,
+        seed,
+        stake_table_hash
+    ],
+    [time_ms, parameters, accumulator_root, accumulator_size]
+);
+
+impl CommitteeRecord {
+    /// Returns the version 1 record of the same term and members.
+    pub fn into_version_1(self) -> Self {
+        Self {
+            version: 1,
+            time_ms: 0,
+            parameters: None,
+            accumulator_root: Hash::ZERO,
+            accumulator_size: 0,
+            ..self
+        }
+    }
 }
 
 /// A well-formed committee record with its hash.
@@ -62,15 +104,20 @@ impl Committee {
     /// Rule F6. Checks the structure of `record`. Whether to trust it is the caller's decision.
     pub fn new(record: CommitteeRecord) -> Result<Self, VerifyError> {
         let refuse = |reason: String| Err(VerifyError::InvalidCommittee(reason));
-        if record.version != FORMAT_VERSION {
-            return Err(VerifyError::UnsupportedVersion(record.version));
+        record.check_version()?;
+        if record.version > 1 && record.parameters.is_none() {
+            return refuse(format!("version {} requires parameters", record.version));
         }
         let seat_count = record.seat_holders.len();
         if !(1..=MAX_SEATS as usize).contains(&seat_count) {
             return refuse(format!("seat_holders has {seat_count} entries, not 1 to {MAX_SEATS}"));
         }
-        if !(1..=seat_count).contains(&(record.cohort_size as usize)) {
-            return refuse(format!("cohort_size is {}, not 1 to {seat_count}", record.cohort_size));
+        let min_cohort_size = usize::from(record.version == 1);
+        if !(min_cohort_size..=seat_count).contains(&(record.cohort_size as usize)) {
+            return refuse(format!(
+                "cohort_size is {}, not {min_cohort_size} to {seat_count}",
+                record.cohort_size
+            ));
         }
         if !record.members.is_sorted_by(|left, right| left.public_key < right.public_key) {
             return refuse("members are not in strictly ascending order of public_key".into());
@@ -101,6 +148,12 @@ impl Committee {
             return Err(VerifyError::InvalidCommittee(format!(
                 "term {} from height {} does not follow term {} to height {}",
                 record.term, record.first_height, previous.term, previous.last_height
+            )));
+        }
+        if record.version < previous.version {
+            let (actual, previous) = (record.version, previous.version);
+            return Err(VerifyError::InvalidCommittee(format!(
+                "version {actual} follows version {previous}"
             )));
         }
         Ok(())

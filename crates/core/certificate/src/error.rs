@@ -5,8 +5,14 @@ use crate::{Hash, Seats};
 /// Why verification failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerifyError {
-    #[error("format version is {0}, but this release supports version {v}", v = crate::FORMAT_VERSION)]
+    #[error("format version is {0}, but this release supports versions 1 to {v}", v = crate::PROTOCOL_VERSION)]
     UnsupportedVersion(u16),
+    #[error("{0} is set, but version 1 has no such field")]
+    FieldOutsideVersion(&'static str),
+    #[error("the checkpoint has version {actual}, but its committee record has version {expected}")]
+    WrongVersion { actual: u16, expected: u16 },
+    #[error("time_ms is {actual}, which is before the parent's {parent}")]
+    DecreasingTime { actual: u64, parent: u64 },
     #[error("{field} is {actual}, expected {expected}")]
     HashMismatch { field: &'static str, actual: Hash, expected: Hash },
     #[error("checkpoint height {height} is outside the committee's heights {first} to {last}")]

@@ -2,32 +2,37 @@
 //!
 //! An outsider needs this crate and one trusted [`CommitteeRecord`]; no node is involved.
 
+mod announcement;
 mod bls;
 mod bytes;
 mod certificate;
 mod checkpoint;
 mod committee;
+mod defense;
 mod error;
 mod header;
 pub mod merkle;
+mod parameters;
 mod receipt;
 #[cfg(feature = "schema")]
 mod schema;
 mod signer_set;
 mod stake;
+mod version;
 
+pub use announcement::Announcement;
 pub use bls::{Bls, POSSESSION_CIPHERSUITE, SIGNATURE_CIPHERSUITE, SignatureScheme, SignedMessage};
 pub use bytes::{Address, Amount, Hash, PublicKey, Signature, encode, hash_value};
 pub use certificate::{Certificate, VerifiedCertificate};
-pub use checkpoint::{Checkpoint, Participation};
+pub use checkpoint::{Checkpoint, Participation, StateRoot};
 pub use committee::{Committee, CommitteeRecord, MAX_SEATS, Member, Seats, compute_quorum};
+pub use defense::{DefenseParameters, DefenseWindow};
 pub use error::VerifyError;
 pub use header::{BlockId, Header, MAX_REFERENCES};
+pub use parameters::{ParameterError, Parameters, SizeLimits, StakeParameters};
 pub use receipt::{DepositProof, MAX_MEMO_BYTES, Receipt, compute_receipts_root};
 pub use signer_set::{MemberIndex, SignerSet};
 pub use stake::{
     DoubleSignEvidence, StakeEntry, StakeRegistration, StakeTable, compute_resume_hash,
 };
-
-/// Version of the checkpoint, committee record, header and transaction formats.
-pub const FORMAT_VERSION: u16 = 1;
+pub use version::{FORMAT_VERSION, PROTOCOL_VERSION};

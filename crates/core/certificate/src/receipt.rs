@@ -1,19 +1,22 @@
 //! Receipts of transfers and their inclusion proofs.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amount, Certificate, Committee, Hash, SignatureScheme, VerifyError, hash_value, merkle,
+    Address, Amount, Certificate, Committee, Hash, SignatureScheme, VerifyError, hash_value,
+    merkle, version::is_default,
 };
 
 /// Upper bound on the UTF-8 length of a memo.
 pub const MAX_MEMO_BYTES: usize = 128;
+/// Precedes `output_index` in a receipt's encoding. No memo has this length.
+const OUTPUT_INDEX_MARKER: u32 = u32::MAX;
 
 /// A transfer that took effect. Other transactions have no receipt, so every receipt is a deposit.
-#[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Receipt {
     pub transaction_hash: Hash,
@@ -21,6 +24,34 @@ pub struct Receipt {
     pub recipient: Address,
     pub amount: Amount,
     pub memo: String,
+    /// The paying output, on a chain whose transactions have several.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub output_index: Option<u32>,
+}
+
+impl BorshSerialize for Receipt {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { transaction_hash, sender, recipient, amount, memo, output_index } = self;
+        borsh::to_writer(&mut *writer, &(transaction_hash, sender, recipient, amount))?;
+        if let Some(output_index) = output_index {
+            borsh::to_writer(&mut *writer, &(OUTPUT_INDEX_MARKER, output_index))?;
+        }
+        borsh::to_writer(writer, memo)
+    }
+}
+
+impl BorshDeserialize for Receipt {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (transaction_hash, sender, recipient, amount) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (output_index, memo) = match u32::deserialize_reader(reader)? {
+            OUTPUT_INDEX_MARKER => {
+                (Some(u32::deserialize_reader(reader)?), String::deserialize_reader(reader)?)
+            }
+            length => (None, String::deserialize_reader(&mut length.to_le_bytes().chain(reader))?),
+        };
+        Ok(Self { transaction_hash, sender, recipient, amount, memo, output_index })
+    }
 }
 
 impl Receipt {

@@ -3,8 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use pawl_certificate::{
-    Bls, Certificate, Checkpoint, Committee, CommitteeRecord, FORMAT_VERSION, Hash, Member,
-    PublicKey, Signature, SignatureScheme, SignerSet, VerifyError,
+    Bls, Certificate, Checkpoint, Committee, CommitteeRecord, Hash, Member, PublicKey, Signature,
+    SignatureScheme, SignerSet, VerifyError,
 };
 use pawl_signer::{
     BlsSecretKey, GuardError, GuardStore, Phase, Quorum, SecretKey, Signer, Statement,
@@ -47,7 +47,7 @@ impl Fixture {
         keys.sort_by_key(SecretKey::get_public_key);
         let members = keys.iter().zip([200, 1, 99]);
         let record = CommitteeRecord {
-            version: FORMAT_VERSION,
+            version: 1,
             chain_id: CHAIN_ID,
             term: 0,
             first_height: 1,
@@ -59,6 +59,7 @@ impl Fixture {
             cohort_size: 50,
             seed: CHAIN_ID,
             stake_table_hash: Hash::ZERO,
+            ..CommitteeRecord::default()
         };
         let mut disk = Disk::default();
         disk.save_record(&Signer::create_guard_record(&keys[2].get_public_key())).unwrap();

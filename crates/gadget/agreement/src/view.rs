@@ -3,8 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pawl_certificate::{
-    Certificate, Checkpoint, Committee, FORMAT_VERSION, Hash, MemberIndex, PublicKey, Seats,
-    SignatureScheme,
+    Certificate, Checkpoint, Committee, Hash, MemberIndex, PublicKey, Seats, SignatureScheme,
 };
 use pawl_finality::{certificate_chain::CertificateChain, election::HeightContext};
 use pawl_store::StoreResult;
@@ -105,7 +104,7 @@ impl View<'_> {
 
     /// Returns whether `checkpoint` extends the newest checkpoint, under the current committee.
     pub fn is_child(&self, checkpoint: &Checkpoint) -> bool {
-        checkpoint.version == FORMAT_VERSION
+        checkpoint.version == self.context.get_version()
             && checkpoint.chain_id == self.context.parent.chain_id
             && checkpoint.height == self.height
             && checkpoint.parent_hash == self.context.parent_hash

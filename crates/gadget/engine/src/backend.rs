@@ -4,7 +4,7 @@ use std::{fmt::Debug, time::Duration};
 
 use borsh::BorshSerialize;
 use pawl_certificate::{
-    BlockId, Checkpoint, DoubleSignEvidence, Hash, PublicKey, Signature, StakeTable,
+    BlockId, Checkpoint, DoubleSignEvidence, Hash, Parameters, PublicKey, Signature, StakeTable,
 };
 use pawl_finality::{WorkChain, election::Handoff};
 use pawl_peers::ConnectionId;
@@ -21,6 +21,10 @@ pub trait ChainBackend: WorkChain {
 
     /// Called with each new clock reading, which was taken after every earlier call returned. Rule T1.
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()>;
+
+    /// Sets the version and the parameters that govern the next checkpoint. Called before the first
+    /// input, and after the batch of each handoff is written.
+    fn set_parameters(&mut self, version: u16, parameters: &Parameters) -> StoreResult<()>;
 
     fn get_tip(&self) -> BlockId;
 

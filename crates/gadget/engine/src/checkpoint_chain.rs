@@ -47,9 +47,9 @@ impl CheckpointChain {
         let committee = Arc::new(genesis.create_committee());
         let mut certificates = CertificateChain::open(store.clone(), scheme, committee.clone())?;
         let election =
-            Election::open(store.clone(), genesis.election, committee, &genesis.stake_table)?;
+            Election::open(store.clone(), genesis.parameters, committee, &genesis.stake_table)?;
         certificates.add_committee(election.get_context().committee.clone())?;
-        certificates.set_evidence_terms(genesis.evidence_terms);
+        certificates.set_evidence_terms(election.get_context().parameters.evidence_terms);
         if let Some(checkpoint) = trusted_checkpoint {
             certificates.set_trusted_checkpoint(checkpoint)?;
         }
@@ -170,6 +170,9 @@ impl CheckpointChain {
         self.store.write(batch)?;
         if is_handoff {
             self.certificates.add_committee(self.get_committee().clone())?;
+            let context = self.election.get_context();
+            self.certificates.set_evidence_terms(context.parameters.evidence_terms);
+            backend.set_parameters(context.get_version(), &context.parameters)?;
         }
         Ok(Some(Finalization { certificate, committee, reorg_depth: effects.reorg_depth }))
     }
@@ -188,7 +191,7 @@ impl CheckpointChain {
         {
             return Ok(Some(Divergence::Receipts));
         }
-        let expected_hash = self.election.get_context().next_committee_hash;
-        Ok((checkpoint.next_committee_hash != expected_hash).then_some(Divergence::NextCommittee))
+        let next_committee = self.election.get_context().find_next_committee(checkpoint);
+        Ok(next_committee.is_none().then_some(Divergence::NextCommittee))
     }
 }

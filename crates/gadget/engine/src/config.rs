@@ -1,13 +1,10 @@
 //! What a host supplies to start an engine.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use pawl_agreement::VoterConfig;
-use pawl_certificate::{Committee, Hash, SignatureScheme, StakeTable};
-use pawl_finality::{
-    election::{ElectionParameters, create_genesis_committee},
-    trusted_history::CheckpointId,
-};
+use pawl_certificate::{Committee, Hash, Parameters, SignatureScheme, StakeTable};
+use pawl_finality::{election::create_genesis_committee, trusted_history::CheckpointId};
 use pawl_peers::LinkConfig;
 use pawl_signer::GuardState;
 use pawl_store::Store;
@@ -15,17 +12,22 @@ use pawl_store::Store;
 /// The part of a chain's genesis that the gadget reads.
 pub struct GadgetGenesis {
     pub chain_id: Hash,
-    pub election: ElectionParameters,
-    /// Terms for which stake stays locked after its last seat.
-    pub evidence_terms: u64,
-    pub confirmation_delay: Duration,
+    pub version: u16,
+    pub time_ms: u64,
+    pub parameters: Parameters,
     pub stake_table: StakeTable,
 }
 
 impl GadgetGenesis {
     /// Returns the committee of term 0.
     pub fn create_committee(&self) -> Committee {
-        create_genesis_committee(self.chain_id, &self.election, &self.stake_table)
+        create_genesis_committee(
+            self.chain_id,
+            self.version,
+            self.time_ms,
+            &self.parameters,
+            &self.stake_table,
+        )
     }
 }
 

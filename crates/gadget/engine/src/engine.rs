@@ -42,8 +42,6 @@ pub struct Gadget<B: ChainBackend> {
     certificate_sync: CertificateSync<B::Message>,
     finalizer: Finalizer,
     signing: Option<Signing>,
-    confirmation_delay: Duration,
-    term_length: u64,
     tick_at: Duration,
     is_slice_deferred: bool,
     /// [`CheckpointChain::get_revision`] and the next arrival index, as the components last saw them.
@@ -63,13 +61,15 @@ impl<B: ChainBackend> Gadget<B> {
         let (store, scheme) = (&config.store, &config.scheme);
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
         check_identity(&**store, genesis.chain_id)?;
-        let backend = open_backend(&mut rng)?;
+        let mut backend = open_backend(&mut rng)?;
         let checkpoints = CheckpointChain::open(
             genesis,
             store.clone(),
             scheme.clone(),
             config.trusted_checkpoint,
         )?;
+        let height_context = checkpoints.election.get_context();
+        backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
         let view = &LinkView(&checkpoints, &backend);
         let links =
             LinkManager::open(now, config.links, store.clone(), scheme.clone(), view, &mut rng)?;
@@ -90,8 +90,6 @@ impl<B: ChainBackend> Gadget<B> {
             backend,
             links,
             certificate_sync: CertificateSync::new(),
-            confirmation_delay: genesis.confirmation_delay,
-            term_length: genesis.election.term_length,
             tick_at: now,
             is_slice_deferred: false,
             checkpoint_revision: None,
@@ -225,6 +223,7 @@ impl<B: ChainBackend> Gadget<B> {
 
     /// Returns the status at the newest clock reading. It names the newest durable checkpoint.
     pub fn create_status(&self) -> StoreResult<Status> {
+        let parameters = &self.context.checkpoints.election.get_context().parameters;
         let source = StatusSource {
             context: &self.context,
             finalizer: &self.finalizer,
@@ -232,8 +231,8 @@ impl<B: ChainBackend> Gadget<B> {
             lease_time: self.links.get_lease_time(self.context.now),
             tip: self.backend.get_tip(),
             chain: self.backend.create_summary()?,
-            confirmation_delay: self.confirmation_delay,
-            term_length: self.term_length,
+            confirmation_delay: parameters.get_confirmation_delay(),
+            term_length: parameters.term_length,
         };
         Ok(source.create_status())
     }

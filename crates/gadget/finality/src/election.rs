@@ -4,28 +4,20 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    BlockId, Checkpoint, Committee, CommitteeRecord, FORMAT_VERSION, Hash, Member, MemberIndex,
-    PublicKey, Seats, Signature, SignerSet, StakeTable,
+    Checkpoint, Committee, CommitteeRecord, Hash, Member, MemberIndex, Parameters, PublicKey,
+    Seats, SignerSet, StakeTable,
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
-use crate::{
-    ExecutionResult,
-    sortition::{apportion_seats, draw_cohort, list_seat_keys},
-};
+pub use crate::height_context::HeightContext;
+use crate::sortition::{apportion_seats, draw_cohort, list_seat_keys};
 
 /// Key of [`Progress`], which every checkpoint rewrites.
 const PROGRESS_KEY: &[u8] = b"election/v1/progress";
 /// Key of the current committee record and the optional upcoming one.
 const COMMITTEES_KEY: &[u8] = b"election/v1/committees";
-
-/// Term `t` covers checkpoint heights `t * term_length + 1` to `(t + 1) * term_length`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ElectionParameters {
-    pub seat_count: Seats,
-    pub cohort_count: u32,
-    pub term_length: u64,
-}
+/// Key of the announcement that has not taken effect yet.
+const ANNOUNCEMENT_KEY: &[u8] = b"election/v2/announcement";
 
 /// Apportions the seats of term 0 in proportion to genesis stake, by largest remainder.
 ///
@@ -33,18 +25,22 @@ pub struct ElectionParameters {
 /// If `parameters` or `stake_table` would not pass genesis validation.
 pub fn create_genesis_committee(
     chain_id: Hash,
-    parameters: &ElectionParameters,
+    version: u16,
+    time_ms: u64,
+    parameters: &Parameters,
     stake_table: &StakeTable,
 ) -> Committee {
     let cohort_size = parameters.seat_count / parameters.cohort_count;
     let seat_keys = apportion_seats(parameters.seat_count, cohort_size, stake_table);
-    create_committee(chain_id, parameters, 0, chain_id, stake_table, &seat_keys)
+    let record = create_record(chain_id, parameters, 0, chain_id, stake_table, &seat_keys);
+    create_committee(version, CommitteeRecord { time_ms, ..record })
 }
 
 /// Returns the successor of `committee`, in which a new draw replaces the oldest cohort.
+/// From version 2 the result is a draft, which the handoff completes.
 pub fn elect_next_committee(
     committee: &Committee,
-    parameters: &ElectionParameters,
+    parameters: &Parameters,
     seed: Hash,
     stake_table: &StakeTable,
 ) -> Committee {
@@ -56,17 +52,24 @@ pub fn elect_next_committee(
     let cohort = draw_cohort(&seed, term, record.cohort_size, stake_table);
     seat_keys.truncate(seat_keys.len() - cohort.len());
     seat_keys.extend(cohort);
-    create_committee(record.chain_id, parameters, term, seed, stake_table, &seat_keys)
+    let next = create_record(record.chain_id, parameters, term, seed, stake_table, &seat_keys);
+    create_committee(record.version, next)
 }
 
-fn create_committee(
+pub(crate) fn create_committee(version: u16, record: CommitteeRecord) -> Committee {
+    let record =
+        if version == 1 { record.into_version_1() } else { CommitteeRecord { version, ..record } };
+    Committee::new(record).expect("a valid genesis has stake and 1 to MAX_SEATS seats")
+}
+
+fn create_record(
     chain_id: Hash,
-    parameters: &ElectionParameters,
+    parameters: &Parameters,
     term: u64,
     seed: Hash,
     stake_table: &StakeTable,
     seat_keys: &[PublicKey],
-) -> Committee {
+) -> CommitteeRecord {
     let mut sorted_keys = seat_keys.to_vec();
     sorted_keys.sort_unstable();
     let members: Vec<Member> = sorted_keys
@@ -75,8 +78,7 @@ fn create_committee(
         .collect();
     let find_member =
         |key: &PublicKey| members.partition_point(|member| member.public_key < *key) as MemberIndex;
-    let record = CommitteeRecord {
-        version: FORMAT_VERSION,
+    CommitteeRecord {
         chain_id,
         term,
         first_height: term * parameters.term_length + 1,
@@ -86,8 +88,9 @@ fn create_committee(
         cohort_size: parameters.seat_count / parameters.cohort_count,
         seed,
         stake_table_hash: stake_table.compute_hash(),
-    };
-    Committee::new(record).expect("a valid genesis has stake and 1 to MAX_SEATS seats")
+        parameters: Some(*parameters),
+        ..CommitteeRecord::default()
+    }
 }
 
 /// Checks a committee record that was read from the store.
@@ -104,50 +107,10 @@ pub struct Handoff {
     pub seated_keys: Vec<PublicKey>,
     /// The members of the term that ends for which no checkpoint showed participation.
     pub absent_keys: Vec<PublicKey>,
-}
-
-/// All that agreement on the next height needs to know of the heights before it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct HeightContext {
-    /// The newest executed checkpoint.
-    pub parent: Checkpoint,
-    pub parent_hash: Hash,
-    /// The committee for `parent.height + 1`.
-    pub committee: Arc<Committee>,
-    /// The hash of the committee for `parent.height + 2`.
-    pub next_committee_hash: Hash,
-    /// The members of `committee` whose participation this term's checkpoints have shown.
-    pub credited_members: SignerSet,
-}
-
-impl HeightContext {
-    /// Returns the child of `parent` at `pivot`, without participation or a required block.
-    pub fn create_checkpoint(
-        &self,
-        pivot: BlockId,
-        execution: ExecutionResult,
-        round: u32,
-        vrf_proof: Signature,
-    ) -> Checkpoint {
-        Checkpoint {
-            version: FORMAT_VERSION,
-            chain_id: self.parent.chain_id,
-            height: self.parent.height + 1,
-            parent_hash: self.parent_hash,
-            pivot_hash: pivot.hash,
-            pivot_height: pivot.height,
-            block_count: execution.block_count,
-            receipt_count: execution.receipt_count,
-            receipts_root: execution.receipts_root,
-            committee_hash: self.committee.get_hash(),
-            next_committee_hash: self.next_committee_hash,
-            round,
-            vrf_proof,
-            seed: self.parent.compute_child_seed(&vrf_proof),
-            participation: None,
-            required_block: None,
-        }
-    }
+    /// The version, the parameters and the certified time of the term that starts.
+    pub version: u16,
+    pub parameters: Parameters,
+    pub time_ms: u64,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -160,7 +123,6 @@ struct Progress {
 /// Derives each term's committee from the executed checkpoints and the final stake.
 pub struct Election {
     store: Arc<dyn Store>,
-    parameters: ElectionParameters,
     context: HeightContext,
     upcoming_committee: Option<Arc<Committee>>,
     /// The final stake at the start of the current term, until the draw has read it.
@@ -168,10 +130,10 @@ pub struct Election {
 }
 
 impl Election {
-    /// Resumes from `store`, or starts at genesis.
+    /// Resumes from `store`, or starts at genesis. `parameters` are those of the genesis.
     pub fn open(
         store: Arc<dyn Store>,
-        parameters: ElectionParameters,
+        parameters: Parameters,
         genesis_committee: Arc<Committee>,
         genesis_stake: &StakeTable,
     ) -> StoreResult<Self> {
@@ -200,16 +162,17 @@ impl Election {
         let context = HeightContext {
             parent_hash: parent.compute_hash(),
             parent,
-            next_committee_hash: committee.get_hash(),
+            parameters: committee.get_record().parameters.unwrap_or(parameters),
+            pending_announcement: store.load(Table::Metadata, ANNOUNCEMENT_KEY)?,
+            successor: None,
             committee,
             credited_members,
         };
-        let mut election =
-            Self { store, parameters, context, upcoming_committee, pending_stake: None };
+        let mut election = Self { store, context, upcoming_committee, pending_stake: None };
         if election.upcoming_committee.is_none() {
             election.pending_stake = election.get_stake_table(next_term)?;
         }
-        election.update_next_committee_hash();
+        election.update_successor();
         Ok(election)
     }
 
@@ -217,7 +180,8 @@ impl Election {
         &self.context
     }
 
-    /// Returns the next term's committee, from the middle of the current term.
+    /// Returns the next term's committee, from the middle of the current term. Only its members
+    /// and heights are final; the handoff completes the record.
     pub fn get_upcoming_committee(&self) -> Option<&Arc<Committee>> {
         self.upcoming_committee.as_ref()
     }
@@ -228,8 +192,9 @@ impl Election {
         if checkpoint.height != committee.get_record().last_height {
             return None;
         }
-        let upcoming_members = &self.upcoming_committee.as_ref()?.get_record().members;
-        let seated_keys = upcoming_members.iter().map(|member| member.public_key).collect();
+        let next = self.context.find_next_committee(checkpoint)?;
+        let next = next.get_record();
+        let seated_keys = next.members.iter().map(|member| member.public_key).collect();
 
         // Rule C9. A quorum signed every checkpoint, so evidence of less is incomplete.
         let credited_members = self.credit_participation(checkpoint);
@@ -241,7 +206,14 @@ impl Election {
             .filter(|&(index, _)| is_complete && !credited_members.contains(index))
             .map(|(_, member)| member.public_key)
             .collect();
-        Some(Handoff { seated_keys, absent_keys })
+        let parameters = next.parameters.unwrap_or(self.context.parameters);
+        Some(Handoff {
+            seated_keys,
+            absent_keys,
+            version: next.version,
+            parameters,
+            time_ms: next.time_ms,
+        })
     }
 
     /// Advances to the child `checkpoint`. `stake_table` is the final stake after a handoff.
@@ -253,11 +225,11 @@ impl Election {
         stake_table: Option<StakeTable>,
         batch: &mut Batch,
     ) -> StoreResult<()> {
-        self.check_child(checkpoint)?;
+        let next_committee = self.check_child(checkpoint)?;
         let height = checkpoint.height;
         let record = self.context.committee.get_record();
         let (term, last_height) = (record.term, record.last_height);
-        let seed_height = record.first_height - 1 + self.parameters.term_length / 2;
+        let seed_height = record.first_height - 1 + self.context.parameters.term_length / 2;
         let report_missing = |name| {
             StoreError::corrupt(
                 "the election state",
@@ -266,18 +238,29 @@ impl Election {
         };
 
         let mut credited_members = self.credit_participation(checkpoint);
+        if let Some(announcement) = &checkpoint.announcement {
+            batch.put(Table::Metadata, ANNOUNCEMENT_KEY, announcement);
+            self.context.pending_announcement = Some(**announcement);
+        }
         if height == seed_height {
             // Rule C4.
             let stake = self.pending_stake.take().ok_or_else(|| report_missing("stake table"))?;
             let (committee, seed) = (&self.context.committee, checkpoint.seed);
-            let upcoming = elect_next_committee(committee, &self.parameters, seed, &stake);
+            let announcement = self.context.pending_announcement;
+            let parameters = announcement.map_or(self.context.parameters, |it| it.parameters);
+            let upcoming = elect_next_committee(committee, &parameters, seed, &stake);
             self.upcoming_committee = Some(Arc::new(upcoming));
             self.save_committees(batch);
         } else if height == last_height {
             // Rule C3.
             let stake = stake_table.ok_or_else(|| report_missing("stake table"))?;
-            self.context.committee =
-                self.upcoming_committee.take().ok_or_else(|| report_missing("next committee"))?;
+            if self.context.get_due_announcement().is_some() {
+                batch.delete(Table::Metadata, ANNOUNCEMENT_KEY);
+                self.context.pending_announcement = None;
+            }
+            self.context.parameters =
+                next_committee.get_record().parameters.unwrap_or(self.context.parameters);
+            (self.context.committee, self.upcoming_committee) = (next_committee, None);
             batch.put(Table::StakeTables, &(term + 2).to_be_bytes(), &stake);
             self.pending_stake = Some(stake);
             credited_members = SignerSet::default();
@@ -288,7 +271,7 @@ impl Election {
         self.context.credited_members = progress.credited_members;
         self.context.parent = checkpoint.clone();
         self.context.parent_hash = checkpoint.compute_hash();
-        self.update_next_committee_hash();
+        self.update_successor();
         Ok(())
     }
 
@@ -297,16 +280,20 @@ impl Election {
         self.store.load(Table::StakeTables, &term.to_be_bytes())
     }
 
-    fn check_child(&self, checkpoint: &Checkpoint) -> StoreResult<()> {
+    /// Returns the committee for the height after `checkpoint`.
+    fn check_child(&self, checkpoint: &Checkpoint) -> StoreResult<Arc<Committee>> {
         // Rule C7.
         let context = &self.context;
+        let next_committee = context.find_next_committee(checkpoint).unwrap_or_else(|| {
+            context.create_next_committee(context.get_version(), checkpoint.time_ms)
+        });
         let hashes = [
             ("parent_hash", checkpoint.parent_hash, context.parent_hash),
             ("committee_hash", checkpoint.committee_hash, context.committee.get_hash()),
-            ("next_committee_hash", checkpoint.next_committee_hash, context.next_committee_hash),
+            ("next_committee_hash", checkpoint.next_committee_hash, next_committee.get_hash()),
         ];
         match hashes.iter().find(|(_, actual, expected)| actual != expected) {
-            None => Ok(()),
+            None => Ok(next_committee),
             Some((field, actual, expected)) => Err(StoreError::mismatch(
                 format!("{field} of checkpoint {}", checkpoint.height),
                 actual,
@@ -327,11 +314,16 @@ impl Election {
         credited_members
     }
 
-    fn update_next_committee_hash(&mut self) {
+    /// Completes the draft of the next record, if the next checkpoint is the handoff.
+    fn update_successor(&mut self) {
         let context = &mut self.context;
         let upcoming = self.upcoming_committee.as_ref();
         let upcoming = upcoming.filter(|next| next.covers_height(context.parent.height + 2));
-        context.next_committee_hash = upcoming.unwrap_or(&context.committee).get_hash();
+        context.successor = upcoming.map(|draft| {
+            let mut record = draft.get_record().clone();
+            record.parameters.get_or_insert(context.parameters);
+            Arc::new(record)
+        });
     }
 
     fn save_committees(&self, batch: &mut Batch) {

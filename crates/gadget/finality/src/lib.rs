@@ -4,6 +4,7 @@
 
 pub mod certificate_chain;
 pub mod election;
+mod height_context;
 pub mod history_reader;
 pub mod pivot_time;
 pub mod sortition;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{Committee, CommitteeRecord, FORMAT_VERSION, Hash, Member, PublicKey};
+use pawl_certificate::{Committee, CommitteeRecord, Hash, Member, PublicKey};
 use pawl_peers::{ConnectionId, lease::*};
 
 const SEATS: [u32; 3] = [99, 1, 200];
@@ -25,7 +25,7 @@ impl Node {
             (0..).zip(SEATS).map(|(index, seats)| Member { public_key: get_key(index), seats });
         let holders = (0..).zip(SEATS).flat_map(|(index, seats)| vec![index; seats as usize]);
         let record = CommitteeRecord {
-            version: FORMAT_VERSION,
+            version: 1,
             chain_id: Hash::ZERO,
             term: 0,
             first_height: 1,
@@ -35,6 +35,7 @@ impl Node {
             cohort_size: 300,
             seed: Hash::ZERO,
             stake_table_hash: Hash::ZERO,
+            ..CommitteeRecord::default()
         };
         let mut leases = Leases::default();
         (0..3).for_each(|index| leases.add_link(ConnectionId(index), true, true));

@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 use pawl_adversary::{
     Activity, Adversary, FakeScheme, FakeSecretKey, MaliciousMiner, MinerConfig, Release, Setup,
 };
-use pawl_certificate::FORMAT_VERSION;
 use pawl_chain::{AccountKey, Genesis, GenesisStake, Parameters};
 use pawl_engine::{Engine, EngineConfig, Input, NodeId, Protocol, Resources};
 use pawl_signer::create_registration;
@@ -28,11 +27,11 @@ fn run_pool_member(seed_byte: u8, origin: Duration, lag: Duration) -> Release {
     let registration = create_registration(&FakeSecretKey::from_index(0), &owner);
     let stakes = vec![GenesisStake { owner, amount: parameters.minimum_stake, registration }];
     let genesis = Genesis {
-        version: FORMAT_VERSION,
         name: "pool".into(),
         parameters,
         accounts: Vec::new(),
         stakes,
+        ..Genesis::default()
     };
     let engine_config = EngineConfig::new(NodeId([1; 32]), "127.0.0.1:1".parse().unwrap(), [1; 32]);
     let resources = Resources {

@@ -8,11 +8,12 @@ use pawl_agreement::{
     Environment, RequestId, Voter, VoterCompletion, VoterConfig, VoterMessage, VoterOutput,
 };
 use pawl_certificate::{
-    Amount, Bls, Certificate, Committee, Hash, PublicKey, StakeEntry, StakeTable, hash_value,
+    Amount, Bls, Certificate, Committee, Hash, PROTOCOL_VERSION, Parameters, PublicKey, StakeEntry,
+    StakeTable, hash_value,
 };
 use pawl_finality::{
     certificate_chain::{CertificateChain, Outcome},
-    election::{Election, ElectionParameters, create_genesis_committee},
+    election::{Election, create_genesis_committee},
 };
 use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer};
 use pawl_store::{Batch, MemoryStore, StoreResult};
@@ -104,11 +105,15 @@ fn create_nodes(voter_count: usize, config: &VoterConfig, scheme: &Arc<Bls>) -> 
     let entries =
         public_keys.iter().map(|&public_key| StakeEntry { public_key, amount: Amount(1) });
     let stake_table = StakeTable { entries: entries.collect() };
-    let parameters =
-        ElectionParameters { seat_count: voter_count as _, cohort_count: 1, term_length: 1 << 32 };
+    let parameters = Parameters {
+        seat_count: voter_count as _,
+        cohort_count: 1,
+        term_length: 1 << 32,
+        ..Parameters::DEFAULT
+    };
     let chain_id = Hash(compute_block_hash(0));
     let committee: Arc<Committee> =
-        create_genesis_committee(chain_id, &parameters, &stake_table).into();
+        create_genesis_committee(chain_id, PROTOCOL_VERSION, 0, &parameters, &stake_table).into();
     let create_node = |secret_key: BlsSecretKey| {
         let key = secret_key.get_public_key();
         let guard = Box::new(MemoryGuard(Signer::create_guard_record(&key)));

@@ -10,7 +10,6 @@ use pawl_certificate::{Certificate, Committee, CommitteeRecord, encode, hash_val
 use pawl_chain::{Block, Genesis, Transaction};
 use pawl_client::StreamCursor;
 use pawl_engine::{decode_frame, encode_frame};
-use pawl_finality::election::{ElectionParameters, create_genesis_committee};
 use pawl_history::{Checker, read_history};
 use pawl_node::{NodeConfig, keystore::Keystore};
 use pawl_signer::{GuardRecord, SecretKey, export_guard, import_guard};
@@ -136,14 +135,9 @@ impl Decoder {
             Self::Genesis => {
                 let genesis: Genesis = check_json_round_trip(serde_json::from_slice(bytes).ok()?);
                 genesis.validate().ok()?;
-                let parameters = ElectionParameters {
-                    seat_count: genesis.parameters.seat_count,
-                    cohort_count: genesis.parameters.cohort_count,
-                    term_length: genesis.parameters.term_length,
-                };
-                let (chain_id, stake) = (genesis.compute_chain_id(), genesis.get_stake_table());
-                let committee = create_genesis_committee(chain_id, &parameters, &stake);
-                assert_eq!(committee.get_total_seats(), parameters.seat_count);
+                let chain_id = genesis.compute_chain_id();
+                let committee = genesis.create_committee(chain_id);
+                assert_eq!(committee.get_total_seats(), genesis.parameters.seat_count);
             }
             Self::Scenario => drop(Scenario::parse_toml(text?, &[]).ok()?),
             Self::History => {

@@ -7,9 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::{Amount, Committee, FORMAT_VERSION, Hash, hash_value};
+use pawl_certificate::{Amount, Committee, Hash, hash_value};
 use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake, Parameters};
-use pawl_finality::election::{ElectionParameters, create_genesis_committee};
 use pawl_node::{
     NodeConfig,
     config::{MinerConfig, RpcConfig, SignerConfig},
@@ -130,11 +129,11 @@ impl Layout {
             GenesisStake { owner, amount: Amount(amount), registration }
         };
         Genesis {
-            version: FORMAT_VERSION,
             name: format!("testnet-{}", self.seed),
-            parameters: self.parameters.clone(),
+            parameters: self.parameters,
             accounts,
             stakes: signers.par_iter().filter(|(_, stake)| *stake > 0).map(create_stake).collect(),
+            ..Genesis::default()
         }
     }
 
@@ -224,9 +223,7 @@ impl Network {
         let genesis = layout.create_genesis();
         genesis.validate()?;
         let chain_id = genesis.compute_chain_id();
-        let Parameters { seat_count, cohort_count, term_length, .. } = genesis.parameters;
-        let election = ElectionParameters { seat_count, cohort_count, term_length };
-        let committee = create_genesis_committee(chain_id, &election, &genesis.get_stake_table());
+        let committee = genesis.create_committee(chain_id);
         let node_indexes = (0..layout.nodes.len()).into_par_iter();
         let manifest = Manifest {
             version: MANIFEST_VERSION,

@@ -96,7 +96,7 @@ impl fmt::Display for Finding {
                 write!(formatter, "the receipts of checkpoint {height} are complete: {count}")
             }
             Self::Deposit { height, receipt } => {
-                let Receipt { transaction_hash, sender, recipient, amount, memo } = receipt;
+                let Receipt { transaction_hash, sender, recipient, amount, memo, .. } = receipt;
                 write!(
                     formatter,
                     "deposit {transaction_hash} is final at checkpoint {height}\n  amount    \

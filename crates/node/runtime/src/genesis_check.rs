@@ -45,11 +45,11 @@ mod tests {
         let owner = Address([1; 32]);
         let registration = create_registration(&BlsSecretKey::from_seed(&[1; 32]), &owner);
         let mut genesis = Genesis {
-            version: 1,
             name: "test".into(),
             parameters: Parameters::default(),
             accounts: Vec::new(),
             stakes: vec![GenesisStake { owner, amount: Amount(1), registration }],
+            ..Genesis::default()
         };
         let (store, valid_id) = (MemoryStore::default(), genesis.compute_chain_id());
         verify_genesis_once(&genesis, valid_id, &store).unwrap();

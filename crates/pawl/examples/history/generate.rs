@@ -14,7 +14,7 @@ use pawl_chain::{
 };
 use pawl_disk::DiskStore;
 use pawl_finality::certificate_chain::CertificateChain;
-use pawl_finality::election::{Election, ElectionParameters, create_genesis_committee};
+use pawl_finality::election::Election;
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
 use pawl_store::{Batch, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -83,24 +83,22 @@ impl Generator {
             balance: Amount(1 << 40),
         };
         let genesis = Genesis {
-            version: FORMAT_VERSION,
             name: "history".into(),
             parameters: Parameters { difficulty: 4, ..Parameters::default() },
             accounts: account_keys.iter().map(create_account).collect(),
             stakes: (0..SIGNER_COUNT).map(create_stake).collect(),
+            ..Genesis::default()
         };
         let store = Arc::new(DiskStore::open(&directory.join(SOURCE_DIRECTORY))?);
         fs::write(directory.join(GENESIS_FILE), serde_json::to_vec(&genesis)?)?;
 
         let (chain_id, stake) = (genesis.compute_chain_id(), genesis.get_stake_table());
-        let Parameters { seat_count, cohort_count, term_length, .. } = genesis.parameters;
-        let parameters = ElectionParameters { seat_count, cohort_count, term_length };
-        let committee = Arc::new(create_genesis_committee(chain_id, &parameters, &stake));
+        let committee = Arc::new(genesis.create_committee(chain_id));
         let (scheme, keys) = (Arc::new(Bls::default()), Vec::from_iter(secrets.keys().copied()));
         Ok(Self {
             dag: Dag::open(store.clone(), chain_id, &genesis.parameters, Duration::ZERO)?,
             ledger: Ledger::open(store.clone(), &genesis, &keys, LATEST_STATE_BYTES)?,
-            election: Election::open(store.clone(), parameters, committee.clone(), &stake)?,
+            election: Election::open(store.clone(), genesis.parameters, committee.clone(), &stake)?,
             certificates: CertificateChain::open(store.clone(), scheme, committee)?,
             nonces: vec![0; ACCOUNT_COUNT],
             unsigned: Vec::new(),
@@ -189,7 +187,8 @@ impl Generator {
             receipt_count: execution.receipt_count,
             receipts_root: execution.receipts_root,
             committee_hash: context.committee.get_hash(),
-            next_committee_hash: context.next_committee_hash,
+            next_committee_hash: context.create_next_committee(context.get_version(), 0).get_hash(),
+            version: context.get_version(),
             seed: context.parent.compute_child_seed(&context.parent.vrf_proof),
             participation,
             ..context.parent

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use pawl_certificate::{Address, Amount, Bls, FORMAT_VERSION};
+use pawl_certificate::{Address, Amount, Bls};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{read_genesis_file, signer_files::write_private_file};
 use unicode_normalization::UnicodeNormalization;
@@ -137,12 +137,13 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
         ..Parameters::default()
     };
     Ok(Genesis {
-        version: FORMAT_VERSION,
         // A name that looks the same must yield the same chain id, however it was typed.
         name: arguments.name.nfc().collect(),
         parameters,
         accounts,
         stakes,
+        time_ms: std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+        ..Genesis::default()
     })
 }
 

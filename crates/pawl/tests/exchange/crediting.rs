@@ -87,6 +87,7 @@ async fn run_network(directory: &Path, database_location: &str) -> Vec<Receipt> 
                 recipient,
                 amount,
                 memo,
+                output_index: None,
             });
         }
         sleep(Duration::from_millis(round * round * 37 % 300)).await;

@@ -58,7 +58,6 @@ impl Fixture {
         let (key, owner) = (BlsSecretKey::from_seed(&[1; 32]), OWNER.parse::<Address>().unwrap());
         let registration = create_registration(&key, &owner);
         let genesis = Genesis {
-            version: 1,
             name: "test".into(),
             parameters: Parameters { confirmation_delay_ms: 200, ..Parameters::default() },
             accounts: vec![GenesisAccount {
@@ -70,6 +69,7 @@ impl Fixture {
                 amount: Amount(pawl_testnet::layout::DEFAULT_STAKE),
                 registration,
             }],
+            ..Genesis::default()
         };
         fixture.write_file("genesis.json", &serde_json::to_string(&genesis).unwrap());
         fixture.write_file("password.txt", "password\n");

@@ -150,6 +150,11 @@ impl Dag {
         Self::open_with_limits(store, chain_id, parameters, now, Limits::default())
     }
 
+    /// Sets the parameters of the next checkpoint. Those that validate blocks never change.
+    pub fn set_parameters(&mut self, parameters: &Parameters) {
+        self.parameters = *parameters;
+    }
+
     /// Stores a block, live or dead, whose parent and references are present, and updates fork
     /// choice. The caller has run [`check_header`] and verified the transactions and their root.
     /// Inserting a known block changes nothing. Writes to the store without a sync.

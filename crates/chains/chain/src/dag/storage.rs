@@ -68,7 +68,7 @@ impl Dag {
             bodies: BodyStore::new(store.clone()),
             pending: Batch::default(),
             store,
-            parameters: parameters.clone(),
+            parameters: *parameters,
             limits,
             state,
             now,

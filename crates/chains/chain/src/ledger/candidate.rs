@@ -72,6 +72,7 @@ impl Candidate {
                 recipient: *recipient,
                 amount: *amount,
                 memo: memo.clone(),
+                output_index: None,
             }),
             _ => self.stake_transaction_hashes.push(transaction_hash),
         }

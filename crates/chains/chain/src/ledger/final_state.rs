@@ -14,6 +14,9 @@ use super::{
 };
 use crate::{Genesis, Parameters};
 
+/// Key of the version and the parameters, once they differ from those of the genesis.
+const PARAMETERS_KEY: &[u8] = b"ledger/v2/parameters";
+
 /// What the start of a term has done besides seating its members.
 #[derive(Default)]
 pub(super) struct TermEffects {
@@ -22,7 +25,9 @@ pub(super) struct TermEffects {
 }
 
 pub(super) struct FinalState {
+    store: Arc<dyn Store>,
     reader: FinalReader,
+    version: u16,
     parameters: Parameters,
     metadata: Metadata,
     account_cache: RefCell<AccountCache>,
@@ -36,14 +41,31 @@ impl FinalState {
         seated_keys: &[PublicKey],
     ) -> StoreResult<Self> {
         let metadata = Metadata::open(&store, genesis, seated_keys)?;
-        let reader = FinalReader::new(store);
+        let (version, parameters) = store
+            .load(Table::Metadata, PARAMETERS_KEY)?
+            .unwrap_or((genesis.version, genesis.parameters));
+        let reader = FinalReader::new(store.clone());
         Ok(Self {
             stakes: reader.list_stakes()?.into_iter().map(|it| (it.public_key, it)).collect(),
-            parameters: genesis.parameters.clone(),
+            version,
+            parameters,
+            store,
             account_cache: RefCell::default(),
             reader,
             metadata,
         })
+    }
+
+    pub fn set_parameters(&mut self, version: u16, parameters: &Parameters) -> StoreResult<()> {
+        (self.version, self.parameters) = (version, *parameters);
+        let mut batch = Batch::default();
+        batch.put(Table::Metadata, PARAMETERS_KEY, &(version, parameters));
+        self.store.write(batch)
+    }
+
+    /// Returns the protocol version of the next checkpoint.
+    pub fn get_version(&self) -> u16 {
+        self.version
     }
 
     pub fn get_reader(&self) -> &FinalReader {

@@ -104,6 +104,18 @@ impl Ledger {
         })
     }
 
+    /// Sets the version and the parameters that govern the next checkpoint.
+    pub fn set_parameters(&mut self, version: u16, parameters: &Parameters) -> StoreResult<()> {
+        if (version, parameters) == (self.final_state.get_version(), self.get_parameters()) {
+            return Ok(());
+        }
+        // The latest state was executed under the old rules. It is undone first, so that a crash in
+        // between repeats this call.
+        self.latest_state.undo_blocks(&mut self.changes, |_| Ok(false))?;
+        (self.candidate, self.tip) = (None, None);
+        self.final_state.set_parameters(version, parameters)
+    }
+
     /// Executes, on the final state and without changing it, the epochs from the checkpoint to the
     /// live block `pivot`, which is within `Dag::limit_checkpoint`. The last result is cached.
     pub fn execute(&mut self, dag: &Dag, pivot: &Hash) -> StoreResult<ExecutionSummary> {

@@ -64,7 +64,14 @@ impl Model {
                 pay(amount.0)?;
                 self.accounts.get_mut(&recipient)?.balance.0 += amount.0;
                 let (transaction_hash, sender) = (transaction.get_hash(), *sender);
-                self.receipts.push(Receipt { transaction_hash, sender, recipient, amount, memo });
+                self.receipts.push(Receipt {
+                    transaction_hash,
+                    sender,
+                    recipient,
+                    amount,
+                    memo,
+                    output_index: None,
+                });
             }
             Action::LockStake { amount, registration } => {
                 pay(amount.0)?;

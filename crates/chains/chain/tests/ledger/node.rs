@@ -96,7 +96,7 @@ pub fn create_genesis() -> Genesis {
     let owner = get_address(0);
     let registration = create_registration(&get_signing_key(0), &owner);
     Genesis {
-        version: FORMAT_VERSION,
+        version: 1,
         name: "test".into(),
         parameters: Parameters {
             difficulty: 1,
@@ -106,6 +106,7 @@ pub fn create_genesis() -> Genesis {
         },
         accounts: (0..ACCOUNT_COUNT).map(create_account).collect(),
         stakes: vec![GenesisStake { owner, amount: Amount(500), registration }],
+        ..Genesis::default()
     }
 }
 

@@ -141,7 +141,7 @@ fn check_new_checkpoint(
     }
     let fields = [
         ("version, chain_id or committee_hash", view.is_child(checkpoint)),
-        ("next_committee_hash", checkpoint.next_committee_hash == view.context.next_committee_hash),
+        ("next_committee_hash", view.context.find_next_committee(checkpoint).is_some()),
         ("round", checkpoint.round == round),
         ("seed", checkpoint.seed == view.context.parent.compute_child_seed(&checkpoint.vrf_proof)),
         ("participation", is_participation_valid),

@@ -7,8 +7,8 @@ use std::{
 
 use pawl_adversary::{FakeScheme, FakeSecretKey};
 use pawl_certificate::{
-    Amount, Bls, Certificate, Checkpoint, Committee, Hash, PublicKey, Seats, Signature,
-    SignatureScheme, StakeEntry, StakeTable,
+    Amount, Bls, Certificate, Checkpoint, Committee, Hash, PROTOCOL_VERSION, Parameters, PublicKey,
+    Seats, Signature, SignatureScheme, StakeEntry, StakeTable,
 };
 use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer};
 use pawl_store::{Batch, MemoryStore, StoreError, StoreResult};
@@ -18,7 +18,7 @@ use crate::*;
 use pawl_finality::{
     WorkChain,
     certificate_chain::{CertificateChain, Outcome},
-    election::{Election, ElectionParameters, create_genesis_committee},
+    election::{Election, create_genesis_committee},
 };
 
 /// The hash of the toy chain's block at height 0.
@@ -36,7 +36,7 @@ pub const fn to_seconds(count: u64) -> Duration {
 pub struct Signers {
     pub keys: Vec<Arc<dyn SecretKey>>,
     pub scheme: Arc<dyn SignatureScheme>,
-    pub parameters: ElectionParameters,
+    pub parameters: Parameters,
     pub stake_table: StakeTable,
     pub committee: Arc<Committee>,
     pub schedule: ProposerSchedule,
@@ -70,8 +70,15 @@ impl Signers {
             StakeTable { entries: entries.filter(|entry| entry.amount.0 > 0).collect() };
         let seat_count: Seats = seats.iter().sum();
         let cohort_count = if seat_count.is_multiple_of(6) { 6 } else { 1 };
-        let parameters = ElectionParameters { seat_count, cohort_count, term_length };
-        let committee = Arc::new(create_genesis_committee(CHAIN_ID, &parameters, &stake_table));
+        let parameters =
+            Parameters { seat_count, cohort_count, term_length, ..Parameters::DEFAULT };
+        let committee = Arc::new(create_genesis_committee(
+            CHAIN_ID,
+            PROTOCOL_VERSION,
+            0,
+            &parameters,
+            &stake_table,
+        ));
         let schedule = ProposerSchedule::new(&committee);
         Self { keys, scheme, parameters, stake_table, committee, schedule }
     }
@@ -126,6 +133,7 @@ impl Signers {
         let mut chain = create_eligible_chain(pivot_height as usize);
         let execution = chain.execute(&pivot_hash).unwrap();
         Checkpoint {
+            version: PROTOCOL_VERSION,
             height: 1,
             parent_hash: genesis.compute_hash(),
             pivot_hash,

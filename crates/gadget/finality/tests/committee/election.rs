@@ -1,8 +1,8 @@
 use std::{ops::Range, sync::Arc};
 
-use pawl_certificate::{Checkpoint, Hash, Participation, Signature, StakeTable};
+use pawl_certificate::{Checkpoint, Hash, Parameters, Participation, Signature, StakeTable};
 use pawl_finality::{
-    election::{Election, ElectionParameters, Handoff, create_genesis_committee},
+    election::{Election, Handoff, create_genesis_committee},
     sortition::{list_seat_keys, verify_draw},
 };
 use pawl_store::{Batch, MemoryStore, Store};
@@ -12,23 +12,19 @@ use crate::fixture::{CHAIN_ID, PARAMETERS, count_seats, create_child, create_tab
 /// An election that is reopened from its store, and compared, after every checkpoint.
 struct Harness {
     store: Arc<MemoryStore>,
-    parameters: ElectionParameters,
+    parameters: Parameters,
     genesis_stake: StakeTable,
     election: Election,
 }
 
-fn open_election(
-    store: Arc<MemoryStore>,
-    parameters: ElectionParameters,
-    stake: &StakeTable,
-) -> Election {
-    let committee = Arc::new(create_genesis_committee(CHAIN_ID, &parameters, stake));
+fn open_election(store: Arc<MemoryStore>, parameters: Parameters, stake: &StakeTable) -> Election {
+    let committee = Arc::new(create_genesis_committee(CHAIN_ID, 1, 0, &parameters, stake));
     Election::open(store, parameters, committee, stake).unwrap()
 }
 
 impl Harness {
     fn new(term_length: u64, amounts: &[u64]) -> Self {
-        let parameters = ElectionParameters { term_length, ..PARAMETERS };
+        let parameters = Parameters { term_length, ..PARAMETERS };
         let (store, genesis_stake) = (Arc::<MemoryStore>::default(), create_table(amounts));
         let election = open_election(store.clone(), parameters, &genesis_stake);
         Self { store, parameters, genesis_stake, election }
@@ -36,7 +32,7 @@ impl Harness {
 
     fn create_checkpoint(&self, variant: u8) -> Checkpoint {
         let context = self.election.get_context();
-        let next_committee_hash = context.next_committee_hash;
+        let next_committee_hash = context.create_next_committee(1, 0).get_hash();
         Checkpoint { next_committee_hash, ..create_child(&context.parent, variant) }
     }
 

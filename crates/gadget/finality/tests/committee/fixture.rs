@@ -7,15 +7,15 @@ use std::{
 };
 
 use pawl_certificate::{
-    Amount, Bls, Certificate, Checkpoint, Committee, Hash, MemberIndex, PublicKey, Signature,
-    SignatureScheme, StakeEntry, StakeTable, hash_value,
+    Amount, Bls, Certificate, Checkpoint, Committee, Hash, MemberIndex, Parameters, PublicKey,
+    Signature, SignatureScheme, StakeEntry, StakeTable, hash_value,
 };
-use pawl_finality::election::{ElectionParameters, create_genesis_committee};
+use pawl_finality::election::create_genesis_committee;
 use pawl_signer::{BlsSecretKey, SecretKey};
 
 pub const CHAIN_ID: Hash = Hash([7; 32]);
-pub const PARAMETERS: ElectionParameters =
-    ElectionParameters { seat_count: 300, cohort_count: 6, term_length: 4 };
+pub const PARAMETERS: Parameters =
+    Parameters { seat_count: 300, cohort_count: 6, term_length: 4, ..Parameters::DEFAULT };
 
 static KEYS: LazyLock<BTreeMap<PublicKey, BlsSecretKey>> = LazyLock::new(|| {
     let keys = (0..302).map(|index| BlsSecretKey::from_seed(&hash_value("test", &index).0));
@@ -34,7 +34,7 @@ pub fn create_table(amounts: &[u64]) -> StakeTable {
 }
 
 pub fn create_committee(amounts: &[u64]) -> Arc<Committee> {
-    Arc::new(create_genesis_committee(CHAIN_ID, &PARAMETERS, &create_table(amounts)))
+    Arc::new(create_genesis_committee(CHAIN_ID, 1, 0, &PARAMETERS, &create_table(amounts)))
 }
 
 pub fn count_seats(committee: &Committee, key_index: usize) -> u32 {

@@ -93,7 +93,7 @@ impl Context {
         Self {
             engine,
             chain_id: genesis.compute_chain_id(),
-            parameters: genesis.parameters.clone(),
+            parameters: genesis.parameters,
             delay: genesis.parameters.get_confirmation_delay(),
             block_rate: hash_rate / genesis.parameters.difficulty as f64,
             origin,

@@ -19,7 +19,7 @@ use std::{
 use choices::Choices;
 use pawl_adversary::{FakeScheme, FakeSecretKey};
 use pawl_agreement::VoterMessage;
-use pawl_certificate::{Amount, Checkpoint, FORMAT_VERSION, Hash};
+use pawl_certificate::{Amount, Checkpoint, Hash};
 use pawl_chain::{
     AccountKey, Block, Genesis, GenesisAccount, GenesisStake, Parameters, Transaction,
 };
@@ -127,7 +127,6 @@ pub(crate) fn create_genesis(setup: u8) -> Genesis {
         registration: create_registration(&get_key(index), &owner),
     };
     Genesis {
-        version: FORMAT_VERSION,
         name: "fuzz".into(),
         parameters: Parameters {
             difficulty: DIFFICULTY,
@@ -139,9 +138,11 @@ pub(crate) fn create_genesis(setup: u8) -> Genesis {
             term_length: if setup & 4 == 0 { 2 } else { 8 },
             evidence_terms: 1,
             minimum_stake: Amount(100),
+            ..Parameters::DEFAULT
         },
         accounts: vec![GenesisAccount { address: owner, balance: Amount(u64::MAX - 2000) }],
         stakes: (0..KEY_COUNT).map(create_stake).collect(),
+        ..Genesis::default()
     }
 }
 

@@ -11,8 +11,7 @@ use std::{
 
 use pawl_api::SignerState;
 use pawl_certificate::Committee;
-use pawl_chain::{Genesis, Parameters};
-use pawl_finality::election::{ElectionParameters, create_genesis_committee};
+use pawl_chain::Genesis;
 use pawl_history::{Event, Id};
 use pawl_signer::{GuardRecord, Signer};
 
@@ -37,10 +36,7 @@ pub(super) struct Budget {
 
 impl Budget {
     pub fn new(genesis: &Genesis) -> Self {
-        let Parameters { seat_count, cohort_count, term_length, .. } = genesis.parameters;
-        let parameters = ElectionParameters { seat_count, cohort_count, term_length };
-        let stake = genesis.get_stake_table();
-        let committee = create_genesis_committee(genesis.compute_chain_id(), &parameters, &stake);
+        let committee = genesis.create_committee(genesis.compute_chain_id());
         let term = Term { committee: Arc::new(committee), malicious_owners: BTreeSet::new() };
         Self {
             terms: vec![term],

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pawl_adversary::{FakeScheme, FakeSecretKey};
-use pawl_certificate::{Amount, FORMAT_VERSION, SignatureScheme, hash_value};
+use pawl_certificate::{Amount, SignatureScheme, hash_value};
 use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake};
 use pawl_engine::NodeId;
 use pawl_history::RunHeader;
@@ -79,11 +79,11 @@ fn create_genesis(config: &Config, nodes: &[Node], accounts: &[AccountKey]) -> G
     let fund_account =
         |key: &AccountKey| GenesisAccount { address: key.get_address(), balance: ACCOUNT_BALANCE };
     Genesis {
-        version: FORMAT_VERSION,
         name: format!("simulation {}", config.seed),
-        parameters: config.parameters.clone(),
+        parameters: config.parameters,
         accounts: accounts.iter().map(fund_account).collect(),
         stakes: nodes.iter().enumerate().filter_map(create_stake).collect(),
+        ..Genesis::default()
     }
 }
 

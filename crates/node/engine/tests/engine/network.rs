@@ -120,7 +120,6 @@ impl Network {
         let owner = AccountKey::derive_test_key(0).get_address();
         let registration = create_registration(&get_signing_key(), &owner);
         let genesis = Genesis {
-            version: FORMAT_VERSION,
             name: "test".into(),
             parameters: Parameters {
                 difficulty: DIFFICULTY,
@@ -130,6 +129,7 @@ impl Network {
             },
             accounts: vec![GenesisAccount { address: owner, balance: Amount(1_000_000) }],
             stakes: vec![GenesisStake { owner, amount: Amount(1_000_000), registration }],
+            ..Genesis::default()
         };
         let mut network = Self {
             now: Duration::ZERO,

@@ -91,7 +91,14 @@ pub fn get_sender() -> AccountKey {
 pub fn create_receipt(transaction: &Transaction) -> Receipt {
     let TransactionBody { sender, action, .. } = transaction.get_body().clone();
     let Action::Transfer { recipient, amount, memo } = action else { panic!("not a transfer") };
-    Receipt { transaction_hash: transaction.get_hash(), sender, recipient, amount, memo }
+    Receipt {
+        transaction_hash: transaction.get_hash(),
+        sender,
+        recipient,
+        amount,
+        memo,
+        output_index: None,
+    }
 }
 
 impl TestNode {
@@ -110,7 +117,6 @@ impl TestNode {
         let owner = get_sender().get_address();
         let registration = create_registration(&get_signing_key(), &owner);
         let genesis = Genesis {
-            version: FORMAT_VERSION,
             name: name.into(),
             parameters: Parameters {
                 difficulty: 1,
@@ -119,6 +125,7 @@ impl TestNode {
             },
             accounts: vec![GenesisAccount { address: owner, balance: Amount(1 << 60) }],
             stakes: vec![GenesisStake { owner, amount: Amount(1_000_000), registration }],
+            ..Genesis::default()
         };
         let (listen_address, counters) =
             (([127, 0, 0, 1], 0).into(), Arc::<StoreCounters>::default());
@@ -237,7 +244,8 @@ impl TestNode {
             receipt_count: receipts.len() as u32,
             receipts_root: compute_receipts_root(&receipts),
             committee_hash: context.committee.get_hash(),
-            next_committee_hash: context.next_committee_hash,
+            next_committee_hash: context.create_next_committee(context.get_version(), 0).get_hash(),
+            version: context.get_version(),
             participation: context.committee.covers_height(parent.height).then_some(participation),
             ..parent.clone()
         }

@@ -4,8 +4,7 @@ use borsh::BorshDeserialize;
 use pawl_certificate::{
     Bls, Certificate, Checkpoint, Committee, CommitteeRecord, Hash, SignerSet, StakeTable,
 };
-use pawl_chain::{Genesis, Parameters};
-use pawl_finality::election::{ElectionParameters, create_genesis_committee};
+use pawl_chain::Genesis;
 use pawl_store::{StoreError, StoreReader, StoreResult, Table};
 
 use super::{check_row, load_row};
@@ -31,9 +30,7 @@ pub(super) fn verify_certificates(
     genesis: &Genesis,
     chain_id: Hash,
 ) -> StoreResult<Checkpoint> {
-    let Parameters { seat_count, cohort_count, term_length, .. } = genesis.parameters;
-    let parameters = ElectionParameters { seat_count, cohort_count, term_length };
-    let mut committee = create_genesis_committee(chain_id, &parameters, &genesis.get_stake_table());
+    let mut committee = genesis.create_committee(chain_id);
     let genesis_checkpoint = Checkpoint::create_genesis(chain_id, committee.get_hash());
     let newest_height: u64 = store.load(Table::Metadata, NEWEST_HEIGHT_KEY)?.unwrap_or(0);
     let mut parent = genesis_checkpoint.clone();

@@ -1,0 +1,46 @@
+//! What checkpoints and parameters say about the defense against censorship.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The checkpoint heights during which the required block may advance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DefenseWindow {
+    pub first_height: u64,
+    pub last_height: u64,
+}
+
+/// When defense starts, and how long it lasts. Percentages are of the confirmation delay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DefenseParameters {
+    /// One transaction that is this late is evidence, after `lateness_block_count` blocks.
+    pub lateness_percent: u32,
+    pub lateness_block_count: u32,
+    pub min_block_count: u32,
+    pub late_delay_count: u32,
+    pub initial_window_heights: u32,
+    pub max_window_heights: u32,
+}
+
+impl DefenseParameters {
+    pub const DEFAULT: Self = Self {
+        lateness_percent: 50,
+        lateness_block_count: 128,
+        min_block_count: 16,
+        late_delay_count: 4,
+        initial_window_heights: 86_400,
+        max_window_heights: 86_400,
+    };
+}
+
+impl Default for DefenseParameters {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}

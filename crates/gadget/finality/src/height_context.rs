@@ -1,0 +1,94 @@
+//! What the executed checkpoints determine about the next one.
+
+use std::sync::Arc;
+
+use pawl_certificate::{
+    Announcement, BlockId, Checkpoint, Committee, CommitteeRecord, Hash, Parameters, Signature,
+    SignerSet,
+};
+
+use crate::{ExecutionResult, election::create_committee};
+
+/// All that agreement on the next height needs to know of the heights before it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct HeightContext {
+    /// The newest executed checkpoint.
+    pub parent: Checkpoint,
+    pub parent_hash: Hash,
+    /// The committee for `parent.height + 1`.
+    pub committee: Arc<Committee>,
+    /// The parameters that govern that height.
+    pub parameters: Parameters,
+    /// The change that is certified and has not taken effect.
+    pub pending_announcement: Option<Announcement>,
+    /// If that height is a handoff, the next term's record except for its version and time.
+    pub successor: Option<Arc<CommitteeRecord>>,
+    /// The members of `committee` whose participation this term's checkpoints have shown.
+    pub credited_members: SignerSet,
+}
+
+impl HeightContext {
+    /// Returns the protocol version that governs the next height.
+    pub fn get_version(&self) -> u16 {
+        self.committee.get_record().version
+    }
+
+    /// Returns the certified time of `parent`, which at height 0 is the time of the genesis.
+    pub fn get_parent_time_ms(&self) -> u64 {
+        self.parent.time_ms.max(self.committee.get_record().time_ms)
+    }
+
+    /// Returns the announcement that takes effect after the next checkpoint.
+    pub fn get_due_announcement(&self) -> Option<Announcement> {
+        let parameters = self.successor.as_ref()?.parameters?;
+        self.pending_announcement.filter(|announcement| announcement.parameters == parameters)
+    }
+
+    /// Returns the committee for `parent.height + 2`, if the child of `parent` has `time_ms` and a
+    /// handoff names a record of `version`.
+    pub fn create_next_committee(&self, version: u16, time_ms: u64) -> Arc<Committee> {
+        let Some(record) = self.successor.as_deref() else { return self.committee.clone() };
+        Arc::new(create_committee(version, CommitteeRecord { time_ms, ..record.clone() }))
+    }
+
+    /// Returns the committee that the child `checkpoint` names as next, if it may name that one.
+    /// A handoff of version 1 chooses between the records of versions 1 and 2.
+    pub fn find_next_committee(&self, checkpoint: &Checkpoint) -> Option<Arc<Committee>> {
+        (self.get_version()..=2)
+            .map(|version| self.create_next_committee(version, checkpoint.time_ms))
+            .find(|committee| committee.get_hash() == checkpoint.next_committee_hash)
+    }
+
+    /// Returns the child of `parent` at `pivot`, with its time and without any optional field.
+    pub fn create_checkpoint(
+        &self,
+        pivot: BlockId,
+        execution: ExecutionResult,
+        round: u32,
+        vrf_proof: Signature,
+    ) -> Checkpoint {
+        let (version, time_ms) = (self.get_version(), self.get_parent_time_ms());
+        Checkpoint {
+            version,
+            chain_id: self.parent.chain_id,
+            height: self.parent.height + 1,
+            parent_hash: self.parent_hash,
+            pivot_hash: pivot.hash,
+            pivot_height: pivot.height,
+            block_count: execution.block_count,
+            receipt_count: execution.receipt_count,
+            receipts_root: execution.receipts_root,
+            committee_hash: self.committee.get_hash(),
+            next_committee_hash: self.create_next_committee(version, time_ms).get_hash(),
+            round,
+            vrf_proof,
+            seed: self.parent.compute_child_seed(&vrf_proof),
+            participation: None,
+            required_block: None,
+            time_ms,
+            defense: None,
+            announcement: None,
+            state_root: None,
+        }
+    }
+}
