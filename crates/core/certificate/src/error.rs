@@ -33,6 +33,11 @@ pub enum VerifyError {
     InvalidCommittee(String),
     #[error("the receipt, its index and its path do not lead to the checkpoint's receipts_root")]
     InvalidPath,
+    #[error(
+        "the history proof of checkpoint {height} does not lead to the trusted record; it must be \
+         requested with trusted_term {term}"
+    )]
+    NotInHistory { height: u64, term: u64 },
     #[error("there are {actual} receipts, but receipt_count is {expected}")]
     WrongReceiptCount { actual: usize, expected: u32 },
     #[error("the checkpoints must differ and have the same chain_id and height")]

@@ -11,6 +11,7 @@ mod committee;
 mod defense;
 mod error;
 mod header;
+mod history;
 pub mod merkle;
 mod parameters;
 mod receipt;
@@ -29,6 +30,7 @@ pub use committee::{Committee, CommitteeRecord, MAX_SEATS, Member, Seats, comput
 pub use defense::{DefenseParameters, DefenseWindow};
 pub use error::VerifyError;
 pub use header::{BlockId, Header, MAX_REFERENCES};
+pub use history::{HandoffProof, HistoryProof, compute_accumulator_leaf};
 pub use parameters::{ParameterError, Parameters, SizeLimits, StakeParameters};
 pub use receipt::{DepositProof, MAX_MEMO_BYTES, Receipt, compute_receipts_root};
 pub use signer_set::{MemberIndex, SignerSet};

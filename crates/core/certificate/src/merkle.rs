@@ -2,7 +2,8 @@
 
 use crate::{Hash, hash_value};
 
-fn hash_pair(left: &Hash, right: &Hash) -> Hash {
+/// Returns the parent of two nodes.
+pub fn hash_pair(left: &Hash, right: &Hash) -> Hash {
     hash_value("pawl/node", &(left, right))
 }
 
@@ -46,7 +47,8 @@ impl MerkleTree {
 }
 
 /// Returns the root that `path` implies, or `None` if it does not fit `index` and `leaf_count`.
-pub fn fold_path(leaf: Hash, mut index: u32, mut leaf_count: u32, path: &[Hash]) -> Option<Hash> {
+pub fn fold_path<I: Into<u64>>(leaf: Hash, index: I, leaf_count: I, path: &[Hash]) -> Option<Hash> {
+    let (mut index, mut leaf_count) = (index.into(), leaf_count.into());
     if index >= leaf_count {
         return None;
     }

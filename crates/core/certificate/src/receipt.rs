@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amount, Certificate, Committee, Hash, SignatureScheme, VerifyError, hash_value,
-    merkle, version::is_default,
+    Address, Amount, Certificate, Committee, HandoffProof, Hash, HistoryProof, SignatureScheme,
+    VerifyError, hash_value, merkle, version::is_default,
 };
 
 /// Upper bound on the UTF-8 length of a memo.
@@ -74,6 +74,12 @@ pub struct DepositProof {
     pub index: u32,
     pub path: Vec<Hash>,
     pub certificate: Certificate,
+    /// Leads to `certificate` from the trusted record of an earlier term.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub handoffs: Vec<HandoffProof>,
+    /// Leads to `certificate` from the trusted record of a later term.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub history: Option<Box<HistoryProof>>,
 }
 
 impl DepositProof {
@@ -86,17 +92,29 @@ impl DepositProof {
             index,
             path: merkle::compute_path(leaves, index as usize),
             certificate,
+            handoffs: Vec::new(),
+            history: None,
         })
     }
 
-    /// Checks the certificate against `committee` and the receipt against the certificate.
+    /// Checks the certificate from the trusted `committee`, and the receipt against the certificate.
     pub fn verify(
         &self,
         scheme: &dyn SignatureScheme,
         committee: &Committee,
     ) -> Result<(), VerifyError> {
         self.verify_path()?;
-        self.certificate.clone().verify(scheme, committee).map(drop)
+        if let Some(history) = &self.history {
+            history.verify(scheme, committee, &self.certificate)?;
+        }
+        let mut committee = committee.clone();
+        for handoff in &self.handoffs {
+            committee = handoff.verify(scheme, &committee)?;
+        }
+        if self.history.is_none() {
+            self.certificate.clone().verify(scheme, &committee)?;
+        }
+        Ok(())
     }
 
     /// Rule F11. Checks the receipt against the checkpoint, and not the certificate.

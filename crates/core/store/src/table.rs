@@ -76,6 +76,8 @@ define_tables! {
     Committees,
     /// Term to the stake table that its draw reads.
     StakeTables,
+    /// End index and level to the root of a complete subtree of executed checkpoints.
+    Accumulator,
 
     // Engine.
     /// Signing key to verified address record.

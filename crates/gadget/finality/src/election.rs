@@ -9,6 +9,7 @@ use pawl_certificate::{
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
+use crate::accumulator::Accumulator;
 pub use crate::height_context::HeightContext;
 use crate::sortition::{apportion_seats, draw_cohort, list_seat_keys};
 
@@ -124,6 +125,8 @@ struct Progress {
 pub struct Election {
     store: Arc<dyn Store>,
     context: HeightContext,
+    /// Ends with `context.parent`.
+    accumulator: Accumulator,
     upcoming_committee: Option<Arc<Committee>>,
     /// The final stake at the start of the current term, until the draw has read it.
     pending_stake: Option<StakeTable>,
@@ -168,7 +171,9 @@ impl Election {
             committee,
             credited_members,
         };
-        let mut election = Self { store, context, upcoming_committee, pending_stake: None };
+        let accumulator = Accumulator::open(&*store, context.parent.height, &context.parent_hash)?;
+        let mut election =
+            Self { store, context, accumulator, upcoming_committee, pending_stake: None };
         if election.upcoming_committee.is_none() {
             election.pending_stake = election.get_stake_table(next_term)?;
         }
@@ -271,6 +276,7 @@ impl Election {
         self.context.credited_members = progress.credited_members;
         self.context.parent = checkpoint.clone();
         self.context.parent_hash = checkpoint.compute_hash();
+        self.accumulator.append_checkpoint(&self.context.parent_hash, batch);
         self.update_successor();
         Ok(())
     }
@@ -322,6 +328,10 @@ impl Election {
         context.successor = upcoming.map(|draft| {
             let mut record = draft.get_record().clone();
             record.parameters.get_or_insert(context.parameters);
+            // Rule F19.
+            record.accumulator_root = self.accumulator.compute_root();
+            record.accumulator_size = self.accumulator.get_size();
+            assert_eq!(record.accumulator_size + 1, record.first_height);
             Arc::new(record)
         });
     }

@@ -2,6 +2,7 @@
 //!
 //! The gadget sees the work chain only through [`WorkChain`]. It has no sockets, disk or clock.
 
+pub mod accumulator;
 pub mod certificate_chain;
 pub mod election;
 mod height_context;

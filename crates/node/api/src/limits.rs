@@ -4,6 +4,8 @@
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// Size of one response, also of a batch.
 pub const MAX_RESPONSE_BYTES: u32 = 16 << 20;
+/// JSON size of the `handoffs` or `descendants` of one proof: about 340 terms of 300 members.
+pub const MAX_PROOF_LINK_BYTES: u64 = 15 << 20;
 /// Calls in one JSON-RPC batch.
 pub const MAX_BATCH_CALLS: u32 = 1000;
 pub const MAX_SUBSCRIPTIONS_PER_CONNECTION: u32 = 16;

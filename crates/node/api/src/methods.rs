@@ -2,8 +2,8 @@
 //! all derive from these definitions.
 
 use pawl_certificate::{
-    Address, Certificate, CommitteeRecord, DepositProof, Hash, Header, PublicKey, Receipt,
-    StakeTable,
+    Address, Certificate, CommitteeRecord, DepositProof, Hash, Header, HistoryProof, PublicKey,
+    Receipt, StakeTable,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -119,7 +119,18 @@ define_methods! {
     } -> DepositPage;
 
     /// Returns a proof, which `pawl verify` checks offline, that a transfer is final.
-    "pawl_getDepositProof" GetDepositProof { pub transaction_hash: Hash } -> DepositProof;
+    "pawl_getDepositProof" GetDepositProof {
+        pub transaction_hash: Hash,
+        /// The term of the committee record that the verifier has. The deposit's own by default.
+        pub trusted_term: Option<u64>,
+    } -> DepositProof;
+
+    /// Returns a proof that a checkpoint precedes the committee record of a later term.
+    "pawl_getHistoryProof" GetHistoryProof {
+        /// A checkpoint height, at least 1.
+        pub height: u64,
+        pub trusted_term: u64,
+    } -> HistoryProof;
 
     /// Returns pending and mined transfers to an address. They must not be credited.
     "pawl_getUnfinalizedTransfers" GetUnfinalizedTransfers {

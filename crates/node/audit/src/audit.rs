@@ -225,7 +225,7 @@ impl<'a> Audit<'a> {
         Ok(())
     }
 
-    /// Rules F11 and F13. The certificates have been verified.
+    /// Rules F11, F13 and F20. The certificates without a history proof have been verified.
     fn verify_receipts(&mut self) -> Result<(), Refusal> {
         for (source, entry) in &self.evidence.entries {
             let checkpoint = &entry.certificate.checkpoint;
@@ -235,9 +235,13 @@ impl<'a> Audit<'a> {
             })?;
             self.findings.extend((count > 0).then_some(Finding::Receipts { height, count }));
         }
+        let (scheme, trusted) = (Bls::default(), self.committees[0]);
         for (source, proof) in &self.evidence.proofs {
             let (height, receipt) = (proof.certificate.checkpoint.height, proof.receipt.clone());
-            proof.verify_path().map_err(|error| {
+            let mut histories = proof.history.iter();
+            let result =
+                histories.try_for_each(|it| it.verify(&scheme, trusted, &proof.certificate));
+            result.and_then(|()| proof.verify_path()).map_err(|error| {
                 Refusal::for_invalid(
                     source,
                     format!("deposit {}: {error}", receipt.transaction_hash),
@@ -256,17 +260,17 @@ fn describe_conflict(
     second: &Certificate,
 ) -> String {
     let (source, first) = first;
-    let (mut guilty_seats, mut lines) = (0, String::new());
+    let (mut double_signer_seats, mut lines) = (0, String::new());
     for (index, member) in (0..).zip(&committee.get_record().members) {
         if first.signers.contains(index) && second.signers.contains(index) {
-            guilty_seats += member.seats;
+            double_signer_seats += member.seats;
             lines +=
                 &format!("\n  member {index}, seats {}, key {}", member.seats, member.public_key);
         }
     }
     format!(
         "checkpoint {} conflicts with checkpoint {} in {source}; both certificates verify, and \
-         {guilty_seats} of {} seats signed both:{lines}",
+         {double_signer_seats} of {} seats signed both:{lines}",
         second.checkpoint_hash,
         first.checkpoint_hash,
         committee.get_total_seats(),

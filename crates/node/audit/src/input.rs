@@ -14,8 +14,8 @@ use crate::{Refusal, duplicate_fields::check_duplicate_fields, strict_json::Stri
 const MAX_FILE_BYTES: u64 = 256 << 20;
 /// Arrays, responses and pages around an object. Each level scans its text again.
 const MAX_NESTING_DEPTH: usize = 16;
-/// The deepest `signers` list is that of `certificate.checkpoint.participation`.
-const MAX_SIGNERS_DEPTH: usize = 3;
+/// The deepest `signers` list is that of `handoffs[i].certificate.checkpoint.participation`.
+const MAX_SIGNERS_DEPTH: usize = 4;
 
 /// An object and the name of the file that held it.
 pub(crate) type Sourced<T> = (Arc<str>, T);
@@ -23,7 +23,7 @@ pub(crate) type Sourced<T> = (Arc<str>, T);
 /// Everything that is offered for verification. None of it is trusted.
 #[derive(Default)]
 pub struct Evidence {
-    /// Includes those within proofs, entries and conflicts.
+    /// Includes those within proofs, entries and conflicts, except the subjects of history proofs.
     pub(crate) certificates: Vec<Sourced<Certificate>>,
     pub(crate) proofs: Vec<Sourced<DepositProof>>,
     pub(crate) entries: Vec<Sourced<CheckpointEntry>>,
@@ -113,8 +113,16 @@ impl Evidence {
         }
 
         if has_field("receipt") || has_field("path") {
-            let proof: DepositProof = parse_object(source, value)?;
-            self.certificates.push((source.clone(), proof.certificate.clone()));
+            let mut proof: DepositProof = parse_object(source, value)?;
+            for handoff in std::mem::take(&mut proof.handoffs) {
+                self.certificates.push((source.clone(), handoff.certificate));
+                self.add_committee(source, handoff.committee)?;
+            }
+            let certificate = match &proof.history {
+                Some(history) => history.certificate.clone(),
+                None => Some(proof.certificate.clone()),
+            };
+            self.certificates.extend(certificate.map(|certificate| (source.clone(), certificate)));
             self.proofs.push((source.clone(), proof));
         } else if has_field("receipts") {
             let entry: CheckpointEntry = parse_object(source, value)?;
@@ -170,7 +178,11 @@ fn find_signer_error(value: StrictJson, depth: usize) -> Option<String> {
     let fields = value.list_fields();
     let list = fields.get("signers").filter(|list| list.is_array());
     let mut children = fields.values().filter(|_| depth < MAX_SIGNERS_DEPTH);
+    let check_link = |link| find_signer_error(link, depth + 1).map_or(Ok(()), Err);
+    // The arrays of a deposit proof and of its history proof.
+    let links = ["handoffs", "descendants"].get(depth).and_then(|name| fields.get(*name));
     list.and_then(|list| check_signer_list(*list))
+        .or_else(|| links.filter(|links| links.is_array())?.try_for_each_element(check_link).err())
         .or_else(|| children.find_map(|child| find_signer_error(*child, depth + 1)))
 }
 

@@ -141,7 +141,7 @@ impl Client {
         &self,
         transaction_hash: Hash,
     ) -> Result<DepositProof, ClientError> {
-        self.call(GetDepositProof { transaction_hash }).await
+        self.call(GetDepositProof { transaction_hash, trusted_term: None }).await
     }
 
     /// Fails with [`ErrorCode::NotFound`] if the node does not know the transaction.

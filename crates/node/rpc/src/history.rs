@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use pawl_api::{limits::*, methods::*, *};
-use pawl_certificate::{Certificate, CommitteeRecord, DepositProof, Hash, Receipt, StakeTable};
+use pawl_certificate::{Certificate, CommitteeRecord, Receipt, StakeTable};
 use pawl_chain::ledger::FinalReader;
 use pawl_store::StoreError;
 
 use crate::{
-    engine_handle::{EngineHandle, LookupKind, QueryError, QueryResult},
+    engine_handle::{EngineHandle, QueryError, QueryResult},
     freshness::{create_state_error, require_current},
-    lookups::require_final_transaction,
     receipt_cache::VerifiedReceipts,
     view::NodeView,
 };
@@ -21,7 +20,7 @@ pub(crate) fn report_absence(status: &Status, code: ErrorCode, message: String) 
 }
 
 /// Returns the error for final data that the store must hold and does not.
-fn report_corruption(subject: String) -> QueryError {
+pub(crate) fn report_corruption(subject: String) -> QueryError {
     StoreError::corrupt("the store", format!("{subject} is final but missing")).into()
 }
 
@@ -110,21 +109,26 @@ pub(crate) fn get_committee(
     view: &NodeView,
     parameters: GetCommittee,
 ) -> QueryResult<CommitteeRecord> {
-    let (status, current) = (&view.status, &view.committee);
+    let status = &view.status;
     let height = match parameters.height {
         Some(height) => height,
         None => require_current(status).map(|_| status.checkpoint_height + 1)?,
     };
-    if current.covers_height(height) {
-        return Ok(current.get_record().clone());
+    load_committee(view, view.compute_term(height))
+}
+
+pub(crate) fn load_committee(view: &NodeView, term: u64) -> QueryResult<CommitteeRecord> {
+    let current = view.committee.get_record();
+    if term == current.term {
+        return Ok(current.clone());
     }
-    if height > status.checkpoint_height {
-        let message = format!("no final checkpoint names the committee for height {height} yet");
-        return Err(report_absence(status, ErrorCode::NotFinal, message));
+    if term > current.term {
+        let message = format!("no final checkpoint names the committee of term {term} yet");
+        return Err(report_absence(&view.status, ErrorCode::NotFinal, message));
     }
-    match view.history.get_committee(height.saturating_sub(1) / status.term_length)? {
+    match view.history.get_committee(term)? {
         Some(committee) => Ok(committee.get_record().clone()),
-        None => Err(report_corruption(format!("the committee for height {height}"))),
+        None => Err(report_corruption(format!("the committee of term {term}"))),
     }
 }
 
@@ -147,36 +151,4 @@ pub(crate) async fn get_conflict(
         other: conflict.other,
         committee: conflict.committee,
     }))
-}
-
-/// Returns `None` if the transaction is not final.
-fn find_proof(view: &NodeView, hash: &Hash) -> QueryResult<Option<DepositProof>> {
-    let Some(position) = FinalReader::new(view.snapshot.clone()).get_position(hash)? else {
-        return Ok(None);
-    };
-    let Some(index) = position.receipt_index else {
-        let message = format!("transaction {hash} is not a transfer");
-        return Err(report_absence(&view.status, ErrorCode::NotFound, message));
-    };
-    let certificate = load_certificate(view, position.checkpoint_height)?;
-    let list = load_receipts(view, &certificate)?;
-    let receipt =
-        list.receipts.get(index as usize).filter(|receipt| receipt.transaction_hash == *hash);
-    let receipt = receipt.ok_or_else(|| report_corruption(format!("receipt {hash}")))?.clone();
-    Ok(Some(DepositProof { receipt, index, path: list.tree.get_path(index as usize), certificate }))
-}
-
-pub(crate) async fn get_deposit_proof(
-    handle: EngineHandle,
-    GetDepositProof { transaction_hash: hash }: GetDepositProof,
-) -> Result<DepositProof, RpcError> {
-    loop {
-        if let Some(proof) = handle.read_view(move |view| find_proof(view, &hash)).await? {
-            return Ok(proof);
-        }
-        // Succeeds only if the transaction became final after the view was created.
-        handle
-            .run_lookup(LookupKind::Point, move |state| require_final_transaction(state, &hash))
-            .await?;
-    }
 }

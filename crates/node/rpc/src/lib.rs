@@ -25,6 +25,7 @@ mod lookups;
 mod methods;
 mod openrpc;
 mod page;
+mod proofs;
 mod read_queue;
 mod receipt_cache;
 mod routes;

@@ -17,6 +17,7 @@ use crate::{
     engine_handle::{EngineClient, EngineHandle, LookupKind, QueryResult},
     feed, history, lookups,
     openrpc::{DescribeMethod, create_document, describe_method, describe_subscription},
+    proofs,
     transport::Registry,
     view::NodeView,
 };
@@ -39,7 +40,8 @@ pub(crate) fn create_registry(client: &Arc<EngineClient>) -> Registry {
     builder.add_read(history::get_stake_table);
     builder.add_method(history::get_conflict);
     builder.add_method(feed::get_deposits);
-    builder.add_method(history::get_deposit_proof);
+    builder.add_method(proofs::get_deposit_proof);
+    builder.add_read(proofs::get_history_proof);
     builder.add_lookup(LookupKind::Scan, lookups::get_unfinalized_transfers);
     builder.add_lookup(LookupKind::Point, lookups::get_transaction);
     builder.add_lookup(LookupKind::Point, lookups::get_account);

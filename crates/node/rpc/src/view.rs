@@ -38,6 +38,11 @@ impl NodeView {
             receipt_cache,
         }
     }
+
+    /// Returns the term of the checkpoint at `height`. Rule C1.
+    pub fn compute_term(&self, height: u64) -> u64 {
+        height.saturating_sub(1) / self.status.term_length
+    }
 }
 
 /// Rule C13. A node whose history is not trusted is not current, and its status gives the reason.

@@ -115,8 +115,12 @@ async fn measure_queries(client: &Client, status: &Status) -> Result<()> {
     }
     let [mut transaction_times, mut proof_times] = Default::default();
     for transaction_hash in hashes {
-        let proof =
-            time_call(client, &mut proof_times, GetDepositProof { transaction_hash }).await?;
+        let proof = time_call(
+            client,
+            &mut proof_times,
+            GetDepositProof { transaction_hash, trusted_term: None },
+        )
+        .await?;
         proof.verify(
             &scheme,
             &Committee::new(client.get_committee(proof.certificate.checkpoint.height).await?)?,

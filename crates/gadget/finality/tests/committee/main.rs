@@ -1,5 +1,6 @@
 //! Sortition, election and the certificate chain, with real signatures.
 
+mod accumulator;
 mod certificate_chain;
 mod election;
 mod fixture;

@@ -188,7 +188,9 @@ async fn every_method_matches_the_openrpc_document() {
     let node = TestNode::start().await;
     let transfers = [node.create_transfer(0, 1), node.create_transfer(1, 1)];
     node.finalize_transactions(&transfers);
-    node.finalize_transactions(&[]);
+    for _ in 1..crate::node::TERM_LENGTH {
+        node.finalize_transactions(&[]);
+    }
     node.mine_block(&[node.create_transfer(2, 1)]);
     let client = WsClientBuilder::new().build(format!("ws://{}", node.address)).await.unwrap();
     let document: Value = client.request("rpc.discover", rpc_params![]).await.unwrap();
@@ -208,11 +210,11 @@ async fn every_method_matches_the_openrpc_document() {
         "block": "latest", "cursor": null, "height": 1, "include_committee": true, "index": 0,
         "limit": 5, "public_key": get_signing_key().get_public_key(), "term": 0, "wait_ms": 0,
         "transaction": encode_transfer(&node, 3), "transaction_hash": transfers[1].get_hash(),
-        "transactions": [encode_transfer(&node, 4)],
+        "transactions": [encode_transfer(&node, 4)], "trusted_term": 1,
     });
     let reference = include_str!("../../../../../docs/rpc.md");
     let methods = document["methods"].as_array().unwrap();
-    assert_eq!(methods.len(), 23);
+    assert_eq!(methods.len(), 24);
     for method in methods {
         let name = method["name"].as_str().unwrap();
         assert!(reference.contains(&format!("`{name}`")), "docs/rpc.md lacks {name}");

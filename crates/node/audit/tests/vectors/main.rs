@@ -2,6 +2,8 @@
 //!
 //! `PAWL_UPDATE_VECTORS=1 cargo test -p pawl-audit --test vectors` rewrites the files.
 
+mod version_2;
+
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use pawl_audit::{Evidence, Finding, Refusal, read_committee, verify_evidence};
@@ -100,9 +102,10 @@ fn add_certificate_cases(vectors: &mut Vectors, chain: &TestChain) {
     let variant = chain.certify_variant(2, |checkpoint| checkpoint.committee_hash = Hash::ZERO);
     vectors.add_invalid("wrong-committee-hash", "committee_hash is", variant);
     let variant = chain.certify_variant(2, |checkpoint| checkpoint.version = 2);
-    vectors.add_invalid("unknown-version", "version is 2", variant);
-    let rival = chain.certify_variant(2, |checkpoint| checkpoint.round += 1);
-    let conflict = json!({"own": quorum, "other": rival, "committee": committee.get_record()});
+    vectors.add_invalid("unknown-version", "has version 2", variant);
+    let conflicting = chain.certify_variant(2, |checkpoint| checkpoint.round += 1);
+    let conflict =
+        json!({"own": quorum, "other": conflicting, "committee": committee.get_record()});
     vectors.add_invalid("conflict", "201 of 300 seats signed both", conflict);
 
     let mut add_unreadable =
@@ -227,6 +230,7 @@ fn generate_files() -> BTreeMap<String, String> {
     add_deposit_cases(&mut vectors, &chain);
     add_chain_cases(&mut vectors, &chain);
     add_record_cases(&mut vectors, &chain);
+    version_2::add_cases(&mut vectors, &chain);
     vectors.files.insert("index.json".into(), format!("{:#}\n", json!(vectors.index)));
     vectors.files
 }
@@ -273,6 +277,22 @@ fn every_vector_has_its_expected_result_and_explanation() {
 
 #[test]
 fn changing_any_field_of_a_proof_or_record_makes_it_invalid() {
+    let chain = TestChain::create_sample(7);
+    let input = json!((chain.create_proof(3, 1), chain.committees[1].get_record()));
+    check_every_field(&chain.committees[0], input);
+    check_every_field(&chain.committees[1], json!(chain.create_linked_proof(2, 0, 1)));
+}
+
+#[test]
+fn changing_any_field_of_a_version_2_proof_makes_it_invalid() {
+    let chain = version_2::create_upgraded_chain();
+    for (height, term) in [(7, 4), (9, 3), (10, 2)] {
+        let proof = chain.create_linked_proof(height, 0, term);
+        check_every_field(&chain.committees[term as usize], json!(proof));
+    }
+}
+
+fn check_every_field(trusted: &Committee, input: Value) {
     fn list_leaves(value: &Value, pointer: String) -> Vec<String> {
         let visit = |(key, child): (String, &Value)| list_leaves(child, format!("{pointer}/{key}"));
         match value {
@@ -285,20 +305,19 @@ fn changing_any_field_of_a_proof_or_record_makes_it_invalid() {
             _ => vec![pointer],
         }
     }
-    let chain = TestChain::create_sample(3);
-    let input = json!((chain.create_proof(3, 1), chain.committees[1].get_record()));
     let verify_input = |input: &Value| {
         let mut evidence = Evidence::default();
         evidence.add_text("input", &input.to_string())?;
-        verify_evidence(&chain.committees[0], &evidence)
+        verify_evidence(trusted, &evidence)
     };
     verify_input(&input).unwrap();
     for pointer in list_leaves(&input, String::new()) {
         let changed = match input.pointer(&pointer).unwrap() {
             Value::String(text) => {
                 let digit = if text.ends_with('0') { '1' } else { '0' };
-                json!(format!("{}{digit}", &text[..text.len() - 1]))
+                json!(format!("{}{digit}", text.strip_suffix(|_| true).unwrap_or("")))
             }
+            Value::Null => continue,
             number => json!(number.as_u64().unwrap() + 1),
         };
         let result = verify_input(&replace_field(&input, &pointer, changed));

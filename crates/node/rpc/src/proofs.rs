@@ -1,0 +1,136 @@
+//! Deposit proofs, and what links them to the committee record that their verifier trusts.
+
+use std::ops::Range;
+
+use pawl_api::{limits::MAX_PROOF_LINK_BYTES, methods::*, *};
+use pawl_certificate::{DepositProof, HandoffProof, Hash, HistoryProof};
+use pawl_chain::ledger::FinalReader;
+use pawl_finality::accumulator::load_path;
+use serde::Serialize;
+
+use crate::{
+    engine_handle::{EngineHandle, LookupKind, QueryResult},
+    history::{load_certificate, load_committee, load_receipts, report_absence, report_corruption},
+    lookups::require_final_transaction,
+    view::NodeView,
+};
+
+pub(crate) async fn get_deposit_proof(
+    handle: EngineHandle,
+    GetDepositProof { transaction_hash: hash, trusted_term }: GetDepositProof,
+) -> Result<DepositProof, RpcError> {
+    loop {
+        let read = handle.read_view(move |view| find_proof(view, &hash, trusted_term));
+        if let Some(proof) = read.await? {
+            return Ok(proof);
+        }
+        // Succeeds only if the transaction became final after the view was created.
+        handle
+            .run_lookup(LookupKind::Point, move |state| require_final_transaction(state, &hash))
+            .await?;
+    }
+}
+
+/// Returns `None` if the transaction is not final.
+fn find_proof(
+    view: &NodeView,
+    hash: &Hash,
+    trusted_term: Option<u64>,
+) -> QueryResult<Option<DepositProof>> {
+    let Some(position) = FinalReader::new(view.snapshot.clone()).get_position(hash)? else {
+        return Ok(None);
+    };
+    let Some(index) = position.receipt_index else {
+        let message = format!("transaction {hash} is not a transfer");
+        return Err(report_absence(&view.status, ErrorCode::NotFound, message));
+    };
+    let height = position.checkpoint_height;
+    let certificate = load_certificate(view, height)?;
+    let list = load_receipts(view, &certificate)?;
+    let receipt =
+        list.receipts.get(index as usize).filter(|receipt| receipt.transaction_hash == *hash);
+    let receipt = receipt.ok_or_else(|| report_corruption(format!("receipt {hash}")))?.clone();
+
+    let term = view.compute_term(height);
+    let trusted_term = trusted_term.unwrap_or(term);
+    let handoffs = load_links(trusted_term..term, "handoffs", |term| {
+        let certificate = load_certificate(view, (term + 1) * view.status.term_length)?;
+        Ok(HandoffProof { certificate, committee: load_committee(view, term + 1)? })
+    })?;
+    let history = (trusted_term > term)
+        .then(|| get_history_proof(view, GetHistoryProof { height, trusted_term }).map(Box::new))
+        .transpose()?;
+    let path = list.tree.get_path(index as usize);
+    Ok(Some(DepositProof { receipt, index, path, certificate, handoffs, history }))
+}
+
+/// Rule F20.
+pub(crate) fn get_history_proof(
+    view: &NodeView,
+    GetHistoryProof { height, trusted_term }: GetHistoryProof,
+) -> QueryResult<HistoryProof> {
+    let trusted = load_committee(view, trusted_term)?;
+    if !(1..trusted.first_height).contains(&height) {
+        let reason = format!(
+            "expected at least 1, and less than {}, where term {trusted_term} starts",
+            trusted.first_height
+        );
+        return Err(RpcError::for_parameter("height", reason).into());
+    }
+    let mut proof = HistoryProof {
+        committee: load_committee(view, view.compute_term(height))?,
+        accumulator_path: Vec::new(),
+        descendants: Vec::new(),
+        certificate: None,
+    };
+    if height < trusted.accumulator_size {
+        proof.accumulator_path = load_path(&*view.snapshot, height, trusted.accumulator_size)?;
+    } else {
+        proof.certificate = Some(load_certificate(view, trusted.first_height)?);
+        proof.descendants =
+            load_links(height + 1..trusted.first_height, "checkpoints", |height| {
+                Ok(load_certificate(view, height)?.checkpoint)
+            })?;
+    }
+    Ok(proof)
+}
+
+/// Loads one link for each of `indexes`. Fails once their mean size so far implies a total above
+/// [`MAX_PROOF_LINK_BYTES`].
+fn load_links<T: Serialize>(
+    indexes: Range<u64>,
+    name: &str,
+    load_link: impl Fn(u64) -> QueryResult<T>,
+) -> QueryResult<Vec<T>> {
+    let link_count = indexes.end.saturating_sub(indexes.start);
+    let (mut links, mut byte_count) = (Vec::new(), 0);
+    for index in indexes {
+        let link = load_link(index)?;
+        byte_count += serde_json::to_vec(&link).expect("a link has a JSON form").len() as u64;
+        links.push(link);
+        if byte_count / links.len() as u64 > MAX_PROOF_LINK_BYTES / link_count {
+            let reason = format!(
+                "the proof needs {link_count} {name}, which exceed {MAX_PROOF_LINK_BYTES} bytes; \
+                 use a nearer term, or any later term of protocol version 2"
+            );
+            return Err(RpcError::for_parameter("trusted_term", reason).into());
+        }
+    }
+    Ok(links)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oversized_proof_is_refused_after_its_first_link() {
+        let link = "x".repeat(1 << 20);
+        assert!(load_links(0..14, "links", |_| Ok(&link)).is_ok());
+        let load_first_link = |index| {
+            assert_eq!(index, 0);
+            Ok(&link)
+        };
+        assert!(load_links(0..15, "links", load_first_link).is_err());
+    }
+}
