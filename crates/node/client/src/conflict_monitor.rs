@@ -119,8 +119,11 @@ impl ConflictMonitor {
 
     pub fn record_delivery(&self, checkpoint: &Checkpoint, cursor: StreamCursor) {
         let mut state = self.lock_state();
-        state.terms.append_checkpoint(checkpoint);
-        state.cursor = cursor;
+        // The monitor of a stream with an anchor starts at that anchor.
+        if checkpoint.height > state.cursor.checkpoint_height {
+            state.terms.append_checkpoint(checkpoint, &cursor);
+            state.cursor = cursor;
+        }
     }
 
     fn finish_initial_check(&self) {
@@ -197,7 +200,10 @@ impl ConflictMonitor {
 
     /// `first` is the verified first checkpoint of a stream that starts at a trusted record.
     pub fn record_first_checkpoint(&self, first: &Checkpoint) {
-        self.lock_state().terms.initialize_ancestor(first);
+        let mut state = self.lock_state();
+        if first.height > state.cursor.checkpoint_height {
+            state.terms.initialize_ancestor(first);
+        }
     }
 
     /// Decides the open claims with the help of a node that is about to deliver, and that may have

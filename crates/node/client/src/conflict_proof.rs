@@ -3,13 +3,12 @@
 use std::collections::VecDeque;
 
 use pawl_api::ConflictEvidence;
-use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, Hash, VerifyError};
+use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, Hash, Parameters, VerifyError};
 
 use crate::StreamCursor;
 
-/// The current term and the default `evidence_terms` before it: 22 KB. The stake of an older
-/// committee may be released, so its keys must not be able to stop a stream.
-const MAX_TERM_COUNT: usize = 337;
+/// Bounds the retained terms at 4.3 MB, whatever `evidence_terms` is.
+const MAX_EVIDENCE_TERMS: u64 = 1 << 16;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum EvidenceError {
@@ -72,14 +71,23 @@ struct Term {
 /// The consecutive terms of the stream's chain that end with the term of its cursor.
 pub(crate) struct TrustedTerms {
     terms: VecDeque<Term>,
+    /// The current term and `evidence_terms` before it. The stake of an older committee may be
+    /// released, so its keys must not be able to stop a stream.
+    max_term_count: usize,
     /// The height and hash of the checkpoint that extends `terms` backwards.
     next_ancestor: Option<(u64, Hash)>,
+}
+
+fn count_trusted_terms(cursor: &StreamCursor) -> usize {
+    let default = Parameters::DEFAULT.evidence_terms;
+    cursor.trust.map_or(default, |trust| trust.evidence_terms).min(MAX_EVIDENCE_TERMS) as usize + 1
 }
 
 impl TrustedTerms {
     pub fn new(cursor: &StreamCursor) -> Self {
         Self {
             terms: [Term { committee_hash: cursor.committee_hash, handoff_hash: None }].into(),
+            max_term_count: count_trusted_terms(cursor),
             next_ancestor: cursor.checkpoint_hash.map(|hash| (cursor.checkpoint_height, hash)),
         }
     }
@@ -89,24 +97,27 @@ impl TrustedTerms {
         self.next_ancestor.get_or_insert((first.height - 1, first.parent_hash));
     }
 
-    /// Adds the next verified checkpoint of the stream.
-    pub fn append_checkpoint(&mut self, checkpoint: &Checkpoint) {
+    /// Adds the next verified checkpoint of the stream, which `cursor` follows.
+    pub fn append_checkpoint(&mut self, checkpoint: &Checkpoint, cursor: &StreamCursor) {
         self.initialize_ancestor(checkpoint);
         if checkpoint.next_committee_hash != checkpoint.committee_hash {
-            if self.terms.len() == MAX_TERM_COUNT {
-                self.terms.pop_front();
-            }
             self.terms.push_back(Term {
                 committee_hash: checkpoint.next_committee_hash,
                 handoff_hash: Some(checkpoint.compute_hash()),
             });
+        }
+        self.max_term_count = count_trusted_terms(cursor);
+        if self.terms.len() > self.max_term_count {
+            self.terms.drain(..self.terms.len() - self.max_term_count);
+            // No ancestor is adjacent to `terms` any more, even if `max_term_count` grows.
+            self.next_ancestor = Some((0, Hash::ZERO));
         }
     }
 
     /// Returns the height that [`Self::prepend_checkpoint`] accepts, if any.
     pub fn get_ancestor_height(&self) -> Option<u64> {
         let (height, _) = self.next_ancestor?;
-        (height > 0 && self.terms.len() < MAX_TERM_COUNT).then_some(height)
+        (height > 0 && self.terms.len() < self.max_term_count).then_some(height)
     }
 
     /// Adds `checkpoint` if its hash is that of the next ancestor, and returns whether it is.

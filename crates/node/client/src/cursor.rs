@@ -1,7 +1,11 @@
 //! A position in the certificate chain, with all that is needed to verify what follows it.
 
-use pawl_certificate::{Checkpoint, Committee, Hash};
+use std::time::{Duration, UNIX_EPOCH};
+
+use pawl_certificate::{Checkpoint, Committee, CommitteeRecord, Hash, Parameters};
 use serde::{Deserialize, Serialize};
+
+use crate::StreamError;
 
 /// The trust state of a [`DepositStream`](crate::DepositStream). Store it with the credits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +17,29 @@ pub struct StreamCursor {
     pub checkpoint_hash: Option<Hash>,
     /// The hash of the committee record for the next checkpoint. Nodes supply the record.
     pub committee_hash: Hash,
+    /// `None` in protocol version 1, which has no certified time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trust: Option<CursorTrust>,
+}
+
+/// For how long the keys of a cursor's committee, and of earlier ones, are trusted. Rule F21.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CursorTrust {
+    /// A Unix time at which the committee held its seats. Zero if none is known.
+    pub time_ms: u64,
+    pub trusting_period_ms: u64,
+    pub evidence_terms: u64,
+}
+
+impl CursorTrust {
+    fn new(time_ms: u64, parameters: &Parameters) -> Self {
+        let Parameters { stake, evidence_terms, .. } = *parameters;
+        Self { time_ms, trusting_period_ms: stake.trusting_period_ms, evidence_terms }
+    }
+}
+
+fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 impl StreamCursor {
@@ -25,7 +52,9 @@ impl StreamCursor {
             checkpoint_height: record.first_height.saturating_sub(1),
             checkpoint_hash: (record.term == 0).then(|| genesis.compute_hash()),
             committee_hash,
+            trust: None,
         }
+        .apply_record(record, 0)
     }
 
     /// Returns the position after the trusted `checkpoint`.
@@ -35,6 +64,48 @@ impl StreamCursor {
             checkpoint_height: checkpoint.height,
             checkpoint_hash: Some(checkpoint.compute_hash()),
             committee_hash: checkpoint.next_committee_hash,
+            trust: (checkpoint.version > 1)
+                .then(|| CursorTrust::new(checkpoint.time_ms, &Parameters::DEFAULT)),
         }
+    }
+
+    /// Takes the parameters of `record`, and the latest of its time, this cursor's and `time_ms`.
+    pub(crate) fn apply_record(self, record: &CommitteeRecord, time_ms: u64) -> Self {
+        let time_ms = time_ms.max(record.time_ms).max(self.get_time_ms());
+        let trust = record.parameters.map(|parameters| CursorTrust::new(time_ms, &parameters));
+        Self { trust, ..self }
+    }
+
+    pub(crate) fn get_time_ms(&self) -> u64 {
+        self.trust.map_or(0, |trust| trust.time_ms)
+    }
+
+    /// Returns the hash by which an operator pins this position: the checkpoint's, or else the record's.
+    pub fn get_pin_hash(&self) -> Hash {
+        self.checkpoint_hash.unwrap_or(self.committee_hash)
+    }
+
+    /// Restarts the trusting period if `pin_hash` names this position. That is safe only if finality
+    /// has paused since, so that the committee's stake is still locked.
+    #[must_use]
+    pub fn apply_pin(self, pin_hash: Option<Hash>) -> Self {
+        match self.trust {
+            Some(trust) if pin_hash == Some(self.get_pin_hash()) => {
+                Self { trust: Some(CursorTrust { time_ms: get_unix_time_ms(), ..trust }), ..self }
+            }
+            _ => self,
+        }
+    }
+
+    /// Fails if this position is older than the trusting period, by the system clock.
+    pub fn check_age(&self) -> Result<(), StreamError> {
+        let Some(trust) = self.trust.filter(|trust| trust.time_ms > 0) else { return Ok(()) };
+        let age = Duration::from_millis(get_unix_time_ms().saturating_sub(trust.time_ms));
+        let trusting_period = Duration::from_millis(trust.trusting_period_ms);
+        if age <= trusting_period {
+            return Ok(());
+        }
+        let (height, pin_hash) = (self.checkpoint_height, self.get_pin_hash());
+        Err(StreamError::Expired { height, age, trusting_period, pin_hash })
     }
 }

@@ -1,5 +1,6 @@
 //! A typed client for a node's JSON-RPC, and a deposit stream that trusts no node.
 
+mod anchor;
 mod client;
 mod conflict_monitor;
 mod conflict_proof;
@@ -9,9 +10,11 @@ mod secret_url;
 mod stream;
 
 pub use client::{Client, ClientError, Notifications};
-pub use cursor::StreamCursor;
+pub use cursor::{CursorTrust, StreamCursor};
 pub use secret_url::SecretUrl;
-pub use stream::{DepositStream, NodeReport, StreamError, StreamHealth, VerifiedCheckpoint};
+pub use stream::{
+    DepositStream, NodeReport, StreamError, StreamHealth, TrustPolicy, VerifiedCheckpoint,
+};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../../docs/exchange.md")]

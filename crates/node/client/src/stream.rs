@@ -7,7 +7,7 @@ use pawl_api::{
     limits::MAX_PAGE_CHECKPOINTS,
     methods::{GetCheckpoints, GetReceipts},
 };
-use pawl_certificate::{Bls, Certificate, Committee, DepositProof, Receipt};
+use pawl_certificate::{Bls, Certificate, Committee, DepositProof, Hash, Receipt};
 use rayon::prelude::*;
 use tokio::{
     task::JoinSet,
@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     Client, ClientError, SecretUrl, StreamCursor,
+    anchor::Anchor,
     conflict_monitor::{ConflictMonitor, MonitorTasks},
 };
 
@@ -72,6 +73,35 @@ pub enum StreamError {
         .0.checkpoint_hash, .0.checkpoint.height
     )]
     Conflict(Box<Certificate>),
+    /// The committee's stake may be released, so its signatures prove nothing.
+    #[error(
+        "the trusted position after checkpoint {height} is {} s old, and the trusting period is {} s; \
+         get a recent committee record with pawl_getCommittee from a source that you trust, or, only \
+         if finality has paused since that checkpoint, pin {pin_hash}",
+        .age.as_secs(), .trusting_period.as_secs()
+    )]
+    Expired { height: u64, age: Duration, trusting_period: Duration, pin_hash: Hash },
+    #[error("the confirmation delay of term {term} is {actual:?}, below the accepted {minimum:?}")]
+    DelayTooShort { term: u64, actual: Duration, minimum: Duration },
+}
+
+/// What a stream trusts and requires beside its cursor.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TrustPolicy {
+    /// A recent trusted position. Up to it the stream accepts only its history, so the cursor may
+    /// have any age. It is ignored if it precedes the cursor or has no time.
+    pub anchor: Option<StreamCursor>,
+    /// The stream ends at a term with a shorter confirmation delay, unless that precedes `anchor`.
+    pub min_confirmation_delay: Duration,
+}
+
+impl TrustPolicy {
+    /// Anchors a stream at the trusted `committee`, and accepts no delay below that of its term.
+    pub fn from_committee(committee: &Committee) -> Self {
+        let delay = committee.get_record().parameters.map(|it| it.get_confirmation_delay());
+        let anchor = Some(StreamCursor::from_committee(committee));
+        Self { anchor, min_confirmation_delay: delay.unwrap_or_default() }
+    }
 }
 
 /// The outcome of the last poll of one node. Its claims are not verified.
@@ -121,6 +151,9 @@ struct Node {
 pub struct DepositStream {
     scheme: Arc<Bls>,
     cursor: StreamCursor,
+    /// Set until `cursor` has passed it.
+    anchor: Option<Arc<Anchor>>,
+    min_confirmation_delay: Duration,
     /// The newest record that matched a trusted hash.
     committee: Option<Arc<Committee>>,
     nodes: Vec<Node>,
@@ -140,6 +173,15 @@ pub struct DepositStream {
 impl DepositStream {
     /// Returns a stream of the checkpoints after `cursor`, from the nodes at the HTTP `urls`.
     pub fn new(urls: &[impl AsRef<str>], cursor: StreamCursor) -> Result<Self, StreamError> {
+        Self::with_policy(urls, cursor, TrustPolicy::default())
+    }
+
+    /// As [`Self::new`], with an anchor or a least delay.
+    pub fn with_policy(
+        urls: &[impl AsRef<str>],
+        cursor: StreamCursor,
+        policy: TrustPolicy,
+    ) -> Result<Self, StreamError> {
         let now = Instant::now();
         let create_node = |url: &str| {
             let client = Client::new(url).map_err(StreamError::InvalidUrl)?;
@@ -153,8 +195,14 @@ impl DepositStream {
             urls.iter().map(|url| create_node(url.as_ref())).collect::<Result<_, _>>()?;
         let scheme = Arc::<Bls>::default();
         let clients = nodes.iter().map(|node| node.client.clone()).collect();
-        Ok(Self {
-            monitor: ConflictMonitor::new(scheme.clone(), clients, cursor),
+        let height = cursor.checkpoint_height;
+        let anchor =
+            policy.anchor.filter(|it| it.get_time_ms() > 0 && it.checkpoint_height >= height);
+        let monitor_cursor = anchor.filter(|it| it.checkpoint_height > height).unwrap_or(cursor);
+        let stream = Self {
+            anchor: anchor.map(|anchor| Arc::new(Anchor::new(anchor))),
+            min_confirmation_delay: policy.min_confirmation_delay,
+            monitor: ConflictMonitor::new(scheme.clone(), clients, monitor_cursor),
             monitor_tasks: None,
             scheme,
             cursor,
@@ -165,7 +213,9 @@ impl DepositStream {
             entries: VecDeque::new(),
             source_index: 0,
             last_progress_time: now,
-        })
+        };
+        stream.get_trusted_cursor().check_age()?;
+        Ok(stream)
     }
 
     pub fn get_cursor(&self) -> StreamCursor {
@@ -180,7 +230,7 @@ impl DepositStream {
     }
 
     /// Waits, without a time limit, for the next checkpoint. Cancel-safe, so a caller may wrap it
-    /// in a timeout. The only error is [`StreamError::Conflict`], and it is permanent.
+    /// in a timeout. Every error ends the stream.
     pub async fn receive_checkpoint(&mut self) -> Result<VerifiedCheckpoint, StreamError> {
         self.check_for_conflict().await?;
         loop {
@@ -209,10 +259,15 @@ impl DepositStream {
     /// Returns the next checkpoint if it has already been downloaded, as while catching up.
     pub fn take_received_checkpoint(&mut self) -> Result<Option<VerifiedCheckpoint>, StreamError> {
         self.monitor.require_no_conflict()?;
+        if let Some(Ok((committee, _))) = self.entries.front() {
+            self.check_committee(committee)?;
+        }
         if let Some(entry) = self.entries.pop_front() {
             match entry.and_then(|(committee, entry)| self.accept_entry(committee, entry)) {
                 Ok(checkpoint) => {
                     self.cursor = checkpoint.cursor;
+                    let height = self.cursor.checkpoint_height;
+                    self.anchor.take_if(|anchor| anchor.cursor.checkpoint_height < height);
                     self.monitor.record_delivery(&checkpoint.certificate.checkpoint, self.cursor);
                     self.last_progress_time = Instant::now();
                     return Ok(Some(checkpoint));
@@ -225,6 +280,32 @@ impl DepositStream {
 
     fn get_current_committee(&self) -> Option<Arc<Committee>> {
         self.committee.clone().filter(|known| known.get_hash() == self.cursor.committee_hash)
+    }
+
+    /// Returns the position whose committee's keys the next checkpoint relies on.
+    fn get_trusted_cursor(&self) -> StreamCursor {
+        let is_superseded = |anchor: &StreamCursor| {
+            anchor.committee_hash == self.cursor.committee_hash
+                && anchor.get_time_ms() <= self.cursor.get_time_ms()
+        };
+        let anchor = self.anchor.as_ref().map(|anchor| anchor.cursor);
+        anchor.filter(|anchor| !is_superseded(anchor)).unwrap_or(self.cursor)
+    }
+
+    /// Rules F21 and F22, before the delivery of a checkpoint that `committee` has signed.
+    fn check_committee(&self, committee: &Committee) -> Result<(), StreamError> {
+        let (trusted, record) = (self.get_trusted_cursor(), committee.get_record());
+        if trusted.committee_hash != committee.get_hash() {
+            return trusted.check_age();
+        }
+        trusted.apply_record(record, 0).check_age()?;
+        let (term, minimum) = (record.term, self.min_confirmation_delay);
+        match record.parameters.map(|parameters| parameters.get_confirmation_delay()) {
+            Some(actual) if actual < minimum => {
+                Err(StreamError::DelayTooShort { term, actual, minimum })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Rule F16. The certificate has been verified under `committee`.
@@ -247,7 +328,12 @@ impl DepositStream {
             return Err(format!("checkpoint {height} does not extend the delivered one"));
         }
         checkpoint.verify_receipts(&receipts).map_err(|error| error.to_string())?;
-        let cursor = StreamCursor::from_checkpoint(checkpoint);
+        // The checkpoints after a pin may repeat an old time, so the time of the pin is kept.
+        let trusted = self.get_trusted_cursor();
+        let time_ms =
+            if trusted.committee_hash == committee.get_hash() { trusted.get_time_ms() } else { 0 };
+        let cursor =
+            StreamCursor::from_checkpoint(checkpoint).apply_record(committee.get_record(), time_ms);
         Ok(VerifiedCheckpoint { certificate, committee, receipts, cursor })
     }
 
@@ -296,8 +382,10 @@ impl DepositStream {
         let node = &mut self.nodes[node_index];
         node.state = PollState::Running { start_time: Instant::now() };
         let (client, monitor) = (node.client.clone(), self.monitor.clone());
+        let anchor =
+            self.anchor.clone().filter(|it| it.cursor.committee_hash != cursor.committee_hash);
         self.polls.spawn(async move {
-            (node_index, download_page(&client, &monitor, &scheme, cursor, committee).await)
+            (node_index, download_page(&client, &monitor, &scheme, cursor, committee, anchor).await)
         });
     }
 
@@ -354,6 +442,7 @@ async fn download_page(
     scheme: &Bls,
     cursor: StreamCursor,
     committee: Option<Arc<Committee>>,
+    anchor: Option<Arc<Anchor>>,
 ) -> Result<CheckpointPage, String> {
     let height = cursor.checkpoint_height + 1;
     let parameters = GetCheckpoints {
@@ -363,6 +452,10 @@ async fn download_page(
         wait_ms: Some(POLL_WAIT.as_millis() as u64),
     };
     let mut page = client.call(parameters).await.map_err(|error| error.to_string())?;
+    if let Some(anchor) = anchor {
+        let result = anchor.authenticate_entries(client, scheme, &mut page.checkpoints).await;
+        result.map_err(|error| error.to_string())?;
+    }
     let Some(CheckpointEntry { certificate, receipts }) = page.checkpoints.first_mut() else {
         return Ok(page);
     };

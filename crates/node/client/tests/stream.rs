@@ -1,12 +1,15 @@
 //! The deposit stream against mock nodes that lie, lag, hang and stop.
 
-use std::{future::Future, time::Duration};
+use std::{
+    future::Future,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use pawl_api::{
     CheckpointEntry, CheckpointPage, ConflictEvidence, FinalityState, limits::MAX_PAGE_RECEIPTS,
 };
 use pawl_certificate::{Amount, Bls, Certificate, Hash, compute_receipts_root};
-use pawl_client::{DepositStream, NodeReport, StreamCursor, StreamError};
+use pawl_client::{DepositStream, NodeReport, StreamCursor, StreamError, TrustPolicy};
 use pawl_fixtures::*;
 use tokio::{net::TcpListener, time::timeout};
 
@@ -326,5 +329,77 @@ async fn a_committee_whose_stake_may_be_released_cannot_stop_the_stream() {
         let (mut stream, _nodes) =
             start_with_evidence(&chain, 339, Some(chain.create_conflict(height))).await;
         assert_eq!(require_completion(stream.receive_checkpoint()).await.is_err(), is_proof);
+    }
+}
+
+fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// Returns a version 2 chain of 4 checkpoints that have expired. Later checkpoints are current.
+fn create_expired_chain() -> TestChain {
+    let mut chain = TestChain::new("expired", SKEWED_STAKES, 3);
+    chain.enable_version_2(1);
+    chain.parameters.as_mut().unwrap().evidence_terms = 1;
+    chain.extend_sample(4);
+    chain.time_ms = get_unix_time_ms();
+    chain
+}
+
+#[tokio::test]
+async fn expired_cursor_needs_an_anchor_and_then_accepts_nothing_from_retired_keys() {
+    let (mut honest, mut forged) = (create_expired_chain(), create_expired_chain());
+    forged.append_checkpoint(create_receipts(9000..9001));
+    honest.extend_sample(14);
+    let cursor = StreamCursor::from_checkpoint(&honest.get_certificate(4).checkpoint);
+    let node = MockNode::start_honest(&honest).await;
+    node.set_conflict(Some(honest.create_conflict(5)));
+    let result = DepositStream::new(&[&node.url], cursor);
+    assert!(matches!(result, Err(StreamError::Expired { height: 4, .. })));
+
+    // The attacker has the true records and proofs. Its page ends with the forged entry, or a true one.
+    let policy = TrustPolicy::from_committee(&honest.committees[4]);
+    for (entry_count, reason) in [(1, "does not lead to the trusted record"), (2, "parent_hash")] {
+        let entry = forged.entries[4].clone();
+        let attacker = MockNode::start(&honest, move |page| {
+            page.checkpoints[0] = entry.clone();
+            page.checkpoints.truncate(entry_count);
+        })
+        .await;
+        let mut stream = DepositStream::with_policy(&[&attacker.url], cursor, policy).unwrap();
+        let is_refusal =
+            |it: &NodeReport| matches!(&it.outcome, Some(Err(error)) if error.contains(reason));
+        wait_for_report(&mut stream, is_refusal).await;
+    }
+    let mut stream = DepositStream::with_policy(&[&node.url], cursor, policy).unwrap();
+    receive_until(&mut stream, &honest, 14).await;
+}
+
+#[tokio::test]
+async fn age_is_checked_before_each_delivery_with_the_period_of_the_record() {
+    let mut chain = create_expired_chain();
+    chain.time_ms -= 120_000;
+    chain.extend_sample(7);
+    chain.parameters.as_mut().unwrap().stake.trusting_period_ms = 60_000;
+    chain.extend_sample(10);
+    let node = MockNode::start_honest(&chain).await;
+    let cursor = StreamCursor::from_committee(&chain.committees[2]);
+    let mut stream = DepositStream::new(&[&node.url], cursor).unwrap();
+    receive_until(&mut stream, &chain, 9).await;
+    let result = require_completion(stream.receive_checkpoint()).await;
+    assert!(matches!(result, Err(StreamError::Expired { height: 9, .. })));
+}
+
+#[tokio::test]
+async fn conflict_counts_for_the_evidence_terms_of_the_record() {
+    let mut chain = create_expired_chain();
+    chain.extend_sample(14);
+    let node = MockNode::start_honest(&chain).await;
+    for (height, expects_conflict) in [(9, false), (10, true)] {
+        node.set_conflict(Some(chain.create_conflict(height)));
+        let cursor = StreamCursor::from_committee(&chain.committees[4]);
+        let mut stream = DepositStream::new(&[&node.url], cursor).unwrap();
+        let result = require_completion(stream.receive_checkpoint()).await;
+        assert_eq!(matches!(result, Err(StreamError::Conflict(_))), expects_conflict);
     }
 }

@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use pawl_api::Deposit;
+use pawl_certificate::Hash;
 use pawl_client::{SecretUrl, StreamCursor};
 use tokio::{
     runtime,
@@ -28,8 +29,13 @@ pub struct ServiceConfig {
     pub address_file: Option<PathBuf>,
     /// Whether to stop watching the addresses that `address_file` lacks at the start.
     pub should_prune_addresses: bool,
-    /// The start of the trusted record's term. Used if the database has no cursor, or to rescan.
+    /// The start of the trusted record's term. Used if the database has no cursor, to rescan, and as
+    /// the anchor of an earlier cursor.
     pub initial_cursor: StreamCursor,
+    /// Restarts the trusting period of the cursor with this hash, after a pause of finality.
+    pub pin_hash: Option<Hash>,
+    /// The service fails at a term with a shorter confirmation delay.
+    pub min_confirmation_delay: Duration,
     pub rescan: Option<RescanRequest>,
     /// The checkpoint after which to return, once no rescan is pending.
     pub until_height: Option<u64>,

@@ -29,6 +29,7 @@ pub(crate) fn initialize_database(
         // Version 1 did not record the first height.
         StoredState::Version1(cursor) => State::new(cursor, 1),
         StoredState::Missing if store.summarize_table(CREDITS_TABLE)?.row_count == 0 => {
+            initial_cursor.apply_pin(config.pin_hash).check_age()?;
             State::new(initial_cursor, initial_cursor.checkpoint_height + 1)
         }
         StoredState::Missing if is_repair => State::new(initial_cursor, 1),

@@ -4,12 +4,14 @@
 //! range of a stored rescan. Inserts are idempotent and cursors only advance over what was written,
 //! so any number of instances may run at once.
 
-use std::{future::pending, time::Duration};
+use std::{cmp::max_by_key, future::pending, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use pawl_api::Deposit;
 use pawl_certificate::Certificate;
-use pawl_client::{DepositStream, StreamCursor, StreamError, VerifiedCheckpoint};
+use pawl_client::{
+    Client, DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint,
+};
 use tokio::{
     runtime::Handle,
     sync::watch,
@@ -51,9 +53,20 @@ pub(crate) struct Worker {
     rescan_request_count: u64,
 }
 
-fn create_stream(config: &ServiceConfig, cursor: StreamCursor) -> Result<DepositStream> {
+/// Returns the stream after `cursor`. The history up to `stored_cursor` and up to the committee
+/// record is trusted, so the later of them is its anchor.
+fn create_stream(
+    config: &ServiceConfig,
+    cursor: StreamCursor,
+    stored_cursor: StreamCursor,
+) -> Result<DepositStream> {
     let urls = Vec::from_iter(config.rpc_urls.iter().map(|url| url.expose_secret()));
-    Ok(DepositStream::new(&urls, cursor)?)
+    let anchor = max_by_key(stored_cursor, config.initial_cursor, |it| it.checkpoint_height);
+    let policy = TrustPolicy {
+        anchor: Some(anchor.apply_pin(config.pin_hash)),
+        min_confirmation_delay: config.min_confirmation_delay,
+    };
+    Ok(DepositStream::with_policy(&urls, cursor.apply_pin(config.pin_hash), policy)?)
 }
 
 impl Worker {
@@ -62,7 +75,8 @@ impl Worker {
         let open_file = || config.address_file.as_deref().map(AddressFile::open).transpose();
         let mut watch_list =
             watchdog.run_operation(ADDRESS_FILE, Duration::MAX, open_file)?.map(WatchList::new);
-        create_stream(&config, config.initial_cursor)?;
+        ensure!(!config.rpc_urls.is_empty(), StreamError::NoNodes);
+        config.rpc_urls.iter().try_for_each(|url| Client::new(url.expose_secret()).map(drop))?;
         let mut store = Store::open(&config, watchdog.clone())?;
         let state = initialize_database(&config, &mut store, watch_list.as_mut())?;
         tracing::info!(
@@ -70,7 +84,7 @@ impl Worker {
             address_count = watch_list.as_ref().map(WatchList::count_addresses),
             "crediting deposits"
         );
-        let stream = create_stream(&config, state.cursor)?;
+        let stream = create_stream(&config, state.cursor, state.cursor)?;
         let mut worker = Self {
             config,
             runtime,
@@ -109,7 +123,8 @@ impl Worker {
             let batch = match self.check_for_conflict().and(result.transpose()) {
                 Ok(Some(batch)) => batch,
                 Ok(None) => break,
-                Err(error) => return self.record_conflict(error),
+                Err(error @ StreamError::Conflict(_)) => return self.record_conflict(error),
+                Err(error) => return Err(error.into()),
             };
             // The file is read after the checkpoints arrive, so that it is at least as new.
             match self.reload_address_file() {
@@ -254,7 +269,7 @@ impl Worker {
         if is_ahead(&self.stream, &state.cursor) {
             let height = state.cursor.checkpoint_height;
             tracing::warn!(height, "the database's cursor moved back; resuming from it");
-            self.stream = create_stream(&self.config, state.cursor)?;
+            self.stream = create_stream(&self.config, state.cursor, state.cursor)?;
         }
         match state.rescan {
             Some(rescan) => {
@@ -265,7 +280,8 @@ impl Worker {
                         last_height = rescan.end.checkpoint_height,
                         "rescanning"
                     );
-                    self.rescan_stream = Some(create_stream(&self.config, rescan.cursor)?);
+                    self.rescan_stream =
+                        Some(create_stream(&self.config, rescan.cursor, state.cursor)?);
                 }
             }
             None => {

@@ -2,7 +2,8 @@
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
-use pawl_client::{SecretUrl, StreamCursor};
+use pawl_certificate::Hash;
+use pawl_client::{SecretUrl, StreamCursor, StreamError, TrustPolicy};
 use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
 
 use super::credit_output::CreditOutput;
@@ -13,6 +14,12 @@ pub struct Arguments {
     /// The committee record that you trust. A new database starts at its first checkpoint
     #[arg(long, value_name = "FILE")]
     committee: PathBuf,
+    /// Trust the expired cursor or record with this hash again. Only for a long pause of finality
+    #[arg(long, value_name = "HASH")]
+    pin: Option<Hash>,
+    /// Exit at a term with a shorter confirmation delay. By default the committee record's delay
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    min_confirmation_delay: Option<Duration>,
     /// A node's RPC address. Repeat it, or separate addresses with commas, for failover
     #[arg(long = "rpc-url", value_name = "URL", required = true, value_delimiter = ',')]
     rpc_urls: Vec<SecretUrl>,
@@ -57,6 +64,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = ServiceConfig {
         rpc_urls: arguments.rpc_urls,
         initial_cursor: StreamCursor::from_committee(&committee),
+        pin_hash: arguments.pin,
+        min_confirmation_delay: (arguments.min_confirmation_delay)
+            .unwrap_or(TrustPolicy::from_committee(&committee).min_confirmation_delay),
         database: arguments.database,
         schema: arguments.schema,
         address_file: arguments.addresses,
@@ -76,5 +86,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         output.wait_for_reader()?;
     }
     output.flush_before_exit();
-    result.map(|()| ExitCode::SUCCESS)
+    result.map(|()| ExitCode::SUCCESS).map_err(name_option)
+}
+
+/// Adds the option that resolves `error`, if there is one.
+fn name_option(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(StreamError::Expired { .. }) => {
+            error.context("a newer --committee or --pin is needed")
+        }
+        Some(StreamError::DelayTooShort { .. }) => {
+            error.context("--min-confirmation-delay is not met")
+        }
+        _ => error,
+    }
 }

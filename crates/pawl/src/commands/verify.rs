@@ -7,6 +7,11 @@ use std::{
 };
 
 use pawl_audit::{Evidence, Finding, Refusal, read_committee, verify_evidence};
+use pawl_client::StreamCursor;
+
+const EXPIRY_WARNING: &str = "warning: the committee record is older than the trusting period, so its \
+    signatures prove only what was saved within that period; check a new proof with a recent record \
+    and its trusted_term";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit status: 0 valid, 1 invalid, 2 unreadable input.")]
@@ -26,7 +31,14 @@ fn verify_files(arguments: &Arguments) -> Result<Vec<Finding>, Refusal> {
     for path in &arguments.files {
         evidence.add_file(path)?;
     }
-    verify_evidence(&committee, &evidence)
+    let findings = verify_evidence(&committee, &evidence)?;
+    // The verdict must not depend on the clock: evidence that was saved in time stays valid.
+    if findings.iter().any(|finding| matches!(finding, Finding::Certificates { .. }))
+        && StreamCursor::from_committee(&committee).check_age().is_err()
+    {
+        drop(writeln!(io::stderr(), "{EXPIRY_WARNING}"));
+    }
+    Ok(findings)
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {

@@ -5,6 +5,7 @@ mod database_lock;
 mod failover;
 mod guides;
 mod secrets;
+mod trust;
 mod verify;
 
 const PAWL: &str = env!("CARGO_BIN_EXE_pawl");

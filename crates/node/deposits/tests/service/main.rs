@@ -49,6 +49,8 @@ impl Setup {
             address_file: Some(self.address_file.path().into()),
             should_prune_addresses: false,
             initial_cursor: StreamCursor::from_committee(&self.chain.committees[0]),
+            pin_hash: None,
+            min_confirmation_delay: Duration::ZERO,
             rescan: None,
             until_height: Some(until_height),
             stall_timeout: Duration::from_secs(30),
