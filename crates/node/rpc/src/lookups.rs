@@ -4,13 +4,14 @@ use pawl_api::{limits::*, methods::*, *};
 use pawl_certificate::{Amount, Hash};
 use pawl_chain::{
     Action,
+    dag::DagReader,
     ledger::{Stake, StateView},
-    mempool::TransactionState,
+    mempool::{TransactionState, TransferSearch},
 };
 use pawl_engine::Queries;
 
 use crate::{
-    engine_handle::QueryResult,
+    engine_handle::{EngineHandle, LookupKind, QueryResult},
     freshness::require_current,
     history::{report_absence, resolve_limit},
 };
@@ -64,18 +65,33 @@ pub(crate) fn get_transaction(
     })
 }
 
-pub(crate) fn get_unfinalized_transfers(
-    queries: &Queries,
+pub(crate) async fn get_unfinalized_transfers(
+    handle: EngineHandle,
     parameters: GetUnfinalizedTransfers,
-) -> QueryResult<Vec<UnfinalizedTransfer>> {
+) -> Result<Vec<UnfinalizedTransfer>, RpcError> {
     let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
+    let start_search = move |queries: &Queries| {
+        require_current(&queries.status)?;
+        Ok(TransferSearch::new(queries.mempool, queries.ledger, parameters.address)?)
+    };
+    let search = handle.run_lookup(LookupKind::Scan, start_search).await?;
+    if search.is_empty() {
+        return Ok(Vec::new());
+    }
+    let search =
+        handle.read_view(|view| Ok(search.read_bodies(&DagReader(&*view.snapshot))?)).await?;
+    handle
+        .run_lookup(LookupKind::Scan, move |queries| describe_transfers(queries, search, limit))
+        .await
+}
+
+fn describe_transfers(
+    queries: &Queries,
+    search: TransferSearch,
+    limit: usize,
+) -> QueryResult<Vec<UnfinalizedTransfer>> {
     let unfinalized_at_height = require_current(&queries.status)?;
-    let transfers = queries.mempool.get_unfinalized_transfers(
-        queries.dag,
-        queries.ledger,
-        &parameters.address,
-        limit,
-    )?;
+    let transfers = search.list_transfers(queries.mempool, queries.ledger, limit)?;
     let transfers = transfers.into_iter().filter_map(|(state, transaction)| {
         let Action::Transfer { recipient, amount, memo } = &transaction.get_body().action else {
             return None;

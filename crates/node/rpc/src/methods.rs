@@ -40,7 +40,7 @@ pub(crate) fn create_registry(client: &Arc<EngineClient>) -> Registry {
     builder.add_method(history::get_conflict);
     builder.add_method(feed::get_deposits);
     builder.add_method(history::get_deposit_proof);
-    builder.add_lookup(LookupKind::Scan, lookups::get_unfinalized_transfers);
+    builder.add_method(lookups::get_unfinalized_transfers);
     builder.add_lookup(LookupKind::Point, lookups::get_transaction);
     builder.add_lookup(LookupKind::Point, lookups::get_account);
     builder.add_lookup(LookupKind::Point, lookups::get_stake);

@@ -11,7 +11,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreError, StoreReader, StoreResult, Table};
 
 use super::{
     recent_bodies::{Location, RecentBodies},
@@ -92,24 +92,7 @@ impl BodyStore {
         if let Some(body) = self.recent.get_body(index) {
             return Ok(body);
         }
-        let decode = |(body, signature)| Transaction::new(body, signature);
-        let Some(layout) = self.load_layout(index)? else {
-            let segment = self.load_segment(index)?;
-            if segment.len() != length as usize {
-                let key = index.to_be_bytes();
-                return Err(StoreError::corrupt_row(Table::BodyLayouts, &key, "it is missing"));
-            }
-            return Ok(segment.into_iter().map(decode).collect());
-        };
-        let segments = layout.segments.iter().map(|&segment| self.load_segment(segment));
-        let segments = segments.collect::<StoreResult<Vec<_>>>()?;
-        let resolve_entry = |&(segment, position): &(u16, u16)| {
-            segments.get(usize::from(segment))?.get(usize::from(position)).cloned().map(decode)
-        };
-        layout.entries.iter().map(resolve_entry).collect::<Option<_>>().ok_or_else(|| {
-            let reason = "an entry is outside its segment";
-            StoreError::corrupt_row(Table::BodyLayouts, &index.to_be_bytes(), reason)
-        })
+        read_body(&*self.store, index, length)
     }
 
     /// Adds the deletion of the nonempty bodies of the blocks `indexes` to `batch`, which is written
@@ -118,7 +101,7 @@ impl BodyStore {
         let mut reference_counts = BTreeMap::new();
         for &index in indexes {
             self.recent.remove_body(index);
-            let layout = self.load_layout(index)?;
+            let layout = load_layout(&*self.store, index)?;
             if layout.is_some() {
                 batch.delete(Table::BodyLayouts, &index.to_be_bytes());
             }
@@ -144,20 +127,46 @@ impl BodyStore {
         Ok(())
     }
 
-    fn load_layout(&self, index: Index) -> StoreResult<Option<Layout>> {
-        self.store.load(Table::BodyLayouts, &index.to_be_bytes())
-    }
-
-    fn load_segment(&self, segment: Index) -> StoreResult<Vec<StoredTransaction>> {
-        let key = segment.to_be_bytes();
-        let transactions = self.store.load(Table::Bodies, &key)?;
-        transactions.ok_or_else(|| StoreError::corrupt_row(Table::Bodies, &key, "it is missing"))
-    }
-
     /// Returns the number of bodies that use the existing `segment`.
     fn load_reference_count(&self, segment: Index) -> StoreResult<u32> {
         Ok(self.store.load(Table::SegmentReferences, &segment.to_be_bytes())?.unwrap_or(1))
     }
+}
+
+/// Like [`BodyStore::load_body`], without its cache.
+pub(super) fn read_body(
+    store: &dyn StoreReader,
+    index: Index,
+    length: u32,
+) -> StoreResult<Arc<[Transaction]>> {
+    let decode = |(body, signature)| Transaction::new(body, signature);
+    let Some(layout) = load_layout(store, index)? else {
+        let segment = load_segment(store, index)?;
+        if segment.len() != length as usize {
+            let key = index.to_be_bytes();
+            return Err(StoreError::corrupt_row(Table::BodyLayouts, &key, "it is missing"));
+        }
+        return Ok(segment.into_iter().map(decode).collect());
+    };
+    let segments = layout.segments.iter().map(|&segment| load_segment(store, segment));
+    let segments = segments.collect::<StoreResult<Vec<_>>>()?;
+    let resolve_entry = |&(segment, position): &(u16, u16)| {
+        segments.get(usize::from(segment))?.get(usize::from(position)).cloned().map(decode)
+    };
+    layout.entries.iter().map(resolve_entry).collect::<Option<_>>().ok_or_else(|| {
+        let reason = "an entry is outside its segment";
+        StoreError::corrupt_row(Table::BodyLayouts, &index.to_be_bytes(), reason)
+    })
+}
+
+fn load_layout(store: &dyn StoreReader, index: Index) -> StoreResult<Option<Layout>> {
+    store.load(Table::BodyLayouts, &index.to_be_bytes())
+}
+
+fn load_segment(store: &dyn StoreReader, segment: Index) -> StoreResult<Vec<StoredTransaction>> {
+    let key = segment.to_be_bytes();
+    let transactions = store.load(Table::Bodies, &key)?;
+    transactions.ok_or_else(|| StoreError::corrupt_row(Table::Bodies, &key, "it is missing"))
 }
 
 /// Returns, in ascending order, the segments that a body with `locations` uses.

@@ -1,12 +1,16 @@
 //! Reads blocks from a snapshot of the store, on any thread.
 
+use std::sync::Arc;
+
 use pawl_certificate::{Hash, Header};
 use pawl_store::{StoreReader, StoreResult, Table};
 
 use super::{
+    bodies::read_body,
     record::{Index, Record},
     storage::create_missing_error,
 };
+use crate::Transaction;
 
 /// A stored block without its body.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +38,14 @@ impl DagReader<'_> {
     pub fn find_block(&self, hash: &Hash) -> StoreResult<Option<StoredBlock>> {
         let index = self.0.load(Table::BlockIndex, &hash.0)?;
         index.map(|index| Ok(self.get_record(index)?.into())).transpose()
+    }
+
+    pub fn find_body(&self, hash: &Hash) -> StoreResult<Option<Arc<[Transaction]>>> {
+        let Some(index) = self.0.load(Table::BlockIndex, &hash.0)? else { return Ok(None) };
+        match self.get_record(index)?.transaction_count {
+            0 => Ok(Some(Arc::default())),
+            transaction_count => read_body(self.0, index, transaction_count).map(Some),
+        }
     }
 
     /// `height` must be at most that of the tip.

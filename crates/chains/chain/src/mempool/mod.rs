@@ -12,12 +12,14 @@ mod selection;
 mod sender_queue;
 mod sharding;
 mod submission;
+mod transfer_search;
 
 use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreResult};
 pub use submission::{AdmissionResult, Submission, VerifiedSubmission};
+pub use transfer_search::TransferSearch;
 
 use self::{
     pool::Pool, rebroadcast::RebroadcastCursor, sharding::Sharding, submission::SubmissionTracker,

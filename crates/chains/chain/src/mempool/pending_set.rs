@@ -3,7 +3,10 @@
 //! A transaction is *ready* if it is certain to take effect after its sender's earlier pending ones,
 //! and *blocked* otherwise. A full mempool admits a transaction by evicting another. Rule L14.
 
-use std::collections::{BTreeMap, HashMap, hash_map};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, hash_map},
+    hash::BuildHasher,
+};
 
 use pawl_certificate::{Address, Hash, PublicKey};
 
@@ -62,6 +65,8 @@ pub(super) struct PendingSet {
     by_effect: BTreeMap<Effect, Entry>,
     /// The total amount of the pending transfers to each address.
     credits: HashMap<[u8; 16], u128>,
+    /// For each pending transfer, a keyed hash of its recipient, and its short id.
+    by_recipient: BTreeSet<(u64, u64)>,
     /// Exists from when the mempool is full until it is less than half full.
     eviction_index: Option<EvictionIndex>,
     /// The best rank of the blocked transactions that were evicted lately.
@@ -128,6 +133,18 @@ impl PendingSet {
     /// Returns the total amount of the pending transfers to `address`, if there are any.
     pub fn get_total_credit(&self, address: &Address) -> Option<u128> {
         self.credits.get(&get_credit_key(address)).map(|sum| sum % CREDIT_COUNT_UNIT)
+    }
+
+    /// Yields the pending transfers to `recipient`. If short ids collide, one may be another transaction.
+    pub fn iter_transfers_to(&self, recipient: &Address) -> impl Iterator<Item = &Transaction> {
+        let [first, last] = [0, u64::MAX].map(|id| self.get_recipient_key(recipient, id));
+        self.by_recipient.range(first..=last).map(|&(_, short_id)| {
+            self.find_by_short_id(short_id).expect("by_recipient lists only pending transfers")
+        })
+    }
+
+    fn get_recipient_key(&self, recipient: &Address, short_id: u64) -> (u64, u64) {
+        (self.credits.hasher().hash_one(recipient), short_id)
     }
 
     /// Returns the pending transaction with the same sender and nonce, or the same effect.
@@ -246,6 +263,7 @@ impl PendingSet {
         if let Action::Transfer { recipient, amount, .. } = &body.action {
             let sum = self.credits.entry(get_credit_key(recipient)).or_default();
             *sum += CREDIT_COUNT_UNIT + u128::from(amount.0);
+            self.by_recipient.insert(self.get_recipient_key(recipient, transaction.get_short_id()));
         }
         self.byte_count += compute_cost(&transaction);
         self.pairing_count += usize::from(body.action.needs_pairing());
@@ -281,6 +299,8 @@ impl PendingSet {
             if *sum.get() == 0 {
                 sum.remove();
             }
+            self.by_recipient
+                .remove(&self.get_recipient_key(recipient, transaction.get_short_id()));
         }
     }
 

@@ -1,20 +1,14 @@
 //! Queries of transactions, which read the mempool and the ledger.
 
-use std::collections::HashSet;
-
 use pawl_certificate::{Address, Hash};
 use pawl_store::StoreResult;
 
 use super::{Mempool, TransactionState, sender_queue::Entry};
 use crate::{
-    Action, Transaction,
+    Transaction,
     dag::Dag,
-    ledger::{FinalPosition, Ledger, StateView, load_body},
+    ledger::{FinalPosition, Ledger, StateView},
 };
-
-/// Upper bounds on what one search for unfinalized transfers reads.
-const MAX_SEARCHED_BLOCKS: usize = 1024;
-const MAX_SEARCHED_TRANSACTIONS: usize = 32_768;
 
 impl Mempool {
     /// Returns the first nonce after the account's mined and consecutively pending transactions. If
@@ -65,44 +59,6 @@ impl Mempool {
             true => TransactionState::Failed,
             false => TransactionState::Pending,
         }))
-    }
-
-    /// Returns up to `limit` pending or mined transfers to `recipient`: the pending ones, then those
-    /// of the newest blocks that changed its account.
-    pub fn get_unfinalized_transfers(
-        &self,
-        dag: &Dag,
-        ledger: &Ledger,
-        recipient: &Address,
-        limit: usize,
-    ) -> StoreResult<Vec<(TransactionState, Transaction)>> {
-        let is_match = |transaction: &&Transaction| {
-            let action = &transaction.get_body().action;
-            matches!(action, Action::Transfer { recipient: address, .. } if address == recipient)
-        };
-        let mut transfers = Vec::new();
-        if self.pool.get_pending().get_total_credit(recipient).is_some() {
-            let entries = self.pool.get_pending().iter_sorted_entries();
-            let pending = entries.map(|entry| &entry.transaction).filter(is_match).take(limit);
-            transfers.extend(pending.map(|pending| (TransactionState::Pending, pending.clone())));
-        }
-        let (mut searched_count, mut listed_hashes) = (0, HashSet::new());
-        for block_hash in ledger.list_blocks_of(recipient, MAX_SEARCHED_BLOCKS)? {
-            if transfers.len() >= limit || searched_count >= MAX_SEARCHED_TRANSACTIONS {
-                break;
-            }
-            let body = load_body(dag, &block_hash)?;
-            searched_count += body.len();
-            for transaction in body.iter().rev().filter(is_match) {
-                let hash = transaction.get_hash();
-                if ledger.get_mining_block(&hash)? == Some(block_hash) && listed_hashes.insert(hash)
-                {
-                    transfers.push((TransactionState::Mined { block_hash }, transaction.clone()));
-                }
-            }
-        }
-        transfers.truncate(limit);
-        Ok(transfers)
     }
 
     /// Returns the number of transactions that have entered the mempool since the start.

@@ -18,15 +18,49 @@ pub fn assert_refused(result: Result<Admission, TransactionError>, expected: &st
     assert!(message.contains(expected), "{message}");
 }
 
+fn start_search(node: &Node, recipient: u64) -> TransferSearch {
+    TransferSearch::new(&node.mempool, &node.ledger, get_address(recipient)).unwrap()
+}
+
+fn finish_search(
+    node: &Node,
+    search: TransferSearch,
+    limit: usize,
+) -> Vec<(TransactionState, Transaction)> {
+    let search = search.read_bodies(&dag::DagReader(&*node.store)).unwrap();
+    search.list_transfers(&node.mempool, &node.ledger, limit).unwrap()
+}
+
+#[test]
+fn search_reads_bodies_only_from_its_snapshot_and_reports_the_states_at_its_end() {
+    let mut node = create_node();
+    let transfers =
+        Vec::from_iter((0..6).map(|nonce| node.sign_transfer(1, nonce, 2 + nonce % 2, 1)));
+    node.submit_batch(&transfers[..2], Origin::Client);
+    node.mine();
+    node.submit_batch(&transfers[2..], Origin::Client);
+    let expected = [2, 4].map(|index| (TransactionState::Pending, transfers[index].clone()));
+    assert_eq!(
+        start_search(&node, 2).list_transfers(&node.mempool, &node.ledger, 10).unwrap(),
+        expected
+    );
+    assert_eq!(finish_search(&node, start_search(&node, 2), 2), expected);
+    assert_eq!(finish_search(&node, start_search(&node, 2), 10)[2].1, transfers[0]);
+
+    let search = start_search(&node, 2);
+    node.finalize_tip();
+    node.mine();
+    let state = TransactionState::Mined { block_hash: node.dag.get_tip().hash };
+    assert_eq!(finish_search(&node, search, 10), expected.map(|(_, transfer)| (state, transfer)));
+    node.finalize_tip();
+    assert!(start_search(&node, 2).is_empty());
+}
+
 #[test]
 fn transfer_goes_from_pending_to_mined_to_final() {
     let mut node = create_node();
     let transfer = node.sign_transfer(1, 0, 2, 10);
-    let list_transfers = |node: &Node| {
-        node.mempool
-            .get_unfinalized_transfers(&node.dag, &node.ledger, &get_address(2), 10)
-            .unwrap()
-    };
+    let list_transfers = |node: &Node| finish_search(node, start_search(node, 2), 10);
     assert_eq!(node.submit(&transfer), Ok(Admission::Added));
     assert_eq!(list_transfers(&node), [(TransactionState::Pending, transfer.clone())]);
     assert_eq!(node.mempool.get_next_nonce(&node.ledger, &get_address(1)), Ok(1));

@@ -14,6 +14,9 @@ use super::{
 };
 use crate::ledger::{Account, require_stored};
 
+/// Bounds the records that one query decodes.
+const MAX_LISTED_TRANSACTIONS: usize = 32_768;
+
 const METADATA_KEY: &[u8] = b"ledger/stored-layer";
 const TABLES: [Table; 4] =
     [Table::LatestRecords, Table::LatestBlocks, Table::LatestAccounts, Table::LatestTransactions];
@@ -82,14 +85,18 @@ impl StoredLayer {
         Ok(self.load_record(self.positions.end.wrapping_sub(1))?.map(|record| record.effects))
     }
 
-    /// Returns up to `limit` blocks that changed an account, newest first.
+    /// Returns up to `limit` blocks that changed an account, newest first. Stops early once
+    /// their records have `MAX_LISTED_TRANSACTIONS`.
     pub fn list_blocks_of(&self, address: &Address, limit: usize) -> StoreResult<Vec<Hash>> {
         let (mut blocks, mut version) = (Vec::new(), self.load_version(address)?);
+        let mut transaction_count = 0;
         while blocks.len() < limit
+            && transaction_count < MAX_LISTED_TRANSACTIONS
             && let Some(Versioned { position, .. }) = version
             && let Some(mut record) = self.load_record(position)?
         {
             blocks.push(record.effects.block_hash);
+            transaction_count += record.effects.transaction_hashes.len();
             let index = record.effects.accounts.iter().position(|(other, _)| other == address);
             version = index.and_then(|index| record.previous_accounts.swap_remove(index));
         }
