@@ -45,15 +45,14 @@ impl SaltLog {
         self.0.sync_data()
     }
 
-    /// Returns the salt for `signing_hash`. Returns `None` if several commands signed that hash,
-    /// because the retry of one must not report the payment of another.
-    pub fn find_salt(&self, signing_hash: &Hash) -> io::Result<Option<Hash>> {
+    /// Returns one salt for each command that signed `signing_hash`.
+    pub fn list_salts(&self, signing_hash: &Hash) -> io::Result<Vec<Hash>> {
         let (prefix, mut salts) = (format!("{signing_hash} "), Vec::new());
         for line in BufReader::new(&self.0).split(b'\n') {
             if let Some(salt) = line?.strip_prefix(prefix.as_bytes()) {
                 salts.extend(String::from_utf8_lossy(salt).parse::<Hash>());
             }
         }
-        Ok(salts.pop().filter(|_| salts.is_empty()))
+        Ok(salts)
     }
 }

@@ -83,7 +83,14 @@ pub async fn send_action(
     match submit_transaction(&client, &transaction).await {
         Ok(()) => drop(salt_log),
         Err(error) if is_refusal(&error) => {
-            return Err(error).context(format!("the node refused transaction {hash}"));
+            let mut message = format!("the node refused transaction {hash}");
+            if options.nonce.is_some() {
+                message += &format!(
+                    ", but an earlier attempt with nonce {nonce} may take effect; \
+                     run `pawl wallet track` with its hash before you use another nonce"
+                );
+            }
+            return Err(error).context(message);
         }
         Err(error) => return Err(error).context(describe_retry("may have been received")),
     }
@@ -120,7 +127,12 @@ pub async fn send_action(
 /// Returns a new salt for a new payment, and the first attempt's salt for a retry.
 fn select_salt(log: Option<&SaltLog>, signing_hash: &Hash, options: &SendOptions) -> Option<Hash> {
     if options.nonce.is_some() {
-        return log?.find_salt(signing_hash).inspect_err(report_salt_error).ok()?;
+        match log?.list_salts(signing_hash).inspect_err(report_salt_error).ok()?[..] {
+            [] => return None,
+            [salt] => return Some(salt),
+            // Several commands signed this payment, and a retry of one must not report that of another.
+            _ => {}
+        }
     }
     let salt = Hash(rand::random());
     if let Some(Err(error)) = log.map(|log| log.append_salt(signing_hash, &salt)) {

@@ -152,6 +152,21 @@ fn retry_does_not_report_an_equal_payment_that_took_its_nonce() {
 }
 
 #[test]
+fn retries_of_two_equal_payments_with_one_nonce_have_one_success() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let url = start_proxy(&node, SEND, |_| None);
+    for _ in 0..2 {
+        fixture.expect_failure(&format_send(&url), "with `--nonce 0`");
+    }
+    let retry = format!("{} --nonce 0 --wait", format_send(&node.rpc_url));
+    fixture.run_pawl(&retry);
+    fixture.expect_failure(&retry, "an earlier attempt with nonce 0 may take effect");
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
 fn payment_is_repeated_after_overload_and_needs_no_home_directory() {
     let fixture = Fixture::new();
     let node = fixture.start_node();
