@@ -18,7 +18,7 @@ use pawl_gadget::{
 };
 use pawl_peers::{ConnectionId, Quota};
 use pawl_status::RefusedFork;
-use pawl_store::{Batch, Store, StoreResult};
+use pawl_store::{Batch, Store, StoreResult, Table};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -424,6 +424,8 @@ impl DagBackend {
 
 impl ChainBackend for DagBackend {
     type Message = DagMessage;
+
+    const STATE_TABLES: &'static [Table] = &[Table::Accounts, Table::Stakes];
 
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
         self.mirror.dag.advance_clock(now)

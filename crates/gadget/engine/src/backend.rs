@@ -8,7 +8,7 @@ use pawl_certificate::{
 };
 use pawl_finality::{WorkChain, election::Handoff};
 use pawl_peers::ConnectionId;
-use pawl_store::{Batch, StoreResult};
+use pawl_store::{Batch, StoreResult, Table};
 
 use crate::{Context, Verdict};
 
@@ -18,6 +18,10 @@ use crate::{Context, Verdict};
 pub trait ChainBackend: WorkChain {
     /// What the backends of two nodes send each other.
     type Message: BorshSerialize + Clone + Debug;
+
+    /// The tables of the final state, which only [`Self::finalize_checkpoint`] changes. The state root
+    /// covers their bytes, so every node must store the same ones. Rule M2.
+    const STATE_TABLES: &'static [Table];
 
     /// Called with each new clock reading, which was taken after every earlier call returned. Rule T1.
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()>;

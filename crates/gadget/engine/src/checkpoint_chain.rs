@@ -9,7 +9,10 @@ use pawl_finality::{
 use pawl_store::{Batch, Store, StoreResult};
 use tracing::error;
 
-use crate::{ChainBackend, EngineError, GadgetGenesis};
+use crate::{
+    ChainBackend, EngineError, GadgetGenesis,
+    state_root::{HashProgress, StateHasher, StateRootTracker, get_due_state_height},
+};
 
 /// How a valid certificate differs from what this node computes.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -20,12 +23,15 @@ enum Divergence {
     Receipts,
     #[error("names a next committee that this node's draw does not reproduce")]
     NextCommittee,
+    #[error("lacks the state root that is due, or states one that is not")]
+    StateRoot,
 }
 
 pub struct CheckpointChain {
     store: Arc<dyn Store>,
     pub(crate) certificates: CertificateChain,
     pub(crate) election: Election,
+    state_root: StateRootTracker,
     /// Set if the next certificate cannot be reproduced. The node then finalizes nothing more.
     divergence: Option<Divergence>,
 }
@@ -38,7 +44,7 @@ pub(crate) struct Finalization {
 }
 
 impl CheckpointChain {
-    pub(crate) fn open(
+    pub(crate) fn open<B: ChainBackend>(
         genesis: &GadgetGenesis,
         store: Arc<dyn Store>,
         scheme: Arc<dyn SignatureScheme>,
@@ -53,7 +59,13 @@ impl CheckpointChain {
         if let Some(checkpoint) = trusted_checkpoint {
             certificates.set_trusted_checkpoint(checkpoint)?;
         }
-        let chain = Self { store, certificates, election, divergence: None };
+        let state_root = StateRootTracker::open(
+            store.clone(),
+            B::STATE_TABLES,
+            election.get_context().parent.height,
+        )?;
+        let mut chain = Self { store, certificates, election, state_root, divergence: None };
+        chain.update_expected_root();
         chain.check_trusted_history()?;
         Ok(chain)
     }
@@ -77,9 +89,11 @@ impl CheckpointChain {
         &self.election
     }
 
-    /// Returns a value that changes with each certificate, each execution, a halt and the trust.
+    /// Returns a value that changes with each certificate, execution and state root, a halt and the trust.
     pub(crate) fn get_revision(&self) -> [u64; 3] {
-        let flags = u64::from(self.is_halted()) << 1 | u64::from(self.certificates.is_trusted());
+        let flags = u64::from(self.is_waiting_for_state_root()) << 2
+            | u64::from(self.is_halted()) << 1
+            | u64::from(self.certificates.is_trusted());
         [self.get_certified_height(), self.get_executed().height, flags]
     }
 
@@ -143,12 +157,36 @@ impl CheckpointChain {
         self.divergence.map(|divergence| format!("the certificate at height {height} {divergence}"))
     }
 
+    /// Returns the computation to continue. Its result goes to [`Self::record_hash_progress`].
+    pub(crate) fn take_state_hasher(&mut self) -> Option<StateHasher> {
+        self.state_root.take_hasher()
+    }
+
+    pub(crate) fn record_hash_progress(&mut self, progress: HashProgress) -> StoreResult<()> {
+        self.state_root.record_progress(progress)?;
+        self.update_expected_root();
+        Ok(())
+    }
+
+    fn update_expected_root(&mut self) {
+        self.election
+            .set_state_root(self.state_root.get_expected_root(self.election.get_context()));
+    }
+
+    fn is_waiting_for_state_root(&self) -> bool {
+        self.state_root.is_blocking_execution(self.election.get_context())
+    }
+
     /// Executes the next certificate if its blocks are present (rule R1). Writes without a sync.
     pub(crate) fn execute_next(
         &mut self,
         backend: &mut impl ChainBackend,
     ) -> StoreResult<Option<Finalization>> {
-        if !self.is_behind() || self.is_halted() || !self.certificates.is_trusted() {
+        if !self.is_behind()
+            || self.is_halted()
+            || !self.certificates.is_trusted()
+            || self.is_waiting_for_state_root()
+        {
             return Ok(None);
         }
         let height = self.get_executed().height + 1;
@@ -162,13 +200,20 @@ impl CheckpointChain {
             error!(height, ?divergence, "a certificate cannot be reproduced");
             return Ok(None);
         }
+        self.state_root.check_root(checkpoint)?;
         let (committee, handoff) =
             (self.get_committee().clone(), self.election.get_handoff(checkpoint));
         let (is_handoff, mut batch) = (handoff.is_some(), Batch::default());
         let effects = backend.finalize_checkpoint(checkpoint, handoff, &mut batch)?;
         self.election.apply_checkpoint(checkpoint, effects.stake_table, &mut batch)?;
-        self.store.write(batch)?;
+        self.state_root.add_undo_rows(height, &mut batch)?;
         if is_handoff {
+            self.state_root.freeze_state(&self.election, self.get_certified_height(), &mut batch);
+        }
+        self.store.write(batch)?;
+        self.update_expected_root();
+        if is_handoff {
+            self.state_root.start_computation(height)?;
             self.certificates.add_committee(self.get_committee().clone())?;
             let context = self.election.get_context();
             self.certificates.set_evidence_terms(context.parameters.evidence_terms);
@@ -190,6 +235,11 @@ impl CheckpointChain {
             != (checkpoint.block_count, checkpoint.receipt_count, checkpoint.receipts_root)
         {
             return Ok(Some(Divergence::Receipts));
+        }
+        if checkpoint.state_root.map(|it| it.height)
+            != get_due_state_height(self.election.get_context())
+        {
+            return Ok(Some(Divergence::StateRoot));
         }
         let next_committee = self.election.get_context().find_next_committee(checkpoint);
         Ok(next_committee.is_none().then_some(Divergence::NextCommittee))

@@ -23,6 +23,7 @@ use crate::{
     link_view::LinkView,
     signing::{Signing, VoteVerdict, VoterInput},
     stake_actions::EvidenceVerdict,
+    state_root::HashProgress,
     status::{StatusSource, find_attested_height},
     store_identity::check_identity,
 };
@@ -30,6 +31,9 @@ use crate::{
 /// Time between rounds of periodic work, normally and while links are being opened.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECTING_TICK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The time to hash one full chunk. The number of chunks is unknown when a job starts.
+const STATE_HASH_COST: Duration = Duration::from_millis(1);
 
 /// One node, beside the chain `B`.
 ///
@@ -62,7 +66,7 @@ impl<B: ChainBackend> Gadget<B> {
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
         check_identity(&**store, genesis.chain_id)?;
         let mut backend = open_backend(&mut rng)?;
-        let checkpoints = CheckpointChain::open(
+        let checkpoints = CheckpointChain::open::<B>(
             genesis,
             store.clone(),
             scheme.clone(),
@@ -339,6 +343,10 @@ impl<B: ChainBackend> Gadget<B> {
             }
             Err(verdict) => verdict,
         };
+        let verdict = match verdict.downcast::<StoreResult<HashProgress>>() {
+            Ok(progress) => return self.context.checkpoints.record_hash_progress(progress?),
+            Err(verdict) => verdict,
+        };
         let input = match verdict.downcast() {
             Ok(EvidenceVerdict(None)) => return Ok(()),
             Ok(EvidenceVerdict(Some(evidence))) => {
@@ -432,6 +440,11 @@ impl<B: ChainBackend> Gadget<B> {
 
     /// Lets each component react to what the input, or another component, has changed.
     fn propagate_changes(&mut self) -> StoreResult<()> {
+        if let Some(hasher) = self.context.checkpoints.take_state_hasher() {
+            let job =
+                Verification::new(Priority::Background, STATE_HASH_COST, || hasher.hash_chunks());
+            self.context.start_verification(job);
+        }
         self.certificate_sync.advance(&mut self.context)?;
         self.observe_revisions()?;
         let Self { context, backend, certificate_sync: sync, signing, finalizer, .. } = self;

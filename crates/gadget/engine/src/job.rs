@@ -38,6 +38,8 @@ pub enum Priority {
     Vote,
     /// Transactions, block bodies, evidence and address records.
     Chain,
+    /// The state root.
+    Background,
 }
 
 /// A pure computation that owns its inputs.

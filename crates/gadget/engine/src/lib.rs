@@ -18,6 +18,7 @@ mod message;
 mod persistence;
 mod signing;
 mod stake_actions;
+mod state_root;
 mod status;
 mod store_identity;
 mod vote_quota;
@@ -37,4 +38,6 @@ pub use message::{
     CertificatePage, MAX_RESPONSE_CERTIFICATES, MESSAGE_COST, Message, RESPONSE_TARGET_BYTES,
     RequestId, count_bytes, estimate_response_cost,
 };
+
 pub use persistence::{Persistence, SyncTicket, WritePosition};
+pub use state_root::{compute_state_root, get_due_state_height};

@@ -1,11 +1,11 @@
 //! Terms, participation and handoff, as a function of the executed checkpoints.
 
-use std::sync::Arc;
+use std::{sync::Arc, task::Poll};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
     Checkpoint, Committee, CommitteeRecord, Hash, Member, MemberIndex, Parameters, PublicKey,
-    Seats, SignerSet, StakeTable,
+    Seats, SignerSet, StakeTable, StateRoot,
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
@@ -168,6 +168,7 @@ impl Election {
             parameters: committee.get_record().parameters.unwrap_or(parameters),
             pending_announcement: store.load(Table::Metadata, ANNOUNCEMENT_KEY)?,
             successor: None,
+            state_root: Poll::Ready(None),
             committee,
             credited_members,
         };
@@ -279,6 +280,16 @@ impl Election {
         self.accumulator.append_checkpoint(&self.context.parent_hash, batch);
         self.update_successor();
         Ok(())
+    }
+
+    /// Sets [`HeightContext::state_root`].
+    pub fn set_state_root(&mut self, state_root: Poll<Option<StateRoot>>) {
+        self.context.state_root = state_root;
+    }
+
+    /// Returns the stake that the next draw reads, until the middle of the term.
+    pub fn get_pending_stake(&self) -> Option<&StakeTable> {
+        self.pending_stake.as_ref()
     }
 
     /// Returns the stake table that the draw for `term` reads.

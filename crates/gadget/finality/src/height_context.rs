@@ -1,10 +1,10 @@
 //! What the executed checkpoints determine about the next one.
 
-use std::sync::Arc;
+use std::{sync::Arc, task::Poll};
 
 use pawl_certificate::{
     Announcement, BlockId, Checkpoint, Committee, CommitteeRecord, Hash, Parameters, Signature,
-    SignerSet,
+    SignerSet, StateRoot,
 };
 
 use crate::{ExecutionResult, election::create_committee};
@@ -25,6 +25,8 @@ pub struct HeightContext {
     pub successor: Option<Arc<CommitteeRecord>>,
     /// The members of `committee` whose participation this term's checkpoints have shown.
     pub credited_members: SignerSet,
+    /// The `state_root` of the next checkpoint. Pending while this node lacks a root that is due.
+    pub state_root: Poll<Option<StateRoot>>,
 }
 
 impl HeightContext {
@@ -59,7 +61,7 @@ impl HeightContext {
             .find(|committee| committee.get_hash() == checkpoint.next_committee_hash)
     }
 
-    /// Returns the child of `parent` at `pivot`, with its time and without any optional field.
+    /// Returns the child of `parent` at `pivot`, with its time, the due state root and no other optional field.
     pub fn create_checkpoint(
         &self,
         pivot: BlockId,
@@ -88,7 +90,10 @@ impl HeightContext {
             time_ms,
             defense: None,
             announcement: None,
-            state_root: None,
+            state_root: match self.state_root {
+                Poll::Ready(state_root) => state_root,
+                Poll::Pending => None,
+            },
         }
     }
 }

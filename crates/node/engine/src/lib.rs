@@ -12,13 +12,14 @@ use std::io;
 pub use config::{EngineConfig, Resources};
 pub use engine::Engine;
 pub use pawl_dag_sync::{
-    Announcement, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, Request, Response, SubmissionId,
-    SubmissionResults, create_body_response,
+    Announcement, DagBackend, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, Request, Response,
+    SubmissionId, SubmissionResults, create_body_response,
 };
 pub use pawl_finality::trusted_history::CheckpointId;
 pub use pawl_gadget::{
     CertificatePage, Completion, EngineError, Event, Job, JobRunner, MAX_PRIORITY_TIME,
-    MAX_RESPONSE_CERTIFICATES, Priority, RequestId, Verdict, Verification,
+    MAX_RESPONSE_CERTIFICATES, Priority, RequestId, Verdict, Verification, compute_state_root,
+    get_due_state_height,
 };
 pub use pawl_peers::{
     AddressRecord, ConnectionId, Hello, LinkMessage, MAX_ADDRESS_RECORDS, MAX_ADDRESSES,

@@ -20,6 +20,7 @@ enum JobClass {
     Sign,
     VoteVerification,
     ChainVerification,
+    Background,
 }
 
 struct JobQueue {
@@ -31,7 +32,7 @@ struct JobQueue {
 pub(crate) struct JobPool {
     runner: Arc<JobRunner>,
     /// Indexed by [`JobClass`].
-    queues: [JobQueue; 4],
+    queues: [JobQueue; 5],
     running_jobs: JoinSet<(JobClass, Completion)>,
     inline_completions: VecDeque<Completion>,
 }
@@ -44,7 +45,7 @@ impl JobPool {
             |free_thread_count| JobQueue { waiting_jobs: VecDeque::new(), free_thread_count };
         Self {
             runner: Arc::new(runner),
-            queues: [1, 1, thread_count, thread_count].map(create_queue),
+            queues: [1, 1, thread_count, thread_count, 1].map(create_queue),
             running_jobs: JoinSet::new(),
             inline_completions: VecDeque::new(),
         }
@@ -60,6 +61,7 @@ impl JobPool {
             Job::Verify(verification) => match verification.priority {
                 Priority::Vote => JobClass::VoteVerification,
                 Priority::Chain => JobClass::ChainVerification,
+                Priority::Background => JobClass::Background,
             },
         };
         self.queues[class as usize].waiting_jobs.push_back(job);

@@ -13,6 +13,7 @@ use pawl_chain::{
     *,
 };
 use pawl_disk::DiskStore;
+use pawl_engine::{DagBackend, compute_state_root, get_due_state_height};
 use pawl_finality::certificate_chain::CertificateChain;
 use pawl_finality::election::Election;
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
@@ -60,6 +61,8 @@ struct Generator {
     dag: Dag,
     ledger: Ledger,
     election: Election,
+    /// The root after the newest handoff.
+    state_root: Option<StateRoot>,
     certificates: CertificateChain,
     /// Executed checkpoints, with their signers and the sum of those signers' secrets.
     unsigned: Vec<(Checkpoint, SignerSet, u128)>,
@@ -102,6 +105,7 @@ impl Generator {
             certificates: CertificateChain::open(store.clone(), scheme, committee)?,
             nonces: vec![0; ACCOUNT_COUNT],
             unsigned: Vec::new(),
+            state_root: None,
             rng,
             genesis,
             chain_id,
@@ -191,6 +195,7 @@ impl Generator {
             version: context.get_version(),
             seed: context.parent.compute_child_seed(&context.parent.vrf_proof),
             participation,
+            state_root: get_due_state_height(&context).and(self.state_root),
             ..context.parent
         };
         let (signers, secret) = self.draw_signers(context.committee.get_quorum());
@@ -209,6 +214,12 @@ impl Generator {
         self.dag.finalize(height, &pivot.hash, None, &mut batch)?;
         self.election.apply_checkpoint(&checkpoint, stake, &mut batch)?;
         self.store.write(batch)?;
+        if height == record.last_height {
+            self.state_root = Some(compute_state_root::<DagBackend>(
+                self.store.create_snapshot(),
+                &self.election,
+            )?);
+        }
         self.unsigned.push((checkpoint, signers, secret));
         if term_change.is_some() || self.unsigned.len() == CERTIFICATES_PER_BATCH {
             self.sign_certificates()?;

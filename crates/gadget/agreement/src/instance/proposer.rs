@@ -40,6 +40,10 @@ impl Proposer {
         participation: &mut ParticipationTracker,
         outbox: &mut Outbox,
     ) -> StoreResult<Option<Checkpoint>> {
+        // Rule M3.
+        if view.context.state_root.is_pending() {
+            return Ok(None);
+        }
         // Requested before there is anything to propose, so that the proposal does not wait for it.
         let Some(vrf_proof) = self.vrf_proof else {
             let purpose = InstanceRequest::VrfProof.at_height(view.height);

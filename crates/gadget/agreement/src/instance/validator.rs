@@ -1,6 +1,6 @@
 //! Compares a checkpoint with this node's work chain. Rules A6 and A12.
 
-use std::time::Duration;
+use std::{task::Poll, time::Duration};
 
 use pawl_certificate::{BlockId, Checkpoint, Hash};
 use pawl_finality::{BlockState, ExecutionResult, WorkChain};
@@ -69,6 +69,12 @@ impl Validator {
         };
         if rounds.find_prepare_quorum().is_some() {
             return Ok(Some(Verdict::Accepted));
+        }
+        // Rule M3.
+        let Poll::Ready(expected) = view.context.state_root else { return Ok(None) };
+        if checkpoint.state_root != expected {
+            warn!(height = view.height, stated = ?checkpoint.state_root, ?expected, "rejected a proposal's state_root");
+            return Ok(Some(Verdict::Rejected));
         }
         match validate_checkpoint(chain, &view.context.parent, checkpoint, failed_round_time)? {
             Validity::Valid => return Ok(Some(Verdict::Accepted)),

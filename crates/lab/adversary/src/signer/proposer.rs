@@ -91,6 +91,13 @@ impl MaliciousSigner {
             return Ok(vec![original.clone()]);
         };
         match behavior {
+            Behavior::EquivocatingProposer => {
+                if let Some(state_root) = &mut checkpoint.state_root
+                    && self.draw_index("state root", position, 2) == 0
+                {
+                    state_root.root = self.derive_hash("state root", position);
+                }
+            }
             Behavior::UnknownBlock => checkpoint.pivot_hash = self.derive_hash("pivot", position),
             Behavior::WithheldBlock => {
                 checkpoint.required_block = Some(self.derive_hash("required", position));

@@ -10,6 +10,10 @@ use rand::RngExt;
 use super::{Simulation, Task};
 use crate::cost;
 
+/// Models a large state, so that checkpoints and crashes occur while its root is computed.
+const BACKGROUND_JITTER_FACTOR: u32 = 100;
+const MAX_BACKGROUND_JITTER: Duration = Duration::from_secs(5);
+
 pub(super) struct ScheduledJob {
     node: usize,
     incarnation: u32,
@@ -46,6 +50,10 @@ impl Simulation {
                 let end = match verification.priority {
                     Priority::Vote => cpu.run_foreground(start, cost, hardware.cpu_share),
                     Priority::Chain => cpu.run_background(start, cost, hardware.cpu_share),
+                    Priority::Background => {
+                        cpu.run_background(start, cost, hardware.cpu_share)
+                            + (jitter * BACKGROUND_JITTER_FACTOR).min(MAX_BACKGROUND_JITTER)
+                    }
                 };
                 end + jitter
             }

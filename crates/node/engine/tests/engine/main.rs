@@ -15,6 +15,7 @@ mod network;
 mod partitions;
 mod request_cost;
 mod signer_tips;
+mod state_root;
 mod trust;
 mod voter_messages;
 mod wire_format;
