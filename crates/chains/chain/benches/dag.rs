@@ -109,13 +109,9 @@ impl Node {
     }
 
     fn measure_queries(&mut self) {
-        let pivot = self.dag.get_pivot_hash(self.dag.get_checkpoint().height + 1).unwrap().unwrap();
         self.measure_steps("create_template", 20, |node| _ = node.dag.create_template().unwrap());
         self.measure_steps("get_newest_eligible", 20, |node| {
             node.dag.get_newest_eligible().unwrap();
-        });
-        self.measure_steps("select_required_block", 20, |node| {
-            node.dag.select_required_block(&pivot).unwrap();
         });
         self.measure_steps("open", 1, |node| {
             node.dag = open_dag(&node.store, BLOCK_INTERVAL * node.block_count);

@@ -12,9 +12,11 @@ use std::{
 };
 
 use pawl_certificate::*;
+use pawl_chain::inclusion::InclusionView;
 use pawl_chain::{dag::Dag, ledger::*, mempool::*, verifier::*, *};
 use pawl_disk::DiskStore;
-use pawl_store::{Batch, Store};
+use pawl_finality::inclusion::{DefenseContext, InclusionChain, InclusionMonitor, InclusionSource};
+use pawl_store::{Batch, Store, StoreResult};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -33,6 +35,7 @@ struct Bench {
     ledger: Ledger,
     mempool: Mempool,
     verifier: Verifier,
+    monitor: InclusionMonitor,
     copy_count: u64,
     keys: Vec<AccountKey>,
     nonces: Vec<u64>,
@@ -52,6 +55,16 @@ fn read_process_counter(file: &str, name: &str) -> String {
     let text = fs::read_to_string(format!("/proc/self/{file}")).unwrap_or_default();
     let line = text.lines().find(|line| line.starts_with(name)).unwrap_or_default();
     line.split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+impl InclusionSource for Bench {
+    fn count_stored_blocks(&self) -> u64 {
+        self.dag.get_next_arrival_index()
+    }
+
+    fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
+        InclusionView::open(&self.dag, &mut self.ledger, &mut self.mempool).map(Some)
+    }
 }
 
 impl Bench {
@@ -81,6 +94,7 @@ impl Bench {
             ledger,
             mempool,
             verifier: Verifier::new(Arc::new(Bls::default()), chain_id),
+            monitor: InclusionMonitor::default(),
             copy_count,
             keys,
             nonces,
@@ -201,11 +215,20 @@ impl Bench {
         });
     }
 
+    fn track_transfers(&mut self, height: u64) {
+        let (parameters, base_hash) = (self.genesis.parameters, self.dag.get_checkpoint().hash);
+        let context = DefenseContext { parameters, is_defending: false, base_hash };
+        let mut monitor = std::mem::take(&mut self.monitor);
+        monitor.advance_time(self, context, Duration::from_millis(500 * height), || true).unwrap();
+        self.monitor = monitor;
+    }
+
     fn run_steady(&mut self, rate: u64, seconds: u64) {
         for height in 1..=2 * seconds + DELAY_BLOCKS {
             let transfers = self.create_transfers(rate, true);
             transfers.chunks(256).for_each(|chunk| self.submit_transfers(chunk));
             self.mine_block(transfers.len());
+            self.measure("track (signers only)", |it| it.track_transfers(height));
             if height % 2 == 0 && height > DELAY_BLOCKS {
                 self.finalize(height - DELAY_BLOCKS);
                 self.update_latest();

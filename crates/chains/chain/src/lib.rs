@@ -6,6 +6,7 @@ mod block;
 pub mod dag;
 mod genesis;
 mod genesis_encoding;
+pub mod inclusion;
 pub mod ledger;
 pub mod mempool;
 mod transaction;

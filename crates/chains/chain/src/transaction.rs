@@ -8,6 +8,7 @@ use pawl_certificate::{
     Address, Amount, DoubleSignEvidence, FORMAT_VERSION, Hash, MAX_MEMO_BYTES, PublicKey,
     Signature, StakeRegistration, hash_value,
 };
+use pawl_finality::inclusion::Resource;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Action {
@@ -72,6 +73,19 @@ pub struct TransactionBody {
 }
 
 impl TransactionBody {
+    /// Returns what the transaction consumes if it takes effect.
+    pub fn get_resource(&self) -> Resource {
+        let hash_key = |key: &PublicKey| hash_value("pawl/resource", key).0;
+        let (owner, index) = match &self.action {
+            Action::ResumeStake { public_key, suspended_term, .. } => {
+                (hash_key(public_key), *suspended_term)
+            }
+            Action::SubmitEvidence(evidence) => (hash_key(&evidence.public_key), u64::MAX),
+            _ => (self.sender.0, self.nonce),
+        };
+        Resource { owner, index }
+    }
+
     /// Returns the message that the sender signs.
     pub fn compute_signing_hash(&self, chain_id: &Hash) -> Hash {
         hash_value("pawl/transaction-body", &(chain_id, self))

@@ -92,6 +92,7 @@ pub struct DagBackend {
     is_mining_suspended: bool,
     is_tick_due: bool,
     latest_updated_at: Option<Duration>,
+    pub(crate) is_catching_up: bool,
 }
 
 impl DagBackend {
@@ -133,6 +134,7 @@ impl DagBackend {
             is_mining_suspended: true,
             is_tick_due: false,
             latest_updated_at: None,
+            is_catching_up: false,
         })
     }
 
@@ -401,7 +403,8 @@ impl DagBackend {
         if self.mirror.store_block(context, &block, event)? == Ok(BlockStatus::Live) {
             self.block_sync.announce_mined_block(context, &hash, &block);
         }
-        Ok(())
+        // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
+        self.update_latest(context)
     }
 
     /// The sender is derived from the action, so that repeating it yields the same transaction.
@@ -512,6 +515,7 @@ impl ChainBackend for DagBackend {
             }
             ChainInput::CheckpointsChanged => {
                 let checkpoints = &context.checkpoints;
+                self.is_catching_up = checkpoints.count_unexecuted() > MAX_ADMISSION_LAG_HEIGHTS;
                 self.is_mining_suspended = checkpoints.is_behind() && !checkpoints.is_halted();
                 self.block_sync.schedule_pass();
             }

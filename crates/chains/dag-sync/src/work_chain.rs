@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_chain::{dag::BlockStatus, ledger};
-use pawl_finality::{BlockState, ExecutionResult, WorkChain, pivot_time::PivotChain};
+use pawl_chain::{dag::BlockStatus, inclusion::InclusionView, ledger};
+use pawl_finality::{
+    BlockState, ExecutionResult, WorkChain,
+    inclusion::{InclusionChain, InclusionSource},
+    pivot_time::PivotChain,
+};
 use pawl_store::StoreResult;
 
-use crate::DagBackend;
+use crate::{DagBackend, Mirror};
 
 impl WorkChain for DagBackend {
     fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState> {
@@ -55,28 +59,19 @@ impl WorkChain for DagBackend {
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
         self.mirror.dag.is_covered_by(hash, pivot)
     }
+}
 
-    fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>> {
-        self.mirror.dag.select_required_block(pivot)
+impl InclusionSource for DagBackend {
+    fn count_stored_blocks(&self) -> u64 {
+        self.mirror.dag.get_next_arrival_index()
     }
 
-    fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool> {
-        self.mirror.dag.check_required_block(pivot, required)
-    }
-
-    fn select_deadlock_block(&self, failed_round_time: Duration) -> StoreResult<Option<Hash>> {
-        self.mirror.dag.select_deadlock_block(failed_round_time)
-    }
-
-    fn check_deadlock_block(
-        &self,
-        required: &Hash,
-        failed_round_time: Duration,
-    ) -> StoreResult<bool> {
-        self.mirror.dag.check_deadlock_block(required, failed_round_time)
-    }
-
-    fn limit_failed_time(&self, failed_round_time: Duration) -> StoreResult<Duration> {
-        self.mirror.dag.limit_failed_time(failed_round_time)
+    fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
+        // Executing blocks that are about to be final would double the cost of catching up.
+        if self.is_catching_up {
+            return Ok(None);
+        }
+        let Mirror { dag, ledger, mempool, .. } = &mut self.mirror;
+        InclusionView::open(dag, ledger, mempool).map(Some)
     }
 }

@@ -22,7 +22,9 @@ pub struct DefenseParameters {
     /// One transaction that is this late is evidence, after `lateness_block_count` blocks.
     pub lateness_percent: u32,
     pub lateness_block_count: u32,
+    /// An exclusion or a smaller lateness counts only after this many blocks.
     pub min_block_count: u32,
+    /// Smaller latenesses are evidence once they have lasted for this many delays.
     pub late_delay_count: u32,
     pub initial_window_heights: u32,
     pub max_window_heights: u32,

@@ -46,6 +46,9 @@ pub struct Status {
     pub term: u64,
     pub term_length: u64,
     pub confirmation_delay_ms: u64,
+    /// Whether the committee defends against a censoring miner, and so selects among forks.
+    #[serde(default)]
+    pub is_defending: bool,
     pub required_block: Option<Hash>,
     pub peer_count: usize,
     pub unfinalized_block_count: u64,

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pawl_certificate::{PublicKey, Signature, SignatureScheme};
+use pawl_finality::inclusion::InclusionMonitor;
 use pawl_signer::{GuardRecord, GuardState, SignResponse};
 use pawl_store::{StoreError, StoreResult};
 use tracing::debug;
@@ -41,6 +42,7 @@ pub struct Voter {
     hints: HintLimiter,
     future: FutureMessages,
     pinger: Pinger,
+    inclusion: InclusionMonitor,
     participation: ParticipationTracker,
     /// Has height 0 until the first call with an environment.
     pub(crate) instance: Instance,
@@ -63,6 +65,7 @@ impl Voter {
             hints: HintLimiter::default(),
             future: FutureMessages::default(),
             pinger: Pinger::default(),
+            inclusion: InclusionMonitor::default(),
             participation: ParticipationTracker::default(),
             instance: Instance::new(0, now),
             outbox: Outbox::default(),
@@ -186,12 +189,7 @@ impl Voter {
         let previous = std::mem::replace(&mut self.instance, Instance::new(height, now));
         if previous.height + 1 == height {
             let interval = self.config.checkpoint_interval;
-            self.instance.inherit_timing(
-                previous,
-                interval,
-                &*environment.chain,
-                &mut self.outbox,
-            )?;
+            self.instance.inherit_timing(previous, interval, &mut self.outbox);
         }
         if self.source.term.as_ref().is_none_or(|term| term.committee_hash != committee.get_hash())
         {
@@ -223,6 +221,11 @@ impl Voter {
             self.startup.query_new_links(view, &new_links, &mut self.outbox);
             self.instance.send_state(view, &new_links, &mut self.outbox);
         }
+        let view = &self.source.create_view(environment, self.get_state());
+        let update_time =
+            self.inclusion.advance_time(environment.chain, view.context.into(), now, || {
+                view.can_reach_quorum()
+            })?;
         loop {
             inbox.extend(self.outbox.loopback.drain(..).map(|message| (own_key, message)));
             while let Some((sender, message)) = inbox.pop_front() {
@@ -234,16 +237,23 @@ impl Voter {
             let view = &self.source.create_view(environment, self.get_state());
             self.startup.advance_stage(view, &mut self.outbox)?;
             let view = &self.source.create_view(environment, self.get_state());
-            let Self { instance, participation, pinger, outbox, .. } = self;
+            let Self { instance, inclusion, participation, pinger, outbox, .. } = self;
             participation.send_own_share(view, outbox)?;
-            let has_progressed =
-                instance.apply_rules(view, environment.chain, participation, pinger, outbox)?;
+            let has_progressed = instance.apply_rules(
+                view,
+                environment.chain,
+                inclusion,
+                participation,
+                pinger,
+                outbox,
+            )?;
             if !has_progressed && outbox.loopback.is_empty() && outbox.observations.is_empty() {
                 break;
             }
             self.apply_observations(environment);
         }
-        let times = [self.outbox.wakeup_time, self.outbox.requests.get_next_timeout(now)];
+        let times =
+            [self.outbox.wakeup_time, self.outbox.requests.get_next_timeout(now), update_time];
         self.deadline =
             times.into_iter().flatten().min().map(|time| time.max(now + TIMER_RESOLUTION));
         Ok(())

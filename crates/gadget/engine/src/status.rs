@@ -67,6 +67,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             term: checkpoints.get_committee().get_record().term,
             term_length: self.term_length,
             confirmation_delay_ms: self.confirmation_delay.as_millis() as u64,
+            is_defending: checkpoints.get_election().get_context().is_defending(),
             required_block: checkpoints.get_executed().required_block,
             peer_count: peers.count_links(),
             unfinalized_block_count: self.chain.unfinalized_block_count,

@@ -11,6 +11,7 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
 use crate::accumulator::Accumulator;
 pub use crate::height_context::HeightContext;
+use crate::inclusion::{compute_window, load_window, save_window};
 use crate::sortition::{apportion_seats, draw_cohort, list_seat_keys};
 
 /// Key of [`Progress`], which every checkpoint rewrites.
@@ -164,6 +165,7 @@ impl Election {
         let next_term = committee.get_record().term + 1;
         let context = HeightContext {
             parent_hash: parent.compute_hash(),
+            defense: load_window(&*store, &parent)?,
             parent,
             parameters: committee.get_record().parameters.unwrap_or(parameters),
             pending_announcement: store.load(Table::Metadata, ANNOUNCEMENT_KEY)?,
@@ -271,6 +273,13 @@ impl Election {
             self.pending_stake = Some(stake);
             credited_members = SignerSet::default();
             self.save_committees(batch);
+        }
+        let HeightContext { defense, parent, parameters, .. } = &mut self.context;
+        let window =
+            compute_window(*defense, parent, checkpoint.required_block, &parameters.defense);
+        if std::mem::replace(defense, window) != window {
+            tracing::warn!(?window, "the committee has started defense against a censoring miner");
+            save_window(window, batch);
         }
         let progress = Progress { parent: Some(checkpoint.clone()), credited_members };
         batch.put(Table::Metadata, PROGRESS_KEY, &progress);

@@ -3,11 +3,11 @@
 use std::{sync::Arc, task::Poll};
 
 use pawl_certificate::{
-    Announcement, BlockId, Checkpoint, Committee, CommitteeRecord, Hash, Parameters, Signature,
-    SignerSet, StateRoot,
+    Announcement, BlockId, Checkpoint, Committee, CommitteeRecord, DefenseWindow, Hash, Parameters,
+    Signature, SignerSet, StateRoot,
 };
 
-use crate::{ExecutionResult, election::create_committee};
+use crate::{ExecutionResult, election::create_committee, inclusion};
 
 /// All that agreement on the next height needs to know of the heights before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,6 +27,8 @@ pub struct HeightContext {
     pub credited_members: SignerSet,
     /// The `state_root` of the next checkpoint. Pending while this node lacks a root that is due.
     pub state_root: Poll<Option<StateRoot>>,
+    /// The newest defense window, also after its end. In version 1 no checkpoint records it.
+    pub defense: Option<DefenseWindow>,
 }
 
 impl HeightContext {
@@ -38,6 +40,22 @@ impl HeightContext {
     /// Returns the certified time of `parent`, which at height 0 is the time of the genesis.
     pub fn get_parent_time_ms(&self) -> u64 {
         self.parent.time_ms.max(self.committee.get_record().time_ms)
+    }
+
+    /// Returns whether the next height is in a defense window.
+    pub fn is_defending(&self) -> bool {
+        inclusion::is_defending(self.defense, self.parent.height + 1)
+    }
+
+    /// Rule I4. Returns the `defense` of a child of `parent` that has `required_block`.
+    pub fn compute_defense_field(&self, required_block: Option<Hash>) -> Option<DefenseWindow> {
+        inclusion::compute_window(
+            self.defense,
+            &self.parent,
+            required_block,
+            &self.parameters.defense,
+        )
+        .filter(|_| self.get_version() > 1)
     }
 
     /// Returns the announcement that takes effect after the next checkpoint.
@@ -88,7 +106,7 @@ impl HeightContext {
             participation: None,
             required_block: None,
             time_ms,
-            defense: None,
+            defense: self.compute_defense_field(None),
             announcement: None,
             state_root: match self.state_root {
                 Poll::Ready(state_root) => state_root,

@@ -7,6 +7,7 @@ pub mod certificate_chain;
 pub mod election;
 mod height_context;
 pub mod history_reader;
+pub mod inclusion;
 pub mod pivot_time;
 pub mod sortition;
 pub mod trusted_history;

@@ -5,6 +5,8 @@ use std::time::Duration;
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
+use crate::inclusion::InclusionSource;
+
 /// A block as seen from the newest executed checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BlockState {
@@ -26,7 +28,7 @@ pub struct ExecutionResult {
 }
 
 /// The work chain above the newest executed checkpoint. Every error is fatal to the node.
-pub trait WorkChain {
+pub trait WorkChain: InclusionSource {
     fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState>;
 
     /// Returns the newest eligible block on the pivot chain, above the checkpoint.
@@ -54,26 +56,4 @@ pub trait WorkChain {
 
     /// Returns whether the held block `hash` is final once `pivot` is.
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool>;
-
-    /// Returns the block that a proposal for `pivot` should require, if blocks are overdue.
-    /// It strictly descends from `pivot`.
-    fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>>;
-
-    /// Returns whether a proposal for `pivot` may open a requirement for the held block `required`.
-    fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool>;
-
-    /// Returns the live block that a proposal with a repeated pivot should require, if rounds that
-    /// have failed for `failed_round_time` indicate a deadlock between forks.
-    fn select_deadlock_block(&self, failed_round_time: Duration) -> StoreResult<Option<Hash>>;
-
-    /// Returns whether such a proposal may open a requirement for the held block `required`.
-    fn check_deadlock_block(
-        &self,
-        required: &Hash,
-        failed_round_time: Duration,
-    ) -> StoreResult<bool>;
-
-    /// Returns the part of `failed_round_time` that still counts after a checkpoint, because that
-    /// checkpoint has left old blocks unfinalized.
-    fn limit_failed_time(&self, failed_round_time: Duration) -> StoreResult<Duration>;
 }

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_finality::{BlockState, ExecutionResult, WorkChain};
+use pawl_finality::{
+    BlockState, ExecutionResult, WorkChain,
+    inclusion::{InclusionChain, InclusionSource},
+};
 use pawl_store::StoreResult;
 
 use crate::workload::{Workload, compute_block_hash, parse_block_height};
@@ -66,24 +69,14 @@ impl WorkChain for LinearChain<'_> {
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
         Ok(parse_block_height(&hash.0) <= parse_block_height(&pivot.0))
     }
+}
 
-    fn select_required_block(&self, _: &Hash) -> StoreResult<Option<Hash>> {
+impl InclusionSource for LinearChain<'_> {
+    fn count_stored_blocks(&self) -> u64 {
+        0
+    }
+
+    fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
         Ok(None)
-    }
-
-    fn check_required_block(&self, _: &Hash, _: &Hash) -> StoreResult<bool> {
-        Ok(false)
-    }
-
-    fn select_deadlock_block(&self, _: Duration) -> StoreResult<Option<Hash>> {
-        Ok(None)
-    }
-
-    fn check_deadlock_block(&self, _: &Hash, _: Duration) -> StoreResult<bool> {
-        Ok(false)
-    }
-
-    fn limit_failed_time(&self, _: Duration) -> StoreResult<Duration> {
-        Ok(Duration::ZERO)
     }
 }

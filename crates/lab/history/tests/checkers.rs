@@ -249,16 +249,17 @@ fn p2_accepts_a_repeated_pivot_only_if_it_opens_a_requirement_and_has_no_deposit
 }
 
 #[test]
-fn p2_rejects_a_required_block_that_is_final_unmined_off_the_pivot_or_replaced() {
+fn p2_rejects_a_required_block_that_is_final_unmined_off_the_pivot_or_moved_back() {
     for required in [get_block(3), get_block(2), Id(998), Id(999)] {
         assert_violations(&[P2], |history| {
             history.add_fork(9, 2);
             history.edit_certificate(3, |facts| facts.required_block = Some(required));
         });
     }
-    for (required_height, expected) in [(4, &[][..]), (5, &[P2])] {
+    for (open_height, required_height, expected) in [(4, 4, &[][..]), (4, 5, &[]), (5, 4, &[P2])] {
         assert_violations(expected, |history| {
-            history.edit_certificate(2, |facts| facts.required_block = Some(get_block(4)));
+            history
+                .edit_certificate(2, |facts| facts.required_block = Some(get_block(open_height)));
             history.edit_certificate(3, |facts| {
                 facts.required_block = Some(get_block(required_height))
             });

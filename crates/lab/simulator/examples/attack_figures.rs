@@ -1,54 +1,83 @@
-//! Prints the deposits' wait under every censoring miner, with and without 99 malicious seats.
+//! Prints the deposits' wait beyond the delay under every miner, with and without 99 malicious seats.
 //!
-//! `cargo run --release -p pawl-sim --example attack_figures -- [HASH_SHARE [SEED_COUNT [SECONDS [STRATEGY]]]]`
+//! `cargo run --release -p pawl-sim --example attack_figures -- [NAME=VALUE...]`
+//!
+//! | Name | Meaning | Default |
+//! |---|---|---|
+//! | `miners` | Strategies, separated by commas | All |
+//! | `share` | The miner's share of 2 blocks/s | 0.7 |
+//! | `rate` | The miner's blocks/s, in place of its share | |
+//! | `seeds`, `seconds`, `delay` | | 2, 1800, 180 |
+//! | `grace` | `inclusion_grace` in seconds | A sixth of the delay |
+//! | `window` | `initial_window_heights` | 86400 |
 
-use std::{env, error::Error, process::ExitCode, time::Duration};
+use std::{collections::HashMap, env, error::Error, process::ExitCode, time::Duration};
 
 use pawl_adversary::Strategy;
 use pawl_history::Percentiles;
 use pawl_sim::{Attack, Outcome};
 use rayon::prelude::*;
 
-const DELAY: Duration = Duration::from_secs(180);
-
 fn main() -> Result<ExitCode, Box<dyn Error>> {
-    let hash_share = env::args().nth(1).map_or(Ok(0.7), |text| text.parse())?;
-    let seed_count = env::args().nth(2).map_or(Ok(4), |text| text.parse())?;
-    let duration = Duration::from_secs(env::args().nth(3).map_or(Ok(5400), |text| text.parse())?);
+    let texts = Vec::from_iter(env::args().skip(1));
+    let pairs = texts.iter().map(|text| text.split_once('=').ok_or("expected NAME=VALUE"));
+    let mut arguments = pairs.collect::<Result<HashMap<_, _>, _>>()?;
+    let miners = arguments.remove("miners");
+    let mut take_number = |name| arguments.remove(name).map(str::parse::<f64>).transpose();
+    let (hash_share, block_rate) = (take_number("share")?.unwrap_or(0.7), take_number("rate")?);
+    let seed_count = take_number("seeds")?.unwrap_or(2.0) as u64;
+    let duration = Duration::from_secs_f64(take_number("seconds")?.unwrap_or(1800.0));
+    let delay = Duration::from_secs_f64(take_number("delay")?.unwrap_or(180.0));
+    let (grace_s, window_heights) = (take_number("grace")?, take_number("window")?);
+    if let Some(name) = arguments.keys().next() {
+        return Err(format!("unknown argument {name}").into());
+    }
     let mut strategies = Strategy::list_censoring();
-    strategies.extend([("balance", Strategy::Balance), ("rebalance", Strategy::Rebalance)]);
-    strategies.retain(|(name, _)| env::args().nth(4).is_none_or(|selected| selected == *name));
+    strategies.extend([
+        ("fork_10", Strategy::create_repeated_fork(delay * 10 / 180)),
+        ("fork_80", Strategy::create_repeated_fork(delay * 80 / 180)),
+        ("fork_110", Strategy::create_repeated_fork(delay * 110 / 180)),
+        ("balance", Strategy::Balance),
+        ("rebalance", Strategy::Rebalance),
+    ]);
+    strategies.retain(|(name, _)| miners.is_none_or(|list| list.split(',').any(|it| it == *name)));
 
     let cases = Vec::from_iter(strategies.iter().flat_map(|each| [(each, false), (each, true)]));
     let run_case = |&((_, strategy), has_malicious_seats): &(&(&str, Strategy), bool)| {
-        let create_attack = |seed| Attack {
-            strategy: strategy.clone(),
-            hash_share,
-            has_malicious_seats,
-            delay: DELAY,
-            duration,
-            seed,
+        let run_seed = |seed| {
+            let strategy = strategy.clone();
+            let attack =
+                Attack { strategy, hash_share, has_malicious_seats, delay, duration, seed };
+            let mut config = attack.create_config();
+            let (miner, parameters) = (config.nodes.len() - 1, &mut config.parameters);
+            block_rate.inspect(|rate| config.nodes[miner].block_rate = *rate);
+            grace_s.inspect(|grace_s| parameters.inclusion_grace_ms = (grace_s * 1000.0) as u64);
+            window_heights.inspect(|it| parameters.defense.initial_window_heights = *it as u32);
+            attack.run_config(config)
         };
-        (0..seed_count).into_par_iter().map(|seed| create_attack(seed).run_simulation()).collect()
+        (0..seed_count).into_par_iter().map(run_seed).collect()
     };
     let results: Vec<Vec<Outcome>> = cases.par_iter().map(run_case).collect();
 
     println!(
-        "| Miner | Malicious seats | Deposits | Final | p50 | p99 | Max (delays) | Displaced blocks |"
+        "| Miner | Malicious seats | Deposits | p99 (s) | Max | Defended: deposits | p50 | p99 | Max | Round changes |"
     );
-    println!("|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|");
     let mut exit_code = ExitCode::SUCCESS;
     for (((name, _), has_malicious_seats), outcomes) in cases.iter().zip(&results) {
         let waits =
-            Vec::from_iter(outcomes.iter().flat_map(|outcome| Attack::iter_waits(outcome, DELAY)));
-        let (count, final_count) =
-            (waits.len(), waits.iter().filter(|wait| wait.is_finite()).count());
-        let Percentiles { p50, p99, max } = Percentiles::from_samples(waits);
-        let releases = outcomes.iter().flat_map(Outcome::iter_releases);
-        let displaced_count: u64 = releases.map(|release| release.displaced_depth).sum();
+            Vec::from_iter(outcomes.iter().flat_map(|it| &it.report.excess_waits).map(|it| it.1));
+        let defended_waits = Vec::from_iter(outcomes.iter().flat_map(Outcome::iter_defended_waits));
+        let (count, defended_count) = (waits.len(), defended_waits.len());
+        let all = Percentiles::from_samples(waits);
+        let Percentiles { p50, p99, max } = Percentiles::from_samples(defended_waits);
+        let sum_counter = |name| outcomes.iter().map(|it| it.coverage.get_count(name)).sum::<u64>();
+        let percent =
+            100 * sum_counter("checkpoints_after_round_change") / sum_counter("checkpoints").max(1);
         let seats = 99 * u32::from(*has_malicious_seats);
         println!(
-            "| {name} | {seats} | {count} | {final_count} | {p50:.2} | {p99:.2} | {max:.2} | {displaced_count} |"
+            "| {name} | {seats} | {count} | {:.1} | {:.1} | {defended_count} | {p50:.1} | {p99:.1} | {max:.1} | {percent}% |",
+            all.p99, all.max
         );
         for (seed, outcome) in outcomes.iter().enumerate() {
             if let Some(failure) = outcome.list_failures().first() {

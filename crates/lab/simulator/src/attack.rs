@@ -16,7 +16,7 @@ const TOTAL_BLOCK_RATE: f64 = 2.0;
 /// How much later a block reaches the other group under a balancing miner.
 const CROSS_GROUP_DELAY: Duration = Duration::from_secs(8);
 /// For how many delays after the last deposit the network still serves a balancing miner.
-const BALANCE_DRAIN_DELAYS: u32 = 8;
+const BALANCE_DRAIN_DELAYS: u32 = 3;
 
 /// Returns a network that delays news of blocks between the even and the odd nodes, and the blocks
 /// of the node `miner` to the group that they do not favor. It delays no vote.
@@ -57,9 +57,17 @@ pub struct Attack {
 
 impl Attack {
     pub fn run_simulation(&self) -> Outcome {
+        self.run_config(self.create_config())
+    }
+
+    fn is_balancing(&self) -> bool {
+        matches!(self.strategy, Strategy::Balance | Strategy::Rebalance)
+    }
+
+    /// Returns the network, whose last node is the malicious miner.
+    pub fn create_config(&self) -> Config {
         let honest_rate = TOTAL_BLOCK_RATE * (1.0 - self.hash_share) / HONEST_STAKES.len() as f64;
-        let is_balancing = matches!(self.strategy, Strategy::Balance | Strategy::Rebalance);
-        let behaviors = match is_balancing {
+        let behaviors = match self.is_balancing() {
             true => vec![Behavior::Silent],
             false => vec![Behavior::UselessRequirement, Behavior::FalseReports],
         };
@@ -87,7 +95,12 @@ impl Attack {
         config.parameters.max_epoch_blocks = (2048 * self.delay.as_secs() / 180) as u32;
         config.traffic.deposits_per_second = 0.5;
         config.heal_timeout = 20 * self.delay;
+        config
+    }
 
+    /// Runs a variant of [`Self::create_config`].
+    pub fn run_config(&self, config: Config) -> Outcome {
+        let is_balancing = self.is_balancing();
         let filter = is_balancing.then(|| create_balance_filter(config.nodes.len() - 1));
         let mut simulation = Simulation::new(config);
         simulation.set_frame_filter(filter);
@@ -99,15 +112,15 @@ impl Attack {
         }
         simulation.finish()
     }
-
-    /// Yields each deposit's time from submission to credit, in delays; infinite without a credit.
-    pub fn iter_waits(outcome: &Outcome, delay: Duration) -> impl Iterator<Item = f64> {
-        let waits = outcome.report.excess_waits.iter();
-        waits.map(move |(_, excess_wait)| 1.0 + excess_wait / delay.as_secs_f64())
-    }
 }
 
 impl Outcome {
+    /// Yields the wait beyond the delay, in seconds, of each deposit that was sent after defense started.
+    pub fn iter_defended_waits(&self) -> impl Iterator<Item = f64> {
+        let start_us = self.defense_start.map_or(u64::MAX, |start| start.as_micros() as u64);
+        self.report.excess_waits.iter().filter(move |it| it.0 >= start_us).map(|it| it.1)
+    }
+
     /// Yields the releases of all malicious miners.
     pub fn iter_releases(&self) -> impl Iterator<Item = &Release> {
         self.adversary_reports.iter().filter_map(|(_, report)| match &report.activity {

@@ -36,6 +36,8 @@ pub struct Outcome {
     pub duration: Duration,
     /// The length of the healed phase.
     pub heal_duration: Duration,
+    /// When the first checkpoint with a required block was final.
+    pub defense_start: Option<Duration>,
     /// A digest of the time and receiver of every input, and of every block and vote.
     pub fingerprint: u64,
     /// The faults that took effect.

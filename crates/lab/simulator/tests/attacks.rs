@@ -22,65 +22,54 @@ fn iter_activities(outcome: &Outcome) -> impl Iterator<Item = &Activity> {
     outcome.adversary_reports.iter().map(|(_, report)| &report.activity)
 }
 
+/// Runs a 70% miner, and returns the longest wait beyond the delay and the p99 after defense started.
+fn measure_waits(name: &str, attack: &Attack) -> (f64, f64) {
+    let outcome = attack.run_simulation();
+    assert_no_failure(&outcome, name);
+    assert!(outcome.iter_defended_waits().count() >= 20, "{name} started no defense in time");
+    let defended_wait = Percentiles::from_samples(outcome.iter_defended_waits()).p99;
+    (outcome.report.compute_excess_wait(..).max, defended_wait)
+}
+
+fn create_attack(strategy: &Strategy, has_malicious_seats: bool, seconds: [u64; 2]) -> Attack {
+    let ([delay, duration], strategy) = (seconds.map(Duration::from_secs), strategy.clone());
+    Attack { strategy, hash_share: 0.7, has_malicious_seats, delay, duration, seed: 0 }
+}
+
 #[test]
 fn every_deposit_becomes_final_under_each_censoring_miner() {
-    let strategies = Strategy::list_censoring();
-    let mut limits = Vec::new();
-    for each in &strategies {
-        match each.1 {
-            // A lucky honest lead adds seconds, which at the short delay are a larger part of it.
-            Strategy::Censor => limits.extend([(each, 180, 2.5), (each, 40, 3.0)]),
-            _ => limits.push((each, 40, 3.5)),
-        }
-    }
+    let mut strategies = Strategy::list_censoring();
+    // It delays nothing, and `defense.rs` tests what it gains.
+    strategies.retain(|(_, strategy)| *strategy != Strategy::Orphan);
+    strategies.push(("short forks", Strategy::create_repeated_fork(Duration::from_secs(5))));
+    let mut limits = Vec::from_iter(strategies.iter().map(|each| (each, [40, 180], 100.0)));
+    limits.push((&strategies[0], [180, 120], 60.0));
     let cases = Vec::from_iter(limits.into_iter().flat_map(|each| [(each, false), (each, true)]));
-    cases.into_par_iter().for_each(|(limit, has_malicious_seats)| {
-        let ((name, strategy), delay_seconds, max_wait) = limit;
-        let delay = Duration::from_secs(delay_seconds);
-        let (strategy, duration) = (strategy.clone(), 6 * delay);
-        let attack =
-            Attack { strategy, hash_share: 0.7, has_malicious_seats, delay, duration, seed: 0 };
-        let outcome = attack.run_simulation();
-        assert_no_failure(&outcome, name);
-        let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
-        assert!(wait > 1.8, "{name} delayed no deposit: {wait} delays");
-        assert!(wait <= max_wait, "{name} delayed a deposit by {wait} delays");
-    });
+    cases.into_par_iter().for_each(
+        |(((name, strategy), seconds, max_wait), has_malicious_seats)| {
+            let (wait, defended_wait) =
+                measure_waits(name, &create_attack(strategy, has_malicious_seats, seconds));
+            assert!(wait <= max_wait, "{name} delayed a deposit by {wait} s");
+            assert!(
+                defended_wait <= 15.0,
+                "{name} delayed a deposit by {defended_wait} s in defense"
+            );
+        },
+    );
 }
 
 #[test]
 fn every_deposit_becomes_final_under_a_balancing_miner() {
-    [false, true].into_par_iter().for_each(|has_malicious_seats| {
-        let (strategy, delay) = (Strategy::Balance, Duration::from_secs(90));
-        let duration = 2 * delay;
-        let attack =
-            Attack { strategy, hash_share: 0.7, has_malicious_seats, delay, duration, seed: 0 };
-        let outcome = attack.run_simulation();
-        assert_no_failure(&outcome, "balance");
-        let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
-        assert!(wait > 3.0, "the forks caused no deadlock: {wait} delays");
-        assert!(wait <= 5.0, "a deposit waited for {wait} delays");
-    });
-}
-
-#[test]
-fn miner_that_lets_single_blocks_become_final_does_not_postpone_the_deadlock_rule() {
-    [false, true].into_par_iter().for_each(|has_malicious_seats| {
-        let (strategy, delay) = (Strategy::Rebalance, Duration::from_secs(180));
-        let attack = Attack {
-            strategy,
-            hash_share: 0.7,
-            has_malicious_seats,
-            delay,
-            duration: delay,
-            seed: 0,
-        };
-        let outcome = attack.run_simulation();
-        assert_no_failure(&outcome, "rebalance");
-        let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
-        assert!(wait > 3.0, "the forks caused no deadlock: {wait} delays");
-        // Rule I8: `4D + 2G` and the last rounds. Without the carry, this run takes 4.9 delays.
-        assert!(wait <= 4.6, "a deposit waited for {wait} delays");
+    let strategies = [Strategy::Balance, Strategy::Rebalance];
+    let cases = Vec::from_iter(strategies.iter().flat_map(|each| [(each, false), (each, true)]));
+    cases.into_par_iter().for_each(|(strategy, has_malicious_seats)| {
+        let attack = create_attack(strategy, has_malicious_seats, [180, 450]);
+        let (wait, defended_wait) = measure_waits("balance", &attack);
+        assert!(wait > 90.0, "the forks of {strategy:?} caused no deadlock: {wait} s");
+        assert!(
+            wait <= 340.0 && defended_wait <= 20.0,
+            "{strategy:?}: {wait} s, {defended_wait} s"
+        );
     });
 }
 
@@ -93,10 +82,9 @@ fn full_blocks_do_not_delay_inclusion() {
         Attack { strategy, hash_share: 0.7, has_malicious_seats: false, delay, duration, seed: 0 };
     let outcome = attack.run_simulation();
     assert_no_failure(&outcome, "fill");
-    // The epoch that merges ten full blocks exceeds the limit of rule L18.
-    assert!(outcome.coverage.get_count("reorgs_of_10_or_more_blocks") > 0);
-    let wait = Percentiles::from_samples(Attack::iter_waits(&outcome, delay)).max;
-    assert!((1.8..=2.5).contains(&wait), "the slowest deposit waited for {wait} delays");
+    assert!(outcome.defense_start.is_some());
+    let wait = outcome.report.compute_excess_wait(..).max;
+    assert!(wait <= 30.0, "the slowest deposit waited for {wait} s");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Inclusion when honest miners find far less than one block per confirmation delay (rule I9).
+//! Inclusion when honest miners find far less than one block per confirmation delay.
 
 use std::{collections::HashSet, sync::mpsc, time::Duration};
 
@@ -29,6 +29,8 @@ fn count_insufficient_blocks(strategy: Strategy, hash_share: f64, delay: Duratio
         .nodes
         .push(NodeConfig::create_malicious_miner(MinerConfig::new(strategy), malicious_rate));
     config.traffic.deposits_per_second = 4.0 * honest_rate;
+    // The default of rule I3 is for 360 blocks per delay, and these chains have 1 to 10.
+    config.parameters.defense.min_block_count = 2;
     config.heal_timeout = duration;
 
     let mut simulation = Simulation::new(config);
@@ -67,7 +69,6 @@ fn assert_inclusion_is_bounded(strategy: Strategy, hash_share: f64, delay: Durat
     assert!(block_count < MAX_HONEST_BLOCKS, "{strategy:?} censored {block_count} honest blocks");
 }
 
-/// The delay is below the 2 s for which a proposer waits for an eligible block (rule I6).
 #[test]
 fn deposit_is_final_after_three_honest_blocks_under_each_miner_with_90_percent() {
     Strategy::list_censoring().into_par_iter().for_each(|(_, strategy)| {

@@ -64,6 +64,7 @@ fn add_status(registry: &mut Registry, status: &Status) {
         ("unfinalized_blocks", "Blocks above the checkpoint", status.unfinalized_block_count),
         ("pending_transactions", "Mempool size", status.pending_transaction_count as u64),
         ("current", "1 while the node passes /ready", status.is_current().into()),
+        ("defending", "1 during a defense window", status.is_defending.into()),
         ("requirement_open", "1 while a block is required", status.required_block.is_some().into()),
     ] {
         add_gauge(registry, name, help, value as f64);

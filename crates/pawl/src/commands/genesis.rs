@@ -54,7 +54,7 @@ struct NewArguments {
     #[arg(long, value_name = "DURATION")]
     #[arg(default_value_t = Parameters::default().get_confirmation_delay().into())]
     confirmation_delay: humantime::Duration,
-    /// Further time after which the committee requires a block's inclusion
+    /// Time for which a miner may keep a mined transaction out before the committee defends
     #[arg(long, value_name = "DURATION")]
     #[arg(default_value_t = Parameters::default().get_inclusion_grace().into())]
     inclusion_grace: humantime::Duration,

@@ -50,6 +50,9 @@ fn list_rows(status: &Status) -> Vec<(&'static str, String)> {
         ("Peers", status.peer_count.to_string()),
         ("Chain id", status.chain_id.to_string()),
     ];
+    rows.extend(
+        status.is_defending.then(|| ("Defense", "active against a censoring miner".into())),
+    );
     rows.extend(status.required_block.map(|hash| ("Required", hash.to_string())));
     if let Some(signer) = &status.signer {
         let reason = signer.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();

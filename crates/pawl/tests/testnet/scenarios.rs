@@ -44,6 +44,7 @@ define_scenario_tests!(
     peak_attack,
     shallow_fork,
     censor,
+    outscore,
     signer_faults,
     quorum_loss
 );

@@ -19,7 +19,7 @@ pub struct DiscardProgress {
 }
 
 impl Dag {
-    /// Deletes dead blocks that are in the past of no live block, no retained block and no block in
+    /// Deletes dead blocks that are in the past of no live block and no block in
     /// `pinned`. Called about once a second, also during a pause; cheap when there are none.
     /// A fork of thousands of blocks takes several calls.
     pub fn discard_dead_blocks(&mut self, pinned: &[Hash]) -> StoreResult<()> {
@@ -32,10 +32,7 @@ impl Dag {
         {
             // Rule W10.
             let Some(block) = self.records.get(index)? else { continue };
-            if block.dependent_count > 0
-                || self.retained_tips.contains(&index)
-                || self.compute_status(&block)? != BlockStatus::Dead
-            {
+            if block.dependent_count > 0 || self.compute_status(&block)? != BlockStatus::Dead {
                 continue;
             }
             if pinned.contains(&block.hash) {

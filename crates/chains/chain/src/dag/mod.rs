@@ -1,26 +1,25 @@
-//! The block DAG: storage, liveness, epochs, fork choice, pivot times and the inclusion rule.
+//! The block DAG: storage, liveness, epochs, fork choice and pivot times.
 
 mod ancestry;
 mod bodies;
 mod cache;
 mod discard;
 mod fork_choice;
-mod inclusion;
 mod past_set;
 mod pivot_time;
 mod reader;
 mod recent_bodies;
 mod record;
-mod retention;
 mod side_weights;
 mod storage;
 mod template;
 #[cfg(test)]
 mod tests;
 
-use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
+use pawl_finality::inclusion::ChildBlock;
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 
 pub use self::reader::{DagReader, StoredBlock};
@@ -47,7 +46,7 @@ pub enum BlockStatus {
     /// The checkpoint's pivot block, or in its past.
     Final,
     /// Neither, or its epoch or that of an ancestor exceeds `max_epoch_blocks`.
-    /// Kept only while it is in the past of a live, retained or pinned block.
+    /// Kept only while it is in the past of a live or pinned block.
     Dead,
 }
 
@@ -132,8 +131,6 @@ pub struct Dag {
     first_untimed_index: Option<Index>,
     next_deep_reorg: Clock,
     discard: DiscardProgress,
-    /// Rule I9. The dead blocks that are kept with their past. Empty after a restart.
-    retained_tips: BTreeSet<Index>,
     /// No unmerged block has a lower index. A scan from here skips the rows that were deleted before.
     min_unmerged_index: Cell<Index>,
 }
@@ -254,16 +251,13 @@ impl Dag {
                 self.state.unfinalized_count -= 1;
             }
         }
-        let mut bypassed = Vec::new();
         for height in heights {
             if self.side_weights.get(height - 1)? > 0 {
                 self.discard.is_clean = false;
-                self.collect_bypassed_blocks(height, &mut bypassed)?;
             }
         }
         self.side_weights.prune(checkpoint.height);
         self.state.checkpoint = checkpoint;
-        self.retain_blocks(bypassed)?;
         self.state.required_block = required_block;
         self.flush_changes(batch);
         Ok(reorg_depth)
@@ -387,6 +381,32 @@ impl Dag {
             Some(pivot) => PastQuery::new(self, pivot)?.contains(&block),
             None => Ok(block.is_final()),
         }
+    }
+
+    /// Returns up to `limit` children of a live block or the checkpoint, newest first.
+    pub fn list_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>> {
+        let mut next = self.find_record(parent)?.and_then(|parent| parent.first_child);
+        let mut children = Vec::new();
+        while let Some(index) = next.filter(|_| children.len() < limit) {
+            let child = self.get_record(index)?;
+            children.push(ChildBlock {
+                hash: child.hash,
+                age: Duration::from_nanos(self.state.clock.saturating_sub(child.first_seen)),
+                pivot_time: Duration::from_nanos(self.compute_pivot_time(&child)),
+            });
+            next = child.next_sibling;
+        }
+        Ok(children)
+    }
+
+    /// Returns the numbers of blocks and of transactions in the epoch of a live block.
+    pub(crate) fn measure_epoch(&self, hash: &Hash) -> StoreResult<(usize, usize)> {
+        let (mut block_count, mut transaction_count) = (0, 0);
+        for index in self.find_record(hash)?.iter().flat_map(|block| block.iter_epoch()) {
+            block_count += 1;
+            transaction_count += self.get_record(index)?.transaction_count as usize;
+        }
+        Ok((block_count, transaction_count))
     }
 
     /// Returns the number of stored blocks that are not final.

@@ -4,10 +4,7 @@ use std::collections::BTreeSet;
 
 use pawl_store::StoreResult;
 
-use super::{
-    Dag,
-    record::{Index, Record},
-};
+use super::{Dag, record::Index};
 
 /// Number of blocks that may exceed the limits before [`PastSet::fill`] ends.
 const MAX_OVERSIZED_BLOCKS: usize = 8;
@@ -23,31 +20,29 @@ pub struct Addition {
 
 pub struct PastSet<'a> {
     dag: &'a Dag,
-    max_block_count: usize,
-    /// The blocks that do not count. It holds for their past too.
-    is_excluded: fn(&Record) -> bool,
     members: BTreeSet<Index>,
     dead_arrival_count: usize,
 }
 
 impl<'a> PastSet<'a> {
-    pub fn new(dag: &'a Dag, max_block_count: usize, is_excluded: fn(&Record) -> bool) -> Self {
-        Self { dag, max_block_count, is_excluded, members: BTreeSet::new(), dead_arrival_count: 0 }
+    /// Returns the epoch of a child of the tip that has no references, without that child.
+    pub fn new(dag: &'a Dag) -> Self {
+        Self { dag, members: BTreeSet::new(), dead_arrival_count: 0 }
     }
 
     /// Returns what the block `index` and its past add to the set, or `None` if that does not fit.
     pub fn collect_addition(&self, index: Index) -> StoreResult<Option<Addition>> {
         let (mut dead_arrival_count, mut dependencies) = (0, Vec::new());
-        let limit = self.max_block_count - self.members.len();
+        let limit = self.dag.get_max_epoch_blocks() - 1 - self.members.len();
         let blocks = self.dag.collect_past(&[index], limit, |block| {
-            let is_excluded = (self.is_excluded)(block) || self.members.contains(&block.index);
+            let is_excluded = block.pivot_merger.is_some() || self.members.contains(&block.index);
             if !is_excluded {
                 dead_arrival_count += usize::from(block.epoch.is_none());
                 dependencies.extend(block.iter_dependencies());
             }
             Ok(is_excluded)
         })?;
-        // Rule I7. A full epoch would keep other honest blocks from referencing this one.
+        // Rule W11. A full epoch would keep other honest blocks from referencing this one.
         let is_flood =
             self.dead_arrival_count + dead_arrival_count > self.dag.get_max_epoch_blocks() / 4;
         Ok(blocks.filter(|_| !is_flood).map(|blocks| Addition {

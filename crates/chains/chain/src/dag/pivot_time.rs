@@ -59,11 +59,6 @@ impl Dag {
     pub(super) fn compute_pivot_time(&self, block: &Record) -> u64 {
         block.pivot_timer.get_time_ns(self.state.clock, block.is_pivot())
     }
-
-    /// Returns the height of the newest eligible pivot block, or of the checkpoint.
-    pub(super) fn find_eligible_height(&self) -> StoreResult<u64> {
-        Ok(self.get_newest_eligible()?.unwrap_or(self.state.checkpoint).height)
-    }
 }
 
 impl PivotChain for Dag {

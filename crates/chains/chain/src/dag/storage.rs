@@ -1,6 +1,6 @@
 //! Reads and writes of the DAG's tables.
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
@@ -76,7 +76,6 @@ impl Dag {
             first_untimed_index: None,
             next_deep_reorg: 0,
             discard: DiscardProgress::default(),
-            retained_tips: BTreeSet::new(),
             min_unmerged_index: 0.into(),
         };
         if is_new {

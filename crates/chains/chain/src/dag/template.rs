@@ -13,35 +13,21 @@ use super::{BlockTemplate, Dag, past_set::PastSet, record::Index};
 /// Number of most recent arrivals among which leaves are searched.
 const RECENT_BLOCKS: u64 = 1024;
 
-/// Number of reference candidates from each of the four sources.
+/// Number of reference candidates from each of the three sources.
 const CANDIDATE_COUNT: usize = 2 * MAX_REFERENCES;
 
-/// Upper bound on the references to retained blocks that precede all other candidates.
-const MAX_RETAINED_REFERENCES: usize = MAX_REFERENCES / 2;
-
 impl Dag {
-    /// Returns the pivot tip and references to the retained blocks and the other live tips.
+    /// Returns the pivot tip and references to the other live tips.
     /// A backlog that exceeds one epoch is merged oldest first.
     pub fn create_template(&self) -> StoreResult<BlockTemplate> {
         // Rule W11.
-        let mut epoch = self.create_empty_epoch();
+        let mut epoch = PastSet::new(self);
         let mut references = Vec::new();
-        // Rule I9. These come first, so that no flood takes their capacity.
-        for &index in &self.retained_tips {
-            if references.len() < MAX_RETAINED_REFERENCES
-                && let Some(past) =
-                    epoch.collect_addition(index)?.filter(|past| !past.blocks.is_empty())
-            {
-                epoch.add_blocks(past);
-                references.push(index);
-            }
-        }
         let mut candidates = self.find_backlog_tips()?;
         if candidates.len() > 2 * CANDIDATE_COUNT {
             candidates.drain(CANDIDATE_COUNT..candidates.len() - CANDIDATE_COUNT);
         }
         candidates.extend(self.find_recent_leaves(CANDIDATE_COUNT)?);
-        candidates.extend(self.retained_tips.iter().take(CANDIDATE_COUNT));
         candidates.sort_unstable();
         candidates.dedup();
 
@@ -78,18 +64,13 @@ impl Dag {
         self.collect_hashes(leaves.into_iter().rev().take(limit))
     }
 
-    /// Returns the epoch of a child of the tip that has no references, without that child.
-    fn create_empty_epoch(&self) -> PastSet<'_> {
-        PastSet::new(self, self.get_max_epoch_blocks() - 1, |block| block.pivot_merger.is_some())
-    }
-
     /// Fills an epoch with the oldest live blocks and their past, and returns
     /// those of them that no other depends on, oldest first.
     fn find_backlog_tips(&self) -> StoreResult<Vec<Index>> {
         let select_live = |index| Ok(self.is_live(&self.get_record(index)?)?.then_some(index));
         let unmerged = self.scan_unmerged(0, 4 * self.get_max_epoch_blocks())?;
         let live_blocks = unmerged.into_iter().map(select_live).filter_map(Result::transpose);
-        Ok(Vec::from_iter(self.create_empty_epoch().fill(live_blocks)?))
+        Ok(Vec::from_iter(PastSet::new(self).fill(live_blocks)?))
     }
 
     /// Returns up to `limit` recent live leaves besides the tip, newest first.

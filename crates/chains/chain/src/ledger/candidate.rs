@@ -1,7 +1,7 @@
 //! The effects of a possible next checkpoint. Rules L6 and L7.
 
 use pawl_certificate::{Hash, Receipt, compute_receipts_root};
-use pawl_store::{StoreError, StoreResult};
+use pawl_store::StoreResult;
 
 use super::{
     ExecutionSummary,
@@ -42,23 +42,12 @@ impl Candidate {
         blocks: impl Iterator<Item = &'a BlockEffects>,
     ) -> StoreResult<Self> {
         let mut candidate = Self::default();
-        for BlockEffects { block_hash, transaction_hashes, accounts, stakes, .. } in blocks {
+        for effects @ BlockEffects { accounts, stakes, .. } in blocks {
             candidate.block_count += 1;
             candidate.changes.accounts.extend(accounts.iter().copied());
             candidate.changes.stakes.extend(stakes.iter().map(|it| (it.public_key, it.clone())));
-            if transaction_hashes.is_empty() {
-                continue;
-            }
-            let mut hashes = transaction_hashes.iter().peekable();
-            for transaction in load_body(dag, block_hash)?.iter() {
-                if hashes.next_if_eq(&&transaction.get_hash()).is_some() {
-                    candidate.add_transaction(transaction);
-                }
-            }
-            if let Some(hash) = hashes.next() {
-                let reason = format!("block {block_hash} lacks its transaction {hash}");
-                return Err(StoreError::corrupt("a stored block body", reason));
-            }
+            effects
+                .visit_transactions(dag, |transaction| candidate.add_transaction(transaction))?;
         }
         Ok(candidate)
     }

@@ -64,6 +64,11 @@ impl<'a> Executor<'a> {
         Self { base, changes: Changes::default() }
     }
 
+    /// Continues from the result of [`Self::into_changes`].
+    pub fn with_changes(base: &'a dyn State, changes: Changes) -> Self {
+        Self { base, changes }
+    }
+
     pub fn into_changes(self) -> Changes {
         self.changes
     }

@@ -1,6 +1,7 @@
 //! The ledger: the final state, its history, and the latest state above it.
 
 mod account_cache;
+mod branch;
 mod candidate;
 pub(crate) mod epoch_quota;
 pub(crate) mod execution;
@@ -12,10 +13,12 @@ mod schema;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use branch::BranchState;
 pub use epoch_quota::MAX_EPOCH_TRANSACTIONS;
 pub use final_reader::{FinalPosition, FinalReader};
 pub(crate) use latest::{ExecutionCounts, LatestChanges};
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};
+use pawl_finality::inclusion::Resource;
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 
 use self::{
@@ -293,6 +296,19 @@ impl Ledger {
     pub(crate) fn has_taken_effect(&self, transaction_hash: &Hash) -> StoreResult<bool> {
         Ok(self.get_mining_block(transaction_hash)?.is_some()
             || self.get_final_reader().get_position(transaction_hash)?.is_some())
+    }
+
+    /// Returns what the pivot epoch at `height` consumes, if its effects are in memory.
+    pub(crate) fn list_pivot_resources(
+        &self,
+        dag: &Dag,
+        height: u64,
+    ) -> StoreResult<Vec<Resource>> {
+        let mut resources = Vec::new();
+        for effects in self.latest_state.iter_epoch(height) {
+            effects.visit_transactions(dag, |it| resources.push(it.get_body().get_resource()))?;
+        }
+        Ok(resources)
     }
 
     /// Returns whether a block is executed and not final.

@@ -3,6 +3,7 @@
 mod admission;
 mod client_queue;
 mod eviction;
+mod exclusion;
 mod overflow_table;
 mod pending_set;
 mod pool;
@@ -130,7 +131,7 @@ impl Mempool {
         }
         for hash in blocks {
             // After a restart, the latest state may name blocks that were recovered and discarded since.
-            self.pool.recover_transactions(ledger, &dag.get_body(&hash)?.unwrap_or_default())?;
+            self.pool.recover_body(ledger, &dag.get_body(&hash)?.unwrap_or_default())?;
         }
         self.pool.rebalance_capacity(ledger, is_expiry_due)
     }
@@ -209,7 +210,7 @@ impl Mempool {
     /// Takes the transactions of a block that was just stored and is not about to be finalized, so
     /// that they are mined again if that block is never ordered.
     pub fn observe_body(&mut self, ledger: &Ledger, body: &VerifiedBody) -> StoreResult<()> {
-        self.pool.recover_transactions(ledger, body.get_transactions())
+        self.pool.recover_body(ledger, body.get_transactions())
     }
 
     /// Excludes the transactions that arrived less than `min_age` ago from new blocks. Rule S11.

@@ -59,6 +59,8 @@ pub(super) struct PendingSet {
     byte_limit: usize,
     byte_count: usize,
     pairing_count: usize,
+    /// The sum of `mined_count` over `by_sender`.
+    mined_count: usize,
     next_sequence: u64,
     by_hash: TransactionMap<()>,
     by_sender: HashMap<Address, SenderQueue>,
@@ -173,6 +175,23 @@ impl PendingSet {
         })
     }
 
+    /// Marks the pending transaction that is `mined`, or consumes the same, as named by a block.
+    pub fn mark_mined(&mut self, mined: &Transaction) {
+        let body = mined.get_body();
+        if let Some(effect) = get_effect(&body.action) {
+            self.by_effect.entry(effect).and_modify(|entry| {
+                entry.is_mined |=
+                    entry.transaction.get_body().get_resource() == body.get_resource();
+            });
+        } else if let Some(queue) = self.by_sender.get_mut(&body.sender) {
+            self.mined_count += usize::from(queue.mark_mined(mined));
+        }
+    }
+
+    pub fn has_mined_entries(&self) -> bool {
+        self.mined_count > 0 || self.iter_nonceless().any(|entry| entry.is_mined)
+    }
+
     fn is_full(&self) -> bool {
         self.byte_count >= self.byte_limit
     }
@@ -239,7 +258,9 @@ impl PendingSet {
         if let Some(index) = &mut self.eviction_index {
             index.remove_queue(sender, queue);
         }
+        self.mined_count -= queue.mined_count;
         let result = update(queue);
+        self.mined_count += queue.mined_count;
         if queue.get_last_entry().is_none() {
             self.by_sender.remove(&sender);
         } else if let Some(index) = &mut self.eviction_index {

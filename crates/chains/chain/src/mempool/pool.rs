@@ -134,8 +134,15 @@ impl Pool {
         Ok(())
     }
 
+    /// As [`Self::recover_transactions`], for the body of a stored block.
+    pub fn recover_body(&mut self, ledger: &Ledger, body: &[Transaction]) -> StoreResult<()> {
+        self.recover_transactions(ledger, body)?;
+        body.iter().for_each(|transaction| self.pending.mark_mined(transaction));
+        Ok(())
+    }
+
     /// Puts verified transactions in memory or in the overflow table, unless they are of no use.
-    pub fn recover_transactions(
+    fn recover_transactions(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],

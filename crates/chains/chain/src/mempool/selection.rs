@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// The size of a transfer without a memo. No transaction is shorter.
-const MIN_TRANSACTION_BYTES: usize = 151;
+pub(super) const MIN_TRANSACTION_BYTES: usize = 151;
 
 /// The state on which a new body executes. An account without pending transactions reads as empty,
 /// which changes the outcome of no pending transaction and spares a read for each recipient.

@@ -29,6 +29,8 @@ pub(super) struct Entry {
     pub is_stored: bool,
     /// Whether an eviction moves it to the store, because no peer would relay it again.
     pub is_retained: bool,
+    /// Whether a stored block has named it, or a transaction that conflicts with it.
+    pub is_mined: bool,
 }
 
 impl Entry {
@@ -40,6 +42,7 @@ impl Entry {
             arrival_height: waiting.arrival_height.try_into().unwrap_or(u32::MAX),
             is_stored: false,
             is_retained,
+            is_mined: false,
         }
     }
 
@@ -59,13 +62,21 @@ pub(super) struct SenderQueue {
     pub total_debit: u128,
     /// The number of entries that lock or unlock stake.
     pub stake_count: usize,
+    pub mined_count: usize,
 }
 
 impl SenderQueue {
     pub fn new(account: Account) -> Self {
         // Most senders have one pending transaction, and the default capacity is four.
         let entries = VecDeque::with_capacity(1);
-        Self { entries, account, next_nonce: account.nonce, total_debit: 0, stake_count: 0 }
+        Self {
+            entries,
+            account,
+            next_nonce: account.nonce,
+            total_debit: 0,
+            stake_count: 0,
+            mined_count: 0,
+        }
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
@@ -94,6 +105,22 @@ impl SenderQueue {
 
     pub fn get_entry_mut(&mut self, nonce: u64) -> Option<&mut Entry> {
         self.find_index(nonce).ok().map(|index| &mut self.entries[index])
+    }
+
+    /// Marks the entry with the nonce of `mined`, unless only that entry can take effect. Returns
+    /// whether the mark is new.
+    pub fn mark_mined(&mut self, mined: &Transaction) -> bool {
+        let (account, body) = (self.account, mined.get_body());
+        let Some(entry) = self.get_entry_mut(body.nonce) else { return false };
+        let max_debit = match body.nonce == account.nonce {
+            true => account.balance,
+            false => entry.transaction.get_body().action.get_debit(),
+        };
+        let is_equivalent = entry.transaction.get_hash() == mined.get_hash()
+            || body.action.is_transfer() && body.action.get_debit() <= max_debit;
+        let is_new = is_equivalent && !std::mem::replace(&mut entry.is_mined, true);
+        self.mined_count += usize::from(is_new);
+        is_new
     }
 
     /// Returns the first nonce from `nonce` that no entry has.
@@ -154,6 +181,7 @@ impl SenderQueue {
         let entry = self.entries.remove(self.find_index(nonce).ok()?)?;
         let action = &entry.transaction.get_body().action;
         self.total_debit -= u128::from(action.get_debit().0);
+        self.mined_count -= usize::from(entry.is_mined);
         self.stake_count -= usize::from(!action.is_transfer());
         if nonce >= self.account.nonce {
             self.next_nonce = self.next_nonce.min(nonce);

@@ -6,6 +6,7 @@ mod epoch_quota;
 mod fairness;
 mod final_state;
 mod formats;
+mod inclusion;
 mod mempool;
 mod model;
 mod node;

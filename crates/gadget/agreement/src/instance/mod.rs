@@ -24,7 +24,7 @@ use claims::{Claim, ClaimQueue};
 use collector::{VoteCollector, publish_quorum};
 use pacemaker::Pacemaker;
 use pawl_certificate::{Checkpoint, MemberIndex, Signature};
-use pawl_finality::WorkChain;
+use pawl_finality::{WorkChain, inclusion::InclusionMonitor};
 use pawl_signer::{GuardRecord, Phase, Statement, VerifiedQuorum, Vote};
 use pawl_store::StoreResult;
 use proposer::Proposer;
@@ -34,7 +34,7 @@ use retransmitter::{Retransmitter, retransmit_state};
 pub(crate) use rounds::RoundState;
 use rounds::{Candidate, Verdict, VerifiedEvidence};
 use tracing::debug;
-use validator::{Validator, is_requirement_due};
+use validator::Validator;
 
 use crate::{
     Misbehavior, VerifyResponse, VoterMessage, VoterOutput,
@@ -72,19 +72,16 @@ impl Instance {
         &mut self,
         previous: Self,
         checkpoint_interval: Duration,
-        chain: &dyn WorkChain,
         outbox: &mut Outbox,
-    ) -> StoreResult<()> {
+    ) {
         if let Some(sent_at) = previous.caster.get_sign_time() {
             outbox.push_observation(Observation::LatencySample(
                 self.started_at.saturating_sub(sent_at),
             ));
         }
-        let failed_time = chain.limit_failed_time(previous.pacemaker.get_failed_round_time())?;
-        self.pacemaker.inherit_timing(&previous.pacemaker, checkpoint_interval, failed_time);
+        self.pacemaker.inherit_timing(&previous.pacemaker, checkpoint_interval);
         self.retransmitter = previous.retransmitter;
         self.retransmitter.reset_timer();
-        Ok(())
     }
 
     /// Starts to resume from the guard's `record` of this height.
@@ -145,6 +142,7 @@ impl Instance {
         &mut self,
         view: &View,
         chain: &mut dyn WorkChain,
+        inclusion: &mut InclusionMonitor,
         participation: &mut ParticipationTracker,
         pinger: &mut Pinger,
         outbox: &mut Outbox,
@@ -158,6 +156,7 @@ impl Instance {
             self.enter_round(view, rounds.round, None, outbox);
             (self.rounds, self.restoration) = (rounds, None);
         }
+        self.proposer.selected_block = inclusion.get_selected_block();
         self.claims.verify_next_claim(view, &self.rounds, outbox)?;
         self.collector.aggregate_votes(view, &self.rounds, outbox);
         if self.caster.send_sign_vote(view, &self.rounds, outbox)
@@ -169,7 +168,7 @@ impl Instance {
             view,
             chain,
             &self.rounds,
-            self.pacemaker.get_failed_round_time(),
+            (inclusion, self.pacemaker.get_round_change_count()),
             outbox,
         )? {
             self.rounds.candidate.as_mut().expect("the verdict is about it").verdict = verdict;
@@ -268,7 +267,7 @@ impl Instance {
             || self.caster.has_voted()
             || pacemaker.is_stalled()
             || view.is_active()
-                && (rounds.prepared.is_some() || is_requirement_due(chain, &view.context.parent)?);
+                && (rounds.prepared.is_some() || self.proposer.selected_block.is_some());
         if !has_work || !view.may_sign() {
             self.reset_timers();
             return Ok(false);

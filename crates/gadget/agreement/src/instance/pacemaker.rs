@@ -22,9 +22,7 @@ use crate::{
 
 /// Expirations without a round change after which the timeout goes to the backup collectors.
 const MAX_EXPIRATIONS: usize = 8;
-/// Timeouts of one round that count as failed time. A longer round includes a pause. Rule I8.
-const MAX_COUNTED_TIMEOUTS: u32 = 2;
-/// After more round changes at one height, a proposer risks no disagreement: it opens no requirement
+/// After more round changes at one height, a proposer risks no disagreement: it starts no defense
 /// unless it has nothing else to propose (rule A12), and no block is reported before it is eligible.
 const MAX_OPTIMISTIC_ROUND_CHANGES: u32 = 2;
 /// How long an expired round timer waits for the answer to a ping.
@@ -65,9 +63,6 @@ pub(super) struct Pacemaker {
     next_height_cursor: ReportCursor,
     timer: RoundTimer,
     round_change_count: u32,
-    /// The total duration of the rounds that have ended, without pauses, plus what is carried over
-    /// from the previous height. Rule I8.
-    failed_round_time: Duration,
     /// Before this time only a backlog is proposed.
     earliest_proposal_time: Duration,
     /// When the first proposal of this height was sent, by this voter's estimate.
@@ -83,16 +78,10 @@ impl Pacemaker {
     }
 
     /// Takes over from the preceding height its proposal time and what it has sent in advance.
-    pub fn inherit_timing(
-        &mut self,
-        previous: &Self,
-        interval: Duration,
-        failed_round_time: Duration,
-    ) {
+    pub fn inherit_timing(&mut self, previous: &Self, interval: Duration) {
         self.earliest_proposal_time =
             previous.proposed_at.map_or(Duration::ZERO, |time| time + interval);
         self.cursor = previous.next_height_cursor;
-        self.failed_round_time = failed_round_time;
     }
 
     pub fn get_cursor(&self) -> ReportCursor {
@@ -103,8 +92,8 @@ impl Pacemaker {
         self.timer.round_started_at
     }
 
-    pub fn get_failed_round_time(&self) -> Duration {
-        self.failed_round_time
+    pub fn get_round_change_count(&self) -> u32 {
+        self.round_change_count
     }
 
     pub fn get_earliest_proposal_time(&self) -> Duration {
@@ -156,8 +145,6 @@ impl Pacemaker {
                 outbox.push_observation(Observation::FailedProposer { member });
             }
         }
-        let duration = view.now.saturating_sub(self.timer.round_started_at);
-        self.failed_round_time += duration.min(MAX_COUNTED_TIMEOUTS * self.compute_timeout(view));
         self.round_change_count = self.round_change_count.saturating_add(1);
         self.cursor = ReportCursor::new(round);
         self.timer = RoundTimer { round_started_at: view.now, ..RoundTimer::default() };

@@ -1,8 +1,8 @@
 //! The proposer's choice of a new checkpoint. Rule A4.
 
-use std::task::Poll;
+use std::{task::Poll, time::Duration};
 
-use pawl_certificate::{BlockId, Checkpoint, MemberIndex, Signature};
+use pawl_certificate::{BlockId, Checkpoint, Hash, MemberIndex, Signature};
 use pawl_finality::{BlockState, WorkChain};
 use pawl_signer::SignRequest;
 use pawl_store::StoreResult;
@@ -11,12 +11,19 @@ use super::{
     InstanceRequest,
     pacemaker::Pacemaker,
     reports::ReportTable,
-    validator::{get_open_requirement, is_requirement_due, keeps_required_block},
+    validator::{get_open_requirement, is_strict_descendant, keeps_required_block},
 };
 use crate::{outbox::Outbox, participation::ParticipationTracker, view::View};
 
+/// Rule A12. After more round changes in defense, a proposal with a new pivot keeps the required block.
+const MAX_DEFENDED_ROUND_CHANGES: u32 = 5;
+/// One round in this many prefers the proposer's own eligible block to a repeated pivot.
+const OWN_BLOCK_PERIOD: u32 = 8;
+
 #[derive(Debug, Default)]
 pub(super) struct Proposer {
+    /// The block that rule I6 has selected.
+    pub selected_block: Option<Hash>,
     reports: ReportTable,
     vrf_proof: Option<Signature>,
 }
@@ -52,31 +59,41 @@ impl Proposer {
             return Ok(None);
         };
         let parent = &view.context.parent;
-        // Rule I8: rounds have failed for longer than one reorg explains.
-        let deadlock_block = match parent.required_block {
-            None => chain.select_deadlock_block(pacemaker.get_failed_round_time())?,
-            Some(_) => None,
+        let Some(pivot) = self.select_pivot(view, chain, round, pacemaker, outbox)? else {
+            return Ok(None);
         };
-        let pivot = match deadlock_block {
-            Some(_) => Some(parent.get_pivot()),
-            None => self.select_pivot(view, chain, round, pacemaker, outbox)?,
-        };
-        let Some(pivot) = pivot else { return Ok(None) };
+        let (pivot, new_required_block) = self.add_requirement(view, chain, pacemaker, pivot)?;
         let Poll::Ready(participation) = participation.poll_aggregate(view, outbox)? else {
             return Ok(None);
         };
         let execution = chain.execute(&pivot.hash)?;
-        let required_block = if deadlock_block.is_some() {
-            deadlock_block
-        } else if parent.required_block.is_none()
-            && (pacemaker.is_optimistic() || pivot == parent.get_pivot())
-        {
-            chain.select_required_block(&pivot.hash)?
-        } else {
-            get_open_requirement(chain, parent, &pivot.hash)?
-        };
+        let required_block =
+            new_required_block.or(get_open_requirement(chain, parent, &pivot.hash)?);
+        let defense = view.context.compute_defense_field(required_block);
         let checkpoint = view.context.create_checkpoint(pivot, execution, round, vrf_proof);
-        Ok(Some(Checkpoint { participation, required_block, ..checkpoint }))
+        Ok(Some(Checkpoint { participation, required_block, defense, ..checkpoint }))
+    }
+
+    /// Rule A12. Returns the pivot block to propose in place of `pivot`, and the new required block.
+    fn add_requirement(
+        &self,
+        view: &View,
+        chain: &dyn WorkChain,
+        pacemaker: &Pacemaker,
+        pivot: BlockId,
+    ) -> StoreResult<(BlockId, Option<Hash>)> {
+        let parent_pivot = view.context.parent.get_pivot();
+        let may_disagree = pacemaker.is_optimistic()
+            || view.context.is_defending()
+                && pacemaker.get_round_change_count() <= MAX_DEFENDED_ROUND_CHANGES;
+        Ok(match self.selected_block.filter(|_| may_disagree || pivot == parent_pivot) {
+            Some(block) if is_strict_descendant(chain, &block, pivot)? => (pivot, Some(block)),
+            // `pivot` would make the block dead.
+            Some(block) if !chain.is_covered_by(&block, &pivot.hash)? => {
+                (parent_pivot, Some(block))
+            }
+            _ => (pivot, None),
+        })
     }
 
     fn select_pivot(
@@ -92,19 +109,28 @@ impl Proposer {
         if let Some(covered) = block.filter(|_| !pacemaker.is_optimistic()) {
             block = limit_to_eligible(chain, covered)?;
         }
-        if block.is_none() && round > 0 {
+        let is_fallback_round =
+            self.selected_block.is_none() || round % OWN_BLOCK_PERIOD == OWN_BLOCK_PERIOD - 1;
+        if block.is_none() && round > 0 && is_fallback_round {
             block = select_own_block(view, chain, pacemaker, outbox)?;
         }
-        let Some(block) = block else {
-            return Ok(is_requirement_due(chain, parent)?.then(|| parent.get_pivot()));
+        let limited = block.map(|block| chain.limit_checkpoint(&block.hash)).transpose()?;
+        let interval_end = pacemaker.get_earliest_proposal_time();
+        let (pivot, earliest_time) = match limited.flatten() {
+            // A report can predate the checkpoint that named the required block.
+            Some(pivot) if keeps_required_block(chain, parent, pivot)? => {
+                let has_backlog = Some(pivot) != block;
+                (pivot, if has_backlog { Duration::ZERO } else { interval_end })
+            }
+            _ if self.selected_block.is_none() => return Ok(None),
+            // The reports for an eligible block may be in transit.
+            _ if chain.get_newest_eligible()?.is_some() => {
+                let start = pacemaker.get_round_start().max(interval_end);
+                (parent.get_pivot(), start + pacemaker.compute_timeout(view) / 4)
+            }
+            _ => (parent.get_pivot(), interval_end),
         };
-        let Some(pivot) = chain.limit_checkpoint(&block.hash)? else { return Ok(None) };
-        // A report can predate the checkpoint that opened the requirement.
-        if !keeps_required_block(chain, parent, pivot)? {
-            return Ok(None);
-        }
-        let (has_backlog, earliest_time) = (pivot != block, pacemaker.get_earliest_proposal_time());
-        if !has_backlog && view.now < earliest_time {
+        if view.now < earliest_time {
             outbox.schedule_wakeup(earliest_time);
             return Ok(None);
         }

@@ -2,8 +2,8 @@
 
 use std::{task::Poll, time::Duration};
 
-use pawl_certificate::{BlockId, Checkpoint, Hash};
-use pawl_finality::{BlockState, ExecutionResult, WorkChain};
+use pawl_certificate::{BlockId, Checkpoint, DefenseWindow, Hash};
+use pawl_finality::{BlockState, ExecutionResult, WorkChain, inclusion::InclusionMonitor};
 use pawl_store::StoreResult;
 use tracing::warn;
 
@@ -13,9 +13,8 @@ use super::{
 };
 use crate::{outbox::Outbox, view::View};
 
-/// If a block is eligible within this time, its checkpoint can open a requirement. The forecast
-/// limits it to a quarter of the delay, or a short delay would always have such a block.
-const MAX_ELIGIBLE_WAIT: Duration = Duration::from_secs(2);
+/// The monitor, and the number of round changes at this height.
+type RequirementCheck<'a> = (&'a mut InclusionMonitor, u32);
 
 enum Validity {
     Valid,
@@ -24,7 +23,7 @@ enum Validity {
     MissingBlock(Hash),
     /// The pivot block is eligible after this time at the earliest.
     NotEligible(Duration),
-    /// The new requirement may become justified as blocks age.
+    /// The new required block may pass rule I7 after a later update.
     UnjustifiedRequirement,
 }
 
@@ -37,8 +36,12 @@ enum Rejection {
     OverLimit { pivot: BlockId, limit: Option<BlockId> },
     #[error("it does not keep the open requirement for block {0}")]
     RequirementDropped(Hash),
-    #[error("it requires block {0}, which it makes final")]
-    RequirementCovered(Hash),
+    #[error(
+        "it requires block {0}, which is no live strict descendant of its pivot and of the base"
+    )]
+    RequirementOffBase(Hash),
+    #[error("its defense window is {stated:?}, expected {expected:?}")]
+    WrongDefense { stated: Option<DefenseWindow>, expected: Option<DefenseWindow> },
     #[error("it states {stated:?}, but execution gives {actual:?}")]
     WrongExecution { stated: ExecutionResult, actual: ExecutionResult },
 }
@@ -55,7 +58,7 @@ impl Validator {
         view: &View,
         chain: &mut dyn WorkChain,
         rounds: &RoundState,
-        failed_round_time: Duration,
+        check: RequirementCheck,
         outbox: &mut Outbox,
     ) -> StoreResult<Option<Verdict>> {
         let is_needed = view.is_active()
@@ -76,7 +79,7 @@ impl Validator {
             warn!(height = view.height, stated = ?checkpoint.state_root, ?expected, "rejected a proposal's state_root");
             return Ok(Some(Verdict::Rejected));
         }
-        match validate_checkpoint(chain, &view.context.parent, checkpoint, failed_round_time)? {
+        match validate_checkpoint(view, chain, checkpoint, check)? {
             Validity::Valid => return Ok(Some(Verdict::Accepted)),
             Validity::Invalid(reason) => {
                 warn!(height = view.height, round = rounds.round, %reason, "rejected a proposal");
@@ -110,15 +113,22 @@ impl Validator {
 
 /// Rule A6.
 fn validate_checkpoint(
+    view: &View,
     chain: &mut dyn WorkChain,
-    parent: &Checkpoint,
     checkpoint: &Checkpoint,
-    failed_round_time: Duration,
+    check: RequirementCheck,
 ) -> StoreResult<Validity> {
-    let pivot = checkpoint.get_pivot();
-    // Rule I6.
+    let (parent, pivot) = (&view.context.parent, checkpoint.get_pivot());
+    let expected = view.context.compute_defense_field(checkpoint.required_block);
+    if checkpoint.defense != expected {
+        return Ok(Validity::Invalid(Rejection::WrongDefense {
+            stated: checkpoint.defense,
+            expected,
+        }));
+    }
+    // Rule I5.
     let is_repetition_allowed = pivot == parent.get_pivot()
-        && parent.required_block.is_none()
+        && parent.required_block != checkpoint.required_block
         && checkpoint.required_block.is_some();
     let remaining_delay = match chain.get_block_state(&pivot.hash)? {
         _ if is_repetition_allowed => Duration::ZERO,
@@ -137,7 +147,7 @@ fn validate_checkpoint(
     if limit != Some(pivot) {
         return Ok(Validity::Invalid(Rejection::OverLimit { pivot, limit }));
     }
-    match validate_requirement(chain, parent, checkpoint, failed_round_time)? {
+    match validate_requirement(view, chain, checkpoint, check)? {
         Validity::Valid => {}
         validity => return Ok(validity),
     }
@@ -149,36 +159,43 @@ fn validate_checkpoint(
     })
 }
 
-/// Rule A12.
+/// Rules A12 and I5.
 fn validate_requirement(
-    chain: &dyn WorkChain,
-    parent: &Checkpoint,
+    view: &View,
+    chain: &mut dyn WorkChain,
     checkpoint: &Checkpoint,
-    failed_round_time: Duration,
+    (inclusion, round_change_count): RequirementCheck,
 ) -> StoreResult<Validity> {
-    let pivot_hash = &checkpoint.pivot_hash;
-    let Some(required) = parent.required_block.or(checkpoint.required_block) else {
-        return Ok(Validity::Valid);
-    };
-    Ok(if !is_held(chain, &required)? {
-        Validity::MissingBlock(required)
-    } else if parent.required_block.is_some() {
-        let is_kept = checkpoint.required_block == get_open_requirement(chain, parent, pivot_hash)?
-            && keeps_required_block(chain, parent, checkpoint.get_pivot())?;
-        if is_kept {
-            Validity::Valid
-        } else {
-            Validity::Invalid(Rejection::RequirementDropped(required))
+    let (parent, pivot) = (&view.context.parent, checkpoint.get_pivot());
+    let mut base = pivot;
+    if let Some(hash) = parent.required_block {
+        match chain.get_block_state(&hash)? {
+            BlockState::Missing => return Ok(Validity::MissingBlock(hash)),
+            BlockState::Live { height, .. } => base = BlockId { height, hash },
+            BlockState::NotLive => {}
         }
-    } else if chain.is_covered_by(&required, pivot_hash)? {
-        Validity::Invalid(Rejection::RequirementCovered(required))
-    } else if chain.check_required_block(pivot_hash, &required)?
-        || *pivot_hash == parent.pivot_hash
-            && chain.check_deadlock_block(&required, failed_round_time)?
+        if !keeps_required_block(chain, parent, pivot)? {
+            return Ok(Validity::Invalid(Rejection::RequirementDropped(hash)));
+        }
+    }
+    if checkpoint.required_block == get_open_requirement(chain, parent, &pivot.hash)? {
+        return Ok(Validity::Valid);
+    }
+    let Some(required) = checkpoint.required_block else {
+        return Ok(Validity::Invalid(Rejection::RequirementDropped(base.hash)));
+    };
+    if !is_held(chain, &required)? {
+        return Ok(Validity::MissingBlock(required));
+    }
+    if !is_strict_descendant(chain, &required, base)?
+        || !is_strict_descendant(chain, &required, pivot)?
     {
-        Validity::Valid
-    } else {
-        Validity::UnjustifiedRequirement
+        return Ok(Validity::Invalid(Rejection::RequirementOffBase(required)));
+    }
+    let context = (view.context.into(), view.now);
+    Ok(match inclusion.check_block(chain, context, required, round_change_count)? {
+        Ok(()) => Validity::Valid,
+        Err(_) => Validity::UnjustifiedRequirement,
     })
 }
 
@@ -204,12 +221,15 @@ pub(super) fn keeps_required_block(
     Ok(chain.get_ancestor(&required, pivot.height)? == Some(pivot.hash))
 }
 
-/// Rule I6. Returns whether blocks are overdue and no eligible block is in sight, so that a
-/// checkpoint should repeat the pivot of `parent` in order to open a requirement.
-pub(super) fn is_requirement_due(chain: &dyn WorkChain, parent: &Checkpoint) -> StoreResult<bool> {
-    Ok(parent.required_block.is_none()
-        && chain.forecast_eligible(MAX_ELIGIBLE_WAIT)?.0.is_none()
-        && chain.select_required_block(&parent.pivot_hash)?.is_some())
+/// Returns whether `hash` is a live block that strictly descends from `ancestor`.
+pub(super) fn is_strict_descendant(
+    chain: &dyn WorkChain,
+    hash: &Hash,
+    ancestor: BlockId,
+) -> StoreResult<bool> {
+    let state = chain.get_block_state(hash)?;
+    Ok(matches!(state, BlockState::Live { height, .. } if height > ancestor.height)
+        && chain.get_ancestor(hash, ancestor.height)? == Some(ancestor.hash))
 }
 
 fn is_held(chain: &dyn WorkChain, hash: &Hash) -> StoreResult<bool> {

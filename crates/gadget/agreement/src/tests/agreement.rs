@@ -277,24 +277,29 @@ fn idle_voter_sets_no_timer_and_sends_nothing() {
 #[test]
 fn requirement_opens_repeats_and_closes() {
     let mut network = Network::with_equal_seats(4, 1);
-    network.nodes.iter_mut().for_each(|node| node.chain.overdue_height = Some(20));
-    network.expect_checkpoints(1, to_seconds(10));
-    network.nodes.iter_mut().for_each(|node| node.chain.overdue_height = None);
-    network.expect_checkpoints(25, to_seconds(60));
+    network.nodes.iter_mut().for_each(|node| node.chain.censored_tip_height = Some(120));
+    network.run_for(to_seconds(29));
+    let last_calm_height = network.get_height();
+    network.run_for(to_seconds(6));
+    let defended_height = network.get_height();
+    network.run_for(to_seconds(120));
     for certificate in &network.certificates {
         let checkpoint = &certificate.checkpoint;
-        let expected = (checkpoint.pivot_height < 20).then(|| create_block(0, 20).hash);
-        assert_eq!(checkpoint.required_block, expected);
+        if !(last_calm_height + 1..defended_height).contains(&checkpoint.height) {
+            let is_open = checkpoint.height >= defended_height && checkpoint.pivot_height < 120;
+            assert_eq!(checkpoint.required_block, is_open.then(|| create_block(0, 120).hash));
+        }
     }
+    assert!(network.certificates.last().unwrap().checkpoint.pivot_height > 120);
 }
 
 #[test]
 fn requirement_opens_on_a_repeated_pivot_if_no_block_becomes_eligible() {
     let mut network = Network::with_equal_seats(4, 1);
     network.nodes.iter_mut().for_each(|node| node.chain.eligible_times[5..].fill(to_seconds(1000)));
+    network.nodes.iter_mut().for_each(|node| node.chain.censored_tip_height = Some(20));
     network.run_for(to_seconds(20));
     let height = network.get_height();
-    network.nodes.iter_mut().for_each(|node| node.chain.overdue_height = Some(20));
     network.stop_nodes([network.signers.get_proposer(height + 1, 0)]);
     network.run_for(to_seconds(60));
     assert_eq!(network.get_height(), height + 1);
@@ -306,11 +311,11 @@ fn requirement_opens_on_a_repeated_pivot_if_no_block_becomes_eligible() {
 #[test]
 fn disagreement_on_the_requirement_costs_only_rounds() {
     let mut network = Network::with_equal_seats(4, 1);
-    for (index, node) in network.nodes.iter_mut().enumerate() {
-        node.chain.overdue_height = Some(3000 + index as u64);
-    }
+    network.nodes[..2].iter_mut().for_each(|node| node.chain.censored_tip_height = Some(3000));
+    network.run_for(to_seconds(40));
     network.expect_checkpoints(5, to_seconds(60));
     assert!(network.certificates.iter().all(|value| value.checkpoint.required_block.is_none()));
+    assert!(network.certificates.iter().any(|value| value.checkpoint.round > 0));
 }
 
 #[test]

@@ -5,7 +5,11 @@ use std::time::Duration;
 use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_store::StoreResult;
 
-use pawl_finality::{BlockState, ExecutionResult, WorkChain};
+use pawl_finality::{
+    BlockState, ExecutionResult, WorkChain,
+    inclusion::{ChildBlock, Consumption, InclusionChain, InclusionSource, Resource},
+    pivot_time::PivotChain,
+};
 
 /// The branch of blocks that no node holds.
 pub const UNKNOWN_BRANCH: u8 = u8::MAX;
@@ -20,8 +24,8 @@ pub struct ToyChain {
     pub branch: u8,
     pub fork_height: u64,
     pub max_block_count: Option<u64>,
-    /// The height of a block that is overdue until it is final.
-    pub overdue_height: Option<u64>,
+    /// If set, a transaction is excluded, and the inclusion rules see the tip at this height.
+    pub censored_tip_height: Option<u64>,
     pub durable_count: usize,
 }
 
@@ -115,25 +119,59 @@ impl WorkChain for ToyChain {
         assert_ne!(self.get_block_state(hash)?, BlockState::Missing);
         Ok(parse_block(hash).1 <= self.parse_pivot(pivot).1)
     }
+}
 
-    fn select_required_block(&self, pivot: &Hash) -> StoreResult<Option<Hash>> {
-        let height = self.overdue_height.filter(|height| *height > self.parse_pivot(pivot).1);
-        Ok(height.map(|height| create_block(0, height).hash))
+impl InclusionSource for ToyChain {
+    fn count_stored_blocks(&self) -> u64 {
+        self.censored_tip_height.map_or(0, |_| self.now.as_secs())
     }
 
-    fn check_required_block(&self, pivot: &Hash, required: &Hash) -> StoreResult<bool> {
-        Ok(self.select_required_block(pivot)? == Some(*required))
+    fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
+        let heights =
+            self.censored_tip_height.map(|it| (self.final_height, it.max(self.final_height)));
+        Ok(heights.map(|heights| Box::new(CensoredChain(heights)) as _))
+    }
+}
+
+/// Branch 0 between the heights of the checkpoint and the tip, which consumes nothing.
+struct CensoredChain((u64, u64));
+
+impl PivotChain for CensoredChain {
+    fn get_confirmation_delay(&self) -> Duration {
+        Duration::from_secs(180)
     }
 
-    fn select_deadlock_block(&self, _: Duration) -> StoreResult<Option<Hash>> {
-        Ok(None)
+    fn get_height_range(&self) -> (u64, u64) {
+        self.0
     }
 
-    fn check_deadlock_block(&self, _: &Hash, _: Duration) -> StoreResult<bool> {
-        Ok(false)
+    fn get_timed_block(&self, height: u64) -> StoreResult<(BlockId, Duration)> {
+        Ok((create_block(0, height), Duration::from_secs(60)))
+    }
+}
+
+impl InclusionChain for CensoredChain {
+    fn get_pivot_chain(&self) -> &dyn PivotChain {
+        self
     }
 
-    fn limit_failed_time(&self, _: Duration) -> StoreResult<Duration> {
-        Ok(Duration::ZERO)
+    fn get_block_height(&self, hash: &Hash) -> StoreResult<Option<u64>> {
+        Ok(Some(parse_block(hash).1))
+    }
+
+    fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>> {
+        Ok(vec![Resource { owner: [0; 32], index: 0 }])
+    }
+
+    fn list_pivot_resources(&self, _: u64) -> StoreResult<Vec<Resource>> {
+        Ok(Vec::new())
+    }
+
+    fn list_children(&self, _: &Hash, _: usize) -> StoreResult<Vec<ChildBlock>> {
+        Ok(Vec::new())
+    }
+
+    fn execute_side_block(&mut self, hash: &Hash) -> StoreResult<Consumption> {
+        panic!("{hash} is no side block")
     }
 }

@@ -26,7 +26,7 @@ impl MinerConfig {
     }
 }
 
-/// All strategies except `PrivateFork` and `Fill` mine empty blocks, and start again whenever a checkpoint or a
+/// A strategy mines empty blocks unless it says otherwise. All except `PrivateFork` start again whenever a checkpoint or a
 /// required block has passed their fork.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
@@ -62,6 +62,16 @@ pub enum Strategy {
     Balance,
     /// As `Balance`, but lets one empty block become final per delay, and balances again above it.
     Rebalance,
+    /// As `Censor`, with a side chain of several epochs that only its own candidate references.
+    Outscore,
+    /// As `Censor`, but includes the pending transfers without each sender's first, so that all are skipped.
+    Skip,
+    /// As `Censor`, but includes each transaction after a quarter of the grace, to stay below the evidence.
+    Throttle,
+    /// Extends each required block by a decoy with only the oldest transaction, and by a heavier empty chain.
+    PartialDecoy,
+    /// Repeats every unfinalized transaction in one child of the oldest block that it can displace from.
+    Orphan,
 }
 
 impl Strategy {
@@ -79,7 +89,18 @@ impl Strategy {
             ("decoy", Self::Decoy),
             ("stall", Self::Stall),
             ("flood", Self::Flood { premined_block_count: 10_000 }),
+            ("outscore", Self::Outscore),
+            ("skip", Self::Skip),
+            ("throttle", Self::Throttle),
+            ("partial_decoy", Self::PartialDecoy),
+            ("orphan", Self::Orphan),
         ]
+    }
+
+    /// Returns the strategy that releases one empty private fork after another, each after `duration`.
+    pub fn create_repeated_fork(duration: Duration) -> Self {
+        let release = ReleaseTrigger::After(duration);
+        Self::PrivateFork(PrivateForkConfig { release, repeats: true, ..Default::default() })
     }
 }
 

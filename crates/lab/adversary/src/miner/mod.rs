@@ -9,11 +9,15 @@ mod decoy;
 mod eclipse;
 mod flip;
 mod flood;
+mod orphan;
+mod outscore;
+mod partial_decoy;
 mod payload;
 mod private_fork;
 mod rebalance;
 mod release;
 mod restart;
+mod selective;
 mod server;
 mod stall;
 
@@ -71,6 +75,13 @@ fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
         Strategy::Stall => Box::<stall::Stall>::default(),
         Strategy::Balance => Box::<balance::Balance>::default(),
         Strategy::Rebalance => Box::<rebalance::Rebalance>::default(),
+        Strategy::Outscore => Box::<outscore::Outscore>::default(),
+        Strategy::Skip => Box::new(selective::SelectiveCensor::new(selective::select_skipped)),
+        Strategy::Throttle => {
+            Box::new(selective::SelectiveCensor::new(selective::select_throttled))
+        }
+        Strategy::PartialDecoy => Box::<partial_decoy::PartialDecoy>::default(),
+        Strategy::Orphan => Box::new(orphan::Orphan),
         Strategy::Flood { premined_block_count } => {
             Box::new(flood::Flood::new(premined_block_count))
         }

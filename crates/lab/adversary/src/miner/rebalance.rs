@@ -1,4 +1,4 @@
-//! Balances two forks, lets one empty block become final before rule I8 applies, and balances again.
+//! Balances two forks, lets one empty block become final, and balances again.
 //!
 //! Once per delay it releases a new fork under the first block of the newest one, as heavy as the
 //! chain that honest miners have built there. The other group of signers moves to it. Both groups
@@ -62,7 +62,7 @@ impl Attack for Rebalance {
         context.release_fork(&mut fork)?;
         if let Some(competitor) = competitor {
             self.first_blocks.insert([competitor; 2])[self.next_group] = first;
-            // Sooner, both groups would have overdue blocks at once. Later, rule I8 would apply.
+            // Each deadlock lasts for less than the delay plus the grace.
             let margin = context.parameters.get_inclusion_grace() * 2 / 3;
             self.release_time = context.now + context.delay + margin;
         }

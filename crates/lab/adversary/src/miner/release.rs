@@ -2,7 +2,8 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use pawl_certificate::BlockId;
+use pawl_certificate::{BlockId, Hash};
+use pawl_chain::Transaction;
 use pawl_engine::{Announcement, DagMessage, Event, Message, Output};
 
 use super::{
@@ -65,6 +66,19 @@ impl Context {
         };
         self.report_activity(Activity::Released(release));
         Ok(())
+    }
+
+    /// Mines and publishes one child of the public block `base`.
+    pub fn publish_block(
+        &mut self,
+        base: BlockId,
+        references: Vec<Hash>,
+        body: Vec<Transaction>,
+    ) -> MinerResult<BlockId> {
+        let block =
+            self.mine_block(base, references, body, self.mining_time.saturating_sub(self.origin));
+        self.release_fork(&mut Fork { base, blocks: vec![block] })?;
+        Ok(block)
     }
 
     /// Returns [`Release::public_weight`] for the pivot block `fork_point`.

@@ -38,7 +38,7 @@ pub enum Behavior {
     ReplayedVotes,
     /// Shows each quorum and certificate that it aggregates to one signer only.
     SelectiveCollector,
-    /// Opens no requirement, a needless one, or one for the oldest block that signers accept.
+    /// Requires no new block, its pivot tip, or the side block that displaces the most pivot blocks.
     UselessRequirement,
     /// Proposes a pivot block that does not exist.
     UnknownBlock,

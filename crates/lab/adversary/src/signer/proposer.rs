@@ -102,12 +102,14 @@ impl MaliciousSigner {
             Behavior::WithheldBlock => {
                 checkpoint.required_block = Some(self.derive_hash("required", position));
             }
-            Behavior::UselessRequirement if checkpoint.required_block.is_none() => {
+            Behavior::UselessRequirement => {
                 checkpoint.required_block =
-                    self.select_useless_block(&original.checkpoint, position)?;
+                    self.select_useless_block(position)?.or(checkpoint.required_block);
             }
             _ => {}
         }
+        let context = self.engine.get_election().get_context();
+        checkpoint.defense = context.compute_defense_field(checkpoint.required_block);
         let mut proposals = vec![self.sign_proposal(checkpoint, Some(original))];
         if behavior == Behavior::EquivocatingProposer {
             proposals.push(original.clone());
@@ -115,24 +117,26 @@ impl MaliciousSigner {
         Ok(proposals)
     }
 
-    fn select_useless_block(
-        &mut self,
-        honest: &Checkpoint,
-        position: Position,
-    ) -> SignerResult<Option<Hash>> {
-        let (dag, variant) = (self.engine.get_dag(), self.draw_index("requirement", position, 4));
-        let Some(mut required) = honest.required_block else {
-            return Ok((variant == 0).then(|| dag.get_tip().hash));
-        };
-        if variant < 2 {
-            return Ok(None);
+    /// Returns no block, the pivot tip, which rules out every side block, or the side block that
+    /// displaces the most pivot blocks above the base.
+    fn select_useless_block(&mut self, position: Position) -> SignerResult<Option<Hash>> {
+        let (dag, variant) = (self.engine.get_dag(), self.draw_index("requirement", position, 5));
+        if variant < 3 {
+            return Ok((variant > 0).then(|| dag.get_tip().hash));
         }
-        while let Some(summary) = dag.get_summary(&required)?
-            && dag.check_required_block(&honest.pivot_hash, &summary.header.parent_hash)?
+        let parent = &self.engine.get_election().get_context().parent;
+        let mut next = Some(parent.required_block.unwrap_or(parent.pivot_hash));
+        while let Some(hash) = next
+            && let Some(summary) = dag.get_summary(&hash)?
         {
-            required = summary.header.parent_hash;
+            next = dag.get_pivot_hash(summary.header.height + 1)?;
+            if let Some(child) =
+                dag.list_children(&hash, 2)?.iter().find(|it| Some(it.hash) != next)
+            {
+                return Ok(Some(child.hash));
+            }
         }
-        Ok(Some(required))
+        Ok(None)
     }
 
     /// Returns a checkpoint toward `target` that is valid if that block is eligible. It opens no

@@ -117,10 +117,7 @@ impl Session {
             chain.get_block_state(hash).unwrap() == BlockState::Missing
                 || !chain.is_covered_by(hash, &pivot.hash).unwrap()
         };
-        let required_block = match parent.required_block {
-            Some(hash) => Some(hash).filter(is_open),
-            None => chain.select_required_block(&pivot.hash).unwrap(),
-        };
+        let required_block = parent.required_block.filter(is_open);
         Checkpoint {
             required_block,
             ..context.create_checkpoint(pivot, execution, round, vrf_proof)

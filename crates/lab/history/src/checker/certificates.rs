@@ -83,7 +83,7 @@ fn check_parent(facts: &Facts, certificate: &CertificateFacts, name: &str, repor
     }
 }
 
-/// Rules I5 and I6. The checker of P1 covers the ancestry of the two pivots.
+/// Rule I5. The checker of P1 covers the ancestry of the two pivots.
 fn check_pivot(
     facts: &Facts,
     &CertificateFacts { height, pivot, required_block, .. }: &CertificateFacts,
@@ -92,17 +92,20 @@ fn check_pivot(
     report: &mut Report,
 ) {
     if let Some(required) = required_block {
-        if required == pivot || parent_required_block.is_some_and(|open| open != required) {
+        if required == pivot {
             report.add_violation(P2, format!("{name} may not require block {required}"));
         }
         let describe = || format!("in {name}, required block");
         facts.require_descendant(report, P2, (required, pivot), describe);
+        if let Some(open) = parent_required_block.filter(|open| *open != required) {
+            facts.require_descendant(report, P2, (required, open), describe);
+        }
     }
     if pivot != parent_pivot {
         return;
     }
-    if required_block.is_none() || parent_required_block.is_some() {
-        report.add_violation(P2, format!("{name} repeats pivot {pivot} and opens no requirement"));
+    if required_block.is_none() || required_block == parent_required_block {
+        report.add_violation(P2, format!("{name} repeats pivot {pivot} and requires no new block"));
     }
     if facts.credits.values().flatten().any(|credit| credit.checkpoint_height == height) {
         report.add_violation(P2, format!("{name} repeats pivot {pivot} and has a deposit"));

@@ -23,10 +23,13 @@ impl PromiseChecker for ForkChoiceChecker {
     }
 
     fn check_history(&self, facts: &Facts, report: &mut Report) {
+        let mut certificates = facts.checkpoints.values().flat_map(|it| it.variants.first());
+        let first_mined = certificates.find(|it| it.pivot != facts.header.genesis_block);
+        let first_mined_height = first_mined.map_or(u64::MAX, |it| it.height);
         for (&(height, _), certified) in &facts.checkpoints {
             if let Some(pivot) = certified.variants.first().map(|it| it.pivot)
-                // Checkpoint 1 may repeat the genesis block, on the terms that P2 checks.
-                && (height, pivot) != (1, facts.header.genesis_block)
+                // Leading checkpoints may repeat the genesis block, on the terms that P2 checks.
+                && !(pivot == facts.header.genesis_block && height < first_mined_height)
                 && !facts.parents.contains_key(&pivot)
             {
                 let message = format!("no miner produced pivot {pivot} of height {height}");

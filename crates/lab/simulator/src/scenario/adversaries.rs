@@ -62,17 +62,10 @@ impl Generator {
             }
             strategy => strategy,
         };
-        // The inclusion rule moves half of `max_epoch_blocks` per delay. Where that is less than
-        // the blocks mined per delay, as it is not with the defaults, the attack must end.
-        let parameters = &self.config.parameters;
-        let delay = parameters.get_confirmation_delay();
-        let cycle = delay + parameters.get_inclusion_grace();
-        let has_capacity =
-            f64::from(parameters.max_epoch_blocks) >= 4.0 * self.block_rate * cycle.as_secs_f64();
         let start = self.draw_time() / 2;
-        let end = (!has_capacity || self.draw_bool(0.5)).then(|| start + self.draw_time() / 2);
+        let end = self.draw_bool(0.5).then(|| start + self.draw_time() / 2);
         if end.is_none() {
-            // Rule I9. Inclusion takes two or three honest blocks, whose intervals are exponential.
+            // Evidence and inclusion take a few honest blocks, whose intervals are exponential.
             let honest_rate = self.block_rate * (1.0 - share);
             self.config.heal_timeout += Duration::from_secs_f64(10.0 / honest_rate);
         }

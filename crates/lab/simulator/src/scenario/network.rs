@@ -58,6 +58,11 @@ impl Generator {
             evidence_terms: self.draw_item(&[0, 1, 4, 336]),
             ..Default::default()
         };
+        // The seed selects these without a draw. Short windows end, and restart, within a run.
+        let defense = &mut self.config.parameters.defense;
+        defense.initial_window_heights = [10, 60, 86_400][self.config.seed as usize % 3];
+        (defense.min_block_count, defense.lateness_block_count) =
+            [(16, 128), (2, 4)][self.config.seed as usize % 2];
         self.config.voter.checkpoint_interval =
             Duration::from_millis(self.draw_item(&[250, 1000, 1000, 2000]));
         // 99 of 300.

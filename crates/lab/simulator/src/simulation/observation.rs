@@ -94,6 +94,9 @@ impl Simulation {
         let checkpoint = &certificate.checkpoint;
         self.final_height = checkpoint.height;
         self.finality_times.record_height(self.now, checkpoint.height);
+        if checkpoint.required_block.is_some() {
+            self.outcome.defense_start.get_or_insert(self.now);
+        }
         let max_block_count = self.config.parameters.max_epoch_blocks;
         let properties = [
             ("checkpoints", true),

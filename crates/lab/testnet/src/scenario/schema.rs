@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
 
+use pawl_certificate::DefenseParameters;
 use pawl_chain::Parameters;
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,8 @@ pub struct Chain {
     pub cohort_count: u32,
     pub term_length: u64,
     pub evidence_terms: u64,
+    /// As in `DefenseParameters`.
+    pub lateness_block_count: u32,
     pub account_count: u64,
 }
 
@@ -77,6 +80,7 @@ impl Default for Chain {
             cohort_count: defaults.cohort_count,
             term_length: defaults.term_length,
             evidence_terms: defaults.evidence_terms,
+            lateness_block_count: defaults.defense.lateness_block_count,
             account_count: 10_000,
         }
     }
@@ -94,6 +98,10 @@ impl Chain {
             cohort_count: self.cohort_count,
             term_length: self.term_length,
             evidence_terms: self.evidence_terms,
+            defense: DefenseParameters {
+                lateness_block_count: self.lateness_block_count,
+                ..DefenseParameters::DEFAULT
+            },
             ..Parameters::default()
         }
     }

@@ -188,10 +188,6 @@ impl Fixture {
         self.dag.get_status(&hash).unwrap()
     }
 
-    pub fn list_retained_blocks(&self) -> Vec<Hash> {
-        self.dag.collect_hashes(self.dag.retained_tips.iter().copied()).unwrap()
-    }
-
     pub fn is_pivot(&self, hash: Hash) -> bool {
         self.dag.get_summary(&hash).unwrap().unwrap().is_pivot
     }

@@ -1,10 +1,8 @@
 mod fixture;
 mod fork_choice;
 mod incidents;
-mod inclusion;
 mod pivot_time;
 mod property;
 mod reference;
-mod retention;
 mod template;
 mod validation;

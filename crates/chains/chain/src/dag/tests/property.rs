@@ -82,12 +82,8 @@ struct History {
 
 impl History {
     fn new(max_epoch_blocks: u32, record_cache_bytes: usize) -> Self {
-        let parameters = Parameters {
-            max_epoch_blocks,
-            confirmation_delay_ms: 6000,
-            inclusion_grace_ms: 2000,
-            ..Parameters::default()
-        };
+        let parameters =
+            Parameters { max_epoch_blocks, confirmation_delay_ms: 6000, ..Parameters::default() };
         let limits = Limits { record_cache_bytes, dirty_record_count: 2, ..Limits::default() };
         let fixture = Fixture::new(&parameters, limits);
         let reference = ReferenceDag::new(parameters);
@@ -185,9 +181,8 @@ impl History {
             }
             Step::Finalize { pivot, requirement } => self.finalize(pivot, requirement),
             Step::Discard { pinned } => {
-                let mut pinned = self.select_blocks(&pinned);
+                let pinned = self.select_blocks(&pinned);
                 self.fixture.dag.discard_dead_blocks(&pinned).unwrap();
-                pinned.extend(self.fixture.list_retained_blocks());
                 self.reference.discard_dead_blocks(&pinned);
             }
             Step::SaveClock => self.fixture.dag.save_clock().unwrap(),
@@ -267,46 +262,13 @@ impl History {
             blocks.iter().filter(|hash| !reference.blocks[hash].was_live_on_arrival).count()
         };
         assert!(count_dead_arrivals(&epoch) <= limit / 4);
-        let backlog = compute_epoch(
-            &[reference.list_live_blocks(), self.fixture.list_retained_blocks()].concat(),
-        );
+        let backlog = compute_epoch(&reference.list_live_blocks());
         if backlog.len() < limit
             && count_dead_arrivals(&backlog) <= limit / 4
             && template.references.len() < MAX_REFERENCES
         {
             assert_eq!(epoch, backlog);
         }
-    }
-
-    fn check_retained_blocks(&self) {
-        let reference = &self.reference;
-        let mut past = BTreeSet::new();
-        for hash in self.fixture.list_retained_blocks() {
-            let block = &reference.blocks[&hash];
-            assert_eq!(reference.get_status(&hash), BlockStatus::Dead);
-            assert!(block.was_live_on_arrival && block.age_seconds > block.pivot_seconds);
-            past.extend(reference.compute_unfinalized_past(&hash));
-        }
-        assert!(past.len() <= reference.parameters.max_epoch_blocks as usize / 2);
-    }
-
-    fn check_requirement(&self) {
-        let (dag, reference) = (&self.fixture.dag, &self.reference);
-        let pivot = self.select_block(Selector::OldestUnfinalized(1), true);
-        let window_size = 2 * u64::from(reference.parameters.max_epoch_blocks);
-        if dag.count_unfinalized_blocks() > window_size {
-            return;
-        }
-        let (scores, overdue) =
-            (reference.score_candidates(&pivot), reference.list_overdue_blocks(&pivot));
-        // Any of the candidates with the greatest score may be examined.
-        let best = scores.iter().filter(|(_, score)| Some(*score) == scores.values().max());
-        let expected = Vec::from_iter(best.map(|(hash, _)| {
-            (!reference.blocks[hash].past.is_disjoint(&overdue)).then_some(*hash)
-        }));
-        let selected = dag.select_required_block(&pivot).unwrap();
-        assert!(expected.contains(&selected) || expected.is_empty() && selected.is_none());
-        assert!(selected.is_none_or(|hash| dag.check_required_block(&pivot, &hash).unwrap()));
     }
 }
 
@@ -322,8 +284,6 @@ proptest! {
             history.run_step(step);
             history.check_chain();
             history.check_template();
-            history.check_retained_blocks();
-            history.check_requirement();
         }
         for hash in history.reference.blocks.keys() {
             history.check_block(hash);

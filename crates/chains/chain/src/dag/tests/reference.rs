@@ -20,7 +20,6 @@ pub struct ReferenceBlock {
     is_oversized: bool,
     pub was_live_on_arrival: bool,
     pub pivot_seconds: u64,
-    pub age_seconds: u64,
     pub checkpoint_height: Option<u64>,
 }
 
@@ -72,7 +71,6 @@ impl ReferenceDag {
     pub fn advance_seconds(&mut self, seconds: u64) {
         let pivot_chain = self.compute_pivot_chain();
         for (hash, block) in &mut self.blocks {
-            block.age_seconds += seconds;
             block.pivot_seconds += if pivot_chain.contains(hash) { seconds } else { 0 };
         }
     }
@@ -150,40 +148,5 @@ impl ReferenceDag {
             self.get_status(hash) == BlockStatus::Live
                 && self.blocks[hash].pivot_seconds * 1000 >= self.parameters.confirmation_delay_ms
         })
-    }
-
-    /// Returns the blocks that are overdue in a proposal for `pivot`.
-    pub fn list_overdue_blocks(&self, pivot: &Hash) -> BTreeSet<Hash> {
-        let eligible = self.find_newest_eligible().unwrap_or(self.checkpoint);
-        let covered = &self.blocks[pivot].past | &self.blocks[&eligible].past;
-        let overdue_ms = self.parameters.confirmation_delay_ms + self.parameters.inclusion_grace_ms;
-        let pivot_chain = self.compute_pivot_chain();
-        let merged = &self.blocks[&pivot_chain[pivot_chain.len() - 1]].past;
-        let is_overdue = |hash: &Hash| {
-            let extra_ms = u64::from(merged.contains(hash)) * self.parameters.confirmation_delay_ms;
-            !covered.contains(hash) && self.blocks[hash].age_seconds * 1000 > overdue_ms + extra_ms
-        };
-        self.blocks.keys().copied().filter(is_overdue).collect()
-    }
-
-    /// Returns the score of every candidate in a proposal for `pivot`.
-    pub fn score_candidates(&self, pivot: &Hash) -> BTreeMap<Hash, u64> {
-        let eligible = self.find_newest_eligible().unwrap_or(self.checkpoint);
-        let pivot_chain = self.compute_pivot_chain();
-        let base = if self.blocks[&eligible].ancestors.contains(pivot) { &eligible } else { pivot };
-        let score_block = |hash: Hash| {
-            let block = &self.blocks[&hash];
-            let score_member = |member: &Hash| {
-                let ReferenceBlock { was_live_on_arrival, age_seconds, pivot_seconds, .. } =
-                    self.blocks[member];
-                u64::from(was_live_on_arrival) * age_seconds
-                    + u64::from(block.ancestors.contains(member) && pivot_chain.contains(member))
-                        * pivot_seconds
-            };
-            let score = block.past.difference(&self.blocks[base].past).map(score_member).sum();
-            let is_candidate = hash != *base && block.ancestors.contains(base);
-            is_candidate.then_some((hash, score))
-        };
-        self.list_live_blocks().into_iter().filter_map(score_block).collect()
     }
 }

@@ -117,14 +117,23 @@ impl MemoryLayer {
         location.map(|location| self.queue.get_effects(location).block_hash)
     }
 
-    /// Yields the blocks that changed an account, newest first.
-    pub fn iter_blocks_of(&self, address: &Address) -> impl Iterator<Item = Hash> {
+    /// Yields the blocks that changed an account, each with its value of it, newest first.
+    pub fn iter_versions(
+        &self,
+        address: &Address,
+    ) -> impl Iterator<Item = (&BlockEffects, Account)> {
         let mut next = self.find_account(address);
         std::iter::from_fn(move || {
-            let record = self.queue.get_record(next?)?;
-            next = record.previous_accounts[next?.index as usize];
-            Some(record.effects.block_hash)
+            let (record, index) = (self.queue.get_record(next?)?, next?.index as usize);
+            next = record.previous_accounts[index];
+            Some((&record.effects, record.effects.accounts[index].1))
         })
+    }
+
+    pub fn iter_epoch(&self, height: u64) -> impl Iterator<Item = &BlockEffects> {
+        let start = self.queue.records.partition_point(|it| it.effects.pivot.height < height);
+        let blocks = self.queue.records.range(start..).map(|record| &record.effects);
+        blocks.take_while(move |block| block.pivot.height == height)
     }
 
     pub fn push_back(&mut self, effects: BlockEffects) {

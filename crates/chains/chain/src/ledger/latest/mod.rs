@@ -16,11 +16,11 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use changes::{ExecutionCounts, LatestChanges};
 use pawl_certificate::{Address, BlockId, Hash, PublicKey};
-use pawl_store::{Batch, Store, StoreResult};
+use pawl_store::{Batch, Store, StoreError, StoreResult};
 
 use self::{effects_log::EffectsLog, memory_layer::MemoryLayer, stored_layer::StoredLayer};
-use super::{Account, Stake};
-use crate::dag::Dag;
+use super::{Account, Stake, load_body};
+use crate::{Transaction, dag::Dag};
 
 /// Blocks that are not in the log may use one part in this many of the memory limit.
 const UNLOGGED_MEMORY_DIVISOR: usize = 64;
@@ -44,6 +44,27 @@ impl BlockEffects {
     /// Returns whether the block completes its epoch.
     fn is_pivot(&self) -> bool {
         self.block_hash == self.pivot.hash
+    }
+
+    /// Calls `visit` with each transaction that took effect. It reads no body if there is none.
+    pub fn visit_transactions(
+        &self,
+        dag: &Dag,
+        mut visit: impl FnMut(&Transaction),
+    ) -> StoreResult<()> {
+        if self.transaction_hashes.is_empty() {
+            return Ok(());
+        }
+        let mut hashes = self.transaction_hashes.iter().peekable();
+        for transaction in load_body(dag, &self.block_hash)?.iter() {
+            if hashes.next_if_eq(&&transaction.get_hash()).is_some() {
+                visit(transaction);
+            }
+        }
+        hashes.next().map_or(Ok(()), |hash| {
+            let reason = format!("block {} lacks its transaction {hash}", self.block_hash);
+            Err(StoreError::corrupt("a stored block body", reason))
+        })
     }
 
     pub fn iter_addresses(&self) -> impl Iterator<Item = Address> {
@@ -75,6 +96,35 @@ impl LatestState {
 
     pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
         self.memory.stakes.get_stake(key).or_else(|| self.stored.stakes.get_stake(key))
+    }
+
+    /// Returns whether every epoch above the unfinalized pivot height `height` is in memory.
+    pub fn has_state_at(&self, height: u64) -> bool {
+        self.stored.is_empty()
+            || self.memory.iter_blocks().next().is_some_and(|it| it.pivot.height <= height)
+    }
+
+    /// As [`Self::get_account`], after the epoch at a `height` for which [`Self::has_state_at`] holds.
+    pub fn get_account_at(&self, address: &Address, height: u64) -> StoreResult<Option<Account>> {
+        match self.memory.iter_versions(address).find(|(block, _)| block.pivot.height <= height) {
+            Some((_, account)) => Ok(Some(account)),
+            None => self.stored.get_account(address),
+        }
+    }
+
+    /// As [`Self::get_account_at`], for a stake.
+    pub fn get_stake_at(&self, key: &PublicKey, height: u64) -> Option<&Stake> {
+        let find_version = |_| {
+            let blocks = self.memory.iter_blocks().rev().filter(|it| it.pivot.height <= height);
+            blocks.flat_map(|block| &block.stakes).find(|stake| stake.public_key == *key)
+        };
+        let version = self.memory.stakes.get_stake(key).and_then(find_version);
+        version.or_else(|| self.stored.stakes.get_stake(key))
+    }
+
+    /// Yields those blocks of the epoch at `height` that are in memory.
+    pub fn iter_epoch(&self, height: u64) -> impl Iterator<Item = &BlockEffects> {
+        self.memory.iter_epoch(height)
     }
 
     /// Yields the changed stakes. Of two with the same key, the newer comes later.
@@ -116,7 +166,8 @@ impl LatestState {
 
     /// Returns up to `limit` blocks that changed an account, newest first.
     pub fn list_blocks_of(&self, address: &Address, limit: usize) -> StoreResult<Vec<Hash>> {
-        let mut blocks = Vec::from_iter(self.memory.iter_blocks_of(address).take(limit));
+        let versions = self.memory.iter_versions(address).take(limit);
+        let mut blocks = Vec::from_iter(versions.map(|(block, _)| block.block_hash));
         blocks.extend(self.stored.list_blocks_of(address, limit - blocks.len())?);
         Ok(blocks)
     }

@@ -1,0 +1,105 @@
+//! Executes blocks that are off the pivot chain, for the inclusion rules.
+
+use pawl_certificate::{Address, Hash, PublicKey};
+use pawl_finality::inclusion::Consumption;
+use pawl_store::StoreResult;
+
+use super::{
+    Account, Ledger, Stake,
+    epoch_quota::load_quota,
+    execution::{Changes, Executor, State},
+    load_body, load_epoch, require_stored,
+};
+use crate::{MAX_BLOCK_TRANSACTION_BYTES, Parameters, dag::Dag};
+
+/// Half a body holds at least this many transfers, each with the longest memo.
+const HALF_BODY_TRANSFERS: usize = MAX_BLOCK_TRANSACTION_BYTES / 2 / (151 + 128);
+
+/// The state after the pivot block at `height`.
+struct PivotState<'a> {
+    ledger: &'a Ledger,
+    /// `None` for the checkpoint.
+    height: Option<u64>,
+}
+
+impl State for PivotState<'_> {
+    fn get_account(&self, address: &Address) -> StoreResult<Account> {
+        let Ledger { latest_state, final_state, .. } = self.ledger;
+        let account = self.height.map(|height| latest_state.get_account_at(address, height));
+        account.transpose()?.flatten().map_or_else(|| final_state.get_account(address), Ok)
+    }
+
+    fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
+        let stake = self.height.and_then(|it| self.ledger.latest_state.get_stake_at(key, it));
+        stake.or_else(|| self.ledger.final_state.get_stake(key))
+    }
+
+    fn get_term(&self) -> u64 {
+        self.ledger.get_term()
+    }
+
+    fn get_parameters(&self) -> &Parameters {
+        self.ledger.get_parameters()
+    }
+}
+
+/// The state after one side block: what its branch changes above the pivot block at `fork_height`.
+#[derive(Default)]
+pub(crate) struct BranchState {
+    tip: Option<Hash>,
+    fork_height: u64,
+    changes: Changes,
+}
+
+impl BranchState {
+    /// Moves to the live side block `hash`, and returns what its epoch consumes. It executes the
+    /// ancestors too, down to the pivot chain or to the previous block. The latest state of `ledger`
+    /// is at the tip of `dag`.
+    pub fn execute_block(
+        &mut self,
+        dag: &Dag,
+        ledger: &Ledger,
+        hash: &Hash,
+    ) -> StoreResult<Consumption> {
+        let mut consumption = Consumption { capacity: HALF_BODY_TRANSFERS, ..Default::default() };
+        let (block_count, transaction_count) = dag.measure_epoch(hash)?;
+        consumption.cost = block_count;
+        if transaction_count == 0 {
+            return Ok(consumption);
+        }
+        let (mut path, mut ancestor) = (Vec::new(), *hash);
+        while Some(ancestor) != self.tip {
+            let summary = require_stored(dag.get_summary(&ancestor)?, "block", ancestor)?;
+            if summary.is_pivot {
+                *self = Self { fork_height: summary.header.height, ..Self::default() };
+                break;
+            }
+            path.push(ancestor);
+            ancestor = summary.header.parent_hash;
+        }
+        let height = Some(self.fork_height).filter(|it| *it > dag.get_checkpoint().height);
+        if height.is_some_and(|height| !ledger.latest_state.has_state_at(height)) {
+            // The fork point is long eligible. It has a state again once it is final.
+            return Ok(consumption);
+        }
+        let state = PivotState { ledger, height };
+        let mut executor = Executor::with_changes(&state, std::mem::take(&mut self.changes));
+        for pivot_hash in path.iter().rev() {
+            let epoch = load_epoch(dag, pivot_hash)?;
+            let quota = load_quota(dag, &epoch, 0)?;
+            consumption.resources.clear();
+            consumption.capacity = quota.min(HALF_BODY_TRANSFERS);
+            consumption.cost += epoch.len();
+            for block_hash in &epoch {
+                for transaction in load_body(dag, block_hash)?.iter().take(quota) {
+                    consumption.cost += 1;
+                    if executor.apply(transaction.get_body())? {
+                        consumption.resources.push(transaction.get_body().get_resource());
+                    }
+                }
+            }
+        }
+        (self.tip, self.changes) = (Some(*hash), executor.into_changes());
+        Ok(consumption)
+    }
+}

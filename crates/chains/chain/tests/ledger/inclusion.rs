@@ -1,0 +1,218 @@
+//! The gadget's inclusion rules on the real chain, with the default parameters. Rules I1 to I7.
+
+use std::time::Duration;
+
+use pawl_certificate::Hash;
+use pawl_chain::{Parameters, Transaction, TransactionBody, inclusion::InclusionView};
+use pawl_finality::inclusion::{
+    DefenseContext, InclusionChain, InclusionMonitor, InclusionSource, Objection,
+};
+use pawl_store::StoreResult;
+
+use crate::node::{BALANCE, Limits, Node};
+
+const STEP: Duration = Duration::from_millis(500);
+
+impl InclusionSource for Node {
+    fn count_stored_blocks(&self) -> u64 {
+        self.dag.get_next_arrival_index()
+    }
+
+    fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
+        InclusionView::open(&self.dag, &mut self.ledger, &mut self.mempool).map(Some)
+    }
+}
+
+struct Signer {
+    node: Node,
+    monitor: InclusionMonitor,
+    context: DefenseContext,
+    now: Duration,
+    can_reach_quorum: bool,
+}
+
+impl Signer {
+    fn new(is_defending: bool) -> Self {
+        let node = Node::new(Limits::default());
+        let (parameters, base_hash) = (Parameters::default(), node.chain_id);
+        let context = DefenseContext { parameters, is_defending, base_hash };
+        let (monitor, now) = Default::default();
+        let mut signer = Self { node, monitor, context, now, can_reach_quorum: true };
+        signer.mine_empty_blocks(1);
+        signer
+    }
+
+    /// Extends the tip for `seconds`, without references.
+    fn mine_empty_blocks(&mut self, seconds: u32) {
+        for _ in 0..2 * seconds {
+            self.extend_tip(&[]);
+            self.now += STEP;
+            self.node.dag.advance_clock(self.now).unwrap();
+            self.monitor
+                .advance_time(&mut self.node, self.context, self.now, || self.can_reach_quorum)
+                .unwrap();
+        }
+    }
+
+    fn extend_tip(&mut self, body: &[Transaction]) -> Hash {
+        self.node.extend(self.node.dag.get_tip().hash, 1, body)
+    }
+
+    /// Adds a child of the pivot block that is `depth` below the tip.
+    fn add_side_block(&mut self, depth: u64, body: &[Transaction]) -> Hash {
+        let parent = self.node.dag.get_pivot_hash(self.node.dag.get_tip().height - depth);
+        self.node.extend(parent.unwrap().unwrap(), 1, body)
+    }
+
+    /// Replaces the whole pivot chain by one whose first block has `body`.
+    fn replace_chain(&mut self, body: &[Transaction]) {
+        let length = self.node.dag.get_tip().height as usize + 2;
+        self.node.extend(self.node.chain_id, length, body);
+    }
+
+    /// Returns transfers without valid signatures, which nothing here verifies.
+    fn create_transfers(&self, sender: u64, count: u64) -> Vec<Transaction> {
+        let body = self.node.sign_transfer(sender, 0, sender, 0).get_body().clone();
+        let create_transfer =
+            |nonce| Transaction::new(TransactionBody { nonce, ..body.clone() }, [0; 64]);
+        (0..count).map(create_transfer).collect()
+    }
+
+    fn check_block(&mut self, hash: Hash, round_change_count: u32) -> Result<(), Objection> {
+        let context = (self.context, self.now);
+        self.monitor.check_block(&mut self.node, context, hash, round_change_count).unwrap()
+    }
+
+    fn has_evidence(&mut self) -> bool {
+        let first = self.node.dag.get_pivot_hash(1).unwrap().unwrap();
+        self.check_block(first, 0) != Err(Objection::NoEvidence)
+    }
+}
+
+#[test]
+fn signer_accepts_the_evidence_of_an_exclusion_before_a_proposer_acts_on_it() {
+    let mut signer = Signer::new(false);
+    signer.add_side_block(2, &signer.create_transfers(1, 1));
+    for (seconds, expected) in [(21, (false, false)), (7, (true, false)), (6, (true, true))] {
+        signer.mine_empty_blocks(seconds);
+        assert_eq!(
+            (signer.has_evidence(), signer.monitor.get_selected_block().is_some()),
+            expected
+        );
+    }
+}
+
+#[test]
+fn age_does_not_run_without_a_quorum_or_for_a_transaction_that_no_block_names() {
+    for is_mined in [false, true] {
+        let mut signer = Signer::new(false);
+        let transfer = signer.node.sign_transfer(1, 0, 2, 1);
+        signer.node.submit(&transfer).unwrap();
+        if is_mined {
+            signer.add_side_block(2, &[transfer]);
+            signer.can_reach_quorum = false;
+        }
+        signer.mine_empty_blocks(200);
+        assert!(!signer.has_evidence(), "is_mined = {is_mined}");
+    }
+}
+
+#[test]
+fn spam_that_cannot_take_effect_or_is_beyond_half_a_template_is_not_tracked() {
+    let mut signer = Signer::new(false);
+    let unfunded = signer.node.sign_transfer(1, 0, 2, BALANCE + 1);
+    signer.add_side_block(2, &[&signer.create_transfers(2, 100)[1..], &[unfunded]].concat());
+    signer.mine_empty_blocks(1);
+    assert_eq!(signer.monitor.count_tracked(), 0);
+    signer.add_side_block(2, &signer.create_transfers(3, 13_000));
+    signer.mine_empty_blocks(1);
+    assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151);
+}
+
+/// A backlog of 100,000 mined transfers takes 50 s to drain.
+#[test]
+fn overload_is_no_evidence_and_the_tracker_stays_bounded() {
+    let mut signer = Signer::new(false);
+    let transfers = signer.create_transfers(1, 100_000);
+    signer.node.observe_body(&transfers);
+    for body in transfers.chunks(10_000) {
+        signer.mine_empty_blocks(5);
+        signer.extend_tip(body);
+        assert!((6000..=32_768).contains(&signer.monitor.count_tracked()));
+    }
+    signer.mine_empty_blocks(50);
+    assert!(!signer.has_evidence());
+    // The sample still shows the depth of a reorg.
+    signer.replace_chain(&transfers[..10_000]);
+    assert!(signer.has_evidence());
+}
+
+#[test]
+fn one_reorg_with_a_double_spend_is_no_evidence_and_a_second_one_is() {
+    let mut signer = Signer::new(false);
+    let [first, second] = [2, 3].map(|recipient| [signer.node.sign_transfer(1, 0, recipient, 1)]);
+    signer.extend_tip(&first);
+    signer.mine_empty_blocks(35);
+    signer.replace_chain(&second);
+    signer.mine_empty_blocks(28);
+    assert!(!signer.has_evidence());
+    signer.replace_chain(&first);
+    assert!(signer.has_evidence());
+}
+
+#[test]
+fn small_latenesses_are_evidence_after_four_delays() {
+    let mut signer = Signer::new(false);
+    for transfer in signer.create_transfers(1, 5).chunks(1) {
+        assert_eq!(signer.monitor.get_selected_block(), None);
+        signer.add_side_block(2, transfer);
+        signer.mine_empty_blocks(18);
+        signer.extend_tip(transfer);
+        signer.mine_empty_blocks(150);
+        let pivot = signer.node.dag.get_pivot_hash(signer.node.dag.get_tip().height - 20);
+        signer.context.base_hash = pivot.unwrap().unwrap();
+        signer.node.finalize(signer.context.base_hash, None);
+    }
+    assert!(signer.monitor.get_selected_block().is_some());
+}
+
+#[test]
+fn decoy_and_block_that_skips_are_neither_selected_nor_accepted() {
+    let mut signer = Signer::new(true);
+    signer.extend_tip(&[signer.node.sign_transfer(2, 0, 1, BALANCE)]);
+    signer.mine_empty_blocks(1);
+    let mut transfers = signer.create_transfers(1, 4);
+    transfers[0] = signer.node.sign_transfer(1, 0, 3, BALANCE + 1);
+    let decoy = signer.add_side_block(2, &transfers[..1]);
+    // This branch lacks the transfer that funds the first one.
+    let skipping = signer.add_side_block(3, &transfers);
+    signer.mine_empty_blocks(4);
+    for hash in [decoy, skipping] {
+        assert_ne!(signer.monitor.get_selected_block(), Some(hash));
+    }
+    assert_eq!(signer.check_block(decoy, 0), Err(Objection::LowCoverage));
+    assert_eq!(signer.check_block(skipping, 0), Err(Objection::BetterBlock));
+
+    let honest = signer.add_side_block(2, &transfers);
+    signer.mine_empty_blocks(1);
+    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(signer.check_block(honest, 0), Ok(()));
+    let tip = signer.node.dag.get_tip().hash;
+    assert_eq!(signer.check_block(tip, 0), Err(Objection::BetterBlock));
+    assert_eq!(signer.check_block(tip, 3), Ok(()));
+}
+
+#[test]
+fn block_that_orphans_the_pivot_chain_is_refused_although_it_covers_everything() {
+    let mut signer = Signer::new(true);
+    let transfers = signer.create_transfers(1, 2);
+    signer.extend_tip(&transfers[..1]);
+    signer.mine_empty_blocks(4);
+    let copy = signer.add_side_block(9, &transfers[..1]);
+    assert_eq!(signer.check_block(copy, 0), Err(Objection::NoGain));
+    signer.mine_empty_blocks(20);
+    let superset = signer.add_side_block(49, &transfers);
+    signer.mine_empty_blocks(4);
+    assert_ne!(signer.monitor.get_selected_block(), Some(superset));
+    assert_eq!(signer.check_block(superset, 0), Err(Objection::DeepFork));
+}

@@ -1,0 +1,65 @@
+//! What the inclusion rules read from a chain.
+
+use std::time::Duration;
+
+use pawl_certificate::Hash;
+use pawl_store::StoreResult;
+
+use crate::pivot_time::PivotChain;
+
+/// What a transaction consumes, and a conflicting one consumes too: a sender and a nonce, or an outpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Resource {
+    pub owner: [u8; 32],
+    pub index: u64,
+}
+
+/// A live block, as its parent lists it.
+#[derive(Clone, Copy, Debug)]
+pub struct ChildBlock {
+    pub hash: Hash,
+    /// The time since this node stored the block.
+    pub age: Duration,
+    pub pivot_time: Duration,
+}
+
+/// The result of executing a block, and the blocks that it merges, on the state of its parent.
+#[derive(Clone, Debug, Default)]
+pub struct Consumption {
+    /// The resources of the transactions that take effect.
+    pub resources: Vec<Resource>,
+    /// A lower bound on the template transactions that an honest miner's body executes in this position.
+    pub capacity: usize,
+    /// The number of transactions that were executed to compute this result.
+    pub cost: usize,
+}
+
+/// A chain that brings its transactions up to date on demand.
+pub trait InclusionSource {
+    /// Returns a counter that grows by one with each stored block.
+    fn count_stored_blocks(&self) -> u64;
+
+    /// Returns the view at the current tip, or `None` while the chain cannot tell what its blocks consume.
+    fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>>;
+}
+
+/// The live blocks of a chain and the transactions in them.
+pub trait InclusionChain {
+    fn get_pivot_chain(&self) -> &dyn PivotChain;
+
+    /// Returns `None` for a block that is not stored.
+    fn get_block_height(&self, hash: &Hash) -> StoreResult<Option<u64>>;
+
+    /// Returns the resources of the transactions that are in the best half of this node's block
+    /// template, and that the body of a stored block has named. None is consumed on the pivot chain.
+    fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>>;
+
+    /// Returns what the pivot block at `height` consumes. It may be empty for an eligible block.
+    fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>>;
+
+    /// Returns up to `limit` valid children of a live block or the checkpoint, newest first.
+    fn list_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>>;
+
+    /// Executes a live block that is off the pivot chain. Parents are executed before their children.
+    fn execute_side_block(&mut self, hash: &Hash) -> StoreResult<Consumption>;
+}

@@ -1,0 +1,108 @@
+//! The proposer's choice of a required block, and a signer's check of it. Rules I6 and I7.
+
+use std::{cmp::Reverse, time::Duration};
+
+use super::{
+    thresholds::Thresholds,
+    tracker::Entry,
+    tree::{BlockTree, Coverage},
+};
+
+/// Weighs each transaction by the milliseconds by which its lateness exceeds `threshold`.
+fn weigh_lateness(tree: &BlockTree, threshold: Duration) -> Coverage {
+    tree.compute_coverage(|it| it.lateness.saturating_sub(threshold).as_millis() as u64)
+}
+
+/// The coverage of the transactions whose lateness exceeds a threshold.
+struct LateCoverage {
+    weights: Coverage,
+    counts: Coverage,
+}
+
+impl LateCoverage {
+    fn new(tree: &BlockTree, threshold: Duration) -> Self {
+        let counts = tree.compute_coverage(|entry| u64::from(entry.lateness > threshold));
+        Self { weights: weigh_lateness(tree, threshold), counts }
+    }
+
+    /// Returns whether the node at `index` covers `quarter_count` quarters of the weight or is full.
+    fn is_sufficient(&self, tree: &BlockTree, index: usize, quarter_count: u64) -> bool {
+        4 * self.weights.by_node[index] >= quarter_count * self.weights.total
+            || self.counts.by_node[index] >= tree.nodes[index].capacity as u64
+    }
+}
+
+/// Rule I6. Returns the index of the block to require. That may be the root.
+pub(super) fn select_block(tree: &BlockTree, thresholds: &Thresholds) -> usize {
+    let late = LateCoverage::new(tree, thresholds.get_late_threshold());
+    let (weights, tip_index) = (&late.weights.by_node, tree.tip_index);
+    let best_index = (0..tree.nodes.len())
+        .filter(|&index| index <= tip_index || weights[index] > weights[tip_index])
+        .filter(|&index| late.is_sufficient(tree, index, 3))
+        .max_by_key(|&index| (weights[index], Reverse(index)))
+        .unwrap_or(0);
+    if best_index > tip_index {
+        return best_index;
+    }
+    // A pivot block is not required while that would rule out a block that is about to be better.
+    let maxima = tree.compute_subtree_maxima(&weigh_lateness(tree, Duration::ZERO));
+    let counts = tree.compute_coverage(|_| 1).by_node;
+    let is_stable = |&index: &usize| {
+        let is_empty = counts[index] == counts[index.saturating_sub(1)];
+        let min_time = if is_empty { thresholds.margin * 3 / 2 } else { thresholds.margin / 4 };
+        tree.nodes[index].block.pivot_time >= min_time && 8 * maxima[index] >= 7 * maxima[0]
+    };
+    (best_index..=tip_index).rfind(is_stable).unwrap_or(best_index)
+}
+
+/// Why a signer does not accept a required block yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Objection {
+    /// It would start defense, and this signer has too little evidence.
+    NoEvidence,
+    /// It forks below a block that has been on the pivot chain for too long.
+    DeepFork,
+    /// It rules out a block that covers much more lateness than it and its descendants.
+    BetterBlock,
+    /// It is off the pivot chain and covers less than half of the late transactions' weight.
+    LowCoverage,
+    /// It covers no more lateness than the pivot blocks that it displaces, which are older or consume more.
+    NoGain,
+}
+
+/// Rule I7. Checks the block at `index`.
+pub(super) fn check_block(
+    tree: &BlockTree,
+    index: usize,
+    thresholds: &Thresholds,
+    tolerance: Duration,
+) -> Result<(), Objection> {
+    let coverage = weigh_lateness(tree, tolerance);
+    // The proposer may not have received a newer block.
+    let known_weights = (tree.nodes.iter().zip(&coverage.by_node))
+        .filter(|(node, _)| node.block.age >= thresholds.margin / 4 + tolerance);
+    let best_weight = known_weights.map(|(_, weight)| *weight).max().unwrap_or(0);
+    if 4 * tree.compute_subtree_maxima(&coverage)[index] < 3 * best_weight {
+        return Err(Objection::BetterBlock);
+    }
+    if index <= tree.tip_index {
+        return Ok(());
+    }
+    let late_threshold = thresholds.get_late_threshold();
+    if !LateCoverage::new(tree, late_threshold + tolerance).is_sufficient(tree, index, 2) {
+        return Err(Objection::LowCoverage);
+    }
+    let gains = weigh_lateness(tree, late_threshold * 3 / 4).by_node;
+    if gains[index] > gains[tree.tip_index] {
+        return Ok(());
+    }
+    let weigh_age = |it: &Entry| it.age.duration.saturating_sub(tolerance / 4).as_millis() as u64;
+    let ages = tree.compute_coverage(weigh_age).by_node;
+    let side_root = tree.find_side_root(index);
+    let displaced_time = tree.nodes.get(side_root.parent_index + 1).map(|it| it.block.pivot_time);
+    let max_displaced_time = side_root.block.pivot_time + thresholds.margin / 2 + tolerance;
+    if 4 * ages[index] < 3 * ages[tree.tip_index] || displaced_time > Some(max_displaced_time) {
+        return Err(Objection::NoGain);
+    }
+    Ok(())
+}

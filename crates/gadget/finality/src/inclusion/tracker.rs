@@ -1,0 +1,218 @@
+//! The unfinalized transactions that a signer tracks, and their ages. Rules I1 and I2.
+
+use std::{
+    cmp::Reverse,
+    collections::VecDeque,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    time::Duration,
+};
+
+use indexmap::IndexMap;
+use pawl_certificate::BlockId;
+use pawl_store::StoreResult;
+
+use super::{InclusionChain, Resource, thresholds::Thresholds};
+
+/// Upper bound on the entries between updates, apart from the half template: about 6 MiB.
+pub(super) const MAX_ENTRIES: usize = 1 << 15;
+/// Upper bound on the pivot blocks that are followed: 900 KiB.
+const MAX_FOLLOWED_BLOCKS: u64 = 1 << 14;
+/// An update reads no further pivot block once it has read this many resources.
+const MAX_READ_RESOURCES: usize = 1 << 17;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Position {
+    /// In the best half of the template at the update with this time.
+    Excluded(Duration),
+    /// Consumed by this pivot block.
+    Consumed(BlockId),
+    /// Neither, since this time. The age is suspended.
+    Suspended(Duration),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Entry {
+    pub position: Position,
+    pub age: Interval,
+    /// `age` less `pivot_time`.
+    pub lateness: Duration,
+    /// The greatest increase of `lateness` in one update, which is the cost of the deepest reorg.
+    pub max_increase: Duration,
+    /// That of the consuming block, or zero.
+    pub pivot_time: Duration,
+    /// Decides which entries a full tracker keeps. A sender cannot predict it.
+    priority: u32,
+}
+
+/// A duration, and the number of blocks that were stored during it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Interval {
+    pub duration: Duration,
+    pub block_count: u64,
+}
+
+impl Interval {
+    fn extend(&mut self, other: Self) {
+        self.duration += other.duration;
+        self.block_count += other.block_count;
+    }
+}
+
+impl Entry {
+    pub fn is_excluded(&self) -> bool {
+        matches!(self.position, Position::Excluded(_))
+    }
+
+    fn is_suspended(&self) -> bool {
+        matches!(self.position, Position::Suspended(_))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Tracker {
+    entries: IndexMap<Resource, Entry>,
+    /// The newest pivot blocks above the base as of the last update, with their pivot times.
+    pivot_blocks: VecDeque<(BlockId, Duration)>,
+}
+
+impl Tracker {
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Yields the entries whose age runs.
+    pub fn iter_active(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().filter(|entry| !entry.is_suspended())
+    }
+
+    pub fn get_active(&self, resource: &Resource) -> Option<&Entry> {
+        self.entries.get(resource).filter(|entry| !entry.is_suspended())
+    }
+
+    pub fn contains(&self, resource: &Resource) -> bool {
+        self.entries.contains_key(resource)
+    }
+
+    /// Subtracts `duration` from the ages, and the same fraction of their blocks.
+    pub fn reduce_ages(&mut self, duration: Duration) {
+        for Entry { age, .. } in self.entries.values_mut().filter(|it| !it.age.duration.is_zero()) {
+            let remainder = age.duration.saturating_sub(duration);
+            let block_count = age.block_count as f64 * remainder.div_duration_f64(age.duration);
+            *age = Interval { duration: remainder, block_count: block_count as u64 };
+        }
+    }
+
+    /// Adds `elapsed` to the ages, and follows the pivot chain above `base_height` and the template.
+    pub fn update_entries(
+        &mut self,
+        chain: &dyn InclusionChain,
+        thresholds: &Thresholds,
+        (now, elapsed): (Duration, Interval),
+        base_height: u64,
+    ) -> StoreResult<()> {
+        for entry in self.entries.values_mut().filter(|entry| !entry.is_suspended()) {
+            entry.age.extend(elapsed);
+        }
+        let first_new_index = self.follow_pivot_chain(chain, base_height)?;
+        let mut read_count = 0;
+        for index in (first_new_index..self.pivot_blocks.len()).rev() {
+            let (block, pivot_time) = self.pivot_blocks[index];
+            for resource in chain.list_pivot_resources(block.height)? {
+                self.insert_entry(resource, now, pivot_time.min(thresholds.delay)).position =
+                    Position::Consumed(block);
+                read_count += 1;
+            }
+            if read_count >= MAX_READ_RESOURCES {
+                break;
+            }
+        }
+        for resource in chain.list_excluded_resources()? {
+            self.insert_entry(resource, now, Duration::ZERO).position = Position::Excluded(now);
+        }
+        self.refresh_positions(now, base_height, 2 * (thresholds.delay + thresholds.grace));
+        self.evict_entries();
+        Ok(())
+    }
+
+    fn insert_entry(&mut self, resource: Resource, now: Duration, age: Duration) -> &mut Entry {
+        self.entries.entry(resource).or_insert_with(|| Entry {
+            position: Position::Suspended(now),
+            age: Interval { duration: age, block_count: 0 },
+            lateness: Duration::ZERO,
+            max_increase: Duration::ZERO,
+            pivot_time: Duration::ZERO,
+            priority: BuildHasherDefault::<DefaultHasher>::new().hash_one((resource, now)) as u32,
+        })
+    }
+
+    /// Updates `pivot_blocks`, and returns the index of the first one that is new.
+    fn follow_pivot_chain(
+        &mut self,
+        chain: &dyn InclusionChain,
+        base_height: u64,
+    ) -> StoreResult<usize> {
+        let pivot_chain = chain.get_pivot_chain();
+        let (_, tip_height) = pivot_chain.get_height_range();
+        let first_height = base_height.max(tip_height.saturating_sub(MAX_FOLLOWED_BLOCKS)) + 1;
+        while self.pivot_blocks.pop_front_if(|(block, _)| block.height < first_height).is_some() {}
+        while let Some((block, _)) = self.pivot_blocks.back()
+            && (block.height > tip_height || pivot_chain.get_timed_block(block.height)?.0 != *block)
+        {
+            self.pivot_blocks.pop_back();
+        }
+        if !self.entries.is_empty() {
+            for (block, pivot_time) in &mut self.pivot_blocks {
+                *pivot_time = pivot_chain.get_timed_block(block.height)?.1;
+            }
+        }
+        let first_new_index = self.pivot_blocks.len();
+        let next_height =
+            self.pivot_blocks.back().map_or(first_height, |(last, _)| last.height + 1);
+        for height in next_height..=tip_height {
+            self.pivot_blocks.push_back(pivot_chain.get_timed_block(height)?);
+        }
+        Ok(first_new_index)
+    }
+
+    /// Drops the entries that are consumed up to `base_height` or suspended for `max_suspension`,
+    /// and suspends those whose position is outdated.
+    fn refresh_positions(&mut self, now: Duration, base_height: u64, max_suspension: Duration) {
+        let blocks = &self.pivot_blocks;
+        let find_pivot_time = |block: BlockId| {
+            let offset = block.height.checked_sub(blocks.front()?.0.height)?;
+            blocks.get(offset as usize).filter(|it| it.0 == block).map(|it| it.1)
+        };
+        self.entries.retain(|_, entry| {
+            let pivot_time = match entry.position {
+                Position::Suspended(since) => return now < since + max_suspension,
+                Position::Consumed(block) if block.height <= base_height => return false,
+                Position::Consumed(block) => find_pivot_time(block),
+                Position::Excluded(time) => (time == now).then_some(Duration::ZERO),
+            };
+            entry.pivot_time = pivot_time.unwrap_or_default();
+            let lateness = entry.age.duration.saturating_sub(entry.pivot_time);
+            entry.max_increase = entry.max_increase.max(lateness.saturating_sub(entry.lateness));
+            entry.lateness = lateness;
+            if pivot_time.is_none() {
+                entry.position = Position::Suspended(now);
+            }
+            true
+        });
+    }
+
+    /// Above [`MAX_ENTRIES`], keeps the excluded entries, a quarter of the limit by lateness, and a
+    /// uniform sample of as many.
+    fn evict_entries(&mut self) {
+        if self.entries.len() > MAX_ENTRIES {
+            let get_rank = |entry: &Entry| (entry.lateness, entry.priority);
+            let mut ranks = Vec::from_iter(self.entries.values().map(get_rank));
+            let kept_count = MAX_ENTRIES / 4;
+            let min_rank = *ranks.select_nth_unstable_by_key(kept_count, |it| Reverse(*it)).1;
+            let min_priority = ranks.select_nth_unstable_by_key(kept_count, |it| Reverse(it.1)).1.1;
+            self.entries.retain(|_, entry| {
+                entry.is_excluded() || get_rank(entry) > min_rank || entry.priority > min_priority
+            });
+        }
+        self.entries.shrink_to((4 * self.entries.len()).min(2 * MAX_ENTRIES));
+    }
+}

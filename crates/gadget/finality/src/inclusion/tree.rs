@@ -1,0 +1,161 @@
+//! The descendants of one pivot block, with the tracked transactions that each consumes.
+
+use std::{collections::HashMap, time::Duration};
+
+use pawl_certificate::Hash;
+use pawl_store::StoreResult;
+
+use super::{
+    ChildBlock, Consumption, InclusionChain,
+    tracker::{Entry, Position, Tracker},
+};
+
+/// Upper bound on the pivot blocks of a tree, and on its side blocks.
+const MAX_BLOCKS: usize = 8192;
+/// Building a tree executes no further block once it has executed this many transactions.
+const MAX_EXECUTION_COST: usize = 1 << 16;
+/// The same once this many resources are cached: 20 MiB, plus one block's.
+const MAX_CACHED_RESOURCES: usize = 1 << 19;
+
+/// The tracked resources that each side block of the last tree consumes.
+pub(super) type ConsumptionCache = HashMap<Hash, Consumption>;
+
+pub(super) struct TreeNode<'a> {
+    pub block: ChildBlock,
+    /// Less than the node's own index, except in the root.
+    pub parent_index: usize,
+    /// The number of late transactions with which the block is full.
+    pub capacity: usize,
+    entries: Vec<&'a Entry>,
+}
+
+/// Node 0 is the root. The nodes up to `tip_index` are the pivot chain.
+pub(super) struct BlockTree<'a> {
+    pub nodes: Vec<TreeNode<'a>>,
+    pub root_height: u64,
+    pub tip_index: usize,
+    excluded_entries: Vec<&'a Entry>,
+}
+
+impl<'a> BlockTree<'a> {
+    /// Returns the pivot chain from the newest block, at `base_height` or above, whose pivot time
+    /// exceeds `max_displaced_time`.
+    pub fn from_pivot_chain(
+        chain: &dyn InclusionChain,
+        tracker: &'a Tracker,
+        (base_hash, base_height): (Hash, u64),
+        max_displaced_time: Duration,
+    ) -> StoreResult<Self> {
+        let pivot_chain = chain.get_pivot_chain();
+        let (mut blocks, mut root_height) = (Vec::new(), pivot_chain.get_height_range().1);
+        loop {
+            if root_height <= base_height {
+                blocks.push((base_hash, Duration::MAX));
+                break;
+            }
+            let (block, pivot_time) = pivot_chain.get_timed_block(root_height)?;
+            blocks.push((block.hash, pivot_time));
+            if pivot_time > max_displaced_time || blocks.len() == MAX_BLOCKS {
+                break;
+            }
+            root_height -= 1;
+        }
+        let create_node = |(index, (hash, pivot_time)): (usize, _)| TreeNode {
+            block: ChildBlock { hash, age: pivot_time, pivot_time },
+            parent_index: index.saturating_sub(1),
+            capacity: usize::MAX,
+            entries: Vec::new(),
+        };
+        let mut nodes = Vec::from_iter(blocks.into_iter().rev().enumerate().map(create_node));
+        let mut excluded_entries = Vec::new();
+        for entry in tracker.iter_active() {
+            match entry.position {
+                Position::Consumed(block) if block.height > root_height => {
+                    nodes[(block.height - root_height) as usize].entries.push(entry);
+                }
+                Position::Excluded(_) => excluded_entries.push(entry),
+                _ => {}
+            }
+        }
+        Ok(Self { tip_index: nodes.len() - 1, nodes, root_height, excluded_entries })
+    }
+
+    /// Returns whether a side block can cover more than the tip.
+    pub fn has_excluded_entries(&self) -> bool {
+        !self.excluded_entries.is_empty()
+    }
+
+    /// Adds the side branches, from the tip down. A block beyond the limit on execution is left out
+    /// with its descendants, and a later call continues there.
+    pub fn add_side_blocks(
+        &mut self,
+        chain: &mut dyn InclusionChain,
+        tracker: &'a Tracker,
+        cache: &mut ConsumptionCache,
+    ) -> StoreResult<()> {
+        let mut previous_cache = std::mem::take(cache);
+        let (mut cost, mut resource_count, mut free_count) = (0, 0, MAX_BLOCKS);
+        let mut stack = Vec::from_iter((0..=self.tip_index).map(|index| (index, None)));
+        while let Some((mut index, side_block)) = stack.pop() {
+            if let Some(block @ ChildBlock { hash, .. }) = side_block {
+                let consumption = match previous_cache.remove(&hash) {
+                    Some(consumption) => consumption,
+                    None if cost >= MAX_EXECUTION_COST => continue,
+                    None if resource_count >= MAX_CACHED_RESOURCES => continue,
+                    None => {
+                        let mut consumption = chain.execute_side_block(&hash)?;
+                        consumption.resources.retain(|resource| tracker.contains(resource));
+                        consumption.resources.shrink_to_fit();
+                        cost += consumption.cost;
+                        consumption
+                    }
+                };
+                let Consumption { ref resources, capacity, .. } = consumption;
+                let entries = resources.iter().filter_map(|it| tracker.get_active(it)).collect();
+                self.nodes.push(TreeNode { block, parent_index: index, capacity, entries });
+                resource_count += resources.len();
+                cache.insert(hash, consumption);
+                index = self.nodes.len() - 1;
+            }
+            let pivot_child = (index < self.tip_index).then(|| self.nodes[index + 1].block.hash);
+            let mut children = chain.list_children(&self.nodes[index].block.hash, free_count)?;
+            children.retain(|child| Some(child.hash) != pivot_child);
+            free_count -= children.len();
+            stack.extend(children.into_iter().rev().map(|child| (index, Some(child))));
+        }
+        Ok(())
+    }
+
+    /// Returns, for each node, the sum of `weigh` over what it and its ancestors consume.
+    pub fn compute_coverage(&self, weigh: impl Fn(&Entry) -> u64) -> Coverage {
+        let sum_entries = |entries: &[&Entry]| entries.iter().map(|it| weigh(it)).sum::<u64>();
+        let mut by_node: Vec<u64> = Vec::with_capacity(self.nodes.len());
+        for node in &self.nodes {
+            by_node.push(by_node.get(node.parent_index).unwrap_or(&0) + sum_entries(&node.entries));
+        }
+        Coverage { total: by_node[self.tip_index] + sum_entries(&self.excluded_entries), by_node }
+    }
+
+    /// Returns, for each node, the greatest `coverage` among it and its descendants.
+    pub fn compute_subtree_maxima(&self, coverage: &Coverage) -> Vec<u64> {
+        let mut maxima = coverage.by_node.clone();
+        for (index, node) in self.nodes.iter().enumerate().rev() {
+            maxima[node.parent_index] = maxima[node.parent_index].max(maxima[index]);
+        }
+        maxima
+    }
+
+    /// Returns the oldest ancestor of the side block at `index` that is off the pivot chain.
+    pub fn find_side_root(&self, mut index: usize) -> &TreeNode<'a> {
+        while self.nodes[index].parent_index > self.tip_index {
+            index = self.nodes[index].parent_index;
+        }
+        &self.nodes[index]
+    }
+}
+
+pub(super) struct Coverage {
+    pub by_node: Vec<u64>,
+    /// The sum over all tracked transactions that the root has not consumed.
+    pub total: u64,
+}
