@@ -27,6 +27,10 @@ impl WorkChain for DagBackend {
         })
     }
 
+    fn get_pivot_chain(&mut self) -> Option<&mut dyn PivotChain> {
+        Some(&mut self.mirror.dag)
+    }
+
     fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
         self.mirror.dag.get_newest_eligible()
     }

@@ -120,3 +120,14 @@ pub struct VoterStatus {
     pub round: u32,
     pub last_signed_height: u64,
 }
+
+/// The limits that a voter currently applies to proposers. Rules A11 and A19.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VoterTiming {
+    /// The time allowed for one step of a height's first round.
+    pub timeout: Duration,
+    /// `None`, like the threshold, until enough rounds have been measured.
+    pub median_round_duration: Option<Duration>,
+    pub slow_round_threshold: Option<Duration>,
+    pub is_last_round_slow: bool,
+}

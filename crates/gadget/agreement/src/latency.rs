@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::round_durations::RoundDurations;
+
 /// Assumed until votes have been measured.
 const INITIAL_LATENCY: Duration = Duration::from_millis(150);
 /// Above this latency, the saved network delay outweighs the cost of sending votes to all.
@@ -9,6 +11,8 @@ const SLOW_NETWORK_LATENCY: Duration = Duration::from_secs(1);
 /// The estimate is at most this many round trips of a ping, or `MIN_LATENCY_LIMIT` if that is longer.
 const MAX_ROUND_TRIPS_PER_QUORUM: u32 = 4;
 const MIN_LATENCY_LIMIT: Duration = Duration::from_millis(600);
+/// Prepare, Commit and Sign.
+const STEPS_PER_ROUND: u32 = 3;
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers a guard sync, execution and the isolation of invalid shares.
@@ -24,6 +28,7 @@ pub(crate) struct LatencyEstimate {
     ping_time: Duration,
     /// The round trip of the newest answered ping.
     round_trip: Duration,
+    pub rounds: RoundDurations,
 }
 
 impl Default for LatencyEstimate {
@@ -32,6 +37,7 @@ impl Default for LatencyEstimate {
             samples: [INITIAL_LATENCY; 5],
             ping_time: Duration::ZERO,
             round_trip: Duration::ZERO,
+            rounds: RoundDurations::default(),
         }
     }
 }
@@ -57,6 +63,10 @@ impl LatencyEstimate {
     /// a past overload, and would lengthen the timeout of every faulty proposer.
     pub fn get_estimate(&self) -> Duration {
         let limit = MIN_LATENCY_LIMIT.max(MAX_ROUND_TRIPS_PER_QUORUM * self.round_trip);
+        // While the links are as fast as in a typical round, a step needs no more time than it did.
+        let typical_step = self.rounds.get_median().map(|duration| duration / STEPS_PER_ROUND);
+        let limit =
+            typical_step.filter(|&step| self.round_trip <= step).map_or(limit, |it| it.min(limit));
         self.get_median().min(limit).max(self.ping_time)
     }
 
@@ -68,6 +78,12 @@ impl LatencyEstimate {
     /// busy members, and votes to all members would add to their load.
     pub fn is_slow(&self) -> bool {
         self.has_slow_quorums() && self.round_trip > SLOW_NETWORK_LATENCY
+    }
+
+    /// Returns whether the last round was slow because of its proposer. On a slow network votes go to
+    /// all members, and the links explain a long round. Rule A19.
+    pub fn is_last_round_slow(&self) -> bool {
+        self.rounds.is_newest_slow() && !self.is_slow()
     }
 
     pub fn get_median(&self) -> Duration {

@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Certificate, Checkpoint, Signature};
 use pawl_signer::{Evidence, Phase, Quorum, Statement, Vote};
 
+use crate::{PivotTimeAnswer, PivotTimeQuery};
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoterMessage {
     /// To a proposer of `height`: the sender's newest pivot block that is eligible, or soon will be.
@@ -46,6 +48,9 @@ pub enum VoterMessage {
     Pong {
         sent_at_ns: u64,
     },
+    /// From a signer that has started. Rule T4.
+    PivotTimeQuery(PivotTimeQuery),
+    PivotTimeAnswer(Box<PivotTimeAnswer>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -124,6 +129,7 @@ impl VoterMessage {
             Self::Sign { vote, .. } => Some(vote.checkpoint.height),
             Self::Participation { height, .. } => Some(height.saturating_add(1)),
             Self::Query { .. } | Self::Answer(_) | Self::Ping { .. } | Self::Pong { .. } => None,
+            Self::PivotTimeQuery(_) | Self::PivotTimeAnswer(_) => None,
         }
     }
 }

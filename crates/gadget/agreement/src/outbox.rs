@@ -24,6 +24,11 @@ pub(crate) enum Observation {
     FailedProposer {
         member: MemberIndex,
     },
+    /// A round of `proposer` has ended its height, `duration` after its timer first started.
+    DecidingRound {
+        proposer: PublicKey,
+        duration: Duration,
+    },
     /// The time from a vote to its quorum.
     LatencySample(Duration),
     /// A valid quorum has a vote of this key on the statement.

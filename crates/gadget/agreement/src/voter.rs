@@ -10,7 +10,8 @@ use tracing::debug;
 
 use crate::{
     Environment, Misbehavior, RequestId, VerifyResponse, VoteKind, VoterCompletion, VoterConfig,
-    VoterMessage, VoterOutput, VoterState, VoterStatus,
+    VoterMessage, VoterOutput, VoterState, VoterStatus, VoterTiming,
+    attestation::AttestationCollector,
     future::FutureMessages,
     hints::{HINT_INTERVAL, Hint, HintLimiter},
     instance::Instance,
@@ -43,6 +44,7 @@ pub struct Voter {
     future: FutureMessages,
     pinger: Pinger,
     inclusion: InclusionMonitor,
+    attestations: AttestationCollector,
     participation: ParticipationTracker,
     /// Has height 0 until the first call with an environment.
     pub(crate) instance: Instance,
@@ -66,6 +68,7 @@ impl Voter {
             future: FutureMessages::default(),
             pinger: Pinger::default(),
             inclusion: InclusionMonitor::default(),
+            attestations: AttestationCollector::default(),
             participation: ParticipationTracker::default(),
             instance: Instance::new(0, now),
             outbox: Outbox::default(),
@@ -172,6 +175,15 @@ impl Voter {
         }
     }
 
+    pub fn get_timing(&self) -> VoterTiming {
+        VoterTiming {
+            timeout: self.source.latency.compute_timeout(0),
+            median_round_duration: self.source.latency.rounds.get_median(),
+            slow_round_threshold: self.source.latency.rounds.compute_threshold(),
+            is_last_round_slow: self.source.latency.is_last_round_slow(),
+        }
+    }
+
     fn get_state(&self) -> VoterState {
         self.startup.get_state(self.instance.height.max(1))
     }
@@ -222,6 +234,9 @@ impl Voter {
             self.instance.send_state(view, &new_links, &mut self.outbox);
         }
         let view = &self.source.create_view(environment, self.get_state());
+        if let Some(chain) = environment.chain.get_pivot_chain() {
+            self.attestations.advance(view, chain, &new_links, &mut self.outbox)?;
+        }
         let update_time =
             self.inclusion.advance_time(environment.chain, view.context.into(), now, || {
                 view.can_reach_quorum()
@@ -252,8 +267,13 @@ impl Voter {
             }
             self.apply_observations(environment);
         }
-        let times =
-            [self.outbox.wakeup_time, self.outbox.requests.get_next_timeout(now), update_time];
+        let view = &self.source.create_view(environment, self.get_state());
+        let times = [
+            self.outbox.wakeup_time,
+            self.outbox.requests.get_next_timeout(now),
+            self.attestations.get_deadline(view),
+            update_time,
+        ];
         self.deadline =
             times.into_iter().flatten().min().map(|time| time.max(now + TIMER_RESOLUTION));
         Ok(())
@@ -277,6 +297,15 @@ impl Voter {
                     debug!(%member, height, "skipping a proposer whose round failed");
                     self.source.members.add_failed_proposer(member, height, committee);
                 }
+                Observation::DecidingRound { proposer, duration } => {
+                    self.source.latency.rounds.add_sample(duration);
+                    if self.source.latency.is_last_round_slow() && proposer != self.get_public_key()
+                    {
+                        let height = self.instance.height;
+                        debug!(%proposer, height, ?duration, "skipping a slow proposer");
+                        self.source.members.add_failed_proposer(proposer, height, committee);
+                    }
+                }
                 Observation::LatencySample(latency) => self.source.latency.add_sample(latency),
                 Observation::OwnVote(statement) => {
                     if self.startup.get_record().is_some_and(|record| record.lacks_vote(&statement))
@@ -290,7 +319,7 @@ impl Voter {
 
     fn route_message(
         &mut self,
-        environment: &Environment<'_>,
+        environment: &mut Environment<'_>,
         sender: PublicKey,
         message: VoterMessage,
     ) -> StoreResult<()> {
@@ -305,6 +334,12 @@ impl Voter {
             (_, VoterMessage::Ping { sent_at_ns }) => {
                 outbox.send_reply(sender, VoterMessage::Pong { sent_at_ns });
             }
+            (_, VoterMessage::PivotTimeQuery(query)) => {
+                if let Some(chain) = environment.chain.get_pivot_chain() {
+                    let answer = Box::new(query.create_answer(chain)?);
+                    outbox.send_reply(sender, VoterMessage::PivotTimeAnswer(answer));
+                }
+            }
             (member, message) if height > view.height => {
                 let height = message.infer_executed_height();
                 if height > view.certificates.get_newest().height
@@ -317,6 +352,9 @@ impl Voter {
             (None, _) => {}
             (Some(member), VoterMessage::Answer(answer)) => {
                 self.startup.receive_answer(view, member, *answer, outbox);
+            }
+            (Some(member), VoterMessage::PivotTimeAnswer(answer)) => {
+                self.attestations.receive_answer(view, member, *answer);
             }
             (Some(member), VoterMessage::Participation { height, signature }) => {
                 self.participation.add_share(view, member, height, signature);

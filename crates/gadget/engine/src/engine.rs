@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem, net::SocketAddr, sync::Arc, time::Duration};
 
-use pawl_agreement::{Voter, VoterCompletion};
+use pawl_agreement::{Voter, VoterCompletion, VoterTiming};
 use pawl_certificate::encode;
 use pawl_peers::{
     ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peers, Quota, SignedAddressRecord,
@@ -178,6 +178,10 @@ impl<B: ChainBackend> Gadget<B> {
 
     pub fn get_checkpoints(&self) -> &CheckpointChain {
         &self.context.checkpoints
+    }
+
+    pub fn get_voter_timing(&self) -> Option<VoterTiming> {
+        self.signing.as_ref().map(|signing| signing.voter.get_timing())
     }
 
     pub fn get_backend(&self) -> &B {

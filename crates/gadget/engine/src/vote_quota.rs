@@ -18,6 +18,10 @@ pub(crate) fn estimate_cost(message: &VoterMessage) -> Duration {
     match message {
         // A query reads and sends a certificate. An answer can cost a pairing each time.
         VoterMessage::Query { .. } | VoterMessage::Answer(_) => Duration::from_micros(1200),
+        // Each sample reads a block's record.
+        VoterMessage::PivotTimeQuery(query) => {
+            Duration::from_micros(100 + 2 * query.iter_sampled_heights().count() as u64)
+        }
         _ => Duration::from_micros(100),
     }
 }

@@ -1,11 +1,11 @@
-//! Cumulative time on the pivot chain, and eligibility, for any chain (rules T1 to T3).
+//! Cumulative time on the pivot chain, and eligibility, for any chain (rules T1 to T5).
 //!
 //! A chain stores one [`PivotTimer`] with each unfinalized block and implements [`PivotChain`].
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::BlockId;
+use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
 /// Nanoseconds for which the node has run, summed over all processes. The chain stores it atomically
@@ -31,6 +31,11 @@ impl PivotTimer {
         self.completed_time_ns = self.get_time_ns(clock, true);
     }
 
+    /// Raises the time of a pivot block to at least `time_ns`.
+    pub fn raise_time(&mut self, clock: Clock, time_ns: u64) {
+        self.completed_time_ns += time_ns.saturating_sub(self.get_time_ns(clock, true));
+    }
+
     pub fn get_time_ns(self, clock: Clock, is_pivot: bool) -> u64 {
         self.completed_time_ns + if is_pivot { clock.saturating_sub(self.period_start) } else { 0 }
     }
@@ -45,6 +50,39 @@ pub trait PivotChain {
 
     /// Returns the block at `height`, above the checkpoint and up to the tip, and its pivot time.
     fn get_timed_block(&self, height: u64) -> StoreResult<(BlockId, Duration)>;
+
+    /// Returns the ancestor at `height` of the live block `hash`, or that block at its own height,
+    /// with its pivot time. `None` unless both are live.
+    fn get_timed_ancestor(&self, hash: &Hash, height: u64)
+    -> StoreResult<Option<(Hash, Duration)>>;
+
+    /// Raises the time of the pivot block at `height` to at least `time`. A crash may undo only a
+    /// suffix of these calls.
+    fn raise_pivot_time(&mut self, height: u64, time: Duration) -> StoreResult<()>;
+
+    /// Raises each of `samples` that is on the pivot chain, and its ancestors, to the sample's time,
+    /// up to the confirmation delay. `samples` are one chain of live blocks, newest first. Rule T5.
+    fn adopt_pivot_times(&mut self, samples: &[(BlockId, Duration)]) -> StoreResult<()> {
+        let (checkpoint_height, tip_height) = self.get_height_range();
+        let (mut steps, mut max_time) = (Vec::new(), Duration::ZERO);
+        for &(block, time) in samples {
+            max_time = max_time.max(time).min(self.get_confirmation_delay());
+            if block.height <= tip_height && self.get_timed_block(block.height)?.0 == block {
+                steps.push((block.height, max_time));
+            }
+        }
+        // Oldest first, so that after any prefix no time increases with height.
+        let mut height = self.get_newest_eligible()?.map_or(checkpoint_height, |it| it.height);
+        for (last_height, time) in steps.into_iter().rev() {
+            while height < last_height {
+                height += 1;
+                if self.get_timed_block(height)?.1 < time {
+                    self.raise_pivot_time(height, time)?;
+                }
+            }
+        }
+        Ok(())
+    }
 
     /// Returns the pivot time of the first block above the checkpoint.
     fn get_oldest_pivot_time(&self) -> StoreResult<Option<Duration>> {

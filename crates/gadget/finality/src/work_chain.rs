@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
-use crate::inclusion::InclusionSource;
+use crate::{inclusion::InclusionSource, pivot_time::PivotChain};
 
 /// A block as seen from the newest executed checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -30,6 +30,9 @@ pub struct ExecutionResult {
 /// The work chain above the newest executed checkpoint. Every error is fatal to the node.
 pub trait WorkChain: InclusionSource {
     fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState>;
+
+    /// Returns the timers of the pivot chain. `None` if eligibility follows a fixed schedule.
+    fn get_pivot_chain(&mut self) -> Option<&mut dyn PivotChain>;
 
     /// Returns the newest eligible block on the pivot chain, above the checkpoint.
     fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>>;

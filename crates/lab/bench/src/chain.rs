@@ -6,6 +6,7 @@ use pawl_certificate::{BlockId, Hash};
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
     inclusion::{InclusionChain, InclusionSource},
+    pivot_time::PivotChain,
 };
 use pawl_store::StoreResult;
 
@@ -32,6 +33,10 @@ impl WorkChain for LinearChain<'_> {
             height,
             remaining_delay: time.saturating_sub(self.now),
         }))
+    }
+
+    fn get_pivot_chain(&mut self) -> Option<&mut dyn PivotChain> {
+        None
     }
 
     fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {

@@ -35,6 +35,7 @@ mod queue;
 mod recorder;
 mod scenario;
 mod shared_bls;
+mod signer_faults;
 mod simulation;
 mod vote_loss;
 
@@ -46,5 +47,6 @@ pub use network::{Conditions, FrameFilter, Partition};
 pub use outcome::{Counters, Outcome};
 pub use overload::{Overload, OverloadResult};
 pub use scenario::{Scale, Scenario};
+pub use signer_faults::{Outage, SignerFaults};
 pub use simulation::{Simulation, Trace};
 pub use vote_loss::{VoteLoss, VoteStep};

@@ -46,6 +46,8 @@ define_scenario_tests!(
     censor,
     outscore,
     signer_faults,
+    restart_then_malice,
+    slow_proposers,
     quorum_loss
 );
 
@@ -203,7 +205,8 @@ fn full_scenarios_resolve_at_full_size() {
         let signers =
             (0..plan.nodes.len()).filter(|&index| plan.get_group(index).role == Role::Signer);
         let (node_count, signer_count) = match path.file_stem().unwrap().to_str().unwrap() {
-            "baseline" => (400, 300),
+            "baseline" | "slow-proposers" => (400, 300),
+            "committee-capture" => (43, 40),
             "standard" | "hour" | "machines" => (2000, 300),
             "ten-thousand" => (10_000, 300),
             "throughput" => (50, 30),

@@ -74,4 +74,19 @@ impl PivotChain for Dag {
         let block = self.get_pivot_record(height)?;
         Ok((block.get_id(), Duration::from_nanos(self.compute_pivot_time(&block))))
     }
+
+    fn get_timed_ancestor(
+        &self,
+        hash: &Hash,
+        height: u64,
+    ) -> StoreResult<Option<(Hash, Duration)>> {
+        let Some(ancestor) = self.get_ancestor(hash, height)? else { return Ok(None) };
+        Ok(self.get_pivot_time(&ancestor)?.map(|time| (ancestor, time)))
+    }
+
+    fn raise_pivot_time(&mut self, height: u64, time: Duration) -> StoreResult<()> {
+        let (index, clock) = (self.get_pivot_record(height)?.index, self.state.clock);
+        self.get_record_mut(index)?.pivot_timer.raise_time(clock, convert_to_nanoseconds(time));
+        self.spill_changes()
+    }
 }

@@ -74,6 +74,7 @@ impl Instance {
         checkpoint_interval: Duration,
         outbox: &mut Outbox,
     ) {
+        previous.pacemaker.end_height(self.started_at, outbox);
         if let Some(sent_at) = previous.caster.get_sign_time() {
             outbox.push_observation(Observation::LatencySample(
                 self.started_at.saturating_sub(sent_at),
@@ -163,6 +164,10 @@ impl Instance {
             || self.send_proposal(view, chain, participation, outbox)?
         {
             return Ok(true);
+        }
+        if self.pacemaker.is_proposal_stale(view, chain, &self.rounds)? {
+            debug!(height = self.height, round = self.rounds.round, "rejected a stale proposal");
+            self.rounds.candidate.as_mut().expect("it is stale").verdict = Verdict::Rejected;
         }
         if let Some(verdict) = self.validator.validate_candidate(
             view,

@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
-use pawl_certificate::BlockId;
+use pawl_certificate::{BlockId, PublicKey};
+use pawl_finality::WorkChain;
 use pawl_signer::{SignRequest, Vote};
+use pawl_store::StoreResult;
 use tracing::debug;
 
 use super::{
     InstanceRequest,
-    rounds::{MAX_ROUNDS_AHEAD, RoundState},
+    rounds::{MAX_ROUNDS_AHEAD, RoundState, Verdict},
 };
 use crate::{
     VoterMessage,
@@ -48,6 +50,8 @@ impl ReportCursor {
 struct RoundTimer {
     round_started_at: Duration,
     started_at: Option<Duration>,
+    /// The round's proposer, and when the timer first started in the round.
+    first_start: Option<(PublicKey, Duration)>,
     suspended_at: Option<Duration>,
     /// The rounds, from the current one on, for which the timer has expired.
     expired_rounds: Vec<u32>,
@@ -150,6 +154,43 @@ impl Pacemaker {
         self.timer = RoundTimer { round_started_at: view.now, ..RoundTimer::default() };
     }
 
+    /// Reports the duration of the current round, in which the height has ended. A stalled round
+    /// includes a pause, which is not due to its proposer.
+    pub fn end_height(&self, now: Duration, outbox: &mut Outbox) {
+        if let Some((proposer, start)) = self.timer.first_start.filter(|_| !self.is_stalled())
+            && let Some(duration) = now.checked_sub(start)
+        {
+            outbox.push_observation(Observation::DecidingRound { proposer, duration });
+        }
+    }
+
+    /// Returns whether a new proposal that follows a slow round leaves out blocks that became eligible
+    /// in it. Consecutive slow proposers could otherwise add up their delays. Rule A19.
+    pub fn is_proposal_stale(
+        &self,
+        view: &View,
+        chain: &mut dyn WorkChain,
+        rounds: &RoundState,
+    ) -> StoreResult<bool> {
+        if let Some(candidate) =
+            rounds.candidate.as_ref().filter(|it| it.verdict == Verdict::Pending)
+            && view.latency.is_last_round_slow()
+            && self.is_optimistic()
+            && !candidate.is_announced
+            && rounds.find_prepare_quorum().is_none()
+            && let Some(threshold) = view.latency.rounds.compute_threshold()
+            && let Some(pivot_chain) = chain.get_pivot_chain()
+            && let (checkpoint_height, tip_height) = pivot_chain.get_height_range()
+            && (checkpoint_height..tip_height).contains(&candidate.checkpoint.pivot_height)
+            && let (next, time) =
+                pivot_chain.get_timed_block(candidate.checkpoint.pivot_height + 1)?
+            && time > pivot_chain.get_confirmation_delay() + threshold / 2
+        {
+            return Ok(chain.limit_checkpoint(&next.hash)? == Some(next));
+        }
+        Ok(false)
+    }
+
     pub fn observe_proposal(&mut self, view: &View, round: u32) {
         let is_remote = !view.is_own(view.get_proposer(round));
         let transit_time = view.latency.get_median() / 2 * u32::from(is_remote);
@@ -186,6 +227,9 @@ impl Pacemaker {
             None => view.now.max(self.earliest_proposal_time),
         };
         self.timer.started_at = Some(start);
+        self.timer
+            .first_start
+            .get_or_insert_with(|| (view.get_key(view.get_proposer(round)), start));
         let deadline = start + self.compute_timeout(view);
         let mut is_disconnected = false;
         if !(awaited_round == round && rounds.has_round_failed()) {

@@ -75,6 +75,10 @@ impl WorkChain for ToyChain {
         })
     }
 
+    fn get_pivot_chain(&mut self) -> Option<&mut dyn PivotChain> {
+        None
+    }
+
     fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
         let height = self.count_eligible() as u64;
         Ok((height > self.final_height).then(|| self.get_block(self.branch, height)))

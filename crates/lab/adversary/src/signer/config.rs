@@ -26,6 +26,13 @@ pub enum Behavior {
     EquivocatingVoter,
     /// Sends no proposal.
     SilentProposer,
+    /// Proposes as few blocks as it can, and holds each proposal, quorum and certificate until just
+    /// before the timeout.
+    SlowProposer,
+    /// As `SlowProposer`, but ends each round just before it would count as slow.
+    ThresholdProposer,
+    /// Attests the greatest possible pivot times, or zero with a tip that no chain reaches.
+    FalsePivotTimes,
     /// Sends nothing at all to other signers.
     Silent,
     /// Reports and proposes its pivot tip, and votes for every proposal, before the delay.
@@ -51,6 +58,9 @@ impl Behavior {
         Self::EquivocatingProposer,
         Self::EquivocatingVoter,
         Self::SilentProposer,
+        Self::SlowProposer,
+        Self::ThresholdProposer,
+        Self::FalsePivotTimes,
         Self::Silent,
         Self::EarlySigner,
         Self::BadShares,

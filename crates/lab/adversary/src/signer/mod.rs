@@ -3,6 +3,7 @@
 mod collector;
 mod config;
 mod proposer;
+mod slow_proposer;
 mod voter;
 
 use std::{
@@ -20,6 +21,7 @@ use pawl_engine::{
     Protocol,
 };
 use pawl_signer::SecretKey;
+use slow_proposer::SlowProposerState;
 
 use crate::{Activity, Adversary, Report, Setup};
 
@@ -48,6 +50,7 @@ pub struct MaliciousSigner {
     message_history: VecDeque<Arc<VoterMessage>>,
     /// The deviations at `height` and later that have been reported.
     reported: BTreeSet<(Position, Behavior)>,
+    slow_proposer: SlowProposerState,
     outputs: VecDeque<Output>,
     reports: VecDeque<Report>,
 }
@@ -74,6 +77,7 @@ impl MaliciousSigner {
             forged_proposals: None,
             message_history: VecDeque::new(),
             reported: BTreeSet::new(),
+            slow_proposer: SlowProposerState::default(),
             outputs: VecDeque::new(),
             reports: VecDeque::new(),
         }
@@ -172,7 +176,9 @@ impl MaliciousSigner {
                     other => rewritten.extend(other),
                 }
             }
-            self.send_messages(connection, &rewritten);
+            let messages = rewritten.into_iter().filter_map(|it| self.hold_message(connection, it));
+            let messages = Vec::from_iter(messages);
+            self.send_messages(connection, &messages);
         }
         Ok(())
     }
@@ -193,14 +199,17 @@ impl MaliciousSigner {
 }
 
 impl Protocol for MaliciousSigner {
-    fn handle_input(&mut self, now: Duration, input: Input) -> SignerResult {
+    fn handle_input(&mut self, now: Duration, mut input: Input) -> SignerResult {
         self.now = now;
+        self.release_messages();
+        self.lower_reports(&mut input)?;
         self.observe_input(&input);
         self.engine.handle_input(now, input)?;
         let height = self.engine.get_election().get_context().parent.height + 1;
         if height > self.height {
             self.height = height;
             self.reported.retain(|((reported_height, _), _)| *reported_height >= height);
+            self.slow_proposer.enter_height(height, now);
             self.propose_early()?;
         }
         self.intercept_outputs()
@@ -212,7 +221,7 @@ impl Protocol for MaliciousSigner {
     }
 
     fn get_deadline(&self) -> Duration {
-        self.engine.get_deadline()
+        self.engine.get_deadline().min(self.slow_proposer.get_deadline())
     }
 
     fn get_engine(&mut self) -> &mut Engine {

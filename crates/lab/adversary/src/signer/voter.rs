@@ -16,6 +16,7 @@ const EXTRA_RECIPIENT_COUNT: usize = 2;
 
 const REPORT_BEHAVIORS: &[Behavior] =
     &[Behavior::Silent, Behavior::FalseReports, Behavior::EarlySigner];
+const ATTESTATION_BEHAVIORS: &[Behavior] = &[Behavior::Silent, Behavior::FalsePivotTimes];
 const VOTE_BEHAVIORS: &[Behavior] =
     &[Behavior::Silent, Behavior::BadShares, Behavior::EquivocatingVoter, Behavior::EarlySigner];
 
@@ -87,8 +88,11 @@ impl MaliciousSigner {
         mut message: Arc<VoterMessage>,
     ) -> Option<Arc<VoterMessage>> {
         let position = get_position(&message);
-        let is_report = matches!(*message, VoterMessage::Report { .. });
-        let candidates = if is_report { REPORT_BEHAVIORS } else { VOTE_BEHAVIORS };
+        let (candidates, position) = match *message {
+            VoterMessage::Report { .. } => (REPORT_BEHAVIORS, position),
+            VoterMessage::PivotTimeAnswer(_) => (ATTESTATION_BEHAVIORS, (self.height, 0)),
+            _ => (VOTE_BEHAVIORS, position),
+        };
         let Some(behavior) = self.select_behavior(candidates, position) else {
             return Some(message);
         };
@@ -107,6 +111,14 @@ impl MaliciousSigner {
                     self.engine.get_dag().get_checkpoint(),
                 ];
                 *eligible = reports[self.draw_index("report", position, reports.len())];
+            }
+            (Behavior::FalsePivotTimes, VoterMessage::PivotTimeAnswer(answer)) => {
+                let (time_ms, tip_height) = match self.draw_index("attestation", position, 4) {
+                    0 => (0, u64::MAX),
+                    _ => (u32::MAX, 0),
+                };
+                answer.times_ms = answer.query.iter_sampled_heights().map(|_| time_ms).collect();
+                answer.tip_height = tip_height;
             }
             (Behavior::BadShares, VoterMessage::Vote { vote, .. }) => {
                 vote.signature = create_bad_share();

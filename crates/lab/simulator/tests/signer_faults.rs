@@ -1,0 +1,67 @@
+//! Restarted and slow signers against production engines.
+
+use std::time::Duration;
+
+use pawl_adversary::{Activity, Behavior, SignerConfig};
+use pawl_sim::{Medium, Outage, Outcome, SignerFaults};
+
+const DELAY: Duration = Duration::from_secs(40);
+
+/// Two of seven signers have `behavior` from `start_s` on.
+fn create_faults(behavior: Behavior, start_s: u64) -> SignerFaults {
+    let start = Duration::from_secs(start_s);
+    SignerFaults {
+        signer_count: 7,
+        malicious_count: 2,
+        malicious_config: SignerConfig { start, end: None, behaviors: vec![behavior] },
+        delay: DELAY,
+        duration: Duration::from_secs(100),
+        ..SignerFaults::default()
+    }
+}
+
+fn create_outages(node_count: usize, disk: Medium) -> Vec<Outage> {
+    let period = Duration::from_secs(50)..Duration::from_secs(80);
+    vec![Outage { nodes: 0..node_count, period, disk }]
+}
+
+fn run_checked(faults: &SignerFaults) -> Outcome {
+    let outcome = faults.run_simulation();
+    assert_eq!(outcome.list_failures(), Vec::<String>::new());
+    let mut reports = outcome.adversary_reports.iter();
+    assert!(reports.any(|(_, report)| matches!(report.activity, Activity::Misbehaved { .. })));
+    outcome
+}
+
+#[test]
+fn a_quorum_that_needs_restarted_signers_does_not_wait_for_their_downtime() {
+    for disk in [Medium::Intact, Medium::Empty] {
+        let outages = create_outages(2, disk);
+        let outcome = run_checked(&SignerFaults { outages, ..create_faults(Behavior::Silent, 85) });
+        let wait_s = outcome.report.compute_excess_wait(..).max;
+        assert!(wait_s < 10.0, "{disk:?}: a deposit waited {wait_s} s");
+    }
+}
+
+/// The checker of P3 rejects a certificate that false times have made early.
+#[test]
+fn false_times_neither_shorten_the_delay_of_a_restarted_quorum_nor_extend_it() {
+    let outages = create_outages(3, Medium::Intact);
+    let faults = SignerFaults { outages, ..create_faults(Behavior::FalsePivotTimes, 0) };
+    // These deposits are due after the quorum has returned.
+    let wait_s = run_checked(&faults).report.compute_excess_wait(40_000_000..).max;
+    assert!(wait_s < 10.0, "a deposit waited {wait_s} s");
+}
+
+#[test]
+fn slow_proposers_are_skipped_or_cost_little() {
+    for behavior in [Behavior::SlowProposer, Behavior::ThresholdProposer] {
+        // The first rounds are honest, as on a network that has been running.
+        let outcome = run_checked(&create_faults(behavior, 50));
+        let wait_s = outcome.report.compute_excess_wait(..).p99;
+        assert!(wait_s < 8.0, "{behavior:?}: the p99 wait is {wait_s} s");
+        let skip_count = outcome.coverage.get_count("checkpoints_after_round_change");
+        let is_skipped = 6 * skip_count > outcome.report.checkpoint_height;
+        assert_eq!(is_skipped, behavior == Behavior::SlowProposer, "{skip_count} skipped rounds");
+    }
+}
