@@ -6,7 +6,7 @@ use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme, ha
 use pawl_chain::{
     AccountKey, Action, Genesis, Parameters, Transaction,
     dag::{BlockStatus, Dag},
-    ledger::{LATEST_STATE_BYTES, Ledger, StateView, TermChange},
+    ledger::{LATEST_STATE_BYTES, Ledger, StateView},
     mempool::{MEMPOOL_BYTES, Mempool},
     verifier::Verifier,
 };
@@ -448,9 +448,7 @@ impl ChainBackend for DagBackend {
 
     fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus> {
         let stake = self.mirror.ledger.get_stake(key, StateView::Final)?;
-        Ok(stake.map_or(StakeStatus::Unstaked, |stake| {
-            stake.suspended_term.map_or(StakeStatus::Staked, |term| StakeStatus::Suspended { term })
-        }))
+        Ok(stake.map_or(StakeStatus::Unstaked, |stake| stake.get_status()))
     }
 
     fn create_summary(&self) -> StoreResult<ChainSummary> {
@@ -479,13 +477,9 @@ impl ChainBackend for DagBackend {
         let pivot_time = dag.get_pivot_time(pivot)?.unwrap_or_default();
         self.delay_monitor
             .record_checkpoint(pivot_time.saturating_sub(parameters.get_confirmation_delay()));
-        let change = handoff.map(|Handoff { seated_keys, absent_keys, .. }| TermChange {
-            seated_keys,
-            absent_keys,
-        });
         // The mempool must see the new final state before it admits a transaction.
         self.latest_updated_at = None;
-        let stake_table = ledger.finalize(dag, height, pivot, change.as_ref(), batch)?;
+        let stake_table = ledger.finalize(dag, height, pivot, handoff.as_ref(), batch)?;
         let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
         Ok(FinalizationEffects { stake_table, reorg_depth })
     }

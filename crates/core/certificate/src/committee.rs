@@ -43,7 +43,7 @@ pub struct CommitteeRecord {
     pub members: Vec<Member>,
     /// The holder of each seat, oldest cohort first.
     pub seat_holders: Vec<MemberIndex>,
-    /// Seats per cohort. The last `cohort_size` seats were drawn for this term.
+    /// Seats per cohort. The last `cohort_size` seats were drawn for this term, or all if it is 0.
     pub cohort_size: Seats,
     /// Seed of that draw and of this term's proposer schedule.
     pub seed: Hash,

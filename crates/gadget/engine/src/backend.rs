@@ -6,6 +6,7 @@ use borsh::BorshSerialize;
 use pawl_certificate::{
     BlockId, Checkpoint, DoubleSignEvidence, Hash, Parameters, PublicKey, Signature, StakeTable,
 };
+pub use pawl_finality::stake::StakeStatus;
 use pawl_finality::{WorkChain, election::Handoff};
 use pawl_peers::ConnectionId;
 use pawl_store::{Batch, StoreResult, Table};
@@ -103,16 +104,6 @@ pub enum ChainInput<M> {
 pub enum StakeAction {
     Resume { public_key: PublicKey, suspended_term: u64, proof: Box<Signature> },
     SubmitEvidence(Box<DoubleSignEvidence>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StakeStatus {
-    Unstaked,
-    Staked,
-    /// The key signed nothing in `term`, and is not drawn until it resumes.
-    Suspended {
-        term: u64,
-    },
 }
 
 /// The chain's part of a node's status.

@@ -12,7 +12,7 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 use crate::accumulator::Accumulator;
 pub use crate::height_context::HeightContext;
 use crate::inclusion::{compute_window, load_window, save_window};
-use crate::sortition::{apportion_seats, draw_cohort, list_seat_keys};
+use crate::sortition::{apportion_seats, draw_cohort, draw_seats, list_seat_keys};
 
 /// Key of [`Progress`], which every checkpoint rewrites.
 const PROGRESS_KEY: &[u8] = b"election/v1/progress";
@@ -38,7 +38,7 @@ pub fn create_genesis_committee(
     create_committee(version, CommitteeRecord { time_ms, ..record })
 }
 
-/// Returns the successor of `committee`, in which a new draw replaces the oldest cohort.
+/// Returns the successor of `committee`, by the draw of the version of `committee`.
 /// From version 2 the result is a draft, which the handoff completes.
 pub fn elect_next_committee(
     committee: &Committee,
@@ -46,15 +46,22 @@ pub fn elect_next_committee(
     seed: Hash,
     stake_table: &StakeTable,
 ) -> Committee {
-    // Rule C6.
     let record = committee.get_record();
     let term = record.term + 1;
     let mut seat_keys = list_seat_keys(committee);
-    seat_keys.rotate_left(record.cohort_size as usize);
-    let cohort = draw_cohort(&seed, term, record.cohort_size, stake_table);
-    seat_keys.truncate(seat_keys.len() - cohort.len());
-    seat_keys.extend(cohort);
+    let (drawn_keys, cohort_size) = if record.version == 1 {
+        // Rule C6.
+        seat_keys.rotate_left(record.cohort_size as usize);
+        (draw_cohort(&seed, term, record.cohort_size, stake_table), record.cohort_size)
+    } else {
+        (draw_seats(&seed, term, parameters.seat_count, stake_table), 0)
+    };
+    if !drawn_keys.is_empty() {
+        seat_keys.truncate(if cohort_size == 0 { 0 } else { seat_keys.len() - drawn_keys.len() });
+        seat_keys.extend(drawn_keys);
+    }
     let next = create_record(record.chain_id, parameters, term, seed, stake_table, &seat_keys);
+    let next = CommitteeRecord { cohort_size, ..next };
     create_committee(record.version, next)
 }
 

@@ -10,6 +10,7 @@ pub mod history_reader;
 pub mod inclusion;
 pub mod pivot_time;
 pub mod sortition;
+pub mod stake;
 pub mod trusted_history;
 mod work_chain;
 

@@ -4,14 +4,42 @@ use std::{cmp::Reverse, iter};
 
 use pawl_certificate::{Committee, Hash, PublicKey, Seats, StakeTable, hash_value};
 
-/// Draws `seat_count` independent seats. Empty if `stake_table` holds no stake.
+/// Draws all seats of a term by systematic sampling, so that each key gets the floor or the ceiling of
+/// its quota. Empty if `stake_table` holds no stake.
+pub fn draw_seats(
+    seed: &Hash,
+    term: u64,
+    seat_count: Seats,
+    stake_table: &StakeTable,
+) -> Vec<PublicKey> {
+    // Rule C5. At most 2^32 amounts of 64 bits, times `seat_count`, fit 128 bits.
+    let total_stake = sum_stake(stake_table);
+    if total_stake == 0 {
+        return Vec::new();
+    }
+    let mut entries = Vec::from_iter(&stake_table.entries);
+    entries.sort_by_cached_key(|entry| hash_value("pawl/order", &(seed, term, entry.public_key)));
+    let mut point = draw_ticket(seed, term, 0, total_stake);
+    let (mut range_end, mut seat_keys) = (0, Vec::new());
+    for entry in entries {
+        range_end += u128::from(entry.amount.0) * u128::from(seat_count);
+        while point < range_end {
+            seat_keys.push(entry.public_key);
+            point += total_stake;
+        }
+    }
+    assert_eq!(seat_keys.len(), seat_count as usize);
+    seat_keys
+}
+
+/// Draws `seat_count` independent seats, as version 1 does. Empty if `stake_table` holds no stake.
 pub fn draw_cohort(
     seed: &Hash,
     term: u64,
     seat_count: Seats,
     stake_table: &StakeTable,
 ) -> Vec<PublicKey> {
-    // Rule C5. Entry `i` owns the tickets from `range_ends[i - 1]` up to, excluding, `range_ends[i]`.
+    // Rule C6. Entry `i` owns the tickets from `range_ends[i - 1]` up to, excluding, `range_ends[i]`.
     let mut total_stake = 0;
     let mut range_ends = Vec::with_capacity(stake_table.entries.len());
     for entry in &stake_table.entries {
@@ -22,14 +50,22 @@ pub fn draw_cohort(
         return Vec::new();
     }
     let draw_seat = |seat: Seats| {
-        let samples = (0u32..).map(|attempt| {
-            let hash = hash_value("pawl/seat", &(seed, term, seat, attempt));
-            u128::from_be_bytes(*hash.0.first_chunk().expect("a hash has more than 16 bytes"))
-        });
-        let ticket = select_ticket(samples, total_stake);
+        let ticket = draw_ticket(seed, term, seat, total_stake);
         stake_table.entries[range_ends.partition_point(|&end| end <= ticket)].public_key
     };
     (0..seat_count).map(draw_seat).collect()
+}
+
+fn sum_stake(stake_table: &StakeTable) -> u128 {
+    stake_table.entries.iter().map(|entry| u128::from(entry.amount.0)).sum()
+}
+
+fn draw_ticket(seed: &Hash, term: u64, index: u32, total_stake: u128) -> u128 {
+    let samples = (0u32..).map(|attempt| {
+        let hash = hash_value("pawl/seat", &(seed, term, index, attempt));
+        u128::from_be_bytes(*hash.0.first_chunk().expect("a hash has more than 16 bytes"))
+    });
+    select_ticket(samples, total_stake)
 }
 
 /// Returns a uniform value below `total_stake`, by rejection sampling of uniform `samples`.
@@ -47,7 +83,7 @@ pub fn apportion_seats(
 ) -> Vec<PublicKey> {
     // Rule C2.
     let entries = &stake_table.entries;
-    let total_stake: u128 = entries.iter().map(|entry| u128::from(entry.amount.0)).sum();
+    let total_stake = sum_stake(stake_table);
     if total_stake == 0 {
         return Vec::new();
     }
@@ -75,7 +111,7 @@ pub fn list_seat_keys(committee: &Committee) -> Vec<PublicKey> {
     record.seat_holders.iter().map(get_key).collect()
 }
 
-/// Repeats the draw of the newest cohort of `committee` and explains any difference.
+/// Repeats the draw of `committee`, or of its newest cohort, and explains any difference. Rule F17.
 ///
 /// For term 0 it repeats the apportionment of all seats. A table without stake draws no seat, so
 /// only its hash is checked.
@@ -87,9 +123,11 @@ pub fn verify_draw(committee: &Committee, stake_table: &StakeTable) -> Result<()
             "the stake table's hash is {table_hash}, but stake_table_hash is {expected_hash}"
         ));
     }
-    let expected_keys = match record.term {
-        0 => apportion_seats(committee.get_total_seats(), record.cohort_size, stake_table),
-        term => draw_cohort(&record.seed, term, record.cohort_size, stake_table),
+    let seat_count = committee.get_total_seats();
+    let expected_keys = match (record.term, record.cohort_size) {
+        (term, 0) => draw_seats(&record.seed, term, seat_count, stake_table),
+        (0, cohort_size) => apportion_seats(seat_count, cohort_size, stake_table),
+        (term, cohort_size) => draw_cohort(&record.seed, term, cohort_size, stake_table),
     };
     let seat_keys = list_seat_keys(committee);
     let first_seat = seat_keys.len() - expected_keys.len();

@@ -117,7 +117,10 @@ fn a_double_signer_forfeits_its_stake_and_loses_its_seats() {
 
 #[test]
 fn an_absent_member_is_suspended_loses_its_seats_and_returns_by_itself() {
-    let mut simulation = Simulation::new(create_short_term_config());
+    let mut config = create_short_term_config();
+    // Below the cap on suspension.
+    config.nodes[6].stake = 60;
+    let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(10));
     simulation.apply_action(Action::Kill { node: 6 });
     assert!(

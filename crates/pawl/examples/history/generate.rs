@@ -9,7 +9,7 @@ use anyhow::Result;
 use pawl_certificate::*;
 use pawl_chain::{
     dag::Dag,
-    ledger::{LATEST_STATE_BYTES, Ledger, TermChange},
+    ledger::{LATEST_STATE_BYTES, Ledger},
     *,
 };
 use pawl_disk::DiskStore;
@@ -199,18 +199,10 @@ impl Generator {
             ..context.parent
         };
         let (signers, secret) = self.draw_signers(context.committee.get_quorum());
-        let term_change = self.election.get_handoff(&checkpoint).map(|handoff| TermChange {
-            seated_keys: handoff.seated_keys,
-            absent_keys: handoff.absent_keys,
-        });
+        let handoff = self.election.get_handoff(&checkpoint);
         let mut batch = Batch::default();
-        let stake = self.ledger.finalize(
-            &self.dag,
-            height,
-            &pivot.hash,
-            term_change.as_ref(),
-            &mut batch,
-        )?;
+        let stake =
+            self.ledger.finalize(&self.dag, height, &pivot.hash, handoff.as_ref(), &mut batch)?;
         self.dag.finalize(height, &pivot.hash, None, &mut batch)?;
         self.election.apply_checkpoint(&checkpoint, stake, &mut batch)?;
         self.store.write(batch)?;
@@ -221,7 +213,7 @@ impl Generator {
             )?);
         }
         self.unsigned.push((checkpoint, signers, secret));
-        if term_change.is_some() || self.unsigned.len() == CERTIFICATES_PER_BATCH {
+        if handoff.is_some() || self.unsigned.len() == CERTIFICATES_PER_BATCH {
             self.sign_certificates()?;
         }
         Ok(())

@@ -2,10 +2,10 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pawl_api::StateSelector;
 use pawl_certificate::{Address, Amount, Hash, MAX_MEMO_BYTES};
-use pawl_chain::Action;
+use pawl_chain::{Action, has_small_order};
 use serde_json::json;
 
 use crate::account::{
@@ -82,6 +82,10 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
             node.print_result(&value, &text)?;
         }
         Command::Send { to, amount, memo, options } => {
+            ensure!(
+                !has_small_order(&to),
+                "--to {to} is a point of small order, which no key owns; nothing was sent"
+            );
             let action = Action::Transfer { recipient: to, amount, memo };
             send_action(&node, &key_source.load_key()?, action, &options).await?;
         }

@@ -48,6 +48,7 @@ define_scenario_tests!(
     signer_faults,
     restart_then_malice,
     slow_proposers,
+    committee_capture,
     quorum_loss
 );
 

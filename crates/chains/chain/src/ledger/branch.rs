@@ -34,6 +34,10 @@ impl State for PivotState<'_> {
         stake.or_else(|| self.ledger.final_state.get_stake(key))
     }
 
+    fn get_version(&self) -> u16 {
+        self.ledger.get_version()
+    }
+
     fn get_term(&self) -> u64 {
         self.ledger.get_term()
     }

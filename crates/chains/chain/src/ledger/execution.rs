@@ -8,13 +8,14 @@ use pawl_certificate::{Address, Amount, PublicKey};
 use pawl_store::StoreResult;
 
 use super::{Account, Stake};
-use crate::{Action, Parameters, TransactionBody};
+use crate::{Action, Parameters, TransactionBody, has_small_order};
 
 /// What execution reads.
 pub(crate) trait State {
     fn get_account(&self, address: &Address) -> StoreResult<Account>;
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake>;
     fn get_term(&self) -> u64;
+    fn get_version(&self) -> u16;
     fn get_parameters(&self) -> &Parameters;
 }
 
@@ -27,6 +28,8 @@ pub(crate) enum SkipReason {
     InsufficientBalance { amount: Amount, balance: Amount },
     #[error("amount {amount} is below minimum_stake {minimum}")]
     BelowMinimumStake { amount: Amount, minimum: Amount },
+    #[error("sender is a point of small order, which cannot spend")]
+    SmallOrderSender,
     #[error("public_key has no stake")]
     UnknownStake,
     #[error("the stake of public_key belongs to another account")]
@@ -111,8 +114,12 @@ impl<'a> Executor<'a> {
         Ok(true)
     }
 
-    /// Returns the stake record that `body` writes, if any. Does not check nonce or balance.
+    /// Returns the stake record that `body` writes, if any. Checks all but nonce and balance.
     pub fn compute_stake(&self, body: &TransactionBody) -> Result<Option<Stake>, SkipReason> {
+        if has_small_order(&body.sender) && body.action.uses_nonce() && self.base.get_version() >= 2
+        {
+            return Err(SkipReason::SmallOrderSender);
+        }
         let stake = match &body.action {
             Action::Transfer { .. } => return Ok(None),
             // Rule L8.
@@ -138,11 +145,12 @@ impl<'a> Executor<'a> {
             }
             // Rule L10.
             Action::ResumeStake { public_key, suspended_term, .. } => {
-                let stake = self.get_unforfeited_stake(public_key)?;
+                let mut stake = self.get_unforfeited_stake(public_key)?;
                 if stake.suspended_term != Some(*suspended_term) {
                     return Err(SkipReason::NotSuspended(*suspended_term));
                 }
-                Stake { suspended_term: None, ..stake }
+                stake.end_suspension();
+                stake
             }
             // Rule L11.
             Action::SubmitEvidence(evidence) => {
@@ -179,31 +187,5 @@ impl Account {
     /// Cannot overflow, because the total supply fits 64 bits. Rule L1.
     pub(super) fn credit(self, amount: Amount) -> Self {
         Self { balance: Amount(self.balance.0 + amount.0), ..self }
-    }
-}
-
-impl Stake {
-    pub(super) fn new(public_key: PublicKey, owner: Address, amount: Amount) -> Self {
-        Self {
-            public_key,
-            owner,
-            amount,
-            unlocked_term: None,
-            suspended_term: None,
-            last_seated_term: None,
-            is_forfeited: false,
-        }
-    }
-
-    /// Returns whether a stake table lists this stake. Rule L12.
-    pub fn is_drawable(&self) -> bool {
-        self.unlocked_term.is_none() && self.suspended_term.is_none() && !self.is_forfeited
-    }
-
-    /// Returns the first term at whose start the stake is free, given its seats so far. Rule L12.
-    pub(super) fn compute_release_term(&self, evidence_terms: u64) -> Option<u64> {
-        let unlocked_term = self.unlocked_term.filter(|_| !self.is_forfeited)?;
-        let last_evidence_term = self.last_seated_term.map_or(0, |term| term + evidence_terms);
-        Some(unlocked_term.max(last_evidence_term) + 1)
     }
 }

@@ -2,11 +2,15 @@
 
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
 
-use pawl_certificate::{Address, PublicKey, StakeEntry, StakeTable};
+use pawl_certificate::{Address, PublicKey, StakeTable};
+use pawl_finality::{
+    election::Handoff,
+    stake::{TermStart, start_term},
+};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
-    Account, FinalPosition, FinalReader, Stake, TermChange,
+    Account, FinalPosition, FinalReader, Stake,
     account_cache::AccountCache,
     candidate::Candidate,
     execution::{Changes, State},
@@ -22,6 +26,7 @@ const PARAMETERS_KEY: &[u8] = b"ledger/v2/parameters";
 pub(super) struct TermEffects {
     pub has_suspension: bool,
     pub has_release: bool,
+    pub stake_table: Option<StakeTable>,
 }
 
 pub(super) struct FinalState {
@@ -63,21 +68,16 @@ impl FinalState {
         self.store.write(batch)
     }
 
-    /// Returns the protocol version of the next checkpoint.
-    pub fn get_version(&self) -> u16 {
-        self.version
-    }
-
     pub fn get_reader(&self) -> &FinalReader {
         &self.reader
     }
 
-    /// Applies `candidate` and then `term_change`, and adds all that they write to `batch`.
+    /// Applies `candidate` and then `handoff`, and adds all that they write to `batch`.
     pub fn apply_checkpoint(
         &mut self,
         checkpoint_height: u64,
         candidate: Candidate,
-        term_change: Option<&TermChange>,
+        handoff: Option<&Handoff>,
         batch: &mut Batch,
     ) -> StoreResult<TermEffects> {
         let Candidate { mut changes, receipts, stake_transaction_hashes, .. } = candidate;
@@ -85,8 +85,8 @@ impl FinalState {
             batch.put(Table::Stakes, &key.0, stake);
         }
         self.stakes.extend(std::mem::take(&mut changes.stakes));
-        let term_effects = match term_change {
-            Some(term_change) => self.start_term(term_change, &mut changes, batch)?,
+        let term_effects = match handoff {
+            Some(handoff) => self.start_term(handoff, &mut changes, batch)?,
             None => TermEffects::default(),
         };
         for (address, account) in changes.accounts {
@@ -111,47 +111,35 @@ impl FinalState {
     /// Suspends, seats and releases stake. Rule L12.
     fn start_term(
         &mut self,
-        term_change: &TermChange,
+        handoff: &Handoff,
         changes: &mut Changes,
         batch: &mut Batch,
     ) -> StoreResult<TermEffects> {
         self.metadata.term += 1;
-        let (term, mut term_effects) = (self.metadata.term, TermEffects::default());
-        for key in &term_change.absent_keys {
-            if let Some(stake) = self.stakes.get_mut(key)
-                && stake.suspended_term.is_none()
-            {
-                stake.suspended_term = Some(term - 1);
-                batch.put(Table::Stakes, &key.0, stake);
-                term_effects.has_suspension = true;
+        let previous_stakes = self.stakes.clone();
+        let TermStart { releases, stake_table } =
+            start_term(&mut self.stakes, self.metadata.term, handoff);
+        let mut has_suspension = false;
+        for (key, previous) in previous_stakes {
+            match self.stakes.get(&key) {
+                None => batch.delete(Table::Stakes, &key.0),
+                Some(stake) if *stake == previous => {}
+                Some(stake) => {
+                    has_suspension |= stake.suspended_term != previous.suspended_term;
+                    batch.put(Table::Stakes, &key.0, stake);
+                }
             }
         }
-        for key in &term_change.seated_keys {
-            if let Some(stake) = self.stakes.get_mut(key) {
-                stake.last_seated_term = Some(term);
-                batch.put(Table::Stakes, &key.0, stake);
-            }
+        for &(owner, amount) in &releases {
+            let stored = self.get_account(&owner)?;
+            let account = changes.accounts.entry(owner).or_insert(stored);
+            *account = account.credit(amount);
         }
-        let evidence_terms = self.parameters.evidence_terms;
-        let is_free = |_: &PublicKey, stake: &mut Stake| {
-            stake.compute_release_term(evidence_terms).is_some_and(|release| release <= term)
-        };
-        for (key, stake) in self.stakes.extract_if(.., is_free).collect::<Vec<_>>() {
-            let stored = self.get_account(&stake.owner)?;
-            let account = changes.accounts.entry(stake.owner).or_insert(stored);
-            *account = account.credit(stake.amount);
-            batch.delete(Table::Stakes, &key.0);
-            term_effects.has_release = true;
-        }
-        Ok(term_effects)
-    }
-
-    /// Returns the stakes that a draw reads.
-    pub fn create_stake_table(&self) -> StakeTable {
-        let create_entry =
-            |stake: &Stake| StakeEntry { public_key: stake.public_key, amount: stake.amount };
-        let drawable_stakes = self.stakes.values().filter(|stake| stake.is_drawable());
-        StakeTable { entries: drawable_stakes.map(create_entry).collect() }
+        Ok(TermEffects {
+            has_suspension,
+            has_release: !releases.is_empty(),
+            stake_table: Some(stake_table),
+        })
     }
 
     pub fn iter_stakes(&self) -> impl Iterator<Item = &Stake> {
@@ -170,6 +158,10 @@ impl State for FinalState {
 
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
         self.stakes.get(key)
+    }
+
+    fn get_version(&self) -> u16 {
+        self.version
     }
 
     fn get_term(&self) -> u64 {

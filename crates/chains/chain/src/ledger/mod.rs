@@ -18,7 +18,9 @@ pub use epoch_quota::MAX_EPOCH_TRANSACTIONS;
 pub use final_reader::{FinalPosition, FinalReader};
 pub(crate) use latest::{ExecutionCounts, LatestChanges};
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};
+use pawl_finality::election::Handoff;
 use pawl_finality::inclusion::Resource;
+pub use pawl_finality::stake::Stake;
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 
 use self::{
@@ -48,34 +50,12 @@ pub struct Account {
     pub nonce: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Stake {
-    pub public_key: PublicKey,
-    pub owner: Address,
-    pub amount: Amount,
-    /// The term in which `unlock_stake` took effect.
-    pub unlocked_term: Option<u64>,
-    /// The term in which the key signed nothing, until it resumes.
-    pub suspended_term: Option<u64>,
-    pub last_seated_term: Option<u64>,
-    pub is_forfeited: bool,
-}
-
 /// The outcome of executing the blocks that a checkpoint at some pivot block would finalize.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExecutionSummary {
     pub block_count: u32,
     pub receipt_count: u32,
     pub receipts_root: Hash,
-}
-
-/// What the ledger is told with the last checkpoint of a term.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TermChange {
-    /// The members of the term that starts.
-    pub seated_keys: Vec<PublicKey>,
-    /// The members of the term that ends which signed nothing in it.
-    pub absent_keys: Vec<PublicKey>,
 }
 
 pub struct Ledger {
@@ -139,7 +119,7 @@ impl Ledger {
         Ok(summary)
     }
 
-    /// Makes the result of `execute(dag, pivot)` final, then applies `term_change` and returns the
+    /// Makes the result of `execute(dag, pivot)` final, then applies `handoff` and returns the
     /// stake table that results. Called before `Dag::finalize`, with the same `batch`, which the
     /// caller writes before the next call.
     pub fn finalize(
@@ -147,7 +127,7 @@ impl Ledger {
         dag: &Dag,
         checkpoint_height: u64,
         pivot: &Hash,
-        term_change: Option<&TermChange>,
+        handoff: Option<&Handoff>,
         batch: &mut Batch,
     ) -> StoreResult<Option<StakeTable>> {
         self.execute(dag, pivot)?;
@@ -161,12 +141,11 @@ impl Ledger {
                 Ok(dag.get_ancestor(pivot, block.height)? == Some(block.hash))
             })?;
         }
-        let TermEffects { has_suspension, has_release } =
-            final_state.apply_checkpoint(checkpoint_height, candidate, term_change, batch)?;
+        let TermEffects { has_suspension, has_release, stake_table } =
+            final_state.apply_checkpoint(checkpoint_height, candidate, handoff, batch)?;
         // A release can alter what any later transaction does. The rest of a term change alters
         // only stake transactions.
-        let has_stake_changes =
-            term_change.is_some() && latest_state.iter_stakes().next().is_some();
+        let has_stake_changes = handoff.is_some() && latest_state.iter_stakes().next().is_some();
         if has_release || has_suspension || has_stake_changes {
             let end_height = match has_release {
                 true => pivot_height + 1,
@@ -175,7 +154,7 @@ impl Ledger {
             latest_state.undo_blocks(changes, |block| Ok(block.height < end_height))?;
         }
         latest_state.prune_epochs(pivot_height, batch)?;
-        Ok(term_change.map(|_| final_state.create_stake_table()))
+        Ok(stake_table)
     }
 
     /// Brings the latest state in line with the pivot chain, and returns what has changed since the
@@ -336,6 +315,10 @@ impl State for Ledger {
 
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
         self.latest_state.get_stake(key).or_else(|| self.final_state.get_stake(key))
+    }
+
+    fn get_version(&self) -> u16 {
+        self.final_state.get_version()
     }
 
     fn get_term(&self) -> u64 {

@@ -105,6 +105,11 @@ fn upgrade_version_1(store: &Arc<dyn Store>, mut metadata: Metadata) -> StoreRes
     for (address, account) in accounts {
         batch.put(Table::Accounts, &address.0, &account);
     }
+    for (key, mut bytes) in store.scan(Table::Stakes, &[], u32::MAX as usize)? {
+        // These rows lack the last three fields.
+        bytes.extend([0; 3 * size_of::<u64>()]);
+        batch.put(Table::Stakes, &key, &decode_value::<Stake>(Table::Stakes, &key, &bytes)?);
+    }
     batch.delete(Table::Metadata, INDEXED_HEIGHT_KEY);
     // The latest state is derived again, and deletes the rows that this key described.
     batch.delete(Table::Metadata, b"ledger/latest");

@@ -47,6 +47,10 @@ impl State for SenderState<'_> {
         self.merged.stakes.get(key).or_else(|| State::get_stake(self.ledger, key))
     }
 
+    fn get_version(&self) -> u16 {
+        self.ledger.get_version()
+    }
+
     fn get_term(&self) -> u64 {
         self.ledger.get_term()
     }

@@ -49,7 +49,7 @@ fn suspension_undoes_only_the_blocks_from_the_first_stake_transaction() {
     let parent = node.extend(pivot, 1, &[node.sign_transfer(1, 0, 2, 10)]);
     let resume = node.sign(99, 0, node.create_resume(0, 0));
     node.extend(parent, 1, &[resume, node.sign_transfer(1, 1, 2, 10)]);
-    let change = TermChange { seated_keys: Vec::new(), absent_keys: vec![get_public_key(0)] };
+    let change = create_handoff(Vec::new(), vec![get_public_key(0)]);
     node.finalize(pivot, Some(&change));
     let get_state = |node: &Node| {
         let stake = node.ledger.get_stake(&get_public_key(0), StateView::Latest).unwrap().unwrap();
@@ -78,6 +78,8 @@ fn version_1_is_upgraded_from_its_receipts() {
             &Account { balance: Amount(balance), nonce },
         );
     }
+    let (key, terms) = (get_public_key(0), [None, Some(3_u64), Some(4)]);
+    batch.put(Table::Stakes, &key.0, &(key, get_address(0), 500_u64, terms, false));
     batch.put(Table::Metadata, b"ledger/final", &(1_u16, 1_u64, 0_u64, 0_u64));
     batch.put(Table::Metadata, b"ledger/indexed", &0_u64);
     batch.delete(Table::Metadata, b"ledger/stored-layer");
@@ -91,5 +93,8 @@ fn version_1_is_upgraded_from_its_receipts() {
             [BALANCE - 30, BALANCE + 30]
         );
         assert_eq!(node.count_rows(Table::LatestTransactions), 0);
+        let stake = Stake::new(key, get_address(0), Amount(500));
+        let expected = Stake { suspended_term: Some(3), last_seated_term: Some(4), ..stake };
+        assert_eq!(node.ledger.get_stake(&key, StateView::Final), Ok(Some(expected)));
     }
 }

@@ -118,7 +118,7 @@ fn corrupted_transactions_are_refused_or_decode_canonically() {
 fn genesis_errors_name_the_field() {
     type Corruption = fn(&mut Genesis);
     let cases: [(&str, Corruption); 13] = [
-        ("version", |genesis| genesis.version = 2),
+        ("version", |genesis| genesis.version = PROTOCOL_VERSION + 1),
         ("name", |genesis| genesis.name = "a\nb".into()),
         ("name", |genesis| genesis.name = "a ".into()),
         ("parameters.difficulty", |genesis| genesis.parameters.difficulty = 0),

@@ -13,5 +13,6 @@ mod node;
 mod overflow_cost;
 mod pairing_cost;
 mod sharding;
+mod small_order;
 mod stake;
 mod submission;

@@ -37,7 +37,7 @@ impl Model {
             model.accounts.insert(account.address, Account { balance: account.balance, nonce: 0 });
         }
         for GenesisStake { owner, amount, registration } in genesis.stakes {
-            let stake = create_stake(registration.public_key, owner, amount);
+            let stake = Stake::new(registration.public_key, owner, amount);
             model.stakes.insert(stake.public_key, Stake { last_seated_term: Some(0), ..stake });
         }
         model
@@ -75,7 +75,7 @@ impl Model {
             }
             Action::LockStake { amount, registration } => {
                 pay(amount.0)?;
-                let empty = create_stake(registration.public_key, *sender, Amount(0));
+                let empty = Stake::new(registration.public_key, *sender, Amount(0));
                 let stake = self.stakes.entry(registration.public_key).or_insert(empty);
                 stake.amount.0 += amount.0;
                 require(is_open(stake) && stake.amount.0 >= MINIMUM_STAKE)?;
@@ -119,7 +119,7 @@ impl Model {
         model
     }
 
-    fn start_term(&mut self, change: &TermChange) -> StakeTable {
+    fn start_term(&mut self, change: &pawl_finality::election::Handoff) -> StakeTable {
         let mut entries = Vec::new();
         for (public_key, mut stake) in std::mem::take(&mut self.stakes) {
             if change.absent_keys.contains(&public_key) {
@@ -156,19 +156,6 @@ impl Model {
             supply += account.balance.0 + stakes.iter().map(|stake| stake.amount.0).sum::<u64>();
         }
         assert_eq!(supply, ACCOUNT_COUNT * BALANCE + 500);
-    }
-}
-
-fn create_stake(public_key: PublicKey, owner: Address, amount: Amount) -> Stake {
-    let (unlocked_term, suspended_term, last_seated_term, is_forfeited) = Default::default();
-    Stake {
-        public_key,
-        owner,
-        amount,
-        unlocked_term,
-        suspended_term,
-        last_seated_term,
-        is_forfeited,
     }
 }
 
@@ -249,7 +236,7 @@ impl Run {
 
         let mut draw_keys =
             || (0..KEY_COUNT).filter(|_| self.rng.random_bool(0.25)).map(get_public_key).collect();
-        let change = TermChange { seated_keys: draw_keys(), absent_keys: draw_keys() };
+        let change = create_handoff(draw_keys(), draw_keys());
         let change = Some(change).filter(|_| self.rng.random_bool(0.4));
         let expected_table = change.as_ref().map(|change| model.start_term(change));
         assert_eq!(self.node.finalize(*pivot, change.as_ref()), expected_table);

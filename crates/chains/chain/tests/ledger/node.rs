@@ -16,6 +16,7 @@ use pawl_chain::{
     verifier::*,
     *,
 };
+use pawl_finality::election::Handoff;
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
 use pawl_store::{
     Batch, Entry, MemoryStore, Snapshot, Store, StoreError, StoreReader, StoreResult, Table,
@@ -108,6 +109,11 @@ pub fn create_genesis() -> Genesis {
         stakes: vec![GenesisStake { owner, amount: Amount(500), registration }],
         ..Genesis::default()
     }
+}
+
+pub fn create_handoff(seated_keys: Vec<PublicKey>, absent_keys: Vec<PublicKey>) -> Handoff {
+    let parameters = Parameters { evidence_terms: EVIDENCE_TERMS, ..Parameters::default() };
+    Handoff { seated_keys, absent_keys, version: 1, parameters, time_ms: 0 }
 }
 
 pub fn create_lock(key_index: u8, owner: u64, amount: u64) -> Action {
@@ -293,7 +299,7 @@ impl Node {
     }
 
     /// Finalizes without updating the latest state.
-    pub fn finalize(&mut self, pivot: Hash, change: Option<&TermChange>) -> Option<StakeTable> {
+    pub fn finalize(&mut self, pivot: Hash, change: Option<&Handoff>) -> Option<StakeTable> {
         self.checkpoint_height += 1;
         let (height, mut batch) = (self.checkpoint_height, Batch::default());
         let table = self.ledger.finalize(&self.dag, height, &pivot, change, &mut batch).unwrap();
@@ -310,7 +316,7 @@ impl Node {
     /// Mines and finalizes a block that ends the term, and returns the keys of the stake table.
     pub fn end_term(&mut self, seated: &[u8], absent: &[u8]) -> Vec<PublicKey> {
         let get_keys = |indexes: &[u8]| indexes.iter().copied().map(get_public_key).collect();
-        let change = TermChange { seated_keys: get_keys(seated), absent_keys: get_keys(absent) };
+        let change = create_handoff(get_keys(seated), get_keys(absent));
         self.mine();
         let table = self.finalize(self.dag.get_tip().hash, Some(&change)).unwrap();
         self.update();

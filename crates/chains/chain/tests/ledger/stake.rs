@@ -140,7 +140,7 @@ fn stake_of_a_displaced_branch_never_reaches_the_stake_table() {
     node.extend(fork_tip, 1, &[]);
     assert_eq!(get_stake(&node, 1, StateView::Latest), None);
 
-    let change = TermChange { seated_keys: Vec::new(), absent_keys: vec![get_public_key(0)] };
+    let change = create_handoff(Vec::new(), vec![get_public_key(0)]);
     let entry = StakeEntry { public_key: get_public_key(2), amount: Amount(100) };
     assert_eq!(node.finalize(fork_tip, Some(&change)).unwrap().entries, [entry]);
 }

@@ -5,3 +5,4 @@ mod certificate_chain;
 mod election;
 mod fixture;
 mod sortition;
+mod stake;

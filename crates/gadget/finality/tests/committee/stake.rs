@@ -1,0 +1,120 @@
+use std::{collections::BTreeMap, ops::Range};
+
+use pawl_certificate::{Address, Amount, PublicKey, hash_value};
+use pawl_finality::{
+    election::Handoff,
+    sortition::draw_seats,
+    stake::{Stake, TermStart, start_term},
+};
+
+use crate::fixture::{PARAMETERS, create_table, get_key};
+
+const LOCK_TIME_MS: u64 = PARAMETERS.stake.lock_time_ms;
+
+struct Registry {
+    stakes: BTreeMap<PublicKey, Stake>,
+    term: u64,
+    handoff: Handoff,
+}
+
+impl Registry {
+    fn new(version: u16, evidence_terms: u64, amounts: &[u64]) -> Self {
+        let entries = create_table(amounts).entries.into_iter();
+        let stakes =
+            entries.map(|it| (it.public_key, Stake::new(it.public_key, Address::ZERO, it.amount)));
+        let (seated_keys, absent_keys, time_ms) = Default::default();
+        let mut handoff =
+            Handoff { seated_keys, absent_keys, version, parameters: PARAMETERS, time_ms };
+        handoff.parameters.evidence_terms = evidence_terms;
+        Self { stakes: stakes.collect(), term: 0, handoff }
+    }
+
+    fn end_term(&mut self, duration_ms: u64, absent_indexes: Range<usize>) -> TermStart {
+        self.term += 1;
+        self.handoff.time_ms += duration_ms;
+        self.handoff.absent_keys = absent_indexes.map(get_key).collect();
+        start_term(&mut self.stakes, self.term, &self.handoff)
+    }
+
+    fn get_stake(&mut self, index: usize) -> &mut Stake {
+        self.stakes.get_mut(&get_key(index)).unwrap()
+    }
+}
+
+fn list_amounts(start: TermStart) -> Vec<u64> {
+    start.stake_table.entries.iter().map(|entry| entry.amount.0).collect()
+}
+
+/// Returns the most seats of 8 of 40 equal keys, while as many others are isolated as leave a quorum.
+fn measure_capture(version: u16) -> usize {
+    let mut registry = Registry::new(version, 336, &[1000; 40]);
+    let (mut first_victim, mut max_seats) = (40, 0);
+    for term in 0..336 {
+        let table = registry.end_term(LOCK_TIME_MS, first_victim..40).stake_table;
+        let seat_keys = draw_seats(&hash_value("test", &term), term, 300, &table);
+        let count_seats_below = |key| seat_keys.iter().filter(|holder| **holder < key).count();
+        while first_victim > 8 && count_seats_below(get_key(first_victim - 1)) >= 201 {
+            first_victim -= 1;
+        }
+        max_seats = max_seats.max(count_seats_below(get_key(8)));
+    }
+    max_seats
+}
+
+#[test]
+fn isolating_honest_keys_captures_only_a_committee_of_version_1() {
+    assert!(measure_capture(1) > 200);
+    // Each of the eight keys has a quota of 300 / 36 seats.
+    assert!((67..=72).contains(&measure_capture(2)));
+}
+
+#[test]
+fn earlier_and_larger_suspensions_use_the_cap_first() {
+    let mut registry = Registry::new(2, 336, &[30, 50, 60, 860]);
+    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [50, 60, 860]);
+    assert_eq!(list_amounts(registry.end_term(1, 1..3)), [40, 860]);
+    assert_eq!(list_amounts(registry.end_term(1, 3..4)), [40, 860]);
+    assert_eq!(registry.get_stake(3).suspended_term, None);
+    registry.get_stake(0).end_suspension();
+    assert_eq!(list_amounts(registry.end_term(1, 3..4)), [30, 10, 860]);
+}
+
+#[test]
+fn only_the_suspended_part_is_released_after_the_evidence_period() {
+    let mut registry = Registry::new(2, 2, &[320, 680]);
+    // It last backs a seat in term 1, and terms 2 and 3 are the evidence terms.
+    for _ in 0..3 {
+        assert_eq!(list_amounts(registry.end_term(LOCK_TIME_MS, 0..1)), [220, 680]);
+    }
+    let start = registry.end_term(LOCK_TIME_MS, 0..1);
+    assert_eq!(start.releases, [(Address::ZERO, Amount(100))]);
+    assert_eq!(list_amounts(start), [130, 680]);
+}
+
+#[test]
+fn short_terms_release_neither_unlocked_nor_suspended_stake_early() {
+    let mut registry = Registry::new(2, 2, &[50, 70, 880]);
+    registry.get_stake(1).unlocked_term = Some(0);
+    registry.get_stake(1).last_seated_term = Some(1);
+    // The lock time counts from the end of term 1, however long that term is.
+    for duration_ms in [1, 5 * LOCK_TIME_MS, 0, 0, 0, 0, LOCK_TIME_MS - 1] {
+        assert_eq!(registry.end_term(duration_ms, 0..1).releases, []);
+    }
+    assert_eq!(registry.end_term(1, 0..0).releases, [50, 70].map(|it| (Address::ZERO, Amount(it))));
+    assert_eq!(registry.stakes.len(), 1);
+}
+
+#[test]
+fn an_upgrade_keeps_suspensions_above_the_cap_and_starts_the_lock_time() {
+    let mut registry = Registry::new(1, 4, &[600, 100, 300]);
+    registry.get_stake(1).unlocked_term = Some(0);
+    registry.get_stake(1).last_seated_term = Some(0);
+    for (version, duration_ms) in [(1, 0), (1, 0), (1, 0), (2, 0), (2, 100 * LOCK_TIME_MS), (2, 1)]
+    {
+        registry.handoff.version = version;
+        let start = registry.end_term(duration_ms, 0..1);
+        assert_eq!(start.releases, []);
+        assert_eq!(list_amounts(start), [300]);
+    }
+    assert_eq!(registry.end_term(LOCK_TIME_MS, 0..0).releases.len(), 2);
+}
