@@ -7,7 +7,7 @@ use pawl_chain::{dag::BlockStatus, inclusion::InclusionView, ledger};
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
     inclusion::{InclusionChain, InclusionSource},
-    pivot_time::PivotChain,
+    pivot_time::{AttestedChain, PivotChain},
 };
 use pawl_store::StoreResult;
 
@@ -27,7 +27,7 @@ impl WorkChain for DagBackend {
         })
     }
 
-    fn get_pivot_chain(&mut self) -> Option<&mut dyn PivotChain> {
+    fn get_attested_chain(&mut self) -> Option<&mut dyn AttestedChain> {
         Some(&mut self.mirror.dag)
     }
 

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Hash, MemberIndex, Seats};
-use pawl_finality::pivot_time::PivotChain;
+use pawl_finality::pivot_time::AttestedChain;
 use pawl_store::StoreResult;
 use tracing::debug;
 
@@ -44,7 +44,7 @@ impl PivotTimeQuery {
         (0..block_count.div_ceil(stride)).map(move |index| tip_height - index * stride)
     }
 
-    pub(crate) fn create_answer(self, chain: &dyn PivotChain) -> StoreResult<PivotTimeAnswer> {
+    pub(crate) fn create_answer(self, chain: &dyn AttestedChain) -> StoreResult<PivotTimeAnswer> {
         let (mut times_ms, mut descendant) = (Vec::new(), self.tip.hash);
         for height in self.iter_sampled_heights() {
             let Some((hash, time)) = chain.get_timed_ancestor(&descendant, height)? else { break };
@@ -99,7 +99,7 @@ impl AttestationCollector {
     pub fn advance(
         &mut self,
         view: &View,
-        chain: &mut dyn PivotChain,
+        chain: &mut dyn AttestedChain,
         new_links: &[MemberIndex],
         outbox: &mut Outbox,
     ) -> StoreResult<()> {
@@ -166,7 +166,7 @@ impl PendingQuery {
     }
 
     /// Rule T5.
-    fn adopt_times(&self, view: &View, chain: &mut dyn PivotChain) -> StoreResult<()> {
+    fn adopt_times(&self, view: &View, chain: &mut dyn AttestedChain) -> StoreResult<()> {
         let (mut samples, mut descendant) = (Vec::new(), self.query.tip.hash);
         for (index, height) in self.query.iter_sampled_heights().enumerate() {
             let Some((hash, _)) = chain.get_timed_ancestor(&descendant, height)? else { break };

@@ -234,7 +234,7 @@ impl Voter {
             self.instance.send_state(view, &new_links, &mut self.outbox);
         }
         let view = &self.source.create_view(environment, self.get_state());
-        if let Some(chain) = environment.chain.get_pivot_chain() {
+        if let Some(chain) = environment.chain.get_attested_chain() {
             self.attestations.advance(view, chain, &new_links, &mut self.outbox)?;
         }
         let update_time =
@@ -335,7 +335,7 @@ impl Voter {
                 outbox.send_reply(sender, VoterMessage::Pong { sent_at_ns });
             }
             (_, VoterMessage::PivotTimeQuery(query)) => {
-                if let Some(chain) = environment.chain.get_pivot_chain() {
+                if let Some(chain) = environment.chain.get_attested_chain() {
                     let answer = Box::new(query.create_answer(chain)?);
                     outbox.send_reply(sender, VoterMessage::PivotTimeAnswer(answer));
                 }

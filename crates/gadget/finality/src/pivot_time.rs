@@ -51,39 +51,6 @@ pub trait PivotChain {
     /// Returns the block at `height`, above the checkpoint and up to the tip, and its pivot time.
     fn get_timed_block(&self, height: u64) -> StoreResult<(BlockId, Duration)>;
 
-    /// Returns the ancestor at `height` of the live block `hash`, or that block at its own height,
-    /// with its pivot time. `None` unless both are live.
-    fn get_timed_ancestor(&self, hash: &Hash, height: u64)
-    -> StoreResult<Option<(Hash, Duration)>>;
-
-    /// Raises the time of the pivot block at `height` to at least `time`. A crash may undo only a
-    /// suffix of these calls.
-    fn raise_pivot_time(&mut self, height: u64, time: Duration) -> StoreResult<()>;
-
-    /// Raises each of `samples` that is on the pivot chain, and its ancestors, to the sample's time,
-    /// up to the confirmation delay. `samples` are one chain of live blocks, newest first. Rule T5.
-    fn adopt_pivot_times(&mut self, samples: &[(BlockId, Duration)]) -> StoreResult<()> {
-        let (checkpoint_height, tip_height) = self.get_height_range();
-        let (mut steps, mut max_time) = (Vec::new(), Duration::ZERO);
-        for &(block, time) in samples {
-            max_time = max_time.max(time).min(self.get_confirmation_delay());
-            if block.height <= tip_height && self.get_timed_block(block.height)?.0 == block {
-                steps.push((block.height, max_time));
-            }
-        }
-        // Oldest first, so that after any prefix no time increases with height.
-        let mut height = self.get_newest_eligible()?.map_or(checkpoint_height, |it| it.height);
-        for (last_height, time) in steps.into_iter().rev() {
-            while height < last_height {
-                height += 1;
-                if self.get_timed_block(height)?.1 < time {
-                    self.raise_pivot_time(height, time)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the pivot time of the first block above the checkpoint.
     fn get_oldest_pivot_time(&self) -> StoreResult<Option<Duration>> {
         let (checkpoint_height, tip_height) = self.get_height_range();
@@ -126,5 +93,41 @@ pub trait PivotChain {
             }
         }
         Ok((newest_eligible, remaining_time))
+    }
+}
+
+/// What a signer needs to attest pivot times and to adopt them (rules T4 and T5).
+pub trait AttestedChain: PivotChain {
+    /// Returns the ancestor at `height` of the live block `hash`, or that block at its own height,
+    /// with its pivot time. `None` unless both are live.
+    fn get_timed_ancestor(&self, hash: &Hash, height: u64)
+    -> StoreResult<Option<(Hash, Duration)>>;
+
+    /// Raises the time of the pivot block at `height` to at least `time`. A crash may undo only a
+    /// suffix of these calls.
+    fn raise_pivot_time(&mut self, height: u64, time: Duration) -> StoreResult<()>;
+
+    /// Raises each of `samples` that is on the pivot chain, and its ancestors, to the sample's time,
+    /// up to the confirmation delay. `samples` are one chain of live blocks, newest first. Rule T5.
+    fn adopt_pivot_times(&mut self, samples: &[(BlockId, Duration)]) -> StoreResult<()> {
+        let (checkpoint_height, tip_height) = self.get_height_range();
+        let (mut steps, mut max_time) = (Vec::new(), Duration::ZERO);
+        for &(block, time) in samples {
+            max_time = max_time.max(time).min(self.get_confirmation_delay());
+            if block.height <= tip_height && self.get_timed_block(block.height)?.0 == block {
+                steps.push((block.height, max_time));
+            }
+        }
+        // Oldest first, so that after any prefix no time increases with height.
+        let mut height = self.get_newest_eligible()?.map_or(checkpoint_height, |it| it.height);
+        for (last_height, time) in steps.into_iter().rev() {
+            while height < last_height {
+                height += 1;
+                if self.get_timed_block(height)?.1 < time {
+                    self.raise_pivot_time(height, time)?;
+                }
+            }
+        }
+        Ok(())
     }
 }

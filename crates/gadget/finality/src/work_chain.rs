@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
-use crate::{inclusion::InclusionSource, pivot_time::PivotChain};
+use crate::{inclusion::InclusionSource, pivot_time::AttestedChain};
 
 /// A block as seen from the newest executed checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,7 +32,7 @@ pub trait WorkChain: InclusionSource {
     fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState>;
 
     /// Returns the timers of the pivot chain. `None` if eligibility follows a fixed schedule.
-    fn get_pivot_chain(&mut self) -> Option<&mut dyn PivotChain>;
+    fn get_attested_chain(&mut self) -> Option<&mut dyn AttestedChain>;
 
     /// Returns the newest eligible block on the pivot chain, above the checkpoint.
     fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>>;

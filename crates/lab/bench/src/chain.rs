@@ -6,7 +6,7 @@ use pawl_certificate::{BlockId, Hash};
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
     inclusion::{InclusionChain, InclusionSource},
-    pivot_time::PivotChain,
+    pivot_time::AttestedChain,
 };
 use pawl_store::StoreResult;
 
@@ -35,7 +35,7 @@ impl WorkChain for LinearChain<'_> {
         }))
     }
 
-    fn get_pivot_chain(&mut self) -> Option<&mut dyn PivotChain> {
+    fn get_attested_chain(&mut self) -> Option<&mut dyn AttestedChain> {
         None
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_finality::pivot_time::PivotChain;
+use pawl_finality::pivot_time::{AttestedChain, PivotChain};
 use pawl_store::StoreResult;
 
 use super::{Dag, record::Record};
@@ -74,7 +74,9 @@ impl PivotChain for Dag {
         let block = self.get_pivot_record(height)?;
         Ok((block.get_id(), Duration::from_nanos(self.compute_pivot_time(&block))))
     }
+}
 
+impl AttestedChain for Dag {
     fn get_timed_ancestor(
         &self,
         hash: &Hash,

@@ -179,7 +179,7 @@ impl Pacemaker {
             && !candidate.is_announced
             && rounds.find_prepare_quorum().is_none()
             && let Some(threshold) = view.latency.rounds.compute_threshold()
-            && let Some(pivot_chain) = chain.get_pivot_chain()
+            && let Some(pivot_chain) = chain.get_attested_chain()
             && let (checkpoint_height, tip_height) = pivot_chain.get_height_range()
             && (checkpoint_height..tip_height).contains(&candidate.checkpoint.pivot_height)
             && let (next, time) =

@@ -8,7 +8,7 @@ use pawl_store::StoreResult;
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
     inclusion::{ChildBlock, Consumption, InclusionChain, InclusionSource, Resource},
-    pivot_time::PivotChain,
+    pivot_time::{AttestedChain, PivotChain},
 };
 
 /// The branch of blocks that no node holds.
@@ -75,7 +75,7 @@ impl WorkChain for ToyChain {
         })
     }
 
-    fn get_pivot_chain(&mut self) -> Option<&mut dyn PivotChain> {
+    fn get_attested_chain(&mut self) -> Option<&mut dyn AttestedChain> {
         None
     }
 
