@@ -22,6 +22,7 @@ use crate::id_check::IdCheckService;
 
 /// Exceeds the largest notification, a page of 100 deposits.
 const MAX_NOTIFICATION_BYTES: u32 = 1 << 20;
+const MAX_ERROR_CHARACTERS: usize = 2000;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -47,14 +48,18 @@ impl ClientError {
 }
 
 fn convert_error(url: &SecretUrl, error: Error) -> ClientError {
+    // The node chooses this text, which reaches terminals and logs.
+    let sanitize_text = |text: &str| {
+        format!("{:.MAX_ERROR_CHARACTERS$}", url.redact_text(text)).replace(char::is_control, " ")
+    };
     match error {
         Error::Call(error) => ClientError::Rpc(RpcError {
             code: error.code(),
-            message: url.redact_text(error.message()),
+            message: sanitize_text(error.message()),
             data: error.data().and_then(|data| serde_json::from_str(data.get()).ok()),
         }),
         error => {
-            let reason = url.redact_text(&format!("{:#}", anyhow::Error::new(error)));
+            let reason = sanitize_text(&format!("{:#}", anyhow::Error::new(error)));
             ClientError::Transport { url: url.clone(), reason }
         }
     }
@@ -206,5 +211,26 @@ impl<T: serde::de::DeserializeOwned> Notifications<T> {
             None => Err(Error::Custom("the subscription has ended".into())),
         };
         item.map_err(|error| convert_error(&self.url, error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jsonrpsee::types::ErrorObject;
+
+    use super::*;
+
+    #[test]
+    fn error_text_of_a_node_is_bounded_and_has_no_control_characters() {
+        let (url, text) = (SecretUrl::new("http://localhost"), "reason\n\x1b[2J".repeat(10_000));
+        let call_error = Error::Call(ErrorObject::owned(1, text.clone(), None::<()>));
+        for error in [call_error, Error::Custom(text)] {
+            let message = convert_error(&url, error).to_string();
+            assert!(message.len() < MAX_ERROR_CHARACTERS + 100, "{}", message.len());
+            assert!(
+                message.contains("reason") && !message.contains(char::is_control),
+                "{message:?}"
+            );
+        }
     }
 }
