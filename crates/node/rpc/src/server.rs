@@ -89,7 +89,6 @@ impl RpcServer {
         now: Duration,
         mut render_metrics: impl FnMut(&Status) -> String,
     ) -> Result<(), EngineError> {
-        self.answer_submissions(engine);
         self.submissions.submit_group(engine, now)?;
         if !self.views.is_ready() && !self.lookups.is_ready() {
             return Ok(());
@@ -104,7 +103,7 @@ impl RpcServer {
         context.fatal_error.map_or(Ok(()), |error| Err(error.into()))
     }
 
-    /// Replies to the submissions whose transactions are durable.
+    /// Replies to the submissions that have results. Called after every turn, because a refusal needs no sync.
     pub fn answer_submissions(&mut self, engine: &mut Engine) {
         self.submissions.answer_groups(engine);
     }

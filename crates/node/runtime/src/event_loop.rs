@@ -179,6 +179,9 @@ impl EventLoop {
         self.perform_outputs()?;
         let now = self.clock_origin.elapsed();
         let engine = self.protocol.get_engine();
+        if let Some(rpc) = &mut self.rpc {
+            rpc.answer_submissions(engine);
+        }
         if !engine.has_lease(now) {
             self.resolver.request_lookup(now);
         }

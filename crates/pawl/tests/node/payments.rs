@@ -13,7 +13,7 @@ use std::{
 
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, Node, OWNER};
+use crate::fixture::{Fixture, Node, OWNER, wait_until};
 
 const SEND: &str = "pawl_sendTransaction";
 
@@ -164,6 +164,18 @@ fn retries_of_two_equal_payments_with_one_nonce_have_one_success() {
     fixture.run_pawl(&retry);
     fixture.expect_failure(&retry, "an earlier attempt with nonce 0 may take effect");
     assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn refusal_is_answered_by_a_node_that_has_nothing_to_sync() {
+    let fixture = Fixture::new();
+    fixture.edit_file("node.toml", "hash_rate = 20000", "hash_rate = 0");
+    let node = fixture.start_node();
+    wait_until("a lease", || node.get_status().is_current().then_some(()));
+    let command = format_send(&node.rpc_url).replace("--test-account 0", "--test-account 3");
+    for _ in 0..2 {
+        fixture.expect_failure(&command, "available balance 0");
+    }
 }
 
 #[test]
