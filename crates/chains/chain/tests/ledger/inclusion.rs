@@ -216,3 +216,41 @@ fn block_that_orphans_the_pivot_chain_is_refused_although_it_covers_everything()
     assert_ne!(signer.monitor.get_selected_block(), Some(superset));
     assert_eq!(signer.check_block(superset, 0), Err(Objection::DeepFork));
 }
+
+#[test]
+fn deep_reorg_wins_unless_its_transactions_were_already_late() {
+    for (is_late, has_copy) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut signer = Signer::new(false);
+        let transfers = signer.create_transfers(1, 1);
+        signer.extend_tip(&transfers);
+        if is_late {
+            signer.mine_empty_blocks(80);
+            signer.replace_chain(&transfers);
+        }
+        signer.mine_empty_blocks(170);
+        let displaced = signer.node.dag.get_pivot_hash(1).unwrap();
+        signer.replace_chain(&transfers[..has_copy.into()]);
+        signer.mine_empty_blocks(8);
+        signer.extend_tip(&transfers);
+        signer.mine_empty_blocks(1);
+        let selected = signer.monitor.get_selected_block().unwrap();
+        let is_restored = signer.node.dag.get_ancestor(&selected, 1).unwrap() == displaced;
+        assert_eq!(is_restored, is_late, "has_copy = {has_copy}");
+        assert_eq!(signer.check_block(selected, 0), Ok(()));
+    }
+}
+
+#[test]
+fn transaction_that_was_unfunded_brings_no_weight_from_before() {
+    let mut signer = Signer::new(true);
+    let funding = signer.node.sign_transfer(2, 0, 1, 1);
+    let spend = signer.node.sign_transfer(1, 0, 2, BALANCE + 1);
+    signer.extend_tip(&[funding, spend.clone()]);
+    signer.mine_empty_blocks(60);
+    signer.replace_chain(&[signer.node.sign_transfer(2, 0, 2, 1)]);
+    signer.mine_empty_blocks(20);
+    let honest = signer.add_side_block(2, &signer.create_transfers(3, 1));
+    signer.extend_tip(&[signer.node.sign_transfer(2, 1, 1, 1), spend]);
+    signer.mine_empty_blocks(4);
+    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+}

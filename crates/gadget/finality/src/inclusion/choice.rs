@@ -3,14 +3,14 @@
 use std::{cmp::Reverse, time::Duration};
 
 use super::{
-    thresholds::Thresholds,
+    thresholds::{PROPOSER_DEPTH, Thresholds},
     tracker::Entry,
     tree::{BlockTree, Coverage},
 };
 
 /// Weighs each transaction by the milliseconds by which its lateness exceeds `threshold`.
 fn weigh_lateness(tree: &BlockTree, threshold: Duration) -> Coverage {
-    tree.compute_coverage(|it| it.lateness.saturating_sub(threshold).as_millis() as u64)
+    tree.compute_coverage(|it| it.get_weight().saturating_sub(threshold).as_millis() as u64)
 }
 
 /// The coverage of the transactions whose lateness exceeds a threshold.
@@ -21,7 +21,7 @@ struct LateCoverage {
 
 impl LateCoverage {
     fn new(tree: &BlockTree, threshold: Duration) -> Self {
-        let counts = tree.compute_coverage(|entry| u64::from(entry.lateness > threshold));
+        let counts = tree.compute_coverage(|entry| u64::from(entry.get_weight() > threshold));
         Self { weights: weigh_lateness(tree, threshold), counts }
     }
 
@@ -36,11 +36,23 @@ impl LateCoverage {
 pub(super) fn select_block(tree: &BlockTree, thresholds: &Thresholds) -> usize {
     let late = LateCoverage::new(tree, thresholds.get_late_threshold());
     let (weights, tip_index) = (&late.weights.by_node, tree.tip_index);
-    let best_index = (0..tree.nodes.len())
-        .filter(|&index| index <= tip_index || weights[index] > weights[tip_index])
-        .filter(|&index| late.is_sufficient(tree, index, 3))
-        .max_by_key(|&index| (weights[index], Reverse(index)))
-        .unwrap_or(0);
+    // A displaced chain keeps its pivot time, so restoring it spares its transactions a further delay.
+    let mut is_displaced = vec![false; tree.nodes.len()];
+    for (index, node) in tree.nodes.iter().enumerate().skip(tip_index + 1) {
+        is_displaced[index] = is_displaced[node.parent_index]
+            || node.block.pivot_time > thresholds.margin * PROPOSER_DEPTH;
+    }
+    let restorable = tree.compute_coverage(|it| thresholds.allows_restoration(it).into()).by_node;
+    let find_best = |is_candidate: &dyn Fn(usize) -> bool| {
+        (0..tree.nodes.len())
+            .filter(|&index| is_candidate(index) && late.is_sufficient(tree, index, 3))
+            .max_by_key(|&index| (weights[index], Reverse(index)))
+    };
+    if let Some(index) = find_best(&|index| is_displaced[index] && restorable[index] > 0) {
+        return index;
+    }
+    let is_gain = |index: usize| !is_displaced[index] && weights[index] > weights[tip_index];
+    let best_index = find_best(&|index| index <= tip_index || is_gain(index)).unwrap_or(0);
     if best_index > tip_index {
         return best_index;
     }

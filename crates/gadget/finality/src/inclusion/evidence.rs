@@ -30,7 +30,7 @@ impl Evidence {
         for entry in tracker.iter_active() {
             // Time beyond the delay counts, since signers on two forks certify neither.
             let overrun = entry.age.duration.saturating_sub(entry.pivot_time.min(delay));
-            let repeated = entry.lateness.saturating_sub(entry.max_increase);
+            let repeated = entry.get_repeated_lateness();
             let repeated_level = compute_level(entry, repeated, grace, defense.min_block_count);
             let overrun_level =
                 compute_level(entry, overrun, max_lateness, defense.lateness_block_count);

@@ -19,7 +19,7 @@ pub(crate) use window::{compute_window, is_defending, load_window, save_window};
 
 use self::{
     evidence::Evidence,
-    thresholds::Thresholds,
+    thresholds::{PROPOSER_DEPTH, SIGNER_DEPTH, Thresholds},
     tracker::{Interval, Tracker},
     tree::{BlockTree, ConsumptionCache},
 };
@@ -30,9 +30,6 @@ const SIGNER_EVIDENCE_LEVEL: f64 = 0.75;
 /// Updates per margin, without and with evidence or defense.
 const IDLE_UPDATES: u32 = 2;
 const ALERT_UPDATES: u32 = 8;
-/// The greatest pivot time, in margins, that a proposer displaces and that a signer lets it displace.
-const PROPOSER_DEPTH: u32 = 5;
-const SIGNER_DEPTH: u32 = 8;
 
 /// What the monitor knows of the newest executed checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -180,7 +177,7 @@ impl InclusionMonitor {
             let (base, depth) =
                 ((context.base_hash, base_height), thresholds.margin * PROPOSER_DEPTH);
             let mut tree = BlockTree::from_pivot_chain(&*chain, &self.tracker, base, depth)?;
-            if tree.has_excluded_entries() {
+            if tree.needs_side_blocks(&thresholds) {
                 tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
             }
             let hash = tree.nodes[choice::select_block(&tree, &thresholds)].block.hash;
@@ -231,7 +228,7 @@ impl InclusionMonitor {
             let is_pivot = chain.get_pivot_chain().get_timed_block(height)?.0.hash == required;
             return Ok(if is_pivot { Ok(()) } else { Err(Objection::DeepFork) });
         }
-        if tree.has_excluded_entries() || find_index(&tree).is_none() {
+        if tree.needs_side_blocks(&thresholds) || find_index(&tree).is_none() {
             tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
         }
         Ok(find_index(&tree)

@@ -4,6 +4,11 @@ use std::time::Duration;
 
 use pawl_certificate::{DefenseParameters, Parameters};
 
+use super::tracker::Entry;
+
+/// The greatest pivot time, in margins, that a proposer displaces and that a signer lets it displace.
+pub(super) const PROPOSER_DEPTH: u32 = 5;
+pub(super) const SIGNER_DEPTH: u32 = 8;
 const MIN_MARGIN: Duration = Duration::from_secs(1);
 /// The tolerance stops doubling after this many round changes.
 const MAX_DOUBLINGS: u32 = 24;
@@ -30,6 +35,11 @@ impl Thresholds {
     /// that a displaced block is still live then.
     pub fn get_late_threshold(&self) -> Duration {
         self.margin.min(self.delay / 4)
+    }
+
+    /// Returns whether `entry` was late before its deepest reorg, or still is long after it.
+    pub fn allows_restoration(&self, entry: &Entry) -> bool {
+        entry.get_repeated_lateness() > self.grace * 3 / 4
     }
 
     /// Returns `T` of rule I7, which is zero in the first round and exceeds any lag eventually.

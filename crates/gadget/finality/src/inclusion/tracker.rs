@@ -38,6 +38,8 @@ pub(super) struct Entry {
     pub lateness: Duration,
     /// The greatest increase of `lateness` in one update, which is the cost of the deepest reorg.
     pub max_increase: Duration,
+    /// The value of `age.duration` when the entry was last suspended.
+    suspended_age: Duration,
     /// That of the consuming block, or zero.
     pub pivot_time: Duration,
     /// Decides which entries a full tracker keeps. A sender cannot predict it.
@@ -59,6 +61,16 @@ impl Interval {
 }
 
 impl Entry {
+    /// Returns the lateness since the last suspension, during which no honest miner could include it.
+    pub fn get_weight(&self) -> Duration {
+        self.lateness.saturating_sub(self.suspended_age)
+    }
+
+    /// Returns the lateness that one reorg does not explain.
+    pub fn get_repeated_lateness(&self) -> Duration {
+        self.lateness.saturating_sub(self.max_increase)
+    }
+
     pub fn is_excluded(&self) -> bool {
         matches!(self.position, Position::Excluded(_))
     }
@@ -140,6 +152,7 @@ impl Tracker {
             age: Interval { duration: age, block_count: 0 },
             lateness: Duration::ZERO,
             max_increase: Duration::ZERO,
+            suspended_age: Duration::ZERO,
             pivot_time: Duration::ZERO,
             priority: BuildHasherDefault::<DefaultHasher>::new().hash_one((resource, now)) as u32,
         })
@@ -195,6 +208,7 @@ impl Tracker {
             entry.lateness = lateness;
             if pivot_time.is_none() {
                 entry.position = Position::Suspended(now);
+                entry.suspended_age = entry.age.duration;
             }
             true
         });

@@ -7,6 +7,7 @@ use pawl_store::StoreResult;
 
 use super::{
     ChildBlock, Consumption, InclusionChain,
+    thresholds::Thresholds,
     tracker::{Entry, Position, Tracker},
 };
 
@@ -80,9 +81,11 @@ impl<'a> BlockTree<'a> {
         Ok(Self { tip_index: nodes.len() - 1, nodes, root_height, excluded_entries })
     }
 
-    /// Returns whether a side block can cover more than the tip.
-    pub fn has_excluded_entries(&self) -> bool {
+    /// Returns whether a side block can be better than the tip.
+    pub fn needs_side_blocks(&self, thresholds: &Thresholds) -> bool {
+        let mut consumed = self.nodes.iter().flat_map(|node| &node.entries);
         !self.excluded_entries.is_empty()
+            || consumed.any(|entry| thresholds.allows_restoration(entry))
     }
 
     /// Adds the side branches, from the tip down. A block beyond the limit on execution is left out
