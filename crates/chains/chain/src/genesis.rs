@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Address, Amount, BlockId, Committee, Hash, PROTOCOL_VERSION, Parameters, SignatureScheme,
-    StakeEntry, StakeRegistration, StakeTable, hash_value,
+    Address, Amount, BlockId, Committee, Hash, PROTOCOL_VERSION, Parameters, RecoveryLink,
+    SignatureScheme, StakeEntry, StakeRegistration, StakeTable, hash_value,
 };
 use pawl_finality::election::create_genesis_committee;
 use serde::{Deserialize, Serialize};
+
+use crate::{InactiveStake, Recovery};
 
 const MAX_NAME_BYTES: usize = 64;
 const SUPPLY_OVERFLOW: &str = "the total of balances and stakes exceeds 2^64 - 1";
@@ -48,6 +50,9 @@ pub struct Genesis {
     /// The block of an existing work chain from which finality starts.
     #[serde(default)]
     pub anchor: Option<BlockId>,
+    /// Set if this chain continues a halted one.
+    #[serde(default)]
+    pub recovery: Option<Recovery>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,6 +79,7 @@ impl Default for Genesis {
             stakes: Vec::new(),
             time_ms: 0,
             anchor: None,
+            recovery: None,
         }
     }
 }
@@ -92,7 +98,23 @@ impl Genesis {
 
     /// Returns the chain id, which is also the hash of the genesis block.
     pub fn compute_chain_id(&self) -> Hash {
+        self.create_recovery_link()
+            .map_or_else(|| self.compute_hash(), |link| link.compute_chain_id())
+    }
+
+    pub fn create_recovery_link(&self) -> Option<RecoveryLink> {
+        Some(RecoveryLink {
+            point: self.recovery.as_ref()?.point,
+            genesis_hash: self.compute_hash(),
+        })
+    }
+
+    fn compute_hash(&self) -> Hash {
         hash_value("pawl/genesis", self)
+    }
+
+    pub fn get_inactive_stakes(&self) -> &[InactiveStake] {
+        self.recovery.as_ref().map_or(&[], |recovery| &recovery.inactive_stakes)
     }
 
     /// Checks ranges, duplicates and the total supply. Costs no pairing. Rule L1.
@@ -107,6 +129,16 @@ impl Genesis {
         {
             let reason = "time_ms, anchor and the parameters after minimum_stake require version 2";
             return Err(GenesisError::new("version", reason));
+        }
+        if let Some(recovery) = &self.recovery {
+            if self.version == 1 {
+                return Err(GenesisError::new("version", "recovery requires version 2"));
+            }
+            let (actual, expected) = (recovery.nonces.len(), self.accounts.len());
+            if actual != expected {
+                let reason = format!("it has {actual} entries for {expected} accounts");
+                return Err(GenesisError::new("recovery.nonces", reason));
+            }
         }
         let is_printable = !self.name.chars().any(char::is_control);
         if !is_printable || !(1..=MAX_NAME_BYTES).contains(&self.name.len()) {
@@ -145,12 +177,22 @@ impl Genesis {
             if !keys.insert(key) {
                 return Err(refuse("registration.public_key", format!("{key} is listed twice")));
             }
-            if stake.amount < minimum {
+            // A recovered stake may predate an increase of the minimum.
+            if stake.amount < minimum && (self.recovery.is_none() || stake.amount.0 == 0) {
                 let reason = format!("{} is below minimum_stake {minimum}", stake.amount);
                 return Err(refuse("amount", reason));
             }
             let total = supply.checked_add(stake.amount.0);
             supply = total.ok_or_else(|| refuse("amount", SUPPLY_OVERFLOW.into()))?;
+        }
+        for (index, stake) in self.get_inactive_stakes().iter().enumerate() {
+            let refuse =
+                |reason| GenesisError::new(format!("recovery.inactive_stakes[{index}]"), reason);
+            if !keys.insert(stake.public_key) {
+                return Err(refuse(format!("{} is listed twice", stake.public_key)));
+            }
+            supply =
+                supply.checked_add(stake.amount.0).ok_or_else(|| refuse(SUPPLY_OVERFLOW.into()))?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use pawl_certificate::{Amount, BlockId, Parameters, Seats};
 use serde::{Serialize, Serializer};
 
-use crate::{Genesis, GenesisAccount, GenesisStake};
+use crate::{Genesis, GenesisAccount, GenesisStake, Recovery};
 
 #[derive(BorshSerialize, Serialize)]
 struct ParametersV1 {
@@ -39,6 +39,7 @@ struct GenesisV2<'a> {
     stakes: &'a [GenesisStake],
     time_ms: &'a u64,
     anchor: &'a Option<BlockId>,
+    recovery: &'a Option<Recovery>,
 }
 
 impl<'a> From<&'a Genesis> for GenesisV1<'a> {
@@ -60,8 +61,9 @@ impl<'a> From<&'a Genesis> for GenesisV1<'a> {
 
 impl<'a> From<&'a Genesis> for GenesisV2<'a> {
     fn from(genesis: &'a Genesis) -> Self {
-        let Genesis { version, name, parameters, accounts, stakes, time_ms, anchor } = genesis;
-        Self { version, name, parameters, accounts, stakes, time_ms, anchor }
+        let Genesis { version, name, parameters, accounts, stakes, time_ms, anchor, recovery } =
+            genesis;
+        Self { version, name, parameters, accounts, stakes, time_ms, anchor, recovery }
     }
 }
 

@@ -9,6 +9,7 @@ mod genesis_encoding;
 pub mod inclusion;
 pub mod ledger;
 pub mod mempool;
+mod recovery;
 mod small_order;
 mod transaction;
 mod transaction_map;
@@ -19,5 +20,6 @@ pub use block::{
 };
 pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisStake};
 pub use pawl_certificate::Parameters;
+pub use recovery::{InactiveStake, InactiveStatus, Recovery};
 pub use small_order::has_small_order;
 pub use transaction::{AccountKey, Action, Transaction, TransactionBody, TransactionError};

@@ -51,7 +51,7 @@ const MIN_CLIENT_SHARE: f64 = 0.1;
 const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
 
 /// Local settings. None affects safety.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct DagConfig {
     /// Simulated hashes per second. Zero does not mine.
     pub hash_rate: f64,

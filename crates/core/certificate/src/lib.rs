@@ -15,6 +15,7 @@ mod history;
 pub mod merkle;
 mod parameters;
 mod receipt;
+mod recovery;
 #[cfg(feature = "schema")]
 mod schema;
 mod signer_set;
@@ -33,6 +34,7 @@ pub use header::{BlockId, Header, MAX_REFERENCES};
 pub use history::{HandoffProof, HistoryProof, compute_accumulator_leaf};
 pub use parameters::{ParameterError, Parameters, SizeLimits, StakeParameters};
 pub use receipt::{DepositProof, MAX_MEMO_BYTES, Receipt, compute_receipts_root};
+pub use recovery::{RecoveryLink, RecoveryPoint};
 pub use signer_set::{MemberIndex, SignerSet};
 pub use stake::{
     DoubleSignEvidence, StakeEntry, StakeRegistration, StakeTable, compute_resume_hash,

@@ -11,5 +11,5 @@ pub use guard::{GuardError, GuardStore, Signer};
 pub use key::{BlsSecretKey, KeyError, SecretKey, create_registration};
 pub use record::{GUARD_VERSION, GuardRecord, GuardStatus, Position, PreparedValue, TermSignature};
 pub use request::{GuardState, SignRequest, SignResponse};
-pub use transfer::{TransferError, export_guard, import_guard};
+pub use transfer::{TransferError, export_guard, import_guard, parse_export, renew_guard};
 pub use vote::{Evidence, Phase, Quorum, Statement, VerifiedQuorum, Vote};

@@ -121,6 +121,11 @@ impl GuardRecord {
         bytes
     }
 
+    /// Identifies an export in the genesis of a recovered chain.
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("pawl/guard-export", self)
+    }
+
     /// Decodes the bytes of a `GuardStore` and checks that they belong to `public_key`.
     pub fn from_bytes(bytes: &[u8], public_key: &PublicKey) -> StoreResult<Self> {
         const SUBJECT: &str = "the guard record";

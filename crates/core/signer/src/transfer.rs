@@ -26,6 +26,12 @@ pub enum TransferError {
         "the existing guard, at height {existing}, records a vote that the export, at height {imported}, lacks"
     )]
     Outdated { existing: u64, imported: u64 },
+    #[error("the guard already belongs to chain {0}")]
+    AlreadyRenewed(Hash),
+    #[error(
+        "recovery.guard_hashes lists no export of this guard; start the signer with a new, empty guard_directory instead"
+    )]
+    Unlisted,
 }
 
 /// Returns the guard as JSON, after marking the stored copy as exported so that it never signs
@@ -44,12 +50,8 @@ pub fn export_guard(
     Ok(serde_json::to_string_pretty(&exported).expect("a guard record has no map"))
 }
 
-/// Installs the output of [`export_guard`], unless `store` holds a guard that is further ahead.
-pub fn import_guard(
-    store: &mut dyn GuardStore,
-    public_key: &PublicKey,
-    json: &str,
-) -> Result<(), TransferError> {
+/// Decodes the output of [`export_guard`].
+pub fn parse_export(json: &str) -> Result<GuardRecord, TransferError> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u16,
@@ -60,7 +62,43 @@ pub fn import_guard(
     if version != GUARD_VERSION {
         return Err(TransferError::UnsupportedVersion(version));
     }
-    let imported: GuardRecord = serde_json::from_str(json).map_err(describe)?;
+    serde_json::from_str(json).map_err(describe)
+}
+
+/// Replaces an exported guard by an empty one for the recovered chain `chain_id`, whose genesis lists
+/// `guard_hashes`. No genesis lists the result, so the call succeeds once. Rule V5.
+pub fn renew_guard(
+    store: &mut dyn GuardStore,
+    public_key: &PublicKey,
+    chain_id: Hash,
+    guard_hashes: &[Hash],
+) -> Result<(), TransferError> {
+    let record = store
+        .load_record()?
+        .map(|bytes| GuardRecord::from_bytes(&bytes, public_key))
+        .transpose()?;
+    match record {
+        Some(record) if record.chain_id == Some(chain_id) => {
+            Err(TransferError::AlreadyRenewed(chain_id))
+        }
+        Some(record)
+            if record.status == GuardStatus::Exported
+                && guard_hashes.contains(&record.compute_hash()) =>
+        {
+            let record = GuardRecord { chain_id: Some(chain_id), ..GuardRecord::new(*public_key) };
+            Ok(store.save_record(&record.to_bytes())?)
+        }
+        _ => Err(TransferError::Unlisted),
+    }
+}
+
+/// Installs the output of [`export_guard`], unless `store` holds a guard that is further ahead.
+pub fn import_guard(
+    store: &mut dyn GuardStore,
+    public_key: &PublicKey,
+    json: &str,
+) -> Result<(), TransferError> {
+    let imported = parse_export(json)?;
     if imported.public_key != *public_key {
         let (actual, expected) = (Box::new(imported.public_key), Box::new(*public_key));
         return Err(TransferError::WrongKey { actual, expected });

@@ -16,7 +16,7 @@ use crate::{
 
 /// How a valid certificate differs from what this node computes.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-enum Divergence {
+pub enum Divergence {
     #[error("names a block that does not extend the checkpoint before it")]
     Pivot,
     #[error("has receipts that this node's execution does not reproduce")]
@@ -195,7 +195,7 @@ impl CheckpointChain {
         if backend.get_arrival_index(&checkpoint.pivot_hash)?.is_none() {
             return Ok(None);
         }
-        self.divergence = self.find_divergence(backend, checkpoint)?;
+        self.divergence = find_divergence(&self.election, backend, checkpoint)?;
         if let Some(divergence) = self.divergence {
             error!(height, ?divergence, "a certificate cannot be reproduced");
             return Ok(None);
@@ -221,27 +221,25 @@ impl CheckpointChain {
         }
         Ok(Some(Finalization { certificate, committee, reorg_depth: effects.reorg_depth }))
     }
+}
 
-    fn find_divergence(
-        &self,
-        backend: &mut impl ChainBackend,
-        checkpoint: &Checkpoint,
-    ) -> StoreResult<Option<Divergence>> {
-        if backend.limit_checkpoint(&checkpoint.pivot_hash)? != Some(checkpoint.get_pivot()) {
-            return Ok(Some(Divergence::Pivot));
-        }
-        let summary = backend.execute(&checkpoint.pivot_hash)?;
-        if (summary.block_count, summary.receipt_count, summary.receipts_root)
-            != (checkpoint.block_count, checkpoint.receipt_count, checkpoint.receipts_root)
-        {
-            return Ok(Some(Divergence::Receipts));
-        }
-        if checkpoint.state_root.map(|it| it.height)
-            != get_due_state_height(self.election.get_context())
-        {
-            return Ok(Some(Divergence::StateRoot));
-        }
-        let next_committee = self.election.get_context().find_next_committee(checkpoint);
-        Ok(next_committee.is_none().then_some(Divergence::NextCommittee))
+pub(crate) fn find_divergence(
+    election: &Election,
+    backend: &mut impl ChainBackend,
+    checkpoint: &Checkpoint,
+) -> StoreResult<Option<Divergence>> {
+    if backend.limit_checkpoint(&checkpoint.pivot_hash)? != Some(checkpoint.get_pivot()) {
+        return Ok(Some(Divergence::Pivot));
     }
+    let summary = backend.execute(&checkpoint.pivot_hash)?;
+    if (summary.block_count, summary.receipt_count, summary.receipts_root)
+        != (checkpoint.block_count, checkpoint.receipt_count, checkpoint.receipts_root)
+    {
+        return Ok(Some(Divergence::Receipts));
+    }
+    if checkpoint.state_root.map(|it| it.height) != get_due_state_height(election.get_context()) {
+        return Ok(Some(Divergence::StateRoot));
+    }
+    let next_committee = election.get_context().find_next_committee(checkpoint);
+    Ok(next_committee.is_none().then_some(Divergence::NextCommittee))
 }

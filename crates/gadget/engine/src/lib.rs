@@ -16,6 +16,7 @@ mod job;
 mod link_view;
 mod message;
 mod persistence;
+mod replica;
 mod signing;
 mod stake_actions;
 mod state_root;
@@ -26,7 +27,7 @@ mod vote_quota;
 pub use backend::{
     ChainBackend, ChainInput, ChainSummary, FinalizationEffects, StakeAction, StakeStatus,
 };
-pub use checkpoint_chain::CheckpointChain;
+pub use checkpoint_chain::{CheckpointChain, Divergence};
 pub use config::{GadgetConfig, GadgetGenesis};
 pub use context::Context;
 pub use engine::Gadget;
@@ -38,6 +39,8 @@ pub use message::{
     CertificatePage, MAX_RESPONSE_CERTIFICATES, MESSAGE_COST, Message, RESPONSE_TARGET_BYTES,
     RequestId, count_bytes, estimate_response_cost,
 };
+pub use replica::Replica;
 
 pub use persistence::{Persistence, SyncTicket, WritePosition};
 pub use state_root::{compute_state_root, get_due_state_height};
+pub use store_identity::check_identity;

@@ -10,7 +10,7 @@ const SCHEMA_VERSION: u16 = 1;
 const IDENTITY_KEY: &[u8] = b"engine/identity";
 
 /// Writes the identity of a new store, and refuses a store with any other.
-pub(crate) fn check_identity(store: &dyn Store, chain_id: Hash) -> Result<(), EngineError> {
+pub fn check_identity(store: &dyn Store, chain_id: Hash) -> Result<(), EngineError> {
     match store.load::<(u16, Hash)>(Table::Metadata, IDENTITY_KEY)? {
         None => {
             let mut batch = Batch::default();

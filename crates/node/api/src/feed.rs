@@ -1,7 +1,9 @@
 //! The feeds of final deposits and checkpoints.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Certificate, CommitteeRecord, Hash, Receipt, encode};
+use pawl_certificate::{
+    Certificate, Checkpoint, CommitteeRecord, Hash, Receipt, RecoveryLink, encode,
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -121,4 +123,14 @@ pub struct ConflictEvidence {
     pub other: Certificate,
     /// The committee that signed `other`.
     pub committee: CommitteeRecord,
+}
+
+/// One line of the history file of `pawl genesis recover`. Rule V7.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum RecoveryLine {
+    /// One for each height from 1 to the recovery point.
+    Entry { checkpoint: Box<Checkpoint>, receipts: Vec<Receipt> },
+    /// The last line.
+    Link(RecoveryLink),
 }

@@ -6,11 +6,13 @@ mod conflict_monitor;
 mod conflict_proof;
 mod cursor;
 mod id_check;
+mod recovery;
 mod secret_url;
 mod stream;
 
 pub use client::{Client, ClientError, Notifications};
 pub use cursor::{CursorTrust, StreamCursor};
+pub use recovery::{RecoveryError, RecoveryHistory};
 pub use secret_url::SecretUrl;
 pub use stream::{
     DepositStream, NodeReport, StreamError, StreamHealth, TrustPolicy, VerifiedCheckpoint,
@@ -19,3 +21,7 @@ pub use stream::{
 #[cfg(doctest)]
 #[doc = include_str!("../../../../docs/exchange.md")]
 struct ExchangeGuide;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../../docs/recovery.md")]
+struct RecoveryGuide;

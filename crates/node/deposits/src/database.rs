@@ -16,6 +16,11 @@ pub(crate) trait Database {
     /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive one.
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()>;
 
+    /// Lets the current transaction be idle for any time.
+    fn disable_idle_timeout(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     /// Creates the tables for the chain `chain_id` that are missing.
     fn create_tables(&mut self, chain_id: &str) -> Result<()>;
 

@@ -4,6 +4,7 @@ mod address_file;
 mod database;
 mod postgres;
 mod postgres_connection;
+mod recovery;
 mod service;
 mod sqlite;
 mod startup;
@@ -13,4 +14,5 @@ mod watch_list;
 mod watchdog;
 mod worker;
 
+pub use recovery::RecoveryConfig;
 pub use service::{RescanRequest, ServiceConfig, run_service};

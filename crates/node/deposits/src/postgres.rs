@@ -144,6 +144,10 @@ impl Database for PostgresDatabase {
         self.set_search_path()
     }
 
+    fn disable_idle_timeout(&mut self) -> Result<()> {
+        Ok(self.client.batch_execute("SET LOCAL idle_in_transaction_session_timeout = 0")?)
+    }
+
     fn create_tables(&mut self, chain_id: &str) -> Result<()> {
         let schema = self.schema.clone().map_or_else(|| self.locate_schema(chain_id), Ok)?;
         let existing_tables = self.query_rows(SELECT_TABLES, &[&schema])?.concat();

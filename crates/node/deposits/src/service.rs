@@ -13,7 +13,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{watchdog::Watchdog, worker::Worker};
+use crate::{RecoveryConfig, watchdog::Watchdog, worker::Worker};
 
 /// How long a transaction in progress may delay the exit after a signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,6 +37,8 @@ pub struct ServiceConfig {
     /// The service fails at a term with a shorter confirmation delay.
     pub min_confirmation_delay: Duration,
     pub rescan: Option<RescanRequest>,
+    /// Used if the database is on the chain that the one of `initial_cursor` continues.
+    pub recovery: Option<RecoveryConfig>,
     /// The checkpoint after which to return, once no rescan is pending.
     pub until_height: Option<u64>,
     /// How long the service may wait for anything before a warning is logged.

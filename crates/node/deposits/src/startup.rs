@@ -1,25 +1,35 @@
 //! The first transaction: creates or migrates the tables, and stores what the options request.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use pawl_client::RecoveryHistory;
 
 use crate::{
-    RescanRequest, ServiceConfig,
+    RecoveryConfig, RescanRequest, ServiceConfig,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    recovery::apply_recovery,
     state::{Rescan, State, StoredState},
     store::{RESTORE_ADVICE, Store},
     watch_list::WatchList,
 };
 
 /// Returns the committed state.
-pub(crate) fn initialize_database(
-    config: &ServiceConfig,
+pub(crate) fn initialize_database<'a>(
+    config: &'a ServiceConfig,
     store: &mut Store,
     mut watch_list: Option<&mut WatchList>,
 ) -> Result<State> {
     let initial_cursor = config.initial_cursor;
+    let open_history = |recovery: &'a RecoveryConfig| {
+        let path = &recovery.history_file;
+        let history = RecoveryHistory::open(path, initial_cursor.chain_id);
+        anyhow::Ok((
+            recovery,
+            history.with_context(|| format!("--recovery-history {}", path.display()))?,
+        ))
+    };
+    let recovery = config.recovery.as_ref().map(open_history).transpose()?;
     store.begin_transaction()?;
     store.create_tables(initial_cursor.chain_id)?;
-    store.require_no_conflict()?;
     // A complete rescan writes every missing row again, so it starts from the rows that exist.
     let is_repair = config.rescan == Some(RescanRequest::Complete);
     let stored = store.load_state()?;
@@ -28,6 +38,9 @@ pub(crate) fn initialize_database(
         StoredState::Current(state) => *state,
         // Version 1 did not record the first height.
         StoredState::Version1(cursor) => State::new(cursor, 1),
+        StoredState::Missing if recovery.is_some() => bail!(
+            "the database has no cursor to continue from; omit --recovery-history for a new one"
+        ),
         StoredState::Missing if store.summarize_table(CREDITS_TABLE)?.row_count == 0 => {
             initial_cursor.apply_pin(config.pin_hash).check_age()?;
             State::new(initial_cursor, initial_cursor.checkpoint_height + 1)
@@ -36,10 +49,20 @@ pub(crate) fn initialize_database(
         StoredState::Missing => bail!("pawl_cursor has lost its row: {RESTORE_ADVICE}"),
     };
     let (stored, trusted) = (state.cursor.chain_id, initial_cursor.chain_id);
-    ensure!(
-        stored == trusted,
-        "the database is for chain {stored}, the committee record for {trusted}"
-    );
+    let recovery = recovery.filter(|_| stored != trusted);
+    if recovery.is_some() {
+        ensure!(
+            config.rescan.is_none(),
+            "request the rescan with the previous chain's committee record, then apply --recovery-history"
+        );
+        store.disable_idle_timeout()?;
+    } else {
+        ensure!(
+            stored == trusted,
+            "the database is for chain {stored}, the committee record for {trusted}; after a recovery, add --recovery-history"
+        );
+        store.require_no_conflict()?;
+    }
     if let Some(request) = config.rescan {
         schedule_rescan(config, request, &mut state)?;
     }
@@ -74,6 +97,16 @@ pub(crate) fn initialize_database(
             }
             list.report_unlisted_addresses();
         }
+    }
+    if let Some((recovery, history)) = recovery {
+        apply_recovery(
+            recovery,
+            &history,
+            initial_cursor,
+            store,
+            watch_list.as_deref(),
+            &mut state,
+        )?;
     }
     store.save_state(&state)?;
     store.commit_transaction()?;

@@ -20,6 +20,9 @@ pub(crate) struct State {
     pub rescan: Option<Rescan>,
     /// Tells a rescan that a restore has discarded from one that is complete.
     pub rescan_request_count: u64,
+    /// The credits up to this row precede the newest recovery.
+    #[serde(default)]
+    pub previous_chain_last_credit_id: i64,
 }
 
 impl State {
@@ -33,6 +36,7 @@ impl State {
             internal_transfers: TableSummary::default(),
             rescan: None,
             rescan_request_count: 0,
+            previous_chain_last_credit_id: 0,
         }
     }
 }

@@ -10,6 +10,7 @@ use crate::{
     ServiceConfig,
     database::{CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, open_database},
     state::{AddressChange, SCHEMA_VERSION, State, StoredState, TableSummary},
+    watch_list::WatchList,
     watchdog::{OPERATION_TIMEOUT, Watchdog},
 };
 
@@ -18,6 +19,13 @@ const CHUNK_ROW_COUNT: usize = 10_000;
 
 pub(crate) const RESTORE_ADVICE: &str = "the database is inconsistent; restore a complete backup \
     (for SQLite, delete the -wal and -shm files first), or run with --rescan to write missing rows again";
+
+pub(crate) struct CreditRow {
+    pub id: i64,
+    pub transaction_hash: Hash,
+    pub recipient: String,
+    pub amount: String,
+}
 
 pub(crate) struct Store {
     database: Box<dyn Database>,
@@ -100,6 +108,46 @@ impl Store {
         self.query_rows(statement, &[reason, &serde_json::to_string(certificate)?]).map(drop)
     }
 
+    pub fn delete_conflicts(&mut self) -> Result<()> {
+        self.query_rows("DELETE FROM pawl_conflicts", &[]).map(drop)
+    }
+
+    pub fn disable_idle_timeout(&mut self) -> Result<()> {
+        self.call_database(|database| database.disable_idle_timeout())
+    }
+
+    /// Returns up to `limit` credits after the row `last_id`, in order.
+    pub fn load_credits(&mut self, last_id: i64, limit: usize) -> Result<Vec<CreditRow>> {
+        let query = format!(
+            "SELECT CAST(id AS text) AS id_text, transaction_hash, recipient, CAST(amount AS text)
+             FROM pawl_credits WHERE id > {last_id} ORDER BY id LIMIT {limit}"
+        );
+        let parse_row = |row: Vec<String>| {
+            let [id, transaction_hash, recipient, amount]: [String; 4] =
+                row.try_into().expect("the query has four columns");
+            let transaction_hash = transaction_hash.parse().map_err(anyhow::Error::msg)?;
+            Ok(CreditRow { id: id.parse()?, transaction_hash, recipient, amount })
+        };
+        self.query_rows(&query, &[])?.into_iter().map(parse_row).collect()
+    }
+
+    /// Inserts those of `transfers` whose recipient is watched, and returns the new credits.
+    pub fn insert_watched_transfers(
+        &mut self,
+        transfers: impl IntoIterator<Item = Deposit>,
+        watch_list: Option<&WatchList>,
+        state: &mut State,
+    ) -> Result<Vec<Deposit>> {
+        let is_listed = |address| watch_list.map(|list| list.contains(&address));
+        let (internal_transfers, deposits): (Vec<_>, Vec<_>) = (transfers.into_iter())
+            .filter(|transfer| is_listed(transfer.receipt.recipient) != Some(false))
+            .partition(|transfer| is_listed(transfer.receipt.sender) == Some(true));
+        let credits = self.insert_transfers(CREDITS_TABLE, &deposits, &mut state.credits)?;
+        let summary = &mut state.internal_transfers;
+        self.insert_transfers(INTERNAL_TRANSFERS_TABLE, &internal_transfers, summary)?;
+        Ok(credits)
+    }
+
     /// Fails unless each table of transfers has the last row that `state` names.
     pub fn check_last_rows(&mut self, state: &State) -> Result<()> {
         for (table, TableSummary { last_id, last_transaction_hash, .. }) in list_summaries(state) {
@@ -137,7 +185,7 @@ impl Store {
     }
 
     /// Inserts into `table` the `transfers` that neither table of transfers has, and returns them.
-    pub fn insert_transfers(
+    fn insert_transfers(
         &mut self,
         table: &str,
         transfers: &[Deposit],

@@ -21,7 +21,6 @@ use tokio::{
 use crate::{
     ServiceConfig,
     address_file::AddressFile,
-    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     startup::initialize_database,
     state::{State, StoredState},
     store::{RESTORE_ADVICE, Store, create_conflict_error},
@@ -207,6 +206,9 @@ impl Worker {
         // The database may be unavailable.
         tracing::error!("stopping because of a conflict: {error}");
         self.store.begin_transaction()?;
+        if let StoredState::Current(stored) = self.store.load_state()? {
+            self.require_own_chain(&stored)?;
+        }
         self.commit_conflict(error)
     }
 
@@ -218,13 +220,29 @@ impl Worker {
         Err(create_conflict_error(&error.to_string()))
     }
 
+    fn load_state(&mut self) -> Result<Box<State>> {
+        let StoredState::Current(stored) = self.store.load_state()? else {
+            bail!("pawl_cursor has lost its row or its version: {RESTORE_ADVICE}");
+        };
+        self.require_own_chain(&stored)?;
+        Ok(stored)
+    }
+
+    /// Another instance can apply a recovery, and a restore can undo one.
+    fn require_own_chain(&self, stored: &State) -> Result<()> {
+        let (actual, expected) = (stored.cursor.chain_id, self.config.initial_cursor.chain_id);
+        ensure!(
+            actual == expected,
+            "the database has moved from chain {expected} to chain {actual}"
+        );
+        Ok(())
+    }
+
     /// Writes the rows and the cursor of `batch` in one transaction, and returns the new credits.
     fn store_batch(&mut self, batch: &Batch) -> Result<Vec<Deposit>> {
         self.store.begin_transaction()?;
         self.store.require_no_conflict()?;
-        let StoredState::Current(stored) = self.store.load_state()? else {
-            bail!("pawl_cursor has lost its row or its version: {RESTORE_ADVICE}");
-        };
+        let stored = self.load_state()?;
         // Proof may have arrived during the wait for the lock.
         if let Err(error) = self.check_for_conflict().and_then(|()| check_cursors(&stored, batch)) {
             return self.commit_conflict(error);
@@ -240,14 +258,9 @@ impl Worker {
             None => bail!("the database has changed from --all-addresses to an address list"),
         }
         let checkpoints = advance_cursor(&mut state, batch);
-        let is_listed = |address| self.watch_list.as_ref().map(|list| list.contains(&address));
-        let (internal_transfers, deposits): (Vec<_>, Vec<_>) = (checkpoints.iter())
-            .flat_map(VerifiedCheckpoint::iter_deposits)
-            .filter(|transfer| is_listed(transfer.receipt.recipient) != Some(false))
-            .partition(|transfer| is_listed(transfer.receipt.sender) == Some(true));
-        let credits = self.store.insert_transfers(CREDITS_TABLE, &deposits, &mut state.credits)?;
-        let summary = &mut state.internal_transfers;
-        self.store.insert_transfers(INTERNAL_TRANSFERS_TABLE, &internal_transfers, summary)?;
+        let transfers = checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits);
+        let credits =
+            self.store.insert_watched_transfers(transfers, self.watch_list.as_ref(), &mut state)?;
         if state != *stored {
             self.store.save_state(&state)?;
         }

@@ -13,6 +13,7 @@ mod line_writer;
 mod logging;
 mod metrics;
 mod migration;
+pub mod recovery;
 pub mod signer_files;
 mod start_context;
 mod startup;

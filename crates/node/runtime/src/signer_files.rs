@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use pawl_certificate::PublicKey;
+use pawl_chain::Genesis;
 use pawl_disk::{SqliteGuardStore, create_private_directory, sync_directory};
 use pawl_signer::{BlsSecretKey, GuardRecord, GuardStore, SecretKey, Signer};
 use zeroize::Zeroizing;
@@ -122,4 +123,30 @@ pub fn import_guard(
     let json = read_text_file(input_file)
         .with_context(|| format!("cannot read {}", input_file.display()))?;
     Ok(pawl_signer::import_guard(&mut SqliteGuardStore::open(guard_directory)?, public_key, &json)?)
+}
+
+/// Reads a file of [`export_guard`].
+pub fn read_guard_export(path: &Path) -> Result<GuardRecord> {
+    let read_record = || anyhow::Ok(pawl_signer::parse_export(&read_text_file(path)?)?);
+    read_record().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Lets `guard_directory`, whose export the recovered `genesis` lists, sign on that chain.
+pub fn renew_guard(
+    public_key: &PublicKey,
+    genesis: &Genesis,
+    guard_directory: &Path,
+) -> Result<()> {
+    let recovery =
+        genesis.recovery.as_ref().context("the genesis file is not from `pawl genesis recover`")?;
+    guard_directory
+        .metadata()
+        .with_context(|| format!("guard_directory {}", guard_directory.display()))?;
+    let store = &mut SqliteGuardStore::open(guard_directory)?;
+    Ok(pawl_signer::renew_guard(
+        store,
+        public_key,
+        genesis.compute_chain_id(),
+        &recovery.guard_hashes,
+    )?)
 }

@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_client::{SecretUrl, StreamCursor, StreamError, TrustPolicy};
-use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
+use pawl_deposits::{RecoveryConfig, RescanRequest, ServiceConfig, run_service};
 
 use super::credit_output::CreditOutput;
 
@@ -44,6 +44,12 @@ pub struct Arguments {
     /// As --rescan, but from the committee record's first checkpoint, which must not be above this
     #[arg(long, value_name = "HEIGHT")]
     rescan_from: Option<u64>,
+    /// Move the database to the recovered chain of --committee, by the history.jsonl of `pawl genesis recover`
+    #[arg(long, value_name = "FILE")]
+    recovery_history: Option<PathBuf>,
+    /// Move it although exactly this many of its credits are not on that history
+    #[arg(long, value_name = "COUNT", requires = "recovery_history")]
+    accept_lost_credits: Option<u64>,
     /// Exit once this checkpoint is credited, and any rescan is complete
     #[arg(long, value_name = "HEIGHT")]
     until_height: Option<u64>,
@@ -73,6 +79,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         should_prune_addresses: arguments.prune_addresses,
         rescan: (arguments.rescan_from.map(RescanRequest::FromHeight))
             .or(arguments.rescan.then_some(RescanRequest::Complete)),
+        recovery: arguments.recovery_history.map(|history_file| RecoveryConfig {
+            history_file,
+            accepted_lost_credit_count: arguments.accept_lost_credits,
+        }),
         until_height: arguments.until_height,
         stall_timeout: arguments.stall_timeout,
     };

@@ -14,6 +14,7 @@ use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{read_genesis_file, signer_files::write_private_file};
 use unicode_normalization::UnicodeNormalization;
 
+use super::genesis_recover;
 use crate::account::RegistrationFile;
 
 #[derive(clap::Args)]
@@ -26,6 +27,8 @@ pub struct Arguments {
 enum Command {
     /// Write a genesis file and print its chain id. The order of the inputs does not matter
     New(NewArguments),
+    /// Write the genesis that continues a halted chain, and print its chain id
+    Recover(genesis_recover::Arguments),
     /// Validate a genesis file, with every proof in it, and print its chain id
     Check {
         #[arg(default_value = "genesis.json")]
@@ -91,6 +94,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             eprintln!("Created {}. It holds no secret.", arguments.output.display());
             genesis
         }
+        Command::Recover(arguments) => genesis_recover::recover_genesis(&arguments)?,
         Command::Check { genesis_file } => {
             let genesis = read_genesis_file(&genesis_file)?;
             let result =

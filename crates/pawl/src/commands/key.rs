@@ -10,10 +10,10 @@ use pawl_certificate::{Address, PublicKey};
 use pawl_node::{
     format_state,
     keystore::{KdfCost, Keystore},
-    read_json_file,
+    read_genesis_file, read_json_file,
     signer_files::{
         create_signer_files, export_guard, import_guard, read_guard, read_new_password,
-        unlock_keystore, write_keystore, write_private_file,
+        renew_guard, unlock_keystore, write_keystore, write_private_file,
     },
 };
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
@@ -80,6 +80,13 @@ enum Command {
         #[command(flatten)]
         guard: Guard,
     },
+    /// Let an exported guard sign on the chain that `pawl genesis recover` built from its export
+    RenewGuard {
+        /// The genesis of the recovered chain
+        genesis_file: PathBuf,
+        #[command(flatten)]
+        guard: Guard,
+    },
     /// Install an exported guard, unless the directory holds a newer one
     ImportGuard {
         /// The file that `export-guard` wrote
@@ -130,6 +137,15 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
                 "Created {}; import it once. {} will not sign again.",
                 output_file.display(),
                 guard_directory.display()
+            );
+        }
+        Command::RenewGuard { genesis_file, guard: Guard { guard_directory } } => {
+            let genesis = read_genesis_file(&genesis_file)?;
+            renew_guard(&read_public_key()?, &genesis, &guard_directory)?;
+            eprintln!(
+                "{} now signs on chain {}.",
+                guard_directory.display(),
+                genesis.compute_chain_id()
             );
         }
         Command::ImportGuard { input_file, guard: Guard { guard_directory } } => {

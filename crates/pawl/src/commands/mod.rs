@@ -5,6 +5,7 @@ mod credit_output;
 pub mod demo;
 pub mod deposits;
 pub mod genesis;
+mod genesis_recover;
 pub mod key;
 pub mod node;
 #[cfg(feature = "lab")]

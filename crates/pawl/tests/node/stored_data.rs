@@ -275,3 +275,37 @@ fn migration_completes_after_a_kill_at_any_step() {
     fixture.expect_failure("node --config node.toml", "holds both");
     assert!(DirectoryImage::read_files(&directory) == ambiguous);
 }
+
+#[test]
+fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records() {
+    let fixture = extract_fixture();
+    fixture.run_pawl("key export-guard export.json");
+    let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
+    let command = format!("genesis recover --guard export.json --time {time}");
+    let chain_id = fixture.run_pawl(&command);
+    let export: Value = serde_json::from_str(&fixture.read_file("export.json")).unwrap();
+    let signed_height = export["signed"]["checkpoint"]["height"].as_u64().unwrap();
+    for height in (signed_height - 2..=signed_height).rev() {
+        let (store, mut batch) =
+            (DiskStore::open(&fixture.get_path("data")).unwrap(), Batch::default());
+        batch.delete(Table::Certificates, &height.to_be_bytes());
+        store.write(batch).and_then(|()| store.sync()).unwrap();
+        drop(store);
+        let command = format!("{command} --output-directory without-{height}");
+        // The export holds its signed checkpoint and the certificate before it.
+        if height >= signed_height - 1 {
+            assert_eq!(fixture.run_pawl(&command), chain_id);
+        } else {
+            fixture.expect_failure(&command, "which the history lacks");
+        }
+    }
+
+    fixture.edit_file("node.toml", "'genesis.json'", "'recovery/genesis.json'");
+    fixture.edit_file("node.toml", "'data'", "'recovered-data'\nminer.hash_rate = 20000");
+    fixture.expect_failure("node --config node.toml", "the guard record is for chain");
+    fixture.run_pawl("key import-guard export.json");
+    fixture.expect_failure("key renew-guard recovery/genesis.json", "lists no export");
+    fixture.run_pawl("key export-guard second-export.json");
+    fixture.run_pawl("key renew-guard recovery/genesis.json");
+    assert_eq!(fixture.start_node().wait_for_checkpoint(2).chain_id.to_string(), chain_id.trim());
+}

@@ -26,13 +26,13 @@ use tempfile::TempDir;
 pub const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
 pub const TERM_LENGTH: u64 = 4;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
-const PAWL: &str = env!("CARGO_BIN_EXE_pawl");
+pub const PAWL: &str = env!("CARGO_BIN_EXE_pawl");
 
 pub struct Network {
     pub clients: Vec<Client>,
     processes: Vec<Option<Process>>,
-    manifest: Manifest,
-    directory: TempDir,
+    pub manifest: Manifest,
+    pub directory: TempDir,
     spare_port: u16,
     _ports: PortRange,
 }

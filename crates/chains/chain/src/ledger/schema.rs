@@ -8,7 +8,7 @@ use pawl_certificate::{PublicKey, Receipt};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 
 use super::{Account, FinalPosition, FinalReader, Stake};
-use crate::Genesis;
+use crate::{Genesis, InactiveStatus};
 
 const METADATA_KEY: &[u8] = b"ledger/final";
 /// Version of all tables of the ledger.
@@ -62,15 +62,32 @@ fn write_genesis(
     genesis: &Genesis,
     seated_keys: &[PublicKey],
 ) -> StoreResult<Metadata> {
+    let mut nonces = genesis.recovery.iter().flat_map(|recovery| &recovery.nonces).copied();
     for accounts in genesis.accounts.chunks(GENESIS_BATCH_ROWS) {
         let mut batch = Batch::default();
         for entry in accounts {
-            let account = Account { balance: entry.balance, nonce: 0 };
+            let account = Account { balance: entry.balance, nonce: nonces.next().unwrap_or(0) };
             batch.put(Table::Accounts, &entry.address.0, &account);
         }
         store.write(batch)?;
     }
     let (mut batch, metadata) = (Batch::default(), Metadata::default());
+    for entry in genesis.get_inactive_stakes() {
+        let stake = Stake {
+            suspended_term: (entry.status == InactiveStatus::Suspended).then_some(0),
+            unlocked_term: (entry.status == InactiveStatus::Unlocked).then_some(0),
+            is_forfeited: entry.status == InactiveStatus::Forfeited,
+            suspended_amount: if entry.status == InactiveStatus::Suspended {
+                entry.amount
+            } else {
+                Default::default()
+            },
+            // Restarts the lock, so that a recovery releases no stake early.
+            last_seated_term: Some(0),
+            ..Stake::new(entry.public_key, entry.owner, entry.amount)
+        };
+        batch.put(Table::Stakes, &entry.public_key.0, &stake);
+    }
     for entry in &genesis.stakes {
         let key = entry.registration.public_key;
         let last_seated_term = seated_keys.contains(&key).then_some(0);

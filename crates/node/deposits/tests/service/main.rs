@@ -3,6 +3,7 @@
 mod addresses;
 mod credits;
 mod postgres_sessions;
+mod recovery;
 
 use std::{fmt::Debug, fs, sync::mpsc, thread, time::Duration};
 
@@ -52,6 +53,7 @@ impl Setup {
             pin_hash: None,
             min_confirmation_delay: Duration::ZERO,
             rescan: None,
+            recovery: None,
             until_height: Some(until_height),
             stall_timeout: Duration::from_secs(30),
         }

@@ -1,0 +1,211 @@
+//! Builds the genesis that continues a halted chain. Rules V1 to V6.
+
+mod exports;
+mod replay;
+mod state;
+
+use std::{io::Write, path::Path, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+pub use exports::Coverage;
+use exports::GuardExports;
+use pawl_api::{ConflictEvidence, RecoveryLine};
+use pawl_certificate::{
+    Address, Bls, Checkpoint, Committee, PublicKey, RecoveryPoint, StakeRegistration,
+};
+use pawl_chain::{Genesis, Recovery, ledger::FinalReader};
+use pawl_disk::{DiskStore, migrate_data_directory};
+use pawl_finality::certificate_chain::Conflict;
+pub use pawl_finality::trusted_history::CheckpointId;
+use pawl_signer::GuardRecord;
+use replay::Replay;
+
+use crate::migration::verify_rows;
+
+pub struct RecoveryRequest<'a> {
+    /// The genesis of the halted chain.
+    pub genesis: Genesis,
+    /// Holds the chosen history. Its node is stopped.
+    pub data_directory: &'a Path,
+    /// An empty directory for the replayed state.
+    pub scratch_directory: &'a Path,
+    pub guard_exports: Vec<GuardRecord>,
+    /// With their owners, for the keys that were staked after the genesis.
+    pub registrations: Vec<(Address, StakeRegistration)>,
+    /// The recovery point. By default it is the last checkpoint of the history and the exports.
+    pub checkpoint: Option<CheckpointId>,
+    pub conflict: Option<ConflictEvidence>,
+    pub time_ms: u64,
+}
+
+pub struct RecoveryResult {
+    pub genesis: Genesis,
+    /// The heights of the kept checkpoints that only an export supplied.
+    pub adopted_heights: Vec<u64>,
+    /// The checkpoints that an export records and the recovered history lacks.
+    pub abandoned_checkpoints: Vec<CheckpointId>,
+    /// `None` if a conflict or an abandoned checkpoint shows that another history exists.
+    pub coverage: Option<Coverage>,
+}
+
+/// Writes the lines of the history file to `history_writer`. They and the genesis depend only on the
+/// recovery point, the set of exports, the double signers and `time_ms`.
+pub fn recover_chain(
+    mut request: RecoveryRequest<'_>,
+    history_writer: &mut impl Write,
+) -> Result<RecoveryResult> {
+    let (previous, scheme) = (request.genesis, Bls::default());
+    let (chain_id, data_directory) = (previous.compute_chain_id(), request.data_directory);
+    let mut exports = GuardExports::new(chain_id, request.guard_exports)?;
+    let mut entries = data_directory
+        .read_dir()
+        .with_context(|| format!("data_directory {}", data_directory.display()))?;
+    ensure!(entries.next().is_some(), "data_directory {} is empty", data_directory.display());
+    migrate_data_directory(data_directory, |rows| verify_rows(rows, &previous, chain_id))?;
+    let store = Arc::new(DiskStore::open(request.scratch_directory)?);
+    let mut replay =
+        Replay::open(&previous, Arc::new(DiskStore::open(data_directory)?), store.clone())?;
+
+    let mut double_signers = Vec::new();
+    loop {
+        let context = replay.get_context();
+        let height = context.parent.height + 1;
+        if let Some(evidence) = request.conflict.take_if(|it| it.other.checkpoint.height == height)
+        {
+            double_signers =
+                find_double_signers(&scheme, evidence, &context.committee).context("--conflict")?;
+        }
+        let Some(checkpoint) =
+            find_next_checkpoint(&scheme, &replay, &exports, request.checkpoint)?
+        else {
+            break;
+        };
+        let receipts = replay
+            .execute_checkpoint(&checkpoint)
+            .with_context(|| format!("cannot execute checkpoint {height}"))?;
+        exports.match_checkpoint(replay.get_context().parent_hash);
+        write_line(
+            history_writer,
+            &RecoveryLine::Entry { checkpoint: Box::new(checkpoint), receipts },
+        )?;
+    }
+
+    let context = replay.get_context();
+    let last = CheckpointId::from_checkpoint(&context.parent);
+    match (request.checkpoint, exports.get_unmatched().first()) {
+        (Some(expected), _) => {
+            ensure!(last == expected, "--checkpoint is {expected}, but the history has {last}")
+        }
+        (None, Some(unmatched)) => bail!(
+            "a guard export records checkpoint {unmatched}, which the history lacks; use that signer's data directory, \
+             or abandon the checkpoint with --checkpoint {}:{}",
+            last.height,
+            last.hash
+        ),
+        (None, None) => {}
+    }
+    if let Some(evidence) = request.conflict {
+        double_signers =
+            find_double_signers(&scheme, evidence, &context.committee).context("--conflict")?;
+    }
+    let (time_ms, certified_time_ms) = (request.time_ms, context.get_parent_time_ms());
+    ensure!(
+        time_ms >= certified_time_ms,
+        "--time is Unix time {time_ms} ms, before the certified time {certified_time_ms} ms"
+    );
+
+    let (accounts, nonces) = state::read_accounts(&*store)?;
+    request.registrations.extend(previous.stakes.into_iter().map(|it| (it.owner, it.registration)));
+    let stakes = FinalReader::new(store).list_stakes()?;
+    let (stakes, inactive_stakes) =
+        state::partition_stakes(stakes, &exports, &request.registrations, &double_signers)?;
+    ensure!(
+        !stakes.is_empty(),
+        "no guard export belongs to a stake that is locked and not forfeited"
+    );
+    let point =
+        RecoveryPoint { chain_id, checkpoint_height: last.height, checkpoint_hash: last.hash };
+    let genesis = Genesis {
+        name: previous.name,
+        parameters: context.parameters,
+        accounts,
+        stakes,
+        time_ms,
+        recovery: Some(Recovery {
+            point,
+            guard_hashes: exports.compute_hashes(),
+            nonces,
+            inactive_stakes,
+        }),
+        ..Genesis::default()
+    };
+    genesis.validate()?;
+    write_line(
+        history_writer,
+        &RecoveryLine::Link(genesis.create_recovery_link().expect("recovery is set")),
+    )?;
+    let mut adopted_heights = Vec::new();
+    for height in (1..=last.height).rev() {
+        if replay.load_certificate(height)?.is_some() {
+            break;
+        }
+        adopted_heights.insert(0, height);
+    }
+    Ok(RecoveryResult {
+        genesis,
+        adopted_heights,
+        abandoned_checkpoints: exports.get_unmatched().to_vec(),
+        coverage: (double_signers.is_empty() && exports.get_unmatched().is_empty())
+            .then(|| exports.measure_coverage(&context.committee, last.height)),
+    })
+}
+
+/// Returns the verified child of the replay's newest checkpoint, unless that is at the height of `last`.
+fn find_next_checkpoint(
+    scheme: &Bls,
+    replay: &Replay,
+    exports: &GuardExports,
+    last: Option<CheckpointId>,
+) -> Result<Option<Checkpoint>> {
+    let context = replay.get_context();
+    let height = context.parent.height + 1;
+    if last.is_some_and(|last| last.height < height) {
+        return Ok(None);
+    }
+    let Some(certificate) = replay.load_certificate(height)? else {
+        let is_selected = |child: &Checkpoint| {
+            last.is_none_or(|last| last.height > height || last.hash == child.compute_hash())
+        };
+        return Ok(exports.find_child(scheme, context, is_selected));
+    };
+    let certificate = certificate.verify(scheme, &context.committee);
+    Ok(Some(
+        certificate
+            .with_context(|| format!("the stored certificate {height}"))?
+            .into_inner()
+            .checkpoint,
+    ))
+}
+
+fn find_double_signers(
+    scheme: &Bls,
+    evidence: ConflictEvidence,
+    committee: &Committee,
+) -> Result<Vec<PublicKey>> {
+    let conflict = Conflict {
+        own: evidence.own.verify(scheme, committee)?.into_inner(),
+        other: evidence.other.verify(scheme, committee)?.into_inner(),
+        committee: committee.get_record().clone(),
+    };
+    ensure!(
+        conflict.has_equal_heights()
+            && conflict.own.checkpoint_hash != conflict.other.checkpoint_hash,
+        "expected certificates for two different checkpoints of one height"
+    );
+    Ok(conflict.find_double_signers().members.iter().map(|member| member.public_key).collect())
+}
+
+fn write_line(writer: &mut impl Write, line: &RecoveryLine) -> Result<()> {
+    serde_json::to_writer(&mut *writer, line)?;
+    Ok(writeln!(writer)?)
+}

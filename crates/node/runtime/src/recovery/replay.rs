@@ -1,0 +1,101 @@
+//! Executes a stored history again, so that no result depends on the stored state. Rule V1.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use pawl_certificate::{Bls, Certificate, Checkpoint, Hash, Receipt};
+use pawl_chain::{Block, Genesis, compute_transactions_root, dag::Dag};
+use pawl_dag_sync::{DagBackend, DagConfig, create_gadget_genesis};
+use pawl_finality::election::HeightContext;
+use pawl_gadget::Replica;
+use pawl_store::{Store, Table};
+use rand::SeedableRng;
+
+pub struct Replay {
+    source_store: Arc<dyn Store>,
+    source_dag: Dag,
+    replica: Replica<DagBackend>,
+}
+
+impl Replay {
+    /// Reads a node's `source_store`, and writes the empty `target_store`.
+    pub fn open(
+        genesis: &Genesis,
+        source_store: Arc<dyn Store>,
+        target_store: Arc<dyn Store>,
+    ) -> Result<Self> {
+        let gadget_genesis = create_gadget_genesis(genesis);
+        pawl_gadget::check_identity(&*source_store, gadget_genesis.chain_id)?;
+        let backend = DagBackend::open(
+            &DagConfig::default(),
+            (genesis, &gadget_genesis),
+            target_store.clone(),
+            Arc::new(Bls::default()),
+            &mut SeedableRng::seed_from_u64(0),
+            Duration::ZERO,
+        )?;
+        Ok(Self {
+            source_dag: Dag::open(
+                source_store.clone(),
+                gadget_genesis.chain_id,
+                &genesis.parameters,
+                Duration::ZERO,
+            )?,
+            source_store,
+            replica: Replica::open(&gadget_genesis, target_store, backend)?,
+        })
+    }
+
+    pub fn get_context(&self) -> &HeightContext {
+        self.replica.get_context()
+    }
+
+    /// The result is not verified.
+    pub fn load_certificate(&self, height: u64) -> Result<Option<Certificate>> {
+        Ok(self.source_store.load(Table::Certificates, &height.to_be_bytes())?)
+    }
+
+    /// Executes the next checkpoint, and returns its receipts.
+    pub fn execute_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<Vec<Receipt>> {
+        checkpoint.verify_parent(&self.get_context().parent)?;
+        self.copy_blocks(checkpoint.pivot_hash)?;
+        self.replica
+            .execute_checkpoint(checkpoint)?
+            .map_err(|divergence| anyhow!("it {divergence}"))?;
+        Ok(self.replica.backend.mirror.ledger.get_final_reader().get_receipts(checkpoint.height)?)
+    }
+
+    /// Copies `pivot_hash` and the blocks in its past that the replica lacks.
+    fn copy_blocks(&mut self, pivot_hash: Hash) -> Result<()> {
+        let dag = &mut self.replica.backend.mirror.dag;
+        let mut stack = vec![(pivot_hash, false)];
+        while let Some((hash, has_dependencies)) = stack.pop() {
+            if dag.get_arrival_index(&hash)?.is_some() {
+                continue;
+            }
+            let describe_absence = || {
+                format!(
+                    "the data directory lacks block {hash}; use that of a signer of this checkpoint"
+                )
+            };
+            let header = self.source_dag.get_summary(&hash)?.with_context(describe_absence)?.header;
+            ensure!(
+                header.compute_hash() == hash,
+                "the stored header of block {hash} has another hash"
+            );
+            if has_dependencies {
+                let transactions =
+                    self.source_dag.get_body(&hash)?.with_context(describe_absence)?.to_vec();
+                ensure!(
+                    compute_transactions_root(&transactions) == header.transactions_root,
+                    "the stored body of block {hash} does not match its transactions_root"
+                );
+                dag.insert_block(&Block { header, transactions })??;
+            } else {
+                stack.push((hash, true));
+                stack.extend(header.iter_dependencies().map(|hash| (*hash, false)));
+            }
+        }
+        Ok(())
+    }
+}

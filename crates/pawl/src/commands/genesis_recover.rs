@@ -1,0 +1,147 @@
+//! `pawl genesis recover`.
+
+use std::{
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::{self, Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use pawl_certificate::Bls;
+use pawl_chain::Genesis;
+use pawl_node::{
+    format_state, read_genesis_file, read_json_file,
+    recovery::{CheckpointId, RecoveryRequest, RecoveryResult, recover_chain},
+    signer_files::read_guard_export,
+};
+
+use crate::account::RegistrationFile;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The genesis of the halted chain
+    #[arg(long, value_name = "FILE", default_value = "genesis.json")]
+    genesis_file: PathBuf,
+    /// The data directory of a stopped node that has the history to continue
+    #[arg(long, value_name = "DIRECTORY", default_value = "data")]
+    data_directory: PathBuf,
+    /// The files of `pawl key export-guard` from all surviving signers
+    #[arg(long = "guard", value_name = "FILE", required = true, num_args = 1..)]
+    guard_files: Vec<PathBuf>,
+    /// The files of `pawl key register` from the survivors that were staked after the genesis
+    #[arg(long = "registration", value_name = "FILE", num_args = 1..)]
+    registration_files: Vec<PathBuf>,
+    /// The time of the new genesis, such as 2027-01-31T12:00:00Z. All operators give the same one
+    #[arg(long)]
+    time: humantime::Timestamp,
+    /// The last checkpoint to keep. By default, the last of the history and the exports
+    #[arg(long, value_name = "HEIGHT:HASH", value_parser = parse_checkpoint)]
+    checkpoint: Option<CheckpointId>,
+    /// The result of `pawl_getConflict`. The keys that signed both certificates forfeit their stake
+    #[arg(long = "conflict", value_name = "FILE")]
+    conflict_file: Option<PathBuf>,
+    /// The directory to create, for genesis.json, committee.json and history.jsonl
+    #[arg(long, value_name = "DIRECTORY", default_value = "recovery")]
+    output_directory: PathBuf,
+}
+
+fn parse_checkpoint(text: &str) -> Result<CheckpointId, String> {
+    let (height, hash) = text.split_once(':').ok_or("expected HEIGHT:HASH")?;
+    Ok(CheckpointId {
+        height: height.parse().map_err(|error| format!("HEIGHT: {error}"))?,
+        hash: hash.parse().map_err(|error| format!("HASH: {error}"))?,
+    })
+}
+
+/// Creates `output_directory` complete or not at all, and returns the new genesis.
+pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
+    let output_directory = path::absolute(&arguments.output_directory)?;
+    ensure!(!output_directory.try_exists()?, "{} already exists", output_directory.display());
+    ensure!(*arguments.time <= SystemTime::now(), "--time {} is in the future", arguments.time);
+    let genesis = read_genesis_file(&arguments.genesis_file)?;
+    genesis
+        .validate()
+        .and_then(|()| genesis.verify_registrations(&Bls::default()))
+        .context("--genesis-file")?;
+    let parent_directory = output_directory.parent().context("--output-directory has no parent")?;
+    let temporary_directory = tempfile::tempdir_in(parent_directory)?;
+    let staging_directory = temporary_directory.path().join("output");
+    fs::create_dir(&staging_directory)?;
+    let read_registration =
+        |path: &PathBuf| RegistrationFile::load(path).map(|it| (it.owner, it.registration));
+    let request = RecoveryRequest {
+        genesis,
+        data_directory: &arguments.data_directory,
+        scratch_directory: &temporary_directory.path().join("state"),
+        guard_exports: arguments
+            .guard_files
+            .iter()
+            .map(|path| read_guard_export(path))
+            .collect::<Result<_>>()?,
+        registrations: arguments
+            .registration_files
+            .iter()
+            .map(read_registration)
+            .collect::<Result<_>>()?,
+        checkpoint: arguments.checkpoint,
+        conflict: arguments.conflict_file.as_deref().map(read_json_file).transpose()?,
+        time_ms: arguments.time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
+    };
+    let result = write_file(&staging_directory.join("history.jsonl"), |writer| {
+        recover_chain(request, writer)
+    })?;
+    let committee = result.genesis.create_committee(result.genesis.compute_chain_id());
+    write_json(&staging_directory.join("genesis.json"), &result.genesis)?;
+    write_json(&staging_directory.join("committee.json"), committee.get_record())?;
+    fs::rename(staging_directory, &output_directory)?;
+    print_report(&result);
+    eprintln!("Created {}. It holds no secret.", arguments.output_directory.display());
+    Ok(result.genesis)
+}
+
+fn write_file<T>(
+    path: &Path,
+    write_content: impl FnOnce(&mut BufWriter<File>) -> Result<T>,
+) -> Result<T> {
+    let mut writer = BufWriter::new(File::create(path)?);
+    let value = write_content(&mut writer)?;
+    writer.into_inner()?.sync_all()?;
+    Ok(value)
+}
+
+fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<()> {
+    write_file(path, |writer| {
+        serde_json::to_writer_pretty(&mut *writer, value)?;
+        Ok(writeln!(writer)?)
+    })
+}
+
+fn print_report(result: &RecoveryResult) {
+    let point = result.genesis.recovery.as_ref().expect("the genesis is recovered").point;
+    eprintln!("Recovery point: {}:{}", point.checkpoint_height, point.checkpoint_hash);
+    for height in &result.adopted_heights {
+        eprintln!(
+            "Kept checkpoint {height} from a guard export, because it may have been certified."
+        );
+    }
+    for checkpoint in &result.abandoned_checkpoints {
+        eprintln!(
+            "ABANDONED: checkpoint {checkpoint}, which may have been certified and credited."
+        );
+    }
+    match &result.coverage {
+        Some(coverage) => eprintln!("{coverage}"),
+        None => eprintln!(
+            "RESTS ON TRUST: another history exists, and the exports do not bound its length."
+        ),
+    }
+    for stake in result.genesis.get_inactive_stakes() {
+        eprintln!(
+            "The stake {} of {} is {}.",
+            stake.amount,
+            stake.public_key,
+            format_state(stake.status)
+        );
+    }
+}
