@@ -38,6 +38,8 @@ enum Command {
     Stake(commands::stake::Arguments),
     /// Build the genesis file of a network from public data
     Genesis(commands::genesis::Arguments),
+    /// Describe a change of the protocol version or the parameters, for signers to approve
+    Change(commands::change::Arguments),
     /// Create, run, load and attack test networks
     #[cfg(feature = "lab")]
     Testnet(commands::testnet::Arguments),
@@ -80,6 +82,7 @@ fn main() -> ExitCode {
         Command::Key(arguments) => commands::key::run(arguments),
         Command::Stake(arguments) => commands::stake::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),
+        Command::Change(arguments) => commands::change::run(arguments),
         #[cfg(feature = "lab")]
         Command::Testnet(arguments) => commands::testnet::run(arguments),
         #[cfg(feature = "lab")]

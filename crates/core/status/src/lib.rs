@@ -44,6 +44,9 @@ pub struct Status {
     pub tip_height: u64,
     /// The term of the next checkpoint.
     pub term: u64,
+    /// The protocol version of that term. Zero if the node is of a release that does not report it.
+    #[serde(default)]
+    pub protocol_version: u16,
     pub term_length: u64,
     pub confirmation_delay_ms: u64,
     /// Whether the committee defends against a censoring miner, and so selects among forks.

@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use pawl_certificate::{
     Certificate, Checkpoint, Committee, Hash, MemberIndex, PublicKey, Seats, SignatureScheme,
 };
-use pawl_finality::{certificate_chain::CertificateChain, election::HeightContext};
+use pawl_finality::{
+    certificate_chain::CertificateChain, election::HeightContext, signer_policy::SignerPolicy,
+};
 use pawl_store::StoreResult;
 
 use crate::{
@@ -46,12 +48,20 @@ pub(crate) struct ViewSource {
     pub parent_certificate: Option<Arc<Certificate>>,
     pub members: MemberTable,
     pub latency: LatencyEstimate,
+    pub policy: SignerPolicy,
 }
 
 impl ViewSource {
     pub fn new(scheme: Arc<dyn SignatureScheme>) -> Self {
         let (members, latency) = Default::default();
-        Self { scheme, term: None, parent_certificate: None, members, latency }
+        Self {
+            scheme,
+            term: None,
+            policy: SignerPolicy::default(),
+            parent_certificate: None,
+            members,
+            latency,
+        }
     }
 
     pub fn create_view<'a, 'b: 'a>(
@@ -72,6 +82,7 @@ impl ViewSource {
             schedule: &term.schedule,
             members: &self.members,
             latency: &self.latency,
+            policy: &self.policy,
             state,
         }
     }
@@ -90,6 +101,7 @@ pub(crate) struct View<'a> {
     pub schedule: &'a ProposerSchedule,
     pub members: &'a MemberTable,
     pub latency: &'a LatencyEstimate,
+    pub policy: &'a SignerPolicy,
     state: VoterState,
 }
 

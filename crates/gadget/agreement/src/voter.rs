@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pawl_certificate::{PublicKey, Signature, SignatureScheme};
-use pawl_finality::inclusion::InclusionMonitor;
+use pawl_finality::{inclusion::InclusionMonitor, signer_policy::SignerPolicy};
 use pawl_signer::{GuardRecord, GuardState, SignResponse};
 use pawl_store::{StoreError, StoreResult};
 use tracing::debug;
@@ -74,6 +74,11 @@ impl Voter {
             outbox: Outbox::default(),
             deadline: Some(now + TIMER_RESOLUTION),
         }
+    }
+
+    /// Returns the wall clock and the approved changes, which the host sets.
+    pub fn get_policy_mut(&mut self) -> &mut SignerPolicy {
+        &mut self.source.policy
     }
 
     /// Moves the start of rule G6 to `now`, for a voter that has not run yet.

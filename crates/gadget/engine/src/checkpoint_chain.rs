@@ -1,16 +1,14 @@
 //! The certified checkpoints, and how far this node has executed them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use pawl_certificate::{Certificate, Checkpoint, Committee, Hash, PublicKey, SignatureScheme};
-use pawl_finality::{
-    certificate_chain::CertificateChain, election::Election, trusted_history::CheckpointId,
-};
+use pawl_certificate::{Certificate, Checkpoint, Committee, Hash, PROTOCOL_VERSION, PublicKey};
+use pawl_finality::{certificate_chain::CertificateChain, election::Election};
 use pawl_store::{Batch, Store, StoreResult};
-use tracing::error;
+use tracing::{error, warn};
 
 use crate::{
-    ChainBackend, EngineError, GadgetGenesis,
+    ChainBackend, EngineError, GadgetConfig, GadgetGenesis,
     state_root::{HashProgress, StateHasher, StateRootTracker, get_due_state_height},
 };
 
@@ -46,19 +44,20 @@ pub(crate) struct Finalization {
 impl CheckpointChain {
     pub(crate) fn open<B: ChainBackend>(
         genesis: &GadgetGenesis,
-        store: Arc<dyn Store>,
-        scheme: Arc<dyn SignatureScheme>,
-        trusted_checkpoint: Option<CheckpointId>,
+        config: &GadgetConfig,
+        now: Duration,
     ) -> Result<Self, EngineError> {
+        let (store, scheme) = (config.store.clone(), config.scheme.clone());
         let committee = Arc::new(genesis.create_committee());
         let mut certificates = CertificateChain::open(store.clone(), scheme, committee.clone())?;
         let election =
             Election::open(store.clone(), genesis.parameters, committee, &genesis.stake_table)?;
         certificates.add_committee(election.get_context().committee.clone())?;
         certificates.set_evidence_terms(election.get_context().parameters.evidence_terms);
-        if let Some(checkpoint) = trusted_checkpoint {
-            certificates.set_trusted_checkpoint(checkpoint)?;
+        if let Some(checkpoint) = config.trusted_checkpoint {
+            certificates.set_trusted_checkpoint(checkpoint, config.trust_confirmed_at)?;
         }
+        certificates.set_unix_time(config.unix_time_origin + now);
         let state_root = StateRootTracker::open(
             store.clone(),
             B::STATE_TABLES,
@@ -67,6 +66,10 @@ impl CheckpointChain {
         let mut chain = Self { store, certificates, election, state_root, divergence: None };
         chain.update_expected_root();
         chain.check_trusted_history()?;
+        chain.check_next_version()?;
+        if let Some(expiry) = chain.certificates.get_expiry() {
+            return Err(EngineError::ExpiredHistory(expiry));
+        }
         Ok(chain)
     }
 
@@ -79,6 +82,17 @@ impl CheckpointChain {
             0 => EngineError::ForeignTrustedCheckpoint { trusted },
             _ => EngineError::UntrustedHistory { trusted, own },
         })
+    }
+
+    /// Fails before a handoff to a protocol version that this release does not know (rule U5).
+    pub(crate) fn check_next_version(&self) -> Result<(), EngineError> {
+        let context = self.election.get_context();
+        match context.get_due_announcement().map(|announcement| announcement.version) {
+            Some(version) if version > PROTOCOL_VERSION => {
+                Err(EngineError::UnknownVersion { version, height: context.parent.height + 1 })
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn get_certificates(&self) -> &CertificateChain {
@@ -119,9 +133,14 @@ impl CheckpointChain {
         self.count_unexecuted() > 0
     }
 
-    /// Returns whether the certificates end below the trusted checkpoint. Such a node does not vote.
+    /// Returns whether the certificates end below the trusted checkpoint.
     pub fn is_below_trusted_checkpoint(&self) -> bool {
         self.get_certified_height() < self.certificates.get_trusted_height()
+    }
+
+    /// Returns whether the newest committee may have retired (rules C13 and U6). Such a node does not vote.
+    pub fn is_committee_untrusted(&self) -> bool {
+        self.is_below_trusted_checkpoint() || self.certificates.get_expiry().is_some()
     }
 
     /// Returns the committee for the height after the newest executed checkpoint.
@@ -207,6 +226,9 @@ impl CheckpointChain {
         let effects = backend.finalize_checkpoint(checkpoint, handoff, &mut batch)?;
         self.election.apply_checkpoint(checkpoint, effects.stake_table, &mut batch)?;
         self.state_root.add_undo_rows(height, &mut batch)?;
+        if let Some(change) = &checkpoint.announcement {
+            warn!(height, ?change, "the committee has announced a change for the next term");
+        }
         if is_handoff {
             self.state_root.freeze_state(&self.election, self.get_certified_height(), &mut batch);
         }

@@ -1,9 +1,9 @@
 //! What a host supplies to start an engine.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pawl_agreement::VoterConfig;
-use pawl_certificate::{Committee, Hash, Parameters, SignatureScheme, StakeTable};
+use pawl_certificate::{Announcement, Committee, Hash, Parameters, SignatureScheme, StakeTable};
 use pawl_finality::{election::create_genesis_committee, trusted_history::CheckpointId};
 use pawl_peers::LinkConfig;
 use pawl_signer::GuardState;
@@ -36,6 +36,12 @@ pub struct GadgetConfig {
     pub voter: VoterConfig,
     /// The node refuses every history without this checkpoint (rule C13).
     pub trusted_checkpoint: Option<CheckpointId>,
+    /// The Unix time at which the operator knew that checkpoint to be recent, or zero (rule U6).
+    pub trust_confirmed_at: Duration,
+    /// The changes that this signer proposes and prepares (rule U3).
+    pub approved_changes: Vec<Announcement>,
+    /// The Unix time at which the monotonic clock reads zero.
+    pub unix_time_origin: Duration,
     /// Must differ between nodes and between starts.
     pub random_seed: [u8; 32],
     pub store: Arc<dyn Store>,

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, mem, net::SocketAddr, sync::Arc, time::Duration
 
 use pawl_agreement::{Voter, VoterCompletion, VoterTiming};
 use pawl_certificate::encode;
+use pawl_finality::signer_policy::SignerPolicy;
 use pawl_peers::{
     ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peers, Quota, SignedAddressRecord,
 };
@@ -46,6 +47,8 @@ pub struct Gadget<B: ChainBackend> {
     certificate_sync: CertificateSync<B::Message>,
     finalizer: Finalizer,
     signing: Option<Signing>,
+    /// `unix_time_origin` at start-up. A later step of the wall clock must not make trust expire.
+    initial_time_origin: Duration,
     tick_at: Duration,
     is_slice_deferred: bool,
     /// [`CheckpointChain::get_revision`] and the next arrival index, as the components last saw them.
@@ -66,12 +69,7 @@ impl<B: ChainBackend> Gadget<B> {
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
         check_identity(&**store, genesis.chain_id)?;
         let mut backend = open_backend(&mut rng)?;
-        let checkpoints = CheckpointChain::open::<B>(
-            genesis,
-            store.clone(),
-            scheme.clone(),
-            config.trusted_checkpoint,
-        )?;
+        let checkpoints = CheckpointChain::open::<B>(genesis, &config, now)?;
         let height_context = checkpoints.election.get_context();
         backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
         let view = &LinkView(&checkpoints, &backend);
@@ -80,7 +78,14 @@ impl<B: ChainBackend> Gadget<B> {
         // A killed process can leave writes that are readable and not yet durable.
         store.sync()?;
         let persistence = Persistence::new(get_write_position(&checkpoints, &backend));
-        let voter = config.guard.map(|guard| Voter::new(config.voter, guard, scheme.clone(), now));
+        let mut voter =
+            config.guard.map(|guard| Voter::new(config.voter, guard, scheme.clone(), now));
+        if let Some(voter) = &mut voter {
+            *voter.get_policy_mut() = SignerPolicy {
+                unix_time_origin: config.unix_time_origin,
+                approved_changes: config.approved_changes,
+            };
+        }
         let mut gadget = Self {
             finalizer: Finalizer::new(voter.is_some(), &checkpoints, now),
             signing: voter.map(|voter| Signing::new(voter, scheme.clone())),
@@ -94,6 +99,7 @@ impl<B: ChainBackend> Gadget<B> {
             backend,
             links,
             certificate_sync: CertificateSync::new(),
+            initial_time_origin: config.unix_time_origin,
             tick_at: now,
             is_slice_deferred: false,
             checkpoint_revision: None,
@@ -141,6 +147,7 @@ impl<B: ChainBackend> Gadget<B> {
             Input::Completed(Completion::Signed(response)) => self.handle_signature(response)?,
         }
         self.context.checkpoints.check_trusted_history()?;
+        self.context.checkpoints.check_next_version()?;
         self.propagate_changes()?;
         self.flush_links();
         Ok(())
@@ -218,6 +225,13 @@ impl<B: ChainBackend> Gadget<B> {
         self.links.set_suspended_time(suspended_time);
     }
 
+    /// Follows a step of the wall clock, which certified time reads (rule U1).
+    pub fn set_voter_time_origin(&mut self, origin: Duration) {
+        if let Some(signing) = &mut self.signing {
+            signing.voter.get_policy_mut().unix_time_origin = origin;
+        }
+    }
+
     pub fn has_lease(&self, now: Duration) -> bool {
         self.context.peers.get_leases().is_valid(self.links.get_lease_time(now))
     }
@@ -249,6 +263,8 @@ impl<B: ChainBackend> Gadget<B> {
     fn set_time(&mut self, now: Duration) -> StoreResult<()> {
         if now > self.context.now {
             self.context.now = now;
+            let unix_time = self.initial_time_origin + self.links.get_lease_time(now);
+            self.context.checkpoints.certificates.set_unix_time(unix_time);
             self.backend.advance_clock(now)?;
         }
         Ok(())

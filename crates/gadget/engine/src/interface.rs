@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use pawl_certificate::Hash;
-use pawl_finality::trusted_history::CheckpointId;
+use pawl_finality::trusted_history::{CheckpointId, ExpiredHistory};
 use pawl_peers::{ConnectionId, NodeId};
 use pawl_store::StoreError;
 
@@ -83,4 +83,12 @@ pub enum EngineError {
          correct the setting, or start with an empty data_directory"
     )]
     UntrustedHistory { trusted: CheckpointId, own: CheckpointId },
+    #[error("{0}")]
+    ExpiredHistory(ExpiredHistory),
+    #[error(
+        "checkpoint {height} hands off to protocol version {version}, but this release supports up \
+         to version {}; install a newer release",
+        pawl_certificate::PROTOCOL_VERSION
+    )]
+    UnknownVersion { version: u16, height: u64 },
 }

@@ -92,7 +92,7 @@ impl Signing {
     /// A signer that has seen conflicting certificates signs nothing more (rule R3).
     pub fn get_deadline(&self, checkpoints: &CheckpointChain) -> Option<Duration> {
         let deadline = if self.is_stale { Some(Duration::ZERO) } else { self.voter.get_deadline() };
-        deadline.filter(|_| !checkpoints.is_halted() && !checkpoints.is_below_trusted_checkpoint())
+        deadline.filter(|_| !checkpoints.is_halted() && !checkpoints.is_committee_untrusted())
     }
 
     /// Runs the voter if a write that it awaits is durable, its environment has changed or its
@@ -129,7 +129,7 @@ impl Signing {
             return Ok(());
         }
         // Rule C13. A retired committee's answers must not recover a guard.
-        if context.checkpoints.is_below_trusted_checkpoint() {
+        if context.checkpoints.is_committee_untrusted() {
             self.is_start_deferred = true;
             return Ok(());
         }

@@ -65,6 +65,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             tip_hash: self.tip.hash,
             tip_height: self.tip.height,
             term: checkpoints.get_committee().get_record().term,
+            protocol_version: checkpoints.get_committee().get_record().version,
             term_length: self.term_length,
             confirmation_delay_ms: self.confirmation_delay.as_millis() as u64,
             is_defending: checkpoints.get_election().get_context().is_defending(),
@@ -99,6 +100,9 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             if height < trusted.height {
                 return Some(format!("at checkpoint {height}, below trusted_checkpoint {trusted}"));
             }
+        }
+        if let Some(expiry) = self.context.checkpoints.certificates.get_expiry() {
+            return Some(expiry.to_string());
         }
         if certified_height > height + TOLERATED_LAG_HEIGHTS
             || self.finalizer.behind_since.is_some_and(|since| now > since + TOLERATED_LAG)

@@ -1,6 +1,6 @@
 //! The verified certificates from genesis, which can run ahead of execution.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
@@ -11,7 +11,7 @@ use pawl_store::{Batch, Snapshot, Store, StoreError, StoreResult, Table};
 
 use crate::{
     history_reader::HistoryReader,
-    trusted_history::{CheckpointId, TrustedHistory},
+    trusted_history::{CheckpointId, ExpiredHistory, TrustedHistory},
 };
 
 const NEWEST_HEIGHT_KEY: &[u8] = b"certificate_chain/v1/newest_height";
@@ -67,7 +67,8 @@ pub enum Outcome {
     Appended,
     /// Its checkpoint is already certified. Costs no pairing.
     Known,
-    /// Not checkable yet: earlier certificates, its committee record or the trusted history are missing.
+    /// Not checkable yet: earlier certificates, its committee record or the trusted history are missing,
+    /// or the history has expired.
     Ahead,
     /// The sender is at fault.
     Invalid(VerifyError),
@@ -111,6 +112,9 @@ pub struct CertificateChain {
     conflict: Option<Conflict>,
     evidence_terms: u64,
     trusted_history: Option<TrustedHistory>,
+    /// The Unix time at which the operator knew that the trusted checkpoint's committee held its seats.
+    confirmed_at: Duration,
+    unix_time: Duration,
 }
 
 impl CertificateChain {
@@ -129,6 +133,8 @@ impl CertificateChain {
             conflict: store.load(Table::Metadata, CONFLICT_KEY)?,
             evidence_terms: u64::MAX,
             trusted_history: None,
+            confirmed_at: Duration::ZERO,
+            unix_time: Duration::ZERO,
             store,
             scheme,
             genesis_committee,
@@ -154,12 +160,34 @@ impl CertificateChain {
     }
 
     /// From now on appends only the history that contains `trusted`. Rule C13.
-    pub fn set_trusted_checkpoint(&mut self, trusted: CheckpointId) -> StoreResult<()> {
+    pub fn set_trusted_checkpoint(
+        &mut self,
+        trusted: CheckpointId,
+        confirmed_at: Duration,
+    ) -> StoreResult<()> {
+        self.confirmed_at = confirmed_at;
         let own = self.get_certificate(trusted.height.min(self.get_newest().height))?;
         let own = own.as_ref().map_or(&self.genesis_checkpoint, |own| &own.checkpoint);
         let own = CheckpointId::from_checkpoint(own);
         self.trusted_history = Some(TrustedHistory::open(self.store.clone(), trusted, own)?);
         Ok(())
+    }
+
+    pub fn set_unix_time(&mut self, unix_time: Duration) {
+        self.unix_time = unix_time;
+    }
+
+    /// Rule U6. Below the trusted checkpoint the chain relies on no signature, and version 1 has no time.
+    pub fn get_expiry(&self) -> Option<ExpiredHistory> {
+        let (newest, record) = (self.get_newest(), self.newest_committee.get_record());
+        let trusting_period = Duration::from_millis(record.parameters?.stake.trusting_period_ms);
+        let time = Duration::from_millis(newest.time_ms.max(record.time_ms));
+        let age = self.unix_time.saturating_sub(time.max(self.confirmed_at));
+        (!time.is_zero() && age > trusting_period && newest.height >= self.get_trusted_height())
+            .then(|| ExpiredHistory {
+                newest: CheckpointId::from_checkpoint(newest),
+                trusting_period,
+            })
     }
 
     pub fn get_trusted_history(&self) -> Option<&TrustedHistory> {
@@ -229,8 +257,14 @@ impl CertificateChain {
         let (scheme, committee) = (self.scheme.clone(), self.newest_committee.clone());
         let checkpoints = certificates.iter().map(|certificate| &certificate.checkpoint);
         let parents = std::iter::once(self.get_newest()).chain(checkpoints.clone());
+        // Rule U6 decides on the trusted checkpoint's child once that checkpoint is the newest.
+        let trusted_height = self.get_trusted_height();
+        let max_height =
+            if self.get_newest().height < trusted_height { trusted_height } else { u64::MAX };
         let is_next = |(checkpoint, parent): &(&Checkpoint, &Checkpoint)| {
-            committee.covers_height(checkpoint.height) && checkpoint.verify_parent(parent).is_ok()
+            checkpoint.height <= max_height
+                && committee.covers_height(checkpoint.height)
+                && checkpoint.verify_parent(parent).is_ok()
         };
         let certificate_count = checkpoints.zip(parents).take_while(is_next).count();
         CertificateBatch {
@@ -250,6 +284,7 @@ impl CertificateChain {
             |first: &Certificate| first.checkpoint.verify_parent(self.get_newest()).is_ok();
         if self.conflict.is_some()
             || !self.is_trusted()
+            || self.get_expiry().is_some()
             || !certificates.first().is_some_and(is_next)
         {
             return Ok(Outcome::Ahead);
@@ -379,7 +414,7 @@ impl CertificateChain {
         {
             return Ok(Err(Outcome::Known));
         }
-        if !self.is_trusted() {
+        if !self.is_trusted() || self.get_expiry().is_some() {
             return Ok(Err(Outcome::Ahead));
         }
         if height == next_height

@@ -3,7 +3,7 @@
 //! Signatures cannot identify it, because a retired committee can sign any history. Parent hashes
 //! can, so they are followed backward from the trusted checkpoint to the node's newest one.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Certificate, Checkpoint, Hash, VerifyError};
@@ -36,6 +36,26 @@ impl CheckpointId {
 impl fmt::Display for CheckpointId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} at height {}", self.hash, self.height)
+    }
+}
+
+/// The newest checkpoint is older than the trusting period, so its committee's stake may be released.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExpiredHistory {
+    pub newest: CheckpointId,
+    pub trusting_period: Duration,
+}
+
+impl fmt::Display for ExpiredHistory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "this node's newest checkpoint, {}, is older than the trusting period of {} s; set \
+             trusted_checkpoint to a recent one from `pawl status` of a node that you trust, or, only if \
+             finality has paused since, to this one with confirmed_at set to the current time",
+            self.newest,
+            self.trusting_period.as_secs()
+        )
     }
 }
 

@@ -205,6 +205,9 @@ pub struct CommitteeFacts {
     pub term: u64,
     /// Each member's key and seats.
     pub members: Vec<(Id, u32)>,
+    /// The delay that the record states. `None` in protocol version 1, which has that of the header.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmation_delay_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

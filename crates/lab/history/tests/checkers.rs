@@ -70,7 +70,15 @@ impl History {
         for (term, committee) in (0..).zip(COMMITTEES) {
             let mut members = SEATS.to_vec();
             members[2].0 = if term == 2 { Id(3) } else { Id(2) };
-            history.add_event(0, Event::Committee(CommitteeFacts { committee, term, members }));
+            history.add_event(
+                0,
+                Event::Committee(CommitteeFacts {
+                    committee,
+                    term,
+                    members,
+                    confirmation_delay_ms: None,
+                }),
+            );
             history.add_event(0, Event::CommitteeAdopted { node: 1, term, committee });
         }
         for height in 1..=HEIGHT_COUNT {
@@ -426,8 +434,12 @@ fn one_id_with_two_contents_is_rejected() {
             .add_event(19, Event::Certificate(CertificateFacts { pivot, ..create_certificate(5) }));
     });
     assert_violations(&[CommitteeAgreement], |history| {
-        let facts =
-            CommitteeFacts { committee: COMMITTEES[0], term: 0, members: vec![(Id(9), 300)] };
+        let facts = CommitteeFacts {
+            committee: COMMITTEES[0],
+            term: 0,
+            members: vec![(Id(9), 300)],
+            confirmation_delay_ms: None,
+        };
         history.add_event(19, Event::Committee(facts));
     });
 }

@@ -9,7 +9,13 @@ pub fn describe_committee(committee: &Committee) -> CommitteeFacts {
     let record = committee.get_record();
     let members = record.members.iter().map(|it| (Id::from_bytes(&it.public_key.0), it.seats));
     let committee = to_id(&committee.get_hash());
-    CommitteeFacts { committee, term: record.term, members: members.collect() }
+    let confirmation_delay_ms = record.parameters.map(|it| it.confirmation_delay_ms);
+    CommitteeFacts {
+        committee,
+        term: record.term,
+        members: members.collect(),
+        confirmation_delay_ms,
+    }
 }
 
 /// Describes `certificate`, and verifies its signature with the keys of `committee`.

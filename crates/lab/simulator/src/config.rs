@@ -13,6 +13,9 @@ pub struct Config {
     /// Seeds every random choice of the run.
     pub seed: u64,
     pub parameters: Parameters,
+    pub genesis_version: u16,
+    /// Changes of the version or the parameters, each with the nodes that approve it.
+    pub changes: Vec<(pawl_certificate::Announcement, Vec<usize>)>,
     pub voter: VoterConfig,
     /// Replaces the engine's default `transaction_batch_delay` and `transaction_push_count`.
     pub transaction_batching: Option<(Duration, usize)>,
@@ -138,6 +141,8 @@ impl Config {
                 inclusion_grace_ms: (confirmation_delay_ms / 6).max(1000),
                 ..Parameters::default()
             },
+            genesis_version: pawl_certificate::PROTOCOL_VERSION,
+            changes: Vec::new(),
             voter: VoterConfig::default(),
             transaction_batching: None,
             max_transaction_push_rate: None,

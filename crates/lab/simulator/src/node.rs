@@ -99,6 +99,8 @@ pub(crate) struct Node {
     pub overdue_timer_count: u32,
     /// The newest height that the node has reported final on its current disk.
     pub final_height: u64,
+    /// An upper bound on the Unix times at which its monotonic clock has read zero.
+    pub max_time_origin: Duration,
 }
 
 impl Node {

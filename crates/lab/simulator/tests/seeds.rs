@@ -43,6 +43,8 @@ fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
     }
     for name in [
         "handoffs",
+        "upgrades",
+        "parameter_changes",
         "checkpoints_after_round_change",
         "checkpoints_with_requirement",
         "stale_answers_withheld",

@@ -192,6 +192,7 @@ impl Layout {
             password_file: Some("password.txt".into()),
             guard_directory: "guard".into(),
             checkpoint_interval: self.checkpoint_interval,
+            approved_changes: Vec::new(),
         });
         config
     }

@@ -122,6 +122,7 @@ define_methods! {
     "pawl_getDepositProof" GetDepositProof {
         pub transaction_hash: Hash,
         /// The term of the committee record that the verifier has. The deposit's own by default.
+        #[serde(skip_serializing_if = "Option::is_none")]
         pub trusted_term: Option<u64>,
     } -> DepositProof;
 

@@ -3,13 +3,14 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_agreement::VoterConfig;
+use pawl_certificate::Announcement;
 use pawl_certificate::SignatureScheme;
 use pawl_signer::Signer;
 use pawl_store::Store;
 
 use crate::{CheckpointId, NodeId};
 
-/// Local settings. Only `trusted_checkpoint` affects safety.
+/// Local settings. Only `trusted_checkpoint`, `trust_confirmed_at` and `approved_changes` affect safety.
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     pub node_id: NodeId,
@@ -32,6 +33,10 @@ pub struct EngineConfig {
     pub voter: VoterConfig,
     /// The node refuses every history without this checkpoint (rule C13).
     pub trusted_checkpoint: Option<CheckpointId>,
+    /// The Unix time at which the operator knew that checkpoint to be recent, or zero (rule U6).
+    pub trust_confirmed_at: Duration,
+    /// The changes that this signer proposes and prepares (rule U3).
+    pub approved_changes: Vec<Announcement>,
     /// Seeds mining times and peer selection. Must differ between nodes and between starts.
     pub random_seed: [u8; 32],
     /// Unix time at monotonic time zero. Used for block timestamps only.
@@ -53,6 +58,8 @@ impl EngineConfig {
             max_transaction_push_rate: 256,
             voter: VoterConfig::default(),
             trusted_checkpoint: None,
+            approved_changes: Vec::new(),
+            trust_confirmed_at: Duration::ZERO,
             random_seed,
             unix_time_origin: Duration::ZERO,
         }

@@ -54,6 +54,9 @@ impl Engine {
             },
             voter: config.voter,
             trusted_checkpoint: config.trusted_checkpoint,
+            approved_changes: config.approved_changes,
+            trust_confirmed_at: config.trust_confirmed_at,
+            unix_time_origin: config.unix_time_origin,
             random_seed: config.random_seed,
             store: store.clone(),
             scheme: scheme.clone(),
@@ -88,9 +91,10 @@ impl Engine {
         self.get_backend_mut().set_hash_rate(now, hash_rate);
     }
 
-    /// Follows a change of the wall clock, which only block timestamps read.
+    /// Follows a change of the wall clock, which block timestamps and certified time read.
     pub fn set_unix_time_origin(&mut self, origin: Duration) {
         self.get_backend_mut().set_unix_time_origin(origin);
+        self.set_voter_time_origin(origin);
     }
 
     /// Returns the status, which names the newest durable checkpoint (rule R2).

@@ -2,9 +2,8 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
-    num::NonZeroU64,
     path::{self, Component, Path, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -20,6 +19,8 @@ pub const DEFAULT_RPC_ADDRESS: SocketAddr = get_loopback_address(7401);
 const DEFAULT_PEER_ADDRESS: SocketAddr = get_loopback_address(7400);
 const MAX_PEER_COUNT: usize = 1024;
 const MAX_DELAY: Duration = Duration::from_secs(60);
+/// How far the operator's clock may be ahead of the node's.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(600);
 const MIN_PEER_BYTES_PER_SECOND: u32 = 1 << 20;
 
 const fn get_loopback_address(port: u16) -> SocketAddr {
@@ -53,8 +54,11 @@ pub struct NodeConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TrustedCheckpoint {
-    pub height: NonZeroU64,
+    pub height: u64,
     pub hash: Hash,
+    /// A time at which finality was still paused at this checkpoint. The trusting period restarts then.
+    #[serde(default, with = "humantime_serde")]
+    pub confirmed_at: Option<SystemTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,6 +108,8 @@ pub struct SignerConfig {
     /// Defaults to the engine's.
     #[serde(default, with = "humantime_serde")]
     pub checkpoint_interval: Option<Duration>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub approved_changes: Vec<crate::ApprovedChange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -206,7 +212,10 @@ impl NodeConfig {
         engine.max_inbound_peer_count = self.network.max_inbound_peer_count;
         engine.transaction_batch_delay = self.network.transaction_batch_delay;
         engine.trusted_checkpoint = (self.trusted_checkpoint)
-            .map(|TrustedCheckpoint { height, hash }| CheckpointId { height: height.get(), hash });
+            .map(|TrustedCheckpoint { height, hash, .. }| CheckpointId { height, hash });
+        engine.trust_confirmed_at = (self.trusted_checkpoint)
+            .and_then(|trusted| trusted.confirmed_at?.duration_since(UNIX_EPOCH).ok())
+            .unwrap_or_default();
         engine.hash_rate = self.get_hash_rate();
         if let Some(interval) = self.signer.as_ref().and_then(|signer| signer.checkpoint_interval) {
             engine.voter.checkpoint_interval = interval;
@@ -231,6 +240,16 @@ impl NodeConfig {
     }
 
     fn validate_values(&self) -> Result<()> {
+        if let Some(TrustedCheckpoint { height, confirmed_at, .. }) = self.trusted_checkpoint {
+            ensure!(
+                height > 0 || confirmed_at.is_some(),
+                "trusted_checkpoint.height is 0, which has no effect without confirmed_at"
+            );
+            ensure!(
+                confirmed_at.is_none_or(|time| time <= SystemTime::now() + MAX_CLOCK_OFFSET),
+                "trusted_checkpoint.confirmed_at is in the future; give the time in UTC"
+            );
+        }
         let network = &self.network;
         ensure!(
             network.advertised_address.is_some() || !network.listen_address.ip().is_unspecified(),
@@ -280,6 +299,12 @@ impl NodeConfig {
         if let Some(signer) = &mut self.signer {
             paths.push(("signer.keystore_file", &mut signer.keystore_file));
             paths.push(("signer.guard_directory", &mut signer.guard_directory));
+            paths.extend(
+                signer
+                    .approved_changes
+                    .iter_mut()
+                    .map(|it| ("signer.approved_changes", &mut it.file)),
+            );
             paths.extend(signer.password_file.as_mut().map(|path| ("signer.password_file", path)));
         }
         for (field, path) in paths {

@@ -31,6 +31,8 @@ use crate::{
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
 const YIELD_INTERVAL: Duration = Duration::from_millis(1);
+/// A smaller step of the wall clock is not passed to the engine.
+const MIN_CLOCK_STEP: Duration = Duration::from_secs(10);
 
 pub(crate) struct Signals {
     terminate: Signal,
@@ -63,6 +65,8 @@ pub(crate) struct EventLoop {
     pub config: NodeConfig,
     /// The instant at which the protocol's clock reads zero.
     pub clock_origin: Instant,
+    /// The Unix time of `clock_origin`, as the engine last received it.
+    pub unix_time_origin: Duration,
     pub protocol: Box<dyn Protocol>,
     pub store: Arc<dyn Store>,
     pub jobs: JobPool,
@@ -105,6 +109,11 @@ impl EventLoop {
             let is_priority = matches!(wakeup, Wakeup::Network(_) | Wakeup::Completed(_));
             let now = self.clock_origin.elapsed();
             self.protocol.get_engine().set_suspended_time(read_suspended_time());
+            let origin = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(now);
+            if origin.abs_diff(self.unix_time_origin) > MIN_CLOCK_STEP {
+                self.unix_time_origin = origin;
+                self.protocol.get_engine().set_unix_time_origin(origin);
+            }
             match wakeup {
                 Wakeup::Timer => self.protocol.handle_input(now, Input::Timer)?,
                 Wakeup::Network(event) => {

@@ -3,6 +3,7 @@
 #[cfg(target_env = "gnu")]
 mod allocator;
 mod bootstrap;
+mod change_file;
 pub mod config;
 mod event_loop;
 mod genesis_check;
@@ -20,6 +21,7 @@ mod startup;
 mod suspend;
 
 pub use bootstrap::BootstrapAddress;
+pub use change_file::{ApprovedChange, read_change_file};
 pub use config::NodeConfig;
 pub use json_file::{read_genesis_file, read_json_file};
 pub use line_writer::{EXIT_FLUSH_TIMEOUT, LineWriter, STANDARD_ERROR};

@@ -98,6 +98,9 @@ async fn start_node(
         EngineConfig::new(NodeId(network.get_key()), advertised_address, rand::random());
     config.apply_settings(&mut engine_config);
     engine_config.bootstrap_addresses = bootstrap_addresses;
+    for change in config.signer.iter().flat_map(|signer| &signer.approved_changes) {
+        engine_config.approved_changes.push(change.load_announcement(&chain_id)?);
+    }
     let clock_origin = Instant::now();
     engine_config.unix_time_origin = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let public_key = key.as_ref().map(|key| key.get_public_key());
@@ -126,6 +129,7 @@ async fn start_node(
         config_path: config_path.to_owned(),
         config,
         clock_origin,
+        unix_time_origin: engine_config.unix_time_origin,
         protocol,
         jobs: JobPool::new(JobRunner::new(resources.store, resources.signer)),
         store,

@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+pub mod change;
 mod credit_output;
 #[cfg(feature = "lab")]
 pub mod demo;

@@ -6,6 +6,7 @@ mod failover;
 mod guides;
 mod secrets;
 mod trust;
+mod upgrade;
 mod verify;
 
 const PAWL: &str = env!("CARGO_BIN_EXE_pawl");

@@ -1,8 +1,10 @@
 //! What a node takes on trust: its genesis and the trusted checkpoint.
 
+use std::time::SystemTime;
+
 use pawl_api::{BlockSelector, ErrorCode, FinalityState, methods::GetBlock};
 use pawl_certificate::{Address, Hash};
-use pawl_client::Client;
+use pawl_client::{Client, StreamCursor};
 
 use crate::fixture::{Fixture, OWNER};
 
@@ -54,4 +56,37 @@ fn node_serves_only_history_that_leads_to_its_trusted_checkpoint() {
 
     trust_checkpoint(height, status.checkpoint_hash);
     fixture.start_node().wait_for_checkpoint(height + 3);
+}
+
+#[test]
+fn node_refuses_an_expired_genesis_until_its_checkpoint_is_confirmed() {
+    let fixture = Fixture::new();
+    let mut genesis: serde_json::Value = fixture.read_file("genesis.json").parse().unwrap();
+    genesis["time_ms"] =
+        (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 8 * 86_400_000).into();
+    fixture.write_file("genesis.json", &genesis.to_string());
+    let genesis: pawl_chain::Genesis = serde_json::from_value(genesis).unwrap();
+    let committee = pawl_finality::election::create_genesis_committee(
+        genesis.compute_chain_id(),
+        genesis.version,
+        genesis.time_ms,
+        &genesis.parameters,
+        &genesis.get_stake_table(),
+    );
+    let hash = StreamCursor::from_committee(&committee).get_pin_hash();
+    let message = format!("{hash} at height 0, is older than the trusting period");
+    fixture.expect_failure(START_NODE, &message);
+
+    let config = fixture.read_file("node.toml");
+    let confirm_genesis = |time: &str| {
+        let section =
+            format!("[trusted_checkpoint]\nheight = 0\nhash = '{hash}'\nconfirmed_at = '{time}'");
+        fixture.write_file("node.toml", &format!("{config}{section}"));
+    };
+    confirm_genesis("2020-01-01T00:00:00Z");
+    fixture.expect_failure(START_NODE, &message);
+    confirm_genesis("2999-01-01T00:00:00Z");
+    fixture.expect_failure(START_NODE, "confirmed_at is in the future");
+    confirm_genesis(&humantime::format_rfc3339(SystemTime::now()).to_string());
+    fixture.start_node().wait_for_checkpoint(2);
 }

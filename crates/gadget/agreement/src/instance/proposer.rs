@@ -71,6 +71,7 @@ impl Proposer {
             new_required_block.or(get_open_requirement(chain, parent, &pivot.hash)?);
         let defense = view.context.compute_defense_field(required_block);
         let checkpoint = view.context.create_checkpoint(pivot, execution, round, vrf_proof);
+        let checkpoint = view.policy.complete_checkpoint(view.context, checkpoint, view.now);
         Ok(Some(Checkpoint { participation, required_block, defense, ..checkpoint }))
     }
 

@@ -73,6 +73,10 @@ impl Validator {
         if rounds.find_prepare_quorum().is_some() {
             return Ok(Some(Verdict::Accepted));
         }
+        if let Err(reason) = view.policy.check_checkpoint(view.context, checkpoint, view.now) {
+            warn!(height = view.height, round = rounds.round, ?reason, "rejected a proposal");
+            return Ok(Some(Verdict::Rejected));
+        }
         // Rule M3.
         let Poll::Ready(expected) = view.context.state_root else { return Ok(None) };
         if checkpoint.state_root != expected {

@@ -75,7 +75,8 @@ impl Signers {
         let committee = Arc::new(create_genesis_committee(
             CHAIN_ID,
             PROTOCOL_VERSION,
-            0,
+            // Later than every clock of these tests, so that a proposal does not depend on the time.
+            1_800_000_000_000,
             &parameters,
             &stake_table,
         ));

@@ -216,7 +216,9 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             self.fail_fetch(context, connection, purpose);
         }
         self.schedule_disputes(context);
-        if !context.checkpoints.is_halted() {
+        if !context.checkpoints.is_halted()
+            && context.checkpoints.certificates.get_expiry().is_none()
+        {
             self.schedule_fetch(context);
         }
         Ok(())

@@ -4,5 +4,6 @@ mod accumulator;
 mod certificate_chain;
 mod election;
 mod fixture;
+mod signer_policy;
 mod sortition;
 mod stake;

@@ -32,8 +32,8 @@ impl PromiseChecker for CreditChecker {
                 if credits.iter().any(|credit| (credit.recipient, credit.amount) != sent) {
                     reject("was credited with another recipient or amount than it has".into());
                 }
-                let due_us = submitted_us
-                    .saturating_add(facts.header.confirmation_delay_ms.saturating_mul(1000));
+                let due_us =
+                    submitted_us.saturating_add(facts.get_delay_ms(height).saturating_mul(1000));
                 if credits
                     .iter()
                     .any(|it| it.time_us.saturating_add(facts.get_clock_error_us()) < due_us)

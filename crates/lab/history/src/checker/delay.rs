@@ -55,9 +55,12 @@ impl PromiseChecker for DelayChecker {
     }
 
     fn check_history(&self, facts: &Facts, report: &mut Report) {
-        let delay_us = facts.header.confirmation_delay_ms.saturating_mul(1000);
+        let mut delays_ms = HashMap::new();
         for (&(height, _), certified) in &facts.checkpoints {
             let Some(pivot) = certified.variants.first().map(|it| it.pivot) else { continue };
+            // A repeated pivot became final under the delay of its first checkpoint.
+            let delay_ms = *delays_ms.entry(pivot).or_insert_with(|| facts.get_delay_ms(height));
+            let delay_us = delay_ms.saturating_mul(1000);
             // The checker of P5 reports a pivot that was never mined.
             let times = [&self.mining_times_us, &self.release_times_us];
             let Some(&public_us) = times.iter().filter_map(|it| it.get(&pivot)).max() else {
@@ -69,8 +72,7 @@ impl PromiseChecker for DelayChecker {
                 let age_ms = certified.time_us.saturating_sub(public_us) / 1000;
                 let message = format!(
                     "pivot {pivot} at height {height} was certified {age_ms} ms after it became \
-                     public, below the delay of {} ms",
-                    facts.header.confirmation_delay_ms
+                     public, below the delay of {delay_ms} ms"
                 );
                 report.add_violation(P3, message);
             }

@@ -71,6 +71,17 @@ impl KeySet {
 }
 
 impl Facts {
+    /// Returns the confirmation delay that governs the checkpoint at `height`.
+    pub fn get_delay_ms(&self, height: u64) -> u64 {
+        let mut checkpoints =
+            self.checkpoints.range((height, Id::default())..=(height, Id(u64::MAX)));
+        let committee =
+            checkpoints.find_map(|(_, it)| self.committees.get(&it.variants.first()?.committee));
+        committee
+            .and_then(|it| it.confirmation_delay_ms)
+            .unwrap_or(self.header.confirmation_delay_ms)
+    }
+
     pub fn new(header: RunHeader) -> Self {
         Self {
             malicious_nodes: header.malicious_nodes.iter().copied().collect(),

@@ -1,6 +1,7 @@
 //! Random runs: a seed draws a network, its adversaries and a schedule of faults.
 
 mod adversaries;
+mod changes;
 mod faults;
 mod hardware;
 mod network;
@@ -89,6 +90,7 @@ impl Scenario {
         generator.add_faults();
         generator.add_slow_hardware();
         generator.add_proposer_guard_losses();
+        generator.add_protocol_changes();
         let Generator { config, mut actions, duration, .. } = generator;
         actions.sort_by_key(|&(time, _)| time);
         Self { config, actions, duration }

@@ -16,6 +16,7 @@ impl Simulation {
     pub fn finish(mut self) -> Outcome {
         let healed_at = self.now;
         self.apply_action(Action::Heal);
+        self.correct_wall_clocks();
         self.set_deposit_rate(0.0);
         self.send_deposit(self.config.traffic.account_count - 1, false);
         let honest_nodes =

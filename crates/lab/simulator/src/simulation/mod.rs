@@ -1,6 +1,7 @@
 //! The event loop. Each submodule adds one concern to [`Simulation`].
 
 mod budget;
+mod changes;
 mod clients;
 mod consumers;
 mod corruption;
@@ -94,6 +95,8 @@ pub struct Simulation {
     finality_times: freshness::FinalityTimes,
     /// The greatest height that any node has executed, which may not be durable yet.
     executed_height: u64,
+    /// The time and the committee of the checkpoint at `final_height`.
+    final_checkpoint: Option<(u64, Arc<pawl_certificate::Committee>)>,
 }
 
 impl Simulation {

@@ -56,6 +56,7 @@ impl Simulation {
                     self.recorder.record_certificate(self.now, &certificate, &committee);
                 }
                 if certificate.checkpoint.height > self.final_height {
+                    self.check_signer_policies(node, &certificate.checkpoint, &committee);
                     self.observe_new_checkpoint(&certificate);
                 }
             }

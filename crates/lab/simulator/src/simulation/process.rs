@@ -20,7 +20,9 @@ const BOOTSTRAP_ADDRESS_COUNT: usize = 3;
 impl Simulation {
     pub(super) fn start_process(&mut self, node: usize) {
         let machine = &mut self.nodes[node];
-        machine.clock.origin = Duration::from_millis(self.rng.random_range(0..1_000_000));
+        machine.clock.origin = Duration::from_millis(
+            self.rng.random_range(0..super::changes::MAX_CLOCK_ORIGIN.as_millis() as u64),
+        );
         machine.has_power = true;
         match self.create_process(node) {
             Ok(process) => self.nodes[node].process = Some(process),
@@ -41,6 +43,8 @@ impl Simulation {
             honest_nodes.take(BOOTSTRAP_ADDRESS_COUNT).map(compute_address).collect();
         config.outbound_peer_count = settings.outbound_peer_count;
         config.voter = self.config.voter.clone();
+        config.unix_time_origin = super::changes::START_TIME - machine.clock.origin;
+        config.approved_changes = self.list_approved_changes(node);
         if let Some(rate) = self.config.max_transaction_push_rate {
             config.max_transaction_push_rate = rate;
         }

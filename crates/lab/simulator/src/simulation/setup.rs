@@ -64,6 +64,7 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
         turn_at: None,
         timer_at: None,
         overdue_timer_count: 0,
+        max_time_origin: super::changes::START_TIME,
         final_height: 0,
     }
 }
@@ -79,6 +80,7 @@ fn create_genesis(config: &Config, nodes: &[Node], accounts: &[AccountKey]) -> G
     let fund_account =
         |key: &AccountKey| GenesisAccount { address: key.get_address(), balance: ACCOUNT_BALANCE };
     Genesis {
+        version: config.genesis_version,
         name: format!("simulation {}", config.seed),
         parameters: config.parameters,
         accounts: accounts.iter().map(fund_account).collect(),
@@ -93,8 +95,10 @@ fn create_header(config: &Config, nodes: &[Node], genesis: &Genesis) -> RunHeade
         .map(|(index, node)| (index, node.key.as_ref().map(|key| key.get_public_key())));
     // A signer with a fast clock measures the delay too short, and P3 trusts that clock.
     let max_drift_ppm = config.nodes.iter().map(|node| node.clock_drift_ppm).fold(0, i64::max);
-    let clock_error_ms =
-        (config.parameters.confirmation_delay_ms * max_drift_ppm as u64).div_ceil(1_000_000);
+    let delays_ms =
+        config.changes.iter().map(|(change, _)| change.parameters.confirmation_delay_ms);
+    let max_delay_ms = delays_ms.fold(config.parameters.confirmation_delay_ms, u64::max);
+    let clock_error_ms = (max_delay_ms * max_drift_ppm as u64).div_ceil(1_000_000);
     create_run_header(genesis, &Vec::from_iter(malicious_nodes), clock_error_ms)
 }
 
@@ -130,6 +134,7 @@ impl Simulation {
             final_height: 0,
             finality_times: Default::default(),
             executed_height: 0,
+            final_checkpoint: None,
             config,
             genesis,
             scheme,

@@ -1,6 +1,6 @@
 //! Two certified histories of one genesis: old conflicts and the trusted checkpoint.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pawl_certificate::Certificate;
 use pawl_engine::*;
@@ -191,4 +191,88 @@ fn signer_does_not_sign_below_the_trusted_checkpoint() {
     // The voter has started, and has found its own key in a certificate that its guard lacks.
     assert_eq!(status.signer.unwrap().state, SignerState::Recovering);
     assert_eq!(get_checkpoint_id(&network, 6), get_checkpoint_id(&source, 6));
+}
+
+const GENESIS_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+/// Returns a network of one node after `seconds`, with a trusting period of 20 s.
+fn create_timed_history(seed: u8, seconds: f64) -> Network {
+    let mut network = Network::new(0);
+    network.genesis.time_ms = GENESIS_TIME.as_millis() as u64;
+    network.genesis.parameters.stake.trusting_period_ms = 20_000;
+    network.add_node(|config| {
+        (config.random_seed, config.unix_time_origin) = ([seed; 32], GENESIS_TIME)
+    });
+    network.run_for(seconds);
+    network
+}
+
+fn open_timed_node(
+    network: &mut Network,
+    store: MemoryStore,
+    trusted: Option<CheckpointId>,
+    confirmed_at: Duration,
+) -> Result<(), EngineError> {
+    network.open_node(store, |config| {
+        config.unix_time_origin = GENESIS_TIME;
+        (config.trusted_checkpoint, config.trust_confirmed_at) = (trusted, confirmed_at);
+    })
+}
+
+#[test]
+fn new_node_accepts_no_signature_from_an_expired_committee() {
+    // The only peer holds the keys of every term, as a long-range attacker does.
+    let mut network = create_timed_history(0, 45.0);
+    let result = open_timed_node(&mut network, MemoryStore::default(), None, Duration::ZERO);
+    assert!(matches!(result, Err(EngineError::ExpiredHistory(it)) if it.newest.height == 0));
+
+    let recent_height = network.get_status(0).checkpoint_height;
+    let [old, recent] = [3, recent_height].map(|height| Some(get_checkpoint_id(&network, height)));
+    for trusted in [old, recent] {
+        open_timed_node(&mut network, MemoryStore::default(), trusted, Duration::ZERO).unwrap();
+    }
+    network.run_for(10.0);
+    let status = network.get_status(1);
+    assert_eq!((status.finality, status.certified_height), (FinalityState::Syncing, 3));
+    assert!(status.reason.contains("trusting period"), "{}", status.reason);
+    assert!(network.get_status(2).checkpoint_height > recent_height);
+    let store = copy_store(&network, 1);
+    let result = open_timed_node(&mut network, store, old, Duration::ZERO);
+    assert!(matches!(result, Err(EngineError::ExpiredHistory(it)) if Some(it.newest) == old));
+}
+
+#[test]
+fn isolated_node_expires_and_resumes_from_a_confirmed_checkpoint() {
+    let mut network = create_timed_history(0, 1.0);
+    open_timed_node(&mut network, MemoryStore::default(), None, Duration::ZERO).unwrap();
+    network.run_for(10.0);
+    network.partition_index = 1;
+    network.run_for(25.0);
+    let height = network.get_status(1).certified_height;
+    network.partition_index = 0;
+    network.run_for(10.0);
+    network.attach_peer(1, network.create_hello());
+    for certificate in
+        [get_certificate(&create_timed_history(1, 10.0), 1), get_certificate(&network, height + 1)]
+    {
+        network.send_message(1, Message::Certificate(Arc::new(certificate)));
+    }
+    let status = network.get_status(1);
+    assert_eq!((status.finality, status.certified_height), (FinalityState::Syncing, height));
+
+    let (store, trusted) = (copy_store(&network, 1), get_checkpoint_id(&network, height));
+    let confirmed_at = GENESIS_TIME + network.now;
+    open_timed_node(&mut network, store, Some(trusted), confirmed_at).unwrap();
+    network.run_for(30.0);
+    assert_eq!(network.get_status(2).certified_height, network.get_status(0).certified_height);
+}
+
+#[test]
+#[should_panic(expected = "UnknownVersion { version: 3, height: 4 }")]
+fn node_stops_before_the_handoff_to_an_unknown_version() {
+    let mut network = Network::new(0);
+    let parameters = pawl_certificate::Parameters { revision: 1, ..network.genesis.parameters };
+    let change = pawl_certificate::Announcement { version: 3, parameters };
+    network.add_node(|config| config.approved_changes = vec![change]);
+    network.run_for(30.0);
 }

@@ -1,0 +1,102 @@
+//! The fields of a checkpoint that depend on a signer's wall clock and operator. Rules U1 to U4.
+
+use std::{cmp::Ordering, time::Duration};
+
+use pawl_certificate::{Announcement, Checkpoint};
+
+use crate::election::HeightContext;
+
+const MAX_TIME_LEAD_MS: u64 = 10 * 60 * 1000;
+const MAX_TIME_LAG_MS: u64 = 24 * 3600 * 1000;
+/// Later rounds propose no change, so one that lacks a quorum costs at most this many rounds per term.
+const CHANGE_ROUND_COUNT: u32 = 3;
+
+#[derive(Clone, Debug, Default)]
+pub struct SignerPolicy {
+    /// The Unix time at which the monotonic clock reads zero.
+    pub unix_time_origin: Duration,
+    pub approved_changes: Vec<Announcement>,
+}
+
+/// Why this signer does not prepare a checkpoint. Its proposer may be honest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PolicyViolation {
+    Time { time_ms: u64, parent_time_ms: u64, clock_ms: u64 },
+    UnapprovedChange { version: u16, revision: u32 },
+}
+
+impl SignerPolicy {
+    /// Adds the time and an approved change to a result of [`HeightContext::create_checkpoint`].
+    pub fn complete_checkpoint(
+        &self,
+        context: &HeightContext,
+        mut checkpoint: Checkpoint,
+        now: Duration,
+    ) -> Checkpoint {
+        let change =
+            self.iter_changes(context).next().filter(|_| checkpoint.round < CHANGE_ROUND_COUNT);
+        let mut next_version = context.get_version();
+        if next_version == 1 {
+            next_version = change.map_or(1, |change| change.version);
+        } else {
+            let clock_ms = self.read_clock_ms(now);
+            let age_ms = clock_ms.saturating_sub(checkpoint.time_ms);
+            if checkpoint.round == 0 || context.successor.is_some() && age_ms > MAX_TIME_LAG_MS / 2
+            {
+                checkpoint.time_ms += age_ms;
+            }
+            checkpoint.announcement = change.copied().map(Box::new);
+        }
+        checkpoint.next_committee_hash =
+            context.create_next_committee(next_version, checkpoint.time_ms).get_hash();
+        checkpoint
+    }
+
+    /// Checks the time of a proposed child of `context.parent`, and the change that it makes.
+    pub fn check_checkpoint(
+        &self,
+        context: &HeightContext,
+        checkpoint: &Checkpoint,
+        now: Duration,
+    ) -> Result<(), PolicyViolation> {
+        let change = if context.get_version() == 1 {
+            let next = context.find_next_committee(checkpoint);
+            let version = next.map(|next| next.get_record().version).filter(|&version| version > 1);
+            version.map(|version| Announcement { version, parameters: context.parameters })
+        } else {
+            let (time_ms, parent_time_ms, clock_ms) =
+                (checkpoint.time_ms, context.get_parent_time_ms(), self.read_clock_ms(now));
+            let is_recent = clock_ms.saturating_sub(time_ms) <= MAX_TIME_LAG_MS;
+            let is_valid = match time_ms.cmp(&parent_time_ms) {
+                Ordering::Less => false,
+                Ordering::Equal => is_recent || context.successor.is_none(),
+                Ordering::Greater => is_recent && time_ms <= clock_ms + MAX_TIME_LEAD_MS,
+            };
+            if !is_valid {
+                return Err(PolicyViolation::Time { time_ms, parent_time_ms, clock_ms });
+            }
+            checkpoint.announcement.as_deref().copied()
+        };
+        match change.filter(|change| self.iter_changes(context).all(|approved| approved != change))
+        {
+            Some(Announcement { version, parameters }) => {
+                Err(PolicyViolation::UnapprovedChange { version, revision: parameters.revision })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Yields the approved changes that the next checkpoint may make.
+    fn iter_changes(&self, context: &HeightContext) -> impl Iterator<Item = &Announcement> {
+        let record = context.committee.get_record();
+        let height = if record.version == 1 { record.last_height } else { record.first_height };
+        self.approved_changes.iter().filter(move |change| {
+            context.parent.height + 1 == height
+                && change.check_succession(record.version, &context.parameters).is_ok()
+        })
+    }
+
+    fn read_clock_ms(&self, now: Duration) -> u64 {
+        (self.unix_time_origin + now).as_millis() as u64
+    }
+}

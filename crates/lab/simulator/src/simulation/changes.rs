@@ -1,0 +1,89 @@
+//! Wall clocks and approvals, and the checks that no time or change is certified without a quorum.
+
+use std::{sync::Arc, time::Duration};
+
+use pawl_certificate::{Announcement, Checkpoint, Committee, Seats};
+
+use super::Simulation;
+
+/// The Unix time at simulated time zero. Random steps of the wall clock land on both sides of it.
+pub(super) const START_TIME: Duration = Duration::from_secs(1_000_000);
+/// Bounds the reading of a monotonic clock at simulated time zero, which each start draws again.
+pub(super) const MAX_CLOCK_ORIGIN: Duration = Duration::from_secs(1000);
+const MAX_TIME_LEAD: Duration = Duration::from_secs(600);
+
+impl Simulation {
+    pub(super) fn list_approved_changes(&self, node: usize) -> Vec<Announcement> {
+        let changes = self.config.changes.iter().filter(|(_, nodes)| nodes.contains(&node));
+        changes.map(|(change, _)| *change).collect()
+    }
+
+    /// A handoff needs a quorum whose clocks are within a day (rule U2).
+    pub(super) fn correct_wall_clocks(&mut self) {
+        for node in &mut self.nodes {
+            let origin = START_TIME - node.clock.origin;
+            if let Some(engine) = node.get_engine() {
+                engine.set_unix_time_origin(origin);
+            }
+        }
+    }
+
+    /// Takes each `checkpoint` when `reporter` is the first node to report it final.
+    pub(super) fn check_signer_policies(
+        &mut self,
+        reporter: usize,
+        checkpoint: &Checkpoint,
+        committee: &Arc<Committee>,
+    ) {
+        let Checkpoint { height, time_ms, .. } = *checkpoint;
+        let parent = self.final_checkpoint.replace((time_ms, committee.clone()));
+        let Some((parent_time_ms, previous)) = parent.filter(|_| self.final_height + 1 == height)
+        else {
+            return;
+        };
+        let accepts_time = |index: usize| {
+            let node = &self.nodes[index];
+            node.max_time_origin + node.read_clock(self.now) + MAX_TIME_LEAD + MAX_CLOCK_ORIGIN
+                >= Duration::from_millis(time_ms)
+        };
+        if time_ms < parent_time_ms
+            || time_ms > parent_time_ms && !self.is_supported_by_quorum(committee, accepts_time)
+        {
+            let description =
+                format!("checkpoint {height} has time_ms {time_ms} after {parent_time_ms}");
+            self.report_error("CertifiedTime", reporter, description);
+        }
+        let (record, old) = (committee.get_record(), previous.get_record());
+        if let Some(parameters) = record.parameters.filter(|it| Some(*it) != old.parameters) {
+            let change = Announcement { version: record.version, parameters };
+            if !self.is_supported_by_quorum(&previous, |node| {
+                self.list_approved_changes(node).contains(&change)
+            }) {
+                self.report_error(
+                    "Approval",
+                    reporter,
+                    format!("no quorum approved the change at height {height}"),
+                );
+            }
+            self.outcome.coverage.increment(if old.version == 1 {
+                "upgrades"
+            } else {
+                "parameter_changes"
+            });
+        }
+    }
+
+    /// Returns whether a quorum of `committee` is malicious or on a node for which `is_supporter` holds.
+    fn is_supported_by_quorum(
+        &self,
+        committee: &Committee,
+        is_supporter: impl Fn(usize) -> bool,
+    ) -> bool {
+        let nodes =
+            (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_honest || is_supporter(node));
+        let keys = Vec::from_iter(nodes.filter_map(|node| self.get_public_key(node)));
+        let members =
+            committee.get_record().members.iter().filter(|it| keys.contains(&it.public_key));
+        members.map(|member| member.seats).sum::<Seats>() >= committee.get_quorum()
+    }
+}
