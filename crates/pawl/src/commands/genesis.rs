@@ -5,7 +5,7 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     process::ExitCode,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,6 +16,8 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::genesis_recover;
 use crate::account::RegistrationFile;
+
+const DAY_SECONDS: u64 = 86_400;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,6 +43,10 @@ struct NewArguments {
     /// The network's name
     #[arg(long)]
     name: String,
+    /// The time from which trust in the genesis expires, such as 2027-01-08T00:00:00Z. It is a part
+    /// of the chain id, and must not be after the launch. By default the start of today in UTC
+    #[arg(long)]
+    time: Option<humantime::Timestamp>,
     /// A file from `pawl key register` and its initial stake. Repeat for each signer
     #[arg(long = "stake", value_name = "FILE=AMOUNT", required = true, value_parser = parse_stake)]
     stakes: Vec<(PathBuf, Amount)>,
@@ -140,13 +146,18 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
         minimum_stake: arguments.minimum_stake,
         ..Parameters::default()
     };
+    let time = match arguments.time {
+        Some(time) => time.duration_since(UNIX_EPOCH)?,
+        None => Duration::from_secs(UNIX_EPOCH.elapsed()?.as_secs() / DAY_SECONDS * DAY_SECONDS),
+    };
+    eprintln!("Using --time {}.", humantime::format_rfc3339(UNIX_EPOCH + time));
     Ok(Genesis {
         // A name that looks the same must yield the same chain id, however it was typed.
         name: arguments.name.nfc().collect(),
         parameters,
         accounts,
         stakes,
-        time_ms: std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+        time_ms: time.as_millis() as u64,
         ..Genesis::default()
     })
 }

@@ -177,8 +177,13 @@ async fn newcomer_wins_seats_and_signs_a_leaver_is_repaid_and_an_empty_node_foll
     write_private_file(&directory.join("password"), b"password").unwrap();
     let password_file = Some(directory.join("password"));
     let checkpoint_interval = None;
-    let signer =
-        SignerConfig { keystore_file, password_file, guard_directory, checkpoint_interval };
+    let signer = SignerConfig {
+        keystore_file,
+        password_file,
+        guard_directory,
+        checkpoint_interval,
+        approved_changes: Vec::new(),
+    };
     network.edit_config(3, |config| config.signer = Some(signer));
     network.start_nodes(0..4).await;
 

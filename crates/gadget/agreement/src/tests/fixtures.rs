@@ -134,6 +134,7 @@ impl Signers {
         let mut chain = create_eligible_chain(pivot_height as usize);
         let execution = chain.execute(&pivot_hash).unwrap();
         Checkpoint {
+            time_ms: self.committee.get_record().time_ms,
             version: PROTOCOL_VERSION,
             height: 1,
             parent_hash: genesis.compute_hash(),

@@ -230,6 +230,9 @@ impl TestNode {
         let (context, tip) = (engine.get_election().get_context(), engine.get_dag().get_tip());
         let (parent, key) = (&context.parent, get_signing_key());
         let receipts: Vec<_> = transactions.iter().map(create_receipt).collect();
+        let std::task::Poll::Ready(state_root) = context.state_root else {
+            panic!("the state root is pending")
+        };
         let participation = Participation {
             height: parent.height,
             signers: [0].into_iter().collect(),
@@ -246,6 +249,7 @@ impl TestNode {
             committee_hash: context.committee.get_hash(),
             next_committee_hash: context.create_next_committee(context.get_version(), 0).get_hash(),
             version: context.get_version(),
+            state_root,
             participation: context.committee.covers_height(parent.height).then_some(participation),
             ..parent.clone()
         }
