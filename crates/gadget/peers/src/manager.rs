@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration};
 
-use pawl_certificate::{PublicKey, SignatureScheme};
+use pawl_certificate::{PublicKey, Seats, SignatureScheme};
 use pawl_store::{Store, StoreResult};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -17,7 +17,7 @@ use crate::{
     discovery::Discovery,
     handshake::Handshakes,
     heartbeat::{Heartbeat, take_due_status},
-    lease::{LeaseAuthority, LeaseContext},
+    lease::{LeaseAuthority, LeaseContext, get_seats},
     record_gossip::RecordGossip,
     topology::reconcile_links,
 };
@@ -40,6 +40,8 @@ pub struct LinkManager {
     ticked_height: u64,
     /// By how much the clock of leases is ahead of the monotonic clock.
     suspended_time: Duration,
+    /// Whether other members have shown, since the start, that this node is not a restored snapshot.
+    is_height_confirmed: bool,
 }
 
 impl LinkManager {
@@ -64,6 +66,7 @@ impl LinkManager {
             pruned_term: chain.get_committee().get_record().term,
             ticked_height: 0,
             suspended_time: Duration::ZERO,
+            is_height_confirmed: false,
             config,
         })
     }
@@ -180,15 +183,36 @@ impl LinkManager {
         attested_height: Option<u64>,
     ) {
         let lease_time = self.get_lease_time(now);
+        self.is_height_confirmed = self.is_height_confirmed
+            || peers.leases.is_valid(lease_time)
+            || (attested_height.is_some() && self.has_height_of_quorum(peers, chain));
         peers.leases.advance(&LeaseContext {
             now: lease_time,
             executed_height: chain.get_checkpoint_id().0,
             committee: chain.get_committee(),
-            attestation: self.config.signer.zip(attested_height),
+            attestation: self
+                .config
+                .signer
+                .zip(attested_height)
+                .filter(|_| self.is_height_confirmed),
         });
         peers.flush(lease_time, |peer| {
             take_due_status(now, peer).then(|| self.create_status(chain))
         });
+    }
+
+    /// Returns whether a quorum, this node included, claims no checkpoint that it has not executed.
+    fn has_height_of_quorum<M: WireMessage>(
+        &self,
+        peers: &Peers<M>,
+        chain: &impl ChainView,
+    ) -> bool {
+        let (committee, height) = (chain.get_committee(), chain.get_checkpoint_id().0);
+        let links = peers.iter().filter(|(_, peer)| peer.status_height <= height);
+        let keys = BTreeSet::from_iter(
+            links.filter_map(|(_, peer)| peer.signer).chain(self.config.signer),
+        );
+        keys.iter().map(|key| get_seats(committee, key)).sum::<Seats>() >= committee.get_quorum()
     }
 
     pub fn handle_connected<M: WireMessage>(
@@ -249,6 +273,7 @@ impl LinkManager {
         match message {
             LinkMessage::Hello(hello) => status = Some(hello.status),
             LinkMessage::Status(received) => {
+                peer.status_height = received.checkpoint_height;
                 (peer.address_digest, status) = (received.address_digest, Some(received));
             }
             LinkMessage::Addresses(addresses) if now >= peer.addresses_due_at => {

@@ -28,6 +28,8 @@ pub struct Peer {
     pub signer: Option<PublicKey>,
     /// The newest checkpoint that the peer claims to have. Not verified.
     pub certified_height: u64,
+    /// The height in its newest status. Unlike `certified_height`, no failed fetch resets it.
+    pub(crate) status_height: u64,
     pub(crate) address_digest: u64,
     pub last_received_at: Duration,
     pub(crate) status_sent_at: Duration,
@@ -53,6 +55,7 @@ impl Peer {
             is_relay: handshake.dialed_for_relay.unwrap_or(hello.is_relay),
             signer,
             certified_height: hello.status.checkpoint_height,
+            status_height: hello.status.checkpoint_height,
             address_digest: hello.status.address_digest,
             last_received_at: now,
             status_sent_at: now,

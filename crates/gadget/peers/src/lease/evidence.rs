@@ -28,7 +28,7 @@ pub(super) struct Evidence {
     has_new_attestation: bool,
 }
 
-pub(super) fn get_seats(committee: &Committee, key: &PublicKey) -> Seats {
+pub(crate) fn get_seats(committee: &Committee, key: &PublicKey) -> Seats {
     let member = committee.find_member(key).and_then(|index| committee.get_member(index).ok());
     member.map_or(0, |member| member.seats)
 }

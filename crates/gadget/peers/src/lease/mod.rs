@@ -17,7 +17,8 @@ use std::{
 };
 
 use clock::PeerClock;
-use evidence::{Evidence, Lease, Statement, get_seats};
+pub(crate) use evidence::get_seats;
+use evidence::{Evidence, Lease, Statement};
 pub use message::{Echo, LeaseMessage, RelayedLease};
 use pawl_certificate::{Committee, PublicKey};
 use rand::RngExt;

@@ -54,6 +54,21 @@ fn signer_reports_a_partition_if_a_quorum_is_silent_although_most_peers_answer()
     }
 }
 
+/// Such signers cannot tell a first start from a restored snapshot of their disks and guards.
+#[test]
+fn signers_that_start_without_a_quorum_issue_no_lease() {
+    let mut network = Network::new(0);
+    network.stake_keys(4);
+    network.signer_count = 4;
+    for (node_count, is_current) in [(1, false), (2, false), (3, true)] {
+        network.add_node(|config| config.hash_rate = 0.0);
+        network.run_for(10.0);
+        for index in 0..node_count {
+            assert_eq!(network.get_status(index).is_current(), is_current, "{node_count} nodes");
+        }
+    }
+}
+
 #[test]
 fn nodes_that_reach_a_third_of_the_seats_know_that_no_other_quorum_exists() {
     let mut network = create_network(4, 10);
