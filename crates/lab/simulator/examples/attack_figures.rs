@@ -33,7 +33,9 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         return Err(format!("unknown argument {name}").into());
     }
     let mut strategies = Strategy::list_censoring();
+    strategies.extend(Strategy::list_spending(Attack::MINER_ACCOUNT));
     strategies.extend([
+        ("fan_out_4000", Strategy::FanOut { transaction_count: 4000 }),
         ("fork_10", Strategy::create_repeated_fork(delay * 10 / 180)),
         ("fork_80", Strategy::create_repeated_fork(delay * 80 / 180)),
         ("fork_110", Strategy::create_repeated_fork(delay * 110 / 180)),

@@ -56,6 +56,9 @@ pub struct Attack {
 }
 
 impl Attack {
+    /// A funded test account that sends nothing else: the stake account of node 0.
+    pub const MINER_ACCOUNT: u64 = 64;
+
     pub fn run_simulation(&self) -> Outcome {
         self.run_config(self.create_config())
     }
@@ -93,6 +96,7 @@ impl Attack {
         // Without a handoff, the colluders keep exactly 99 seats.
         config.parameters.term_length = 1_000_000;
         config.parameters.max_epoch_blocks = (2048 * self.delay.as_secs() / 180) as u32;
+        config.traffic.account_count = Self::MINER_ACCOUNT;
         config.traffic.deposits_per_second = 0.5;
         config.heal_timeout = 20 * self.delay;
         config

@@ -31,8 +31,7 @@ impl Attack for Censor {
             slot => slot.insert(Fork::new(context.get_dag().get_tip())),
         };
         let body = self.payload.create_body(context, fork.base)?;
-        let timestamp = context.mining_time.saturating_sub(context.origin);
-        fork.blocks.push(context.mine_block(fork.get_tip(), Vec::new(), body, timestamp));
+        context.extend_fork_with_body(fork, body);
         Ok(())
     }
 

@@ -72,6 +72,24 @@ pub enum Strategy {
     PartialDecoy,
     /// Repeats every unfinalized transaction in one child of the oldest block that it can displace from.
     Orphan,
+    /// Displaces the same deposits twice: just below the evidence, and then after a whole delay.
+    StagedReorg,
+    /// As `StagedReorg`, and offers a new block with the deposits on the chain that it displaced first.
+    StagedDecoy,
+    /// Withholds a lead, and releases just enough of it to displace each honest block on arrival.
+    Preempt,
+    /// As `Preempt`, with slightly late own transfers in each block. The test account `account` funds them.
+    Dilute { account: u64 },
+    /// As `Preempt`, with own transfers that aged before a reorg. The test account `account` funds them.
+    AgedSpends { account: u64 },
+    /// Relays a transfer of the test account `account`, and mines an overdraft with the same nonce.
+    /// The transfer stays pending only if the network withholds it from honest miners.
+    Overdraft { account: u64 },
+    /// As `Preempt`, with `sender_count` pending transfers that outrank every deposit. It uses twice as
+    /// many funded test accounts, from `first_account`.
+    CrowdOut { first_account: u64, sender_count: u64 },
+    /// As `Censor`, with empty side blocks that all reference one body of `transaction_count` transfers.
+    FanOut { transaction_count: u32 },
 }
 
 impl Strategy {
@@ -94,6 +112,20 @@ impl Strategy {
             ("throttle", Self::Throttle),
             ("partial_decoy", Self::PartialDecoy),
             ("orphan", Self::Orphan),
+            ("staged_reorg", Self::StagedReorg),
+            ("staged_decoy", Self::StagedDecoy),
+            ("preempt", Self::Preempt),
+        ]
+    }
+
+    /// Returns the strategies that sign transfers of their own, with their names. `account` is a funded
+    /// test account that nobody else uses.
+    pub fn list_spending(account: u64) -> Vec<(&'static str, Self)> {
+        vec![
+            ("dilute", Self::Dilute { account }),
+            ("aged_spends", Self::AgedSpends { account }),
+            ("overdraft", Self::Overdraft { account }),
+            ("fan_out", Self::FanOut { transaction_count: 64 }),
         ]
     }
 

@@ -226,7 +226,12 @@ impl Context {
     }
 
     pub fn extend_fork(&mut self, fork: &mut Fork) {
-        fork.blocks.push(self.mine_empty_block(fork.get_tip(), Vec::new()));
+        self.extend_fork_with_body(fork, Vec::new());
+    }
+
+    pub fn extend_fork_with_body(&mut self, fork: &mut Fork, body: Vec<Transaction>) {
+        let timestamp = self.mining_time.saturating_sub(self.origin);
+        fork.blocks.push(self.mine_block(fork.get_tip(), Vec::new(), body, timestamp));
     }
 
     pub fn mine_empty_block(&mut self, parent: BlockId, references: Vec<Hash>) -> BlockId {

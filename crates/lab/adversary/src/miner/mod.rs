@@ -1,24 +1,31 @@
 //! Malicious miners: the mining schedule, and the dispatch to one strategy.
 
+mod aged_spends;
 mod balance;
 mod bush;
 mod censor;
 mod config;
 mod context;
+mod crowd_out;
 mod decoy;
 mod eclipse;
+mod fan_out;
 mod flip;
 mod flood;
 mod orphan;
 mod outscore;
+mod overdraft;
+mod own_transfers;
 mod partial_decoy;
 mod payload;
+mod preempt;
 mod private_fork;
 mod rebalance;
 mod release;
 mod restart;
 mod selective;
 mod server;
+mod staged_reorg;
 mod stall;
 
 use std::time::Duration;
@@ -26,6 +33,8 @@ use std::time::Duration;
 pub use balance::get_favored_group;
 pub use config::{ForkPoint, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy};
 use context::Context;
+use own_transfers::OwnTransfers;
+pub use own_transfers::get_spender_address;
 use pawl_chain::{Genesis, Transaction};
 use pawl_engine::{Engine, EngineError, Input, Output, Protocol};
 use rand::{RngExt, SeedableRng};
@@ -50,6 +59,11 @@ trait Attack: Send {
     /// Called once, at the configured end.
     fn finish_attack(&mut self, _context: &mut Context) -> MinerResult {
         Ok(())
+    }
+
+    /// Returns whether each new pivot tip also calls [`Self::release_blocks`].
+    fn is_tip_triggered(&self) -> bool {
+        false
     }
 
     /// Returns whether the attack is over before its configured end.
@@ -82,6 +96,18 @@ fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
         }
         Strategy::PartialDecoy => Box::<partial_decoy::PartialDecoy>::default(),
         Strategy::Orphan => Box::new(orphan::Orphan),
+        Strategy::StagedReorg => Box::new(staged_reorg::StagedReorg::new(false)),
+        Strategy::StagedDecoy => Box::new(staged_reorg::StagedReorg::new(true)),
+        Strategy::Preempt => Box::new(preempt::Preempt::new(None)),
+        Strategy::Dilute { account } => Box::new(preempt::Preempt::new(Some(account))),
+        Strategy::AgedSpends { account } => Box::new(aged_spends::AgedSpends::new(account)),
+        Strategy::Overdraft { account } => {
+            Box::new(overdraft::Overdraft(OwnTransfers::new(account)))
+        }
+        Strategy::CrowdOut { first_account, sender_count } => {
+            Box::new(crowd_out::CrowdOut::new(first_account..first_account + 2 * sender_count))
+        }
+        Strategy::FanOut { transaction_count } => Box::new(fan_out::FanOut::new(transaction_count)),
         Strategy::Flood { premined_block_count } => {
             Box::new(flood::Flood::new(premined_block_count))
         }
@@ -206,9 +232,14 @@ impl Protocol for MaliciousMiner {
     fn handle_input(&mut self, now: Duration, input: Input) -> MinerResult {
         self.context.now = now;
         let finalized_height = self.context.get_dag().get_checkpoint().height;
+        let tip = self.context.get_dag().get_tip();
         self.context.forward_input(input)?;
+        let has_new_tip = self.context.get_dag().get_tip() != tip;
         let has_checkpoint = self.context.get_dag().get_checkpoint().height > finalized_height;
-        if now >= self.next_poll_time || has_checkpoint {
+        if now >= self.next_poll_time
+            || has_checkpoint
+            || (has_new_tip && self.attack.is_tip_triggered())
+        {
             self.advance_attack()?;
         }
         Ok(())

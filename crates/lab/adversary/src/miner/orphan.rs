@@ -5,7 +5,7 @@
 use pawl_finality::pivot_time::PivotChain;
 
 use super::{
-    Attack, MinerResult, PrivateForkConfig, context::Context, payload::Payload,
+    Attack, MinerResult, context::Context, payload::copy_public_transactions,
     selective::PendingTransfers,
 };
 
@@ -22,8 +22,7 @@ impl Attack for Orphan {
         let eligible = dag.get_newest_eligible()?.unwrap_or(dag.get_checkpoint());
         let height = forced.height.max(eligible.height + PARENT_OFFSET);
         let parent = context.get_pivot_block(height)?.unwrap_or(forced);
-        let config = PrivateForkConfig { copies_transactions: true, ..Default::default() };
-        let mut body = Payload::new(&config).create_body(context, parent)?;
+        let mut body = copy_public_transactions(context, parent)?;
         body.extend(PendingTransfers::default().poll_mempool(context)?.into_iter().map(|it| it.1));
         body.retain(|transaction| transaction.get_body().action.is_transfer());
         body.truncate(MAX_TRANSFERS);

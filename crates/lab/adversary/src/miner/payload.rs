@@ -114,7 +114,16 @@ impl Payload {
     }
 }
 
-fn sign_self_transfer(
+/// Returns a body that repeats the public chain's transactions above `base`.
+pub(super) fn copy_public_transactions(
+    context: &mut Context,
+    base: BlockId,
+) -> MinerResult<Vec<Transaction>> {
+    let config = PrivateForkConfig { copies_transactions: true, ..Default::default() };
+    Payload::new(&config).create_body(context, base)
+}
+
+pub(super) fn sign_self_transfer(
     key: &AccountKey,
     chain_id: &Hash,
     nonce: u64,

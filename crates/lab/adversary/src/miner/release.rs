@@ -14,6 +14,7 @@ use crate::{Activity, Release};
 
 /// A node keeps only the last few offers of one frame.
 const ANNOUNCEMENTS_PER_FRAME: usize = 4;
+const TRANSACTIONS_PER_FRAME: usize = 256;
 
 /// Further announcements of a released tip.
 pub(super) struct Replay {
@@ -79,6 +80,16 @@ impl Context {
             self.mine_block(base, references, body, self.mining_time.saturating_sub(self.origin));
         self.release_fork(&mut Fork { base, blocks: vec![block] })?;
         Ok(block)
+    }
+
+    /// Sends `transactions` to every peer, bypassing the miner's mempool.
+    pub fn relay_transactions(&mut self, transactions: &[Transaction]) {
+        for &connection in &self.peers {
+            for batch in transactions.chunks(TRANSACTIONS_PER_FRAME) {
+                let messages = vec![Message::Chain(DagMessage::Transactions(batch.to_vec()))];
+                self.outputs.push_back(Output::Send { connection, messages });
+            }
+        }
     }
 
     /// Returns [`Release::public_weight`] for the pivot block `fork_point`.

@@ -55,7 +55,10 @@ impl Generator {
         let share = self.draw_item(&[0.3, 0.55, 0.7, 0.7, 0.9]);
         self.config.nodes.iter_mut().for_each(|node| node.block_rate *= 1.0 - share);
         let is_censor = self.draw_bool(0.5);
-        let strategy = match self.draw_item(&Strategy::list_censoring()).1 {
+        // A miner has no key, so nothing else uses its stake account.
+        let account = self.config.traffic.account_count + self.config.nodes.len() as u64;
+        let strategies = [Strategy::list_censoring(), Strategy::list_spending(account)].concat();
+        let strategy = match self.draw_item(&strategies).1 {
             _ if !is_censor => Strategy::PrivateFork(self.draw_private_fork()),
             Strategy::Flood { .. } => {
                 Strategy::Flood { premined_block_count: self.draw_magnitude(10.0..1500.0) as u32 }

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pawl_certificate::{Address, Hash};
+use pawl_adversary::get_spender_address;
+use pawl_certificate::{Address, Hash, Receipt};
 use pawl_chain::{ledger::StateView, mempool::TransactionState};
 use pawl_observer::describe_credit;
 
@@ -34,6 +35,12 @@ impl Consumer {
     }
 }
 
+/// Returns false for a transfer between a malicious miner's own accounts.
+fn is_deposit(receipt: &Receipt) -> bool {
+    receipt.recipient != receipt.sender
+        && ![receipt.sender, receipt.recipient].contains(&get_spender_address())
+}
+
 impl Simulation {
     /// Lets the consumers of `node` credit what it reports final.
     pub(super) fn credit_deposits(&mut self, node: usize) {
@@ -52,8 +59,7 @@ impl Simulation {
             let consumer = &mut self.consumers[index];
             (consumer.cursor, consumer.advanced_at) = (height, self.now);
             for (checkpoint_height, receipts) in pages.into_iter().filter(|page| page.0 <= height) {
-                // A malicious miner's transfers to itself are not deposits.
-                for receipt in receipts.iter().filter(|it| it.recipient != it.sender) {
+                for receipt in receipts.iter().filter(|it| is_deposit(it)) {
                     consumer.credited.insert(receipt.transaction_hash, checkpoint_height);
                     *consumer.balances.entry(receipt.recipient).or_default() += receipt.amount.0;
                     let event = describe_credit(index as u32, receipt, checkpoint_height);
