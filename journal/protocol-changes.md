@@ -22,3 +22,5 @@ because its history had expired. A malicious proposer could have stopped every n
 ## Cost
 
 Liveness now depends on wall clocks at each handoff. The simulator's clock steps were permanent, so its healed phase now corrects the clocks, as it ends every other fault.
+
+Seeds 1,000 to 1,399 then passed at f7baa87, with 75 upgrades, 85 changes of parameters and 633 clock steps.
