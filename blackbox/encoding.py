@@ -2,6 +2,7 @@
 
 import hashlib
 import struct
+from collections.abc import Callable
 from typing import Any
 
 Json = dict[str, Any]
@@ -33,6 +34,57 @@ def compute_hash(domain: str, payload: bytes) -> str:
     return "0x" + hashlib.sha256(encode_bytes(domain.encode()) + payload).hexdigest()
 
 
+def encode_option(value: Any, encode_value: Callable[[Any], bytes]) -> bytes:
+    return b"\0" if value is None else b"\1" + encode_value(value)
+
+
+def encode_parameters(parameters: Json) -> bytes:
+    return (
+        encode_fields(
+            parameters,
+            "difficulty:Q confirmation_delay_ms:Q inclusion_grace_ms:Q max_epoch_blocks:I "
+            "seat_count:I cohort_count:I term_length:Q evidence_terms:Q minimum_stake:Q revision:I",
+        )
+        + encode_fields(
+            parameters["limits"],
+            "max_block_transaction_bytes:I max_epoch_transactions:I max_checkpoint_transactions:I",
+        )
+        + encode_fields(
+            parameters["defense"],
+            "lateness_percent:I lateness_block_count:I min_block_count:I late_delay_count:I "
+            "initial_window_heights:I max_window_heights:I",
+        )
+        + encode_fields(
+            parameters["stake"], "lock_time_ms:Q trusting_period_ms:Q max_suspended_percent:I"
+        )
+    )
+
+
+def encode_record_extension(record: Json) -> bytes:
+    """Encode the fields that version 2 adds to a record. JSON omits those that are zero."""
+    record = {"time_ms": 0, "accumulator_root": "00" * 32, "accumulator_size": 0} | record
+    return (
+        encode_fields(record, "time_ms:Q")
+        + encode_option(record.get("parameters"), encode_parameters)
+        + encode_fields(record, "accumulator_root accumulator_size:Q")
+    )
+
+
+def encode_checkpoint_extension(checkpoint: Json) -> bytes:
+    """Encode the fields that version 2 adds to a checkpoint."""
+    return (
+        encode_fields({"time_ms": 0} | checkpoint, "time_ms:Q")
+        + encode_option(
+            checkpoint.get("defense"), lambda it: encode_fields(it, "first_height:Q last_height:Q")
+        )
+        + encode_option(
+            checkpoint.get("announcement"),
+            lambda it: encode_fields(it, "version:H") + encode_parameters(it["parameters"]),
+        )
+        + encode_option(checkpoint.get("state_root"), lambda it: encode_fields(it, "height:Q root"))
+    )
+
+
 def hash_committee(record: Json) -> str:
     """Rule F6."""
     return compute_hash(
@@ -40,7 +92,8 @@ def hash_committee(record: Json) -> str:
         encode_fields(record, "version:H chain_id term:Q first_height:Q last_height:Q")
         + encode_vector([encode_fields(item, "public_key seats:I") for item in record["members"]])
         + encode_vector([struct.pack("<H", index) for index in record["seat_holders"]])
-        + encode_fields(record, "cohort_size:I seed stake_table_hash"),
+        + encode_fields(record, "cohort_size:I seed stake_table_hash")
+        + (encode_record_extension(record) if record["version"] > 1 else b""),
     )
 
 
@@ -55,7 +108,6 @@ def encode_participation(participation: Json) -> bytes:
 
 def hash_checkpoint(checkpoint: Json) -> str:
     """Rule F7."""
-    participation, required_block = checkpoint["participation"], checkpoint["required_block"]
     return compute_hash(
         "pawl/checkpoint",
         encode_fields(
@@ -64,8 +116,9 @@ def hash_checkpoint(checkpoint: Json) -> str:
             "receipt_count:I receipts_root committee_hash next_committee_hash round:I "
             "vrf_proof seed",
         )
-        + (b"\1" + encode_participation(participation) if participation else b"\0")
-        + (b"\1" + decode_hex(required_block) if required_block else b"\0"),
+        + encode_option(checkpoint["participation"], encode_participation)
+        + encode_option(checkpoint["required_block"], decode_hex)
+        + (encode_checkpoint_extension(checkpoint) if checkpoint["version"] > 1 else b""),
     )
 
 

@@ -5,7 +5,7 @@ use pawl_certificate::{Hash, Header, merkle};
 
 use crate::Transaction;
 
-/// Upper bound on the encoded size of a block's transactions: about 13,000 plain transfers.
+/// The greatest `max_block_transaction_bytes` of any chain, which bounds messages.
 pub const MAX_BLOCK_TRANSACTION_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -9,7 +9,7 @@ use pawl_certificate::{
 };
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-use crate::{Action, MAX_BLOCK_TRANSACTION_BYTES, Transaction, TransactionError};
+use crate::{Action, Transaction, TransactionError};
 
 /// Upper bound on a block's transactions that cost pairings. Rule L5.
 pub const MAX_BLOCK_PAIRING_TRANSACTIONS: usize = 16;
@@ -33,10 +33,11 @@ impl UnverifiedBody {
     /// Checks the limits of a body. `is_verified` names the transactions that are known to be valid.
     pub(crate) fn new(
         transactions: Vec<Transaction>,
+        max_bytes: usize,
         is_verified: impl Fn(&Hash) -> bool,
     ) -> Result<Self, TransactionError> {
         let byte_count = transactions.iter().map(Transaction::get_byte_count).sum();
-        check_limit("the body's size in bytes", byte_count, MAX_BLOCK_TRANSACTION_BYTES)?;
+        check_limit("the body's size in bytes", byte_count, max_bytes)?;
         let actions = transactions.iter().map(|transaction| &transaction.get_body().action);
         let pairing_count = actions.filter(|action| action.needs_pairing()).count();
         let name = "the body's number of transactions with BLS signatures";

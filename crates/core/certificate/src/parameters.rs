@@ -158,15 +158,16 @@ impl Parameters {
                 limits.max_block_transaction_bytes.into(),
                 1 << 13..=2 << 20,
             ),
+            // The receipts of one checkpoint must fit one RPC response.
             (
                 "limits.max_epoch_transactions",
                 limits.max_epoch_transactions.into(),
-                1 << 14..=1 << 20,
+                1 << 14..=1 << 17,
             ),
             (
                 "limits.max_checkpoint_transactions",
                 limits.max_checkpoint_transactions.into(),
-                1..=1 << 20,
+                1..=1 << 17,
             ),
             ("defense.lateness_percent", defense.lateness_percent.into(), 1..=10_000),
             ("defense.lateness_block_count", defense.lateness_block_count.into(), 1..=MAX_COUNT),

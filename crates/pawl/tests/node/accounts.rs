@@ -86,6 +86,8 @@ fn account_pays_locks_stake_and_gets_it_back() {
     assert_eq!(fixture.run_pawl(&add_url(&format!("{send} --nonce 0 --wait"))), hash);
     assert_eq!(get_balance(), "4999975");
     fixture.expect_failure(&add_url(&format!("{send} --test-account 3")), "available balance 0");
+    let send_to_zero = format!("wallet send --to 0x{} --amount 25", "00".repeat(32));
+    fixture.expect_failure(&add_url(&send_to_zero), "small order");
 
     fixture.expect_failure(&add_url("stake lock --amount 1000000"), "but the account is");
     let registration = create_registration(&BlsSecretKey::from_seed(&[2; 32]), &address);

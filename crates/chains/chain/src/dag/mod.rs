@@ -34,10 +34,6 @@ use self::{
 };
 use crate::{Block, Parameters, Transaction, has_valid_work};
 
-/// Upper bound on the transactions of a checkpoint with several epochs. Its receipts are held in
-/// memory, stored and proved as one list.
-pub const MAX_CHECKPOINT_TRANSACTIONS: u64 = 1 << 16;
-
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BlockStatus {
@@ -150,6 +146,10 @@ impl Dag {
     /// Sets the parameters of the next checkpoint. Those that validate blocks never change.
     pub fn set_parameters(&mut self, parameters: &Parameters) {
         self.parameters = *parameters;
+    }
+
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.parameters
     }
 
     /// Stores a block, live or dead, whose parent and references are present, and updates fork
@@ -351,7 +351,7 @@ impl Dag {
 
     /// Returns the newest ancestor of the live block `hash`, or the block itself, that adds at most
     /// `max_epoch_blocks` blocks to the final ledger and, unless they are one epoch, at most
-    /// [`MAX_CHECKPOINT_TRANSACTIONS`] transactions. `None` unless `hash` is live or the
+    /// `max_checkpoint_transactions` transactions. `None` unless `hash` is live or the
     /// checkpoint. Rule W8.
     pub fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>> {
         let Some(block) = self.find_extendable_record(hash)? else { return Ok(None) };
@@ -364,7 +364,9 @@ impl Dag {
                 transaction_count += u64::from(self.get_record(index)?.transaction_count);
             }
             if block_count > self.get_max_epoch_blocks()
-                || (newest.is_some() && transaction_count > MAX_CHECKPOINT_TRANSACTIONS)
+                || (newest.is_some()
+                    && transaction_count
+                        > self.parameters.limits.max_checkpoint_transactions.into())
             {
                 break;
             }

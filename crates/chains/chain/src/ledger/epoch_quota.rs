@@ -6,9 +6,6 @@ use pawl_store::StoreResult;
 use super::require_stored;
 use crate::dag::Dag;
 
-/// Upper bound on the executed transactions of an epoch, and so on the receipts of a checkpoint.
-pub const MAX_EPOCH_TRANSACTIONS: usize = 1 << 17;
-
 /// Returns how many leading transactions of each body execute in an epoch of `blocks`, which are
 /// stored, and of one more block with `new_transaction_count` transactions.
 pub(crate) fn load_quota(
@@ -21,7 +18,10 @@ pub(crate) fn load_quota(
         let summary = require_stored(dag.get_summary(hash)?, "block", hash)?;
         transaction_counts.push(summary.transaction_count as usize);
     }
-    Ok(compute_quota(transaction_counts, MAX_EPOCH_TRANSACTIONS))
+    Ok(compute_quota(
+        transaction_counts,
+        dag.get_parameters().limits.max_epoch_transactions as usize,
+    ))
 }
 
 /// Returns the greatest quota, up to `limit`, at which the capped counts total at most `limit`.

@@ -14,7 +14,6 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use branch::BranchState;
-pub use epoch_quota::MAX_EPOCH_TRANSACTIONS;
 pub use final_reader::{FinalPosition, FinalReader};
 pub(crate) use latest::{ExecutionCounts, LatestChanges};
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};

@@ -175,7 +175,8 @@ impl Mempool {
         ledger: &Ledger,
         transactions: Vec<Transaction>,
     ) -> Result<UnverifiedBody, TransactionError> {
-        UnverifiedBody::new(transactions, |hash| {
+        let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize;
+        UnverifiedBody::new(transactions, max_bytes, |hash| {
             // A failed read only costs a verification; the next write reports the failure.
             self.pool.get_pending().contains(hash)
                 || dag.has_recent_transaction(hash)

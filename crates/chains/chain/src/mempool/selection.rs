@@ -14,7 +14,7 @@ use super::{
     sharding::ShardFilter,
 };
 use crate::{
-    MAX_BLOCK_TRANSACTION_BYTES, Parameters, Transaction,
+    Parameters, Transaction,
     dag::{BlockStatus, BlockTemplate, Dag},
     ledger::{
         Account, Ledger, Stake,
@@ -118,7 +118,7 @@ pub(super) fn select_transactions(
         executor: Executor::new(&state),
         transactions: Vec::new(),
         quota,
-        free_bytes: MAX_BLOCK_TRANSACTION_BYTES,
+        free_bytes: ledger.get_parameters().limits.max_block_transaction_bytes as usize,
         pairing_count: 0,
     };
     for entry in pending.iter_nonceless() {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pawl_certificate::Hash;
+use pawl_certificate::{Hash, Parameters};
 use pawl_chain::{Transaction, TransactionBody, ledger::*};
 
 use crate::node::{Limits, Node};
@@ -39,7 +39,8 @@ fn full_blocks_share_the_limit_and_displace_no_short_body() {
     let pivot = node.insert_block(node.dag.get_tip().hash, &[deposit_block], &[]);
     node.update();
 
-    let quota = (MAX_EPOCH_TRANSACTIONS as u64 - 1) / FULL_BLOCK_COUNT;
+    let quota =
+        (u64::from(Parameters::DEFAULT.limits.max_epoch_transactions) - 1) / FULL_BLOCK_COUNT;
     let get_nonce = |node: &Node, view| {
         node.ledger.get_account(&crate::node::get_address(100), view).unwrap().nonce
     };
@@ -70,7 +71,10 @@ fn transactions_beyond_the_quota_are_mined_again() {
         node.update();
     };
     mine_block(&mut node);
-    assert!(get_nonces(&node).iter().sum::<u64>() <= MAX_EPOCH_TRANSACTIONS as u64);
+    assert!(
+        get_nonces(&node).iter().sum::<u64>()
+            <= u64::from(Parameters::DEFAULT.limits.max_epoch_transactions)
+    );
     (0..4).for_each(|_| mine_block(&mut node));
     assert_eq!(get_nonces(&node), [FULL_BODY_LENGTH; FULL_BLOCK_COUNT as usize]);
 }

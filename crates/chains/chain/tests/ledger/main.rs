@@ -13,6 +13,7 @@ mod node;
 mod overflow_cost;
 mod pairing_cost;
 mod sharding;
+mod size_limits;
 mod small_order;
 mod stake;
 mod submission;

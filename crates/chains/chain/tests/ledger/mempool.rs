@@ -162,7 +162,10 @@ fn blocks_stay_within_the_size_limit() {
 #[test]
 fn checkpoint_holds_a_limited_number_of_transactions_but_at_least_one_epoch() {
     let mut node = create_node();
-    let body = vec![node.sign_transfer(1, 0, 2, 1); dag::MAX_CHECKPOINT_TRANSACTIONS as usize / 8];
+    let body = vec![
+        node.sign_transfer(1, 0, 2, 1);
+        Parameters::DEFAULT.limits.max_checkpoint_transactions as usize / 8
+    ];
     let mut blocks = vec![node.chain_id];
     for _ in 0..9 {
         blocks.push(node.insert_block(*blocks.last().unwrap(), &[], &body));

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use pawl_certificate::{Address, Amount, BlockId, Hash};
-use pawl_chain::{AccountKey, Action, MAX_BLOCK_TRANSACTION_BYTES, Transaction};
+use pawl_chain::{AccountKey, Action, Transaction};
 
 use super::{MinerResult, PrivateForkConfig, context::Context};
 use crate::{Activity, DoubleSpend};
@@ -50,10 +50,11 @@ impl Payload {
         if self.copies_transactions || !self.double_spend_keys.is_empty() {
             self.scan_public_chain(context, base)?;
         }
+        let max_bytes = context.parameters.limits.max_block_transaction_bytes as usize;
         let mut byte_count = 0;
         let mut has_capacity = |transaction: &Transaction| {
             byte_count += transaction.get_byte_count();
-            byte_count <= MAX_BLOCK_TRANSACTION_BYTES
+            byte_count <= max_bytes
         };
         let mut body = Vec::new();
         while let Some((transaction, replaced_hash)) =
