@@ -67,7 +67,7 @@ def check_parent_links(record: Record) -> Iterator[str]:
     for parent, child in itertools.pairwise(record.checkpoints.values()):
         seed_input = decode_hex(parent["seed"]) + decode_hex(child["vrf_proof"])
         expected = {
-            "version": 1,
+            "version": 2,
             "chain_id": parent["chain_id"],
             "height": parent["height"] + 1,
             "parent_hash": parent["hash"],
@@ -89,16 +89,22 @@ def check_unique_checkpoints(record: Record) -> Iterator[str]:
             yield f"finality is conflict: {describe_call(call)}"
 
 
-def draw_seat(seed: str, term: int, seat: int, entries: list[Json]) -> str:
-    """Rule C5. Return the public key that wins `seat`."""
+def draw_seats(seed: str, term: int, seat_count: int, entries: list[Json]) -> list[str]:
+    """Rule C5. Return the public key that wins each seat."""
+    prefix = decode_hex(seed) + struct.pack("<Q", term)
+    entries = sorted(
+        entries, key=lambda it: compute_hash("pawl/order", prefix + decode_hex(it["public_key"]))
+    )
     running_sums = list(itertools.accumulate(int(entry["amount"]) for entry in entries))
     total, maximum = running_sums[-1], 2**128 - 1
     for attempt in itertools.count():
-        payload = decode_hex(seed) + struct.pack("<QII", term, seat, attempt)
-        number = int(compute_hash("pawl/seat", payload)[2:34], 16)
+        number = int(compute_hash("pawl/seat", prefix + struct.pack("<II", 0, attempt))[2:34], 16)
         if number < maximum - maximum % total:
             break
-    return str(entries[sum(value <= number % total for value in running_sums)]["public_key"])
+    return [
+        entries[sum(seat_count * value <= point for value in running_sums)]["public_key"]
+        for point in range(number % total, seat_count * total, total)
+    ]
 
 
 def list_seat_keys(committee: Json) -> list[str]:
@@ -108,7 +114,6 @@ def list_seat_keys(committee: Json) -> list[str]:
 def check_committees(record: Record) -> Iterator[str]:
     parameters = record.run["parameters"]
     length, seat_count = parameters["term_length"], parameters["seat_count"]
-    cohort_size = seat_count // parameters["cohort_count"]
     tables = {
         call["params"]["term"]: table["entries"]
         for call, table in record.iter_results("getStakeTable")
@@ -129,8 +134,7 @@ def check_committees(record: Record) -> Iterator[str]:
             yield f"term {term}: the stake table does not have stake_table_hash"
         if term:
             seed = record.checkpoints[(term - 1) * length + length // 2]["seed"]
-            drawn = [draw_seat(seed, term, seat, tables[term]) for seat in range(cohort_size)]
-            if keys != list_seat_keys(record.committees[term - 1])[cohort_size:] + drawn:
+            if keys != draw_seats(seed, term, seat_count, tables[term]):
                 yield f"term {term}: seat_holders do not follow from the draw"
 
 

@@ -1,6 +1,6 @@
 import pytest
 
-from ..checks.certificates import draw_seat
+from ..checks.certificates import draw_seats
 from ..encoding import compute_merkle_root, fold_path, hash_pair
 from ..wallet import multiply_base
 
@@ -8,8 +8,11 @@ LEAVES = ["0x" + f"{index:02x}" * 32 for index in range(3)]
 
 
 def test_draw_matches_the_example_of_rule_c5():
-    entries = [{"public_key": i, "amount": amount} for i, amount in enumerate([10, 0, 20, 70])]
-    assert [draw_seat("09" * 32, 3, seat, entries) for seat in range(6)] == list("323323")
+    keys = [f"{index:02}" * 48 for index in range(4)]
+    entries = [
+        {"public_key": keys[index], "amount": it} for index, it in enumerate([10, 0, 20, 70])
+    ]
+    assert draw_seats("09" * 32, 3, 6, entries) == [keys[3]] * 4 + [keys[2]] * 2
 
 
 def test_base_point_has_its_standard_encoding():

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Amount, PublicKey, StakeEntry, StakeTable};
 
-use crate::election::Handoff;
+use crate::election::{Handoff, HeightContext};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Stake {
@@ -66,6 +66,15 @@ impl Stake {
         let unlocked_term = self.unlocked_term.filter(|_| !self.is_forfeited)?;
         let last_evidence_term = self.last_seated_term.map_or(0, |term| term + evidence_terms);
         Some(unlocked_term.max(last_evidence_term) + 1)
+    }
+
+    /// Returns the earliest certified time at which version 2 releases the stake after its last seat.
+    pub fn compute_release_time_ms(&self, context: &HeightContext) -> Option<u64> {
+        let seated_term = self.last_seated_term.filter(|_| context.parent.version >= 2)?;
+        let has_ended =
+            seated_term < context.committee.get_record().term && self.last_seated_time_ms > 0;
+        let end_time_ms = if has_ended { self.last_seated_time_ms } else { context.parent.time_ms };
+        Some(end_time_ms.saturating_add(context.parameters.stake.lock_time_ms))
     }
 
     fn is_bonded(&self) -> bool {

@@ -265,6 +265,11 @@ fn finality_continues_under_each_behavior_of_99_seats_within_its_interval() {
         config.nodes = vec![NodeConfig::create_signer(67, 0.6); 3];
         config.nodes.extend(vec![NodeConfig { role, ..NodeConfig::create_signer(33, 0.0) }; 3]);
         let mut simulation = Simulation::new(config);
+        if behaviors == [Behavior::FalsePivotTimes] {
+            // Only a signer that starts asks for pivot times.
+            simulation.schedule_action(2 * start, Action::Kill { node: 1 });
+            simulation.schedule_action(3 * start, Action::start_intact(1));
+        }
         simulation.run_for(Duration::from_secs(60));
         let (outcome, name) = (simulation.finish(), format!("{behaviors:?}"));
         assert_no_failure(&outcome, &name);

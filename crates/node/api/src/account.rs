@@ -34,8 +34,11 @@ pub struct StakeInfo {
     pub seats: Seats,
     pub is_suspended: bool,
     pub is_forfeited: bool,
-    /// After `unlock_stake`: the term at whose start it is free, if it wins no further seat.
+    /// After `unlock_stake`: the first term at whose start it can be free, if it wins no further seat.
     pub release_term: Option<u64>,
+    /// In version 2, the certified Unix time that the releasing handoff must also have reached.
+    #[serde(default)]
+    pub release_time_ms: Option<u64>,
     /// The newest checkpoint, for which this answer holds. Absent within an account, which names it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint_height: Option<u64>,

@@ -114,7 +114,9 @@ fn select_state(queries: &Queries, block: Option<StateSelector>) -> QueryResult<
 }
 
 fn describe_stake(queries: &Queries, stake: &Stake) -> StakeInfo {
-    let committee = &queries.election.get_context().committee;
+    let context = queries.election.get_context();
+    let (committee, release_term) =
+        (&context.committee, queries.ledger.compute_release_term(stake));
     let member_index = committee.find_member(&stake.public_key);
     let member = member_index.and_then(|index| committee.get_member(index).ok());
     StakeInfo {
@@ -124,7 +126,8 @@ fn describe_stake(queries: &Queries, stake: &Stake) -> StakeInfo {
         seats: member.map_or(0, |member| member.seats),
         is_suspended: stake.suspended_term.is_some(),
         is_forfeited: stake.is_forfeited,
-        release_term: queries.ledger.compute_release_term(stake),
+        release_term,
+        release_time_ms: release_term.and(stake.compute_release_time_ms(context)),
         checkpoint_height: None,
     }
 }

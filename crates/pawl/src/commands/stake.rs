@@ -1,6 +1,10 @@
 //! `pawl stake`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::{Result, bail, ensure};
 use pawl_api::{StakeInfo, StateSelector};
@@ -8,6 +12,9 @@ use pawl_certificate::{Address, Amount, PublicKey};
 use pawl_chain::Action;
 
 use crate::account::{KeySource, NodeOptions, RegistrationFile, SendOptions, send_action};
+
+/// The end of the year 9999, after which RFC 3339 has no date.
+const MAX_PRINTABLE_TIME_MS: u64 = 253_402_300_799_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -112,6 +119,13 @@ async fn show_stakes(node: &NodeOptions, address: Address) -> Result<()> {
         lines.extend(stake.release_term.map(|release_term| {
             let height = release_term.saturating_mul(term_length);
             format!("Free        at checkpoint {height} (term {release_term}); later for each further term with a seat")
+        }));
+        lines.extend(stake.release_time_ms.map(|time_ms| {
+            let time = UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_PRINTABLE_TIME_MS));
+            format!(
+                "            and not before the first handoff after {}",
+                humantime::format_rfc3339_seconds(time)
+            )
         }));
     }
     if latest.is_empty() {

@@ -114,6 +114,14 @@ impl Simulation {
         self.executed_height = height;
         let current = election.get_context().committee.clone();
         let committees = [Some(current.clone()), election.get_upcoming_committee().cloned()];
+        // Without a bound on faulty seats, nodes may be on different chains.
+        let engine =
+            self.nodes[node].get_engine().filter(|_| self.config.max_faulty_seats.is_some());
+        if let Some((name, description)) =
+            engine.and_then(|it| self.stake_checker.check_handoff(it))
+        {
+            self.report_error(name, node, description);
+        }
         let owners = Vec::from_iter((0..self.nodes.len()).map(|it| self.config.get_key_owner(it)));
         let could_misbehave =
             Vec::from_iter(owners.iter().map(|&it| self.budget.may_misbehave(it)));

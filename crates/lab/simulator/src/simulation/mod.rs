@@ -12,6 +12,7 @@ mod jobs;
 mod observation;
 mod process;
 mod setup;
+mod stake_checks;
 mod transport;
 mod turns;
 
@@ -97,6 +98,7 @@ pub struct Simulation {
     executed_height: u64,
     /// The time and the committee of the checkpoint at `final_height`.
     final_checkpoint: Option<(u64, Arc<pawl_certificate::Committee>)>,
+    stake_checker: stake_checks::StakeChecker,
 }
 
 impl Simulation {

@@ -135,6 +135,7 @@ impl Simulation {
             finality_times: Default::default(),
             executed_height: 0,
             final_checkpoint: None,
+            stake_checker: Default::default(),
             config,
             genesis,
             scheme,

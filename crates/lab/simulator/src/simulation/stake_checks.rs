@@ -1,0 +1,62 @@
+//! Checks the draw, the cap on suspension and the lock time of version 2. Rules C5, C15 and C16.
+
+use std::collections::BTreeMap;
+
+use pawl_certificate::{PublicKey, StakeTable};
+use pawl_chain::ledger::Stake;
+use pawl_engine::Engine;
+
+fn sum_table(table: &StakeTable) -> u128 {
+    table.entries.iter().map(|entry| u128::from(entry.amount.0)).sum()
+}
+
+#[derive(Default)]
+pub(super) struct StakeChecker {
+    /// The certified time at the start of each key's newest term with a seat.
+    seated_times_ms: BTreeMap<PublicKey, u64>,
+}
+
+impl StakeChecker {
+    /// If `engine` has just executed a handoff, returns the name and description of a failed check.
+    pub fn check_handoff(&mut self, engine: &Engine) -> Option<(&'static str, String)> {
+        let election = engine.get_election();
+        let context = election.get_context();
+        let (record, limits) = (context.committee.get_record(), context.parameters.stake);
+        if context.parent.version < 2 || context.parent.height + 1 != record.first_height {
+            return None;
+        }
+        let term = record.term;
+        let table = election.get_stake_table(term).ok()??;
+        for entry in &table.entries {
+            let member = record.members.iter().find(|it| it.public_key == entry.public_key);
+            let seats = u128::from(member.map_or(0, |member| member.seats));
+            let scaled_quota = u128::from(entry.amount.0) * record.seat_holders.len() as u128;
+            if scaled_quota.abs_diff(seats * sum_table(&table)) >= sum_table(&table) {
+                return Some(("SeatQuota", format!("{entry:?} has {seats} seats in term {term}")));
+            }
+        }
+
+        let stakes = engine.get_ledger().get_final_reader().list_stakes().ok()?;
+        let sum_bonded = |is_match: &dyn Fn(&Stake) -> bool| -> u128 {
+            let bonded = stakes.iter().filter(|it| it.unlocked_term.is_none() && !it.is_forfeited);
+            bonded.filter(|it| is_match(it)).map(|it| u128::from(it.amount.0)).sum()
+        };
+        let total = sum_bonded(&|_| true);
+        let earlier = sum_bonded(&|it| it.suspended_term.is_some_and(|first| first + 1 < term));
+        let omitted = total - sum_table(&election.get_stake_table(term + 1).ok()??);
+        if omitted > earlier.max(total * u128::from(limits.max_suspended_percent) / 100) {
+            return Some((
+                "SuspensionCap",
+                format!("term {term} omits {omitted} of {total} units"),
+            ));
+        }
+
+        self.seated_times_ms
+            .extend(record.members.iter().map(|it| (it.public_key, record.time_ms)));
+        let (key, _) = self.seated_times_ms.iter().find(|&(key, time_ms)| {
+            record.time_ms < time_ms + limits.lock_time_ms
+                && stakes.iter().all(|stake| stake.public_key != *key)
+        })?;
+        Some(("StakeLock", format!("{key} was released before lock_time_ms, by term {term}")))
+    }
+}
