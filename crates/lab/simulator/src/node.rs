@@ -101,6 +101,8 @@ pub(crate) struct Node {
     pub final_height: u64,
     /// An upper bound on the Unix times at which its monotonic clock has read zero.
     pub max_time_origin: Duration,
+    /// The checkpoint hash and round of the newest Prepare without a prepare quorum.
+    pub last_prepare: Option<(pawl_certificate::Hash, u32)>,
 }
 
 impl Node {

@@ -66,10 +66,15 @@ impl Simulation {
 
     /// Without a prepare quorum, an honest signer prepares only durable blocks (rule A6).
     fn check_vote_durability(&mut self, node: usize, job: &Job) {
-        let Job::Sign(SignRequest::Prepare { checkpoint, prepare_quorum: None, .. }) = job else {
+        let Job::Sign(SignRequest::Prepare { checkpoint, round, prepare_quorum: None, .. }) = job
+        else {
             return;
         };
-        let machine = &self.nodes[node];
+        let (machine, vote) = (&mut self.nodes[node], (checkpoint.compute_hash(), *round));
+        // A signer that restarts with a replaced disk repeats the vote that its guard has recorded.
+        if machine.last_prepare.replace(vote) == Some(vote) {
+            return;
+        }
         let mut blocks = checkpoint.required_block.iter().chain([&checkpoint.pivot_hash]);
         let unsynced_block = blocks.find(|hash| machine.disk.lock_state().is_block_unsynced(hash));
         if let Some(hash) = unsynced_block.filter(|_| machine.is_honest) {

@@ -65,6 +65,7 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
         timer_at: None,
         overdue_timer_count: 0,
         max_time_origin: super::changes::START_TIME,
+        last_prepare: None,
         final_height: 0,
     }
 }
