@@ -42,7 +42,7 @@ impl InclusionChain for InclusionView<'_> {
     }
 
     fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>> {
-        self.mempool.list_excluded_resources(self.ledger)
+        self.mempool.list_excluded_resources(self.dag, self.ledger)
     }
 
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>> {

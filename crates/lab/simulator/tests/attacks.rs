@@ -43,7 +43,9 @@ fn every_deposit_becomes_final_under_each_censoring_miner() {
     strategies.retain(|(_, strategy)| *strategy != Strategy::Orphan);
     strategies.push(("short forks", Strategy::create_repeated_fork(Duration::from_secs(5))));
     let mut limits = Vec::from_iter(strategies.iter().map(|each| (each, [40, 180], 100.0)));
-    limits.push((&strategies[0], [180, 120], 60.0));
+    assert_eq!(strategies[0].1, Strategy::Censor);
+    limits[0].2 = 20.0;
+    limits.push((&strategies[0], [180, 300], 60.0));
     let cases = Vec::from_iter(limits.into_iter().flat_map(|each| [(each, false), (each, true)]));
     cases.into_par_iter().for_each(
         |(((name, strategy), seconds, max_wait), has_malicious_seats)| {
@@ -82,6 +84,7 @@ fn full_blocks_do_not_delay_inclusion() {
         Attack { strategy, hash_share: 0.7, has_malicious_seats: false, delay, duration, seed: 0 };
     let outcome = attack.run_simulation();
     assert_no_failure(&outcome, "fill");
+    // Defense starts before an epoch can reach the limit of rule L18, which the ledger's tests cover.
     assert!(outcome.defense_start.is_some());
     let wait = outcome.report.compute_excess_wait(..).max;
     assert!(wait <= 30.0, "the slowest deposit waited for {wait} s");

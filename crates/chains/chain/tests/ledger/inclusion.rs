@@ -8,6 +8,7 @@ use pawl_finality::inclusion::{
     DefenseContext, InclusionChain, InclusionMonitor, InclusionSource, Objection,
 };
 use pawl_store::StoreResult;
+use proptest::{collection::vec, prelude::*};
 
 use crate::node::{BALANCE, Limits, Node};
 
@@ -124,7 +125,7 @@ fn spam_that_cannot_take_effect_or_is_beyond_half_a_template_is_not_tracked() {
     signer.add_side_block(2, &[&signer.create_transfers(2, 100)[1..], &[unfunded]].concat());
     signer.mine_empty_blocks(1);
     assert_eq!(signer.monitor.count_tracked(), 0);
-    signer.add_side_block(2, &signer.create_transfers(3, 13_000));
+    signer.node.observe_body(&signer.create_transfers(3, 13_000));
     signer.mine_empty_blocks(1);
     assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151);
 }
@@ -191,7 +192,7 @@ fn decoy_and_block_that_skips_are_neither_selected_nor_accepted() {
         assert_ne!(signer.monitor.get_selected_block(), Some(hash));
     }
     assert_eq!(signer.check_block(decoy, 0), Err(Objection::LowCoverage));
-    assert_eq!(signer.check_block(skipping, 0), Err(Objection::BetterBlock));
+    assert_eq!(signer.check_block(skipping, 0), Err(Objection::LowCoverage));
 
     let honest = signer.add_side_block(2, &transfers);
     signer.mine_empty_blocks(1);
@@ -253,4 +254,54 @@ fn transaction_that_was_unfunded_brings_no_weight_from_before() {
     signer.extend_tip(&[signer.node.sign_transfer(2, 1, 1, 1), spend]);
     signer.mine_empty_blocks(4);
     assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+}
+
+#[test]
+fn honest_block_is_required_although_its_epoch_exceeds_the_limit_on_transactions() {
+    let mut signer = Signer::new(true);
+    let filler = vec![signer.create_transfers(2, 2).remove(1); 13_000];
+    for _ in 0..11 {
+        signer.add_side_block(2, &filler);
+    }
+    signer.node.submit(&signer.node.sign_transfer(1, 0, 2, 1)).unwrap();
+    let parent = signer.node.dag.get_tip().hash;
+    signer.node.mine();
+    let honest = signer.node.dag.get_tip().hash;
+    let epoch_length = signer.node.dag.get_epoch(&honest).unwrap().unwrap().len();
+    assert!((epoch_length - 1) * filler.len() > pawl_chain::ledger::MAX_EPOCH_TRANSACTIONS);
+    signer.node.extend(parent, 2, &[]);
+    signer.mine_empty_blocks(4);
+    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(signer.check_block(honest, 0), Ok(()));
+}
+
+#[test]
+fn flood_of_a_better_rank_does_not_hide_a_transfer_in_a_side_block() {
+    let mut signer = Signer::new(false);
+    let flood = signer.create_transfers(1, 8000);
+    signer.node.observe_body(&flood);
+    signer.add_side_block(2, &signer.create_transfers(2, 5000));
+    signer.mine_empty_blocks(1);
+    assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151 / 2 + 5000);
+}
+
+proptest! {
+    /// Each step adds a branch with one sender's first transfers, and lets time pass.
+    #[test]
+    fn signer_accepts_the_block_that_it_would_propose(
+        steps in vec((0..40_u64, 1..45_usize, 1..4_u64, 0..4_u64, 1..15_u32), 1..10),
+    ) {
+        let mut signer = Signer::new(true);
+        for (depth, length, sender, count, seconds) in steps {
+            let height = signer.node.dag.get_tip().height.saturating_sub(depth);
+            let parent = signer.node.dag.get_pivot_hash(height).unwrap().unwrap();
+            signer.node.extend(parent, length, &signer.create_transfers(sender, count));
+            signer.mine_empty_blocks(seconds);
+            if let Some(selected) = signer.monitor.get_selected_block() {
+                // In the first round, a signer also weighs transactions that are not late yet.
+                let result = signer.check_block(selected, 0).or(signer.check_block(selected, 1));
+                prop_assert_eq!(result, Ok(()));
+            }
+        }
+    }
 }

@@ -51,7 +51,8 @@ pub trait InclusionChain {
     fn get_block_height(&self, hash: &Hash) -> StoreResult<Option<u64>>;
 
     /// Returns the resources of the transactions that are in the best half of this node's block
-    /// template, and that the body of a stored block has named. None is consumed on the pivot chain.
+    /// template or in the blocks that it merges, and that a stored block has named.
+    /// None is consumed on the pivot chain.
     fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>>;
 
     /// Returns what the pivot block at `height` consumes. It may be empty for an eligible block.

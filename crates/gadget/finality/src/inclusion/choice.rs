@@ -32,16 +32,22 @@ impl LateCoverage {
     }
 }
 
+/// Returns, for each node, whether it is on a side branch that was the pivot chain for long.
+fn find_displaced_chains(tree: &BlockTree, thresholds: &Thresholds) -> Vec<bool> {
+    let mut is_displaced = vec![false; tree.nodes.len()];
+    for (index, node) in tree.nodes.iter().enumerate().skip(tree.tip_index + 1) {
+        is_displaced[index] = is_displaced[node.parent_index]
+            || node.block.pivot_time > thresholds.margin * PROPOSER_DEPTH;
+    }
+    is_displaced
+}
+
 /// Rule I6. Returns the index of the block to require. That may be the root.
 pub(super) fn select_block(tree: &BlockTree, thresholds: &Thresholds) -> usize {
     let late = LateCoverage::new(tree, thresholds.get_late_threshold());
     let (weights, tip_index) = (&late.weights.by_node, tree.tip_index);
     // A displaced chain keeps its pivot time, so restoring it spares its transactions a further delay.
-    let mut is_displaced = vec![false; tree.nodes.len()];
-    for (index, node) in tree.nodes.iter().enumerate().skip(tip_index + 1) {
-        is_displaced[index] = is_displaced[node.parent_index]
-            || node.block.pivot_time > thresholds.margin * PROPOSER_DEPTH;
-    }
+    let is_displaced = find_displaced_chains(tree, thresholds);
     let restorable = tree.compute_coverage(|it| thresholds.allows_restoration(it).into()).by_node;
     let find_best = |is_candidate: &dyn Fn(usize) -> bool| {
         (0..tree.nodes.len())
@@ -89,12 +95,16 @@ pub(super) fn check_block(
     thresholds: &Thresholds,
     tolerance: Duration,
 ) -> Result<(), Objection> {
-    let coverage = weigh_lateness(tree, tolerance);
-    // The proposer may not have received a newer block.
-    let known_weights = (tree.nodes.iter().zip(&coverage.by_node))
-        .filter(|(node, _)| node.block.age >= thresholds.margin / 4 + tolerance);
-    let best_weight = known_weights.map(|(_, weight)| *weight).max().unwrap_or(0);
-    if 4 * tree.compute_subtree_maxima(&coverage)[index] < 3 * best_weight {
+    let (late, is_displaced) =
+        (LateCoverage::new(tree, tolerance), find_displaced_chains(tree, thresholds));
+    // Only a block that the proposer has received and could select is an alternative.
+    let is_alternative = |&other: &usize| {
+        tree.nodes[other].block.age >= thresholds.margin / 4 + tolerance
+            && !is_displaced[other]
+            && late.is_sufficient(tree, other, 3)
+    };
+    let weights = (0..tree.nodes.len()).filter(is_alternative).map(|it| late.weights.by_node[it]);
+    if 4 * tree.compute_subtree_maxima(&late.weights)[index] < 3 * weights.max().unwrap_or(0) {
         return Err(Objection::BetterBlock);
     }
     if index <= tree.tip_index {

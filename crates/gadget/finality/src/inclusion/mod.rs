@@ -219,13 +219,19 @@ impl InclusionMonitor {
             return Ok(Err(Objection::NoEvidence));
         };
         let height = chain.get_block_height(&required)?.expect("a live block is stored");
-        let (base, depth) =
-            ((context.base_hash, base_height), thresholds.margin * SIGNER_DEPTH + tolerance);
+        let pivot_chain = chain.get_pivot_chain();
+        let is_pivot = height <= pivot_chain.get_height_range().1
+            && pivot_chain.get_timed_block(height)?.0.hash == required;
+        let depth = if is_pivot {
+            thresholds.margin * PROPOSER_DEPTH
+        } else {
+            thresholds.margin * SIGNER_DEPTH + tolerance
+        };
+        let base = (context.base_hash, base_height);
         let mut tree = BlockTree::from_pivot_chain(&*chain, &self.tracker, base, depth)?;
         let find_index =
             |tree: &BlockTree| tree.nodes.iter().position(|it| it.block.hash == required);
         if height <= tree.root_height {
-            let is_pivot = chain.get_pivot_chain().get_timed_block(height)?.0.hash == required;
             return Ok(if is_pivot { Ok(()) } else { Err(Objection::DeepFork) });
         }
         if tree.needs_side_blocks(&thresholds) || find_index(&tree).is_none() {

@@ -60,7 +60,7 @@ impl Generator {
         };
         // The seed selects these without a draw. Short windows end, and restart, within a run.
         let defense = &mut self.config.parameters.defense;
-        defense.initial_window_heights = [10, 60, 86_400][self.config.seed as usize % 3];
+        defense.initial_window_heights = [10, 60, 86_400][self.config.seed as usize / 3 % 3];
         (defense.min_block_count, defense.lateness_block_count) =
             [(16, 128), (2, 4)][self.config.seed as usize % 2];
         self.config.voter.checkpoint_interval =
