@@ -74,3 +74,20 @@ fn overdraft_with_the_nonce_of_a_transfer_that_honest_miners_lack_starts_no_defe
     assert_eq!(get_latest_nonce(&mut simulation, ACCOUNT), 0);
     assert_eq!(simulation.get_outcome().defense_start, None);
 }
+
+#[test]
+fn deposit_outside_the_best_half_of_the_template_starts_defense() {
+    // More than half of a body, and less than a whole one.
+    let sender_count = 7500;
+    let mut config = create_config(Strategy::CrowdOut { first_account: 1, sender_count }, 0.7);
+    (config.traffic.account_count, config.traffic.deposits_per_second) =
+        (1 + 2 * sender_count, 0.0);
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(30));
+    simulation.send_deposit(0, false);
+    let is_included = |simulation: &mut Simulation| {
+        simulation.get_outcome().defense_start.is_some() && get_latest_nonce(simulation, 0) == 1
+    };
+    assert!(simulation.wait_until(Duration::from_secs(125), is_included));
+    assert!(get_latest_nonce(&mut simulation, 1) >= 3);
+}

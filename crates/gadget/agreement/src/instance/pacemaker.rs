@@ -55,6 +55,8 @@ struct RoundTimer {
     suspended_at: Option<Duration>,
     /// The rounds, from the current one on, for which the timer has expired.
     expired_rounds: Vec<u32>,
+    /// The current round, once it has a proposal.
+    proposed_round: Option<u32>,
     /// Whether the timeout of the current round is retransmitted. The timer is then off.
     is_stalled: bool,
     /// That timeout, once it is signed.
@@ -145,7 +147,14 @@ impl Pacemaker {
     pub fn start_round(&mut self, view: &View, round: u32, outbox: &mut Outbox) {
         for &failed_round in &self.timer.expired_rounds {
             let member = view.get_proposer(failed_round);
-            if failed_round < round && !view.is_own(member) && view.is_reachable(member) {
+            // Signers on two forks refuse honest proposals, whose marks would displace those of silent ones.
+            let is_exempt =
+                view.context.is_defending() && self.timer.proposed_round == Some(failed_round);
+            if failed_round < round
+                && !is_exempt
+                && !view.is_own(member)
+                && view.is_reachable(member)
+            {
                 outbox.push_observation(Observation::FailedProposer { member });
             }
         }
@@ -192,6 +201,7 @@ impl Pacemaker {
     }
 
     pub fn observe_proposal(&mut self, view: &View, round: u32) {
+        self.timer.proposed_round = Some(round);
         let is_remote = !view.is_own(view.get_proposer(round));
         let transit_time = view.latency.get_median() / 2 * u32::from(is_remote);
         self.proposed_at.get_or_insert(view.now.saturating_sub(transit_time));
