@@ -210,6 +210,7 @@ fn full_scenarios_resolve_at_full_size() {
             "committee-capture" => (43, 40),
             "standard" | "hour" | "machines" => (2000, 300),
             "ten-thousand" => (10_000, 300),
+            "outscore" => (100, 30),
             "throughput" => (50, 30),
             "overload-rate" | "overload-recovery" => (12, 4),
             "transfer-cost" => (3, 1),

@@ -268,7 +268,10 @@ fn honest_block_is_required_although_its_epoch_exceeds_the_limit_on_transactions
     signer.node.mine();
     let honest = signer.node.dag.get_tip().hash;
     let epoch_length = signer.node.dag.get_epoch(&honest).unwrap().unwrap().len();
-    assert!((epoch_length - 1) * filler.len() > pawl_chain::ledger::MAX_EPOCH_TRANSACTIONS);
+    assert!(
+        (epoch_length - 1) * filler.len()
+            > signer.context.parameters.limits.max_epoch_transactions as usize
+    );
     signer.node.extend(parent, 2, &[]);
     signer.mine_empty_blocks(4);
     assert_eq!(signer.monitor.get_selected_block(), Some(honest));
