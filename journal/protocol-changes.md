@@ -19,6 +19,9 @@ These follow from reasoning; the alternatives were not built.
 At first only a handoff's time had a lower bound. In seed 118 a proposer with a slow clock certified the chain's first time, more than a week in the past, and a node then refused to restart
 because its history had expired. A malicious proposer could have stopped every node that way right after an upgrade, where the parent has no time. Every new time now has the lower bound.
 
+Seeds 1480425 and 1510870 ended with the same error although every rule held: a whole quorum had clocks 11 days behind when the chain's first time was certified. A node cannot tell that from
+an old history. The simulator now bounds backward steps by the trusting period, and its `CertifiedTime` check tests the lower bound directly.
+
 ## Cost
 
 Liveness now depends on wall clocks at each handoff. The simulator's clock steps were permanent, so its healed phase now corrects the clocks, as it ends every other fault.

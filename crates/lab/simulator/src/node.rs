@@ -103,6 +103,8 @@ pub(crate) struct Node {
     pub max_time_origin: Duration,
     /// The checkpoint hash and round of the newest Prepare without a prepare quorum.
     pub last_prepare: Option<(pawl_certificate::Hash, u32)>,
+    /// A lower bound on all readings of its wall clock.
+    pub min_time_origin: Duration,
 }
 
 impl Node {

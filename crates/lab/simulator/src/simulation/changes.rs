@@ -7,10 +7,12 @@ use pawl_certificate::{Announcement, Checkpoint, Committee, Seats};
 use super::Simulation;
 
 /// The Unix time at simulated time zero. Random steps of the wall clock land on both sides of it.
-pub(super) const START_TIME: Duration = Duration::from_secs(1_000_000);
+/// It is below the trusting period, since a quorum whose clocks are further behind certifies an expired time.
+pub(super) const START_TIME: Duration = Duration::from_secs(500_000);
 /// Bounds the reading of a monotonic clock at simulated time zero, which each start draws again.
 pub(super) const MAX_CLOCK_ORIGIN: Duration = Duration::from_secs(1000);
 const MAX_TIME_LEAD: Duration = Duration::from_secs(600);
+const MAX_TIME_LAG: Duration = Duration::from_secs(86_400);
 
 impl Simulation {
     pub(super) fn list_approved_changes(&self, node: usize) -> Vec<Announcement> {
@@ -45,6 +47,7 @@ impl Simulation {
             let node = &self.nodes[index];
             node.max_time_origin + node.read_clock(self.now) + MAX_TIME_LEAD + MAX_CLOCK_ORIGIN
                 >= Duration::from_millis(time_ms)
+                && node.min_time_origin <= Duration::from_millis(time_ms + 1) + MAX_TIME_LAG
         };
         if time_ms < parent_time_ms
             || time_ms > parent_time_ms && !self.is_supported_by_quorum(committee, accepts_time)

@@ -51,6 +51,7 @@ impl Simulation {
             Action::SetWallClock { node, origin } => {
                 self.nodes[node].get_engine()?.set_unix_time_origin(origin);
                 self.nodes[node].max_time_origin = origin.max(self.nodes[node].max_time_origin);
+                self.nodes[node].min_time_origin = origin.min(self.nodes[node].min_time_origin);
                 return Some("wall_clock_step");
             }
             Action::SetPartition(partition) => {

@@ -64,6 +64,7 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
         turn_at: None,
         timer_at: None,
         overdue_timer_count: 0,
+        min_time_origin: super::changes::START_TIME,
         max_time_origin: super::changes::START_TIME,
         last_prepare: None,
         final_height: 0,
