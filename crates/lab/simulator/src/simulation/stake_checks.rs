@@ -43,7 +43,7 @@ impl StakeChecker {
         };
         let total = sum_bonded(&|_| true);
         let earlier = sum_bonded(&|it| it.suspended_term.is_some_and(|first| first + 1 < term));
-        let omitted = total - sum_table(&election.get_stake_table(term + 1).ok()??);
+        let omitted = total.saturating_sub(sum_table(&election.get_stake_table(term + 1).ok()??));
         if omitted > earlier.max(total * u128::from(limits.max_suspended_percent) / 100) {
             return Some((
                 "SuspensionCap",
