@@ -16,9 +16,9 @@ Problem: P1 is about seats, so the draw must be fair, repeatable by an outsider,
   wrong: a member can honestly sign A at height h, receive the certificate for B, and sign B's child. The chain now keeps
   checking lower heights after such a conflict and upgrades the evidence when the certificate for B arrives.
 
-## Measurements
+## Measurements of version 1
 
-`cargo run --release -p pawl-finality --example sortition_figures` (about 2 minutes). It calls the production `draw_cohort` for
+`sortition_figures` at 626f18d (about 2 minutes). It calls the production `draw_cohort` for
 600,000 consecutive terms per row; the proposer schedule is modeled as a random seat per round. `0.0e0` means none in 600,000 terms
 (consecutive terms share five cohorts, so the resolution is about 1e-5).
 
@@ -55,3 +55,17 @@ At 25% of stake silence adds 2.5 seats (at most 4.1) and raises the share of com
 
 The starting design's 7e-4 at 25% holds only for honest proposers. Silence is worth 0.4 per
 cohort, and six cohorts add up. A threshold signature would remove the bias, at the price of a key generation per term.
+
+## Version 2: a systematic draw, and a cap on suspension
+
+Problem: with 32% of the stake offline, independent seats halted 6 of 48 networks of two stakers. And suspension without a limit lets 20% of the stake isolate honest keys in turn until it has a quorum.
+
+- **The systematic draw** gives that offline key exactly 96 seats: 0 of 48 networks of processes halt. Against 300 equal honest keys it gains nothing without bias (0.13% of committees
+  at 25% of the stake, 0.076% before). With foresight it does (0.24%, 0.66% before), because a committee has one seed and not six. `docs/security.md` has the table.
+  The attacker's smallest keys were always its best; keys below 0.1 seats were not tried.
+- **The cap** holds 8 of 40 equal keys to at most 72 seats over 336 terms; the same test under version 1 exceeds 200. On processes, `committee-capture-small` gives 67.
+- **Only the suspended part is released.** Unlocking the whole stake of a partly suspended key would let 40% leave per evidence period, not 10%. That part has backed no seat
+  for the evidence period, so it needs no further lock.
+- **A suspended amount never shrinks.** Recomputing it under the cap would, at an upgrade, put long-abandoned stake back into the draw and halt the network.
+  It never grows either, since each growth would have to restart its period. Spare budget is instead omitted from one table at a time.
+- **The lock time counts from the end of the last seated term,** because a pause can make that term longer than the lock.

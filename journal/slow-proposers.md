@@ -1,0 +1,18 @@
+# Slow proposers
+
+Problem: a proposer can finalize one block and hold each of its four messages until just before the timeout. Its delays raise the latency estimate, and so the next timeout.
+
+Simulator, `signer_figures`, 25 signers, seed 0, p99 wait. Each row adds one rule. Calm is 4.0 s, and silent proposers give 4.5 s.
+
+| Rules | `slow` | `threshold` | `lag` |
+|---|---|---|---|
+| None | 15.7 s | 5.7 s | 34.2 s |
+| Skip a proposer whose round took three times the median | 6.0 s | not measured | not measured |
+| The median round limits the latency estimate | 4.9 s | 5.3 s | 33.4 s |
+| After a slow round, a proposal must cover the backlog | 5.1 s | 5.3 s | 33.4 s |
+| No round counts as slow on a slow network | not measured | not measured | 33.3 s |
+
+- The third rule leaves the p99 as it is, and lowers the longest wait of `slow` from 10.0 to 8.1 s. It is for the first turn of each key, before it is marked: with 99 keys of one seat, that is 300 heights.
+- **Wrong guess:** 100 signers gave 19.4 s under each of the first three rules, which looked like that first turn. Without the deposits of the first 30 s, and with the attack starting
+  30 s after the first checkpoint, it is 5.2 s. The two changes were not separated, but the same maximum of 22.0 s under every rule points to the time in which the network forms.
+- Under `lag`, heights with a round change rose from 1 of 192 to 15 of 181 with the third rule, and the fourth did not lower that (23 of 189). The cause was not traced; the wait is the same.
