@@ -56,6 +56,8 @@ impl Generator {
             cohort_count,
             term_length: self.draw_item(&[2, 3, 5, 10, 20, 20, 50, 3600]),
             evidence_terms: self.draw_item(&[0, 1, 4, 336]),
+            // Short enough that stake is released within a run.
+            stake: pawl_certificate::StakeParameters { lock_time_ms: 60_000, ..Default::default() },
             ..Default::default()
         };
         // The seed selects these without a draw. Short windows end, and restart, within a run.
