@@ -1,6 +1,6 @@
 //! Prints the age of leases and their cost in frames, with blocks and without.
 //!
-//! Usage: `lease_figures SIGNER_COUNT NODE_COUNT`.
+//! Usage: `lease_figures SIGNERS NODES`.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const SAMPLE_COUNT: u32 = 40;
 
 fn main() {
     let counts = Vec::from_iter(std::env::args().skip(1).flat_map(|text| text.parse::<usize>()));
-    let [signer_count, node_count] = counts[..] else { panic!("expected SIGNER_COUNT NODE_COUNT") };
+    let [signer_count, node_count] = counts[..] else { panic!("expected SIGNERS NODES") };
     for block_rate in [0.0, 2.0] {
         let mut config = Config::with_equal_signers(signer_count, Duration::from_secs(5));
         config.nodes.resize(node_count, NodeConfig::create_observer());

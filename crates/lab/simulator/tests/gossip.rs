@@ -5,12 +5,12 @@ use std::time::Duration;
 use pawl_engine::{DagMessage, Message};
 use pawl_sim::{Action, Config, Hardware, Outcome, Simulation};
 
-const NODE_COUNT: usize = 12;
+const NETWORK_SIZE: usize = 12;
 const DURATION: Duration = Duration::from_secs(12);
 
 /// Every node has 8 or more links, and the rate is above that at which transactions are pushed.
 fn create_simulation() -> Simulation {
-    let mut config = Config::with_relay_network(NODE_COUNT, 8, 5.0);
+    let mut config = Config::with_relay_network(NETWORK_SIZE, 8, 5.0);
     config.max_transaction_push_rate = Some(2);
     let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(6));
@@ -26,7 +26,7 @@ fn finish_simulation(mut simulation: Simulation) -> Outcome {
 }
 
 fn assert_bounds(outcome: &Outcome, max_copy_count: f64, max_wait_s: f64) {
-    let copy_count = outcome.compute_copy_count(NODE_COUNT);
+    let copy_count = outcome.compute_copy_count(NETWORK_SIZE);
     assert!((0.99..max_copy_count).contains(&copy_count), "{copy_count} copies");
     let wait_s = outcome.report.compute_excess_wait(..).p99;
     assert!(wait_s < max_wait_s, "the p99 wait is {wait_s} s");
@@ -68,7 +68,7 @@ fn peers_that_announce_and_withhold_do_not_stall_deposits() {
 fn relay_continues_when_a_third_of_the_nodes_lose_power() {
     let mut simulation = create_simulation();
     simulation.run_for(Duration::from_secs(3));
-    (8..NODE_COUNT).for_each(|node| simulation.apply_action(Action::CutPower { node }));
+    (8..NETWORK_SIZE).for_each(|node| simulation.apply_action(Action::CutPower { node }));
     // A nonce that only a stopped node holds delays its sender until the restart.
     let outcome = finish_simulation(simulation);
     assert_bounds(&outcome, 1.3, 20.0);
@@ -84,7 +84,7 @@ fn lost_quorum_causes_no_refusal() {
 #[test]
 fn unsaturated_node_refuses_transfers_while_most_peers_are_saturated() {
     let mut simulation = create_simulation();
-    limit_cpu(&mut simulation, 4..NODE_COUNT);
+    limit_cpu(&mut simulation, 4..NETWORK_SIZE);
     assert!(
         finish_simulation(simulation).coverage.get_count("overload_refusals_by_idle_nodes") > 0
     );
