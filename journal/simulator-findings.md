@@ -50,3 +50,9 @@ does not rule out a defect that one seed in 200,000 finds.
 
 The first fix for 152211 cleared its set of stored hashes when that was full, so a client could cycle through mined transactions and grow the client queue during a pause. The node now asks it to retry (1f45514).
 A campaign and a black-box run on the first fix were stopped for that, unfinished, and started again. Seeds 0 to 200,011 then passed.
+
+## `UnsyncedVote` on a repeated vote
+
+The first campaign with this check failed about one seed in 700 (1450579, 1470202, 1520515 and others). In 1470202 the signer had lost its blocks and kept its guard.
+It repeated the Prepare of its guard's record, and the block arrived again between the sync and the request. In all 13 traced seeds the failing request was identical to an
+earlier one of the same node, which had passed the check. A repetition releases no new signature, and needs no block at all. The check now skips a request that repeats the node's last one.
