@@ -86,7 +86,7 @@ pub enum Strategy {
     /// The transfer stays pending only if the network withholds it from honest miners.
     Overdraft { account: u64 },
     /// As `Preempt`, with `sender_count` pending transfers that outrank every deposit. It uses twice as
-    /// many funded test accounts, from `first_account`.
+    /// many funded test accounts, from `first_account`. `sender_count` transfers must fit in one body.
     CrowdOut { first_account: u64, sender_count: u64 },
     /// As `Censor`, with empty side blocks that all reference one body of `transaction_count` transfers.
     FanOut { transaction_count: u32 },
