@@ -10,10 +10,10 @@ use super::{
     execution::{Changes, Executor, State},
     load_body, load_epoch, require_stored,
 };
-use crate::{MAX_BLOCK_TRANSACTION_BYTES, Parameters, dag::Dag};
+use crate::{Parameters, dag::Dag};
 
-/// Half a body holds at least this many transfers, each with the longest memo.
-const HALF_BODY_TRANSFERS: usize = MAX_BLOCK_TRANSACTION_BYTES / 2 / (151 + 128);
+/// The size of a transfer with the longest memo.
+const MAX_TRANSFER_BYTES: usize = 151 + 128;
 
 /// The state after the pivot block at `height`.
 struct PivotState<'a> {
@@ -65,7 +65,9 @@ impl BranchState {
         ledger: &Ledger,
         hash: &Hash,
     ) -> StoreResult<Consumption> {
-        let mut consumption = Consumption { capacity: HALF_BODY_TRANSFERS, ..Default::default() };
+        let body_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize;
+        let half_body_count = body_bytes / 2 / MAX_TRANSFER_BYTES;
+        let mut consumption = Consumption { capacity: half_body_count, ..Default::default() };
         let (block_count, transaction_count) = dag.measure_epoch(hash)?;
         consumption.cost = block_count;
         if transaction_count == 0 {
@@ -92,7 +94,7 @@ impl BranchState {
             let epoch = load_epoch(dag, pivot_hash)?;
             let quota = load_quota(dag, &epoch, 0)?;
             consumption.resources.clear();
-            consumption.capacity = quota.min(HALF_BODY_TRANSFERS);
+            consumption.capacity = quota.min(half_body_count);
             consumption.cost += epoch.len();
             for block_hash in &epoch {
                 for transaction in load_body(dag, block_hash)?.iter().take(quota) {

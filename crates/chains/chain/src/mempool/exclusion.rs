@@ -17,8 +17,8 @@ use crate::{
     verifier::MAX_BLOCK_PAIRING_TRANSACTIONS,
 };
 
-const MAX_BYTES: usize = MAX_BLOCK_TRANSACTION_BYTES / 2;
-const MAX_COUNT: usize = MAX_BYTES / MIN_TRANSACTION_BYTES;
+/// Upper bound on the transactions of half a body.
+const MAX_COUNT: usize = MAX_BLOCK_TRANSACTION_BYTES / 2 / MIN_TRANSACTION_BYTES;
 
 /// A transaction that takes effect after its sender's earlier pending ones.
 struct ReadyEntry<'a> {
@@ -50,13 +50,14 @@ impl Mempool {
         if !self.pool.get_pending().has_mined_entries() {
             return Ok(Vec::new());
         }
+        let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize / 2;
         let mut entries = self.list_ready_entries(ledger, |entry| entry.is_mined)?;
         let total_bytes: usize = entries
             .iter()
             .take(MAX_COUNT + 1)
             .map(|it| it.entry.transaction.get_byte_count())
             .sum();
-        let mut resources = if total_bytes > MAX_BYTES {
+        let mut resources = if total_bytes > max_bytes {
             self.list_referenced_resources(dag, ledger)?
         } else {
             Vec::new()
@@ -65,7 +66,7 @@ impl Mempool {
         let (mut byte_count, mut pairing_count) = (0, 0);
         for ReadyEntry { entry: Entry { transaction, .. }, is_match, .. } in entries {
             byte_count += transaction.get_byte_count();
-            if byte_count > MAX_BYTES {
+            if byte_count > max_bytes {
                 break;
             }
             let needs_pairing = transaction.get_body().action.needs_pairing();

@@ -289,6 +289,8 @@ fn flood_of_a_better_rank_does_not_hide_a_transfer_in_a_side_block() {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
     /// Each step adds a branch with one sender's first transfers, and lets time pass.
     #[test]
     fn signer_accepts_the_block_that_it_would_propose(

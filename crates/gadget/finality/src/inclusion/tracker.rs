@@ -12,6 +12,7 @@ use pawl_certificate::BlockId;
 use pawl_store::StoreResult;
 
 use super::{InclusionChain, Resource, thresholds::Thresholds};
+use crate::pivot_time::PivotChain;
 
 /// Upper bound on the entries between updates, apart from the half template: about 6 MiB.
 pub(super) const MAX_ENTRIES: usize = 1 << 15;
@@ -173,11 +174,7 @@ impl Tracker {
         {
             self.pivot_blocks.pop_back();
         }
-        if !self.entries.is_empty() {
-            for (block, pivot_time) in &mut self.pivot_blocks {
-                *pivot_time = pivot_chain.get_timed_block(block.height)?.1;
-            }
-        }
+        self.refresh_pivot_times(pivot_chain)?;
         let first_new_index = self.pivot_blocks.len();
         let next_height =
             self.pivot_blocks.back().map_or(first_height, |(last, _)| last.height + 1);
@@ -185,6 +182,22 @@ impl Tracker {
             self.pivot_blocks.push_back(pivot_chain.get_timed_block(height)?);
         }
         Ok(first_new_index)
+    }
+
+    /// Reads only the first and the last block, unless their pivot times have grown by different
+    /// amounts, as after a reorg and its reversal.
+    fn refresh_pivot_times(&mut self, chain: &dyn PivotChain) -> StoreResult<()> {
+        let measure_increase = |(block, pivot_time): &(BlockId, Duration)| {
+            chain.get_timed_block(block.height).map(|it| it.1.saturating_sub(*pivot_time))
+        };
+        let first = self.pivot_blocks.front().map(measure_increase).transpose()?;
+        let last = self.pivot_blocks.back().map(measure_increase).transpose()?;
+        for timed_block in &mut self.pivot_blocks {
+            timed_block.1 += first
+                .filter(|_| first == last)
+                .map_or_else(|| measure_increase(timed_block), Ok)?;
+        }
+        Ok(())
     }
 
     /// Drops the entries that are consumed up to `base_height` or suspended for `max_suspension`,
