@@ -1,5 +1,7 @@
 //! Watches the nodes: events, status answers, adversaries' reports and coverage.
 
+use std::time::Duration;
+
 use pawl_adversary::Activity;
 use pawl_agreement::VoteKind;
 use pawl_api::Status;
@@ -23,12 +25,13 @@ const BENIGN_DISCONNECT_REASONS: &[&str] = &[
 ];
 
 impl Simulation {
-    pub(super) fn observe_event(&mut self, node: usize, event: Event) {
+    /// `turn_end` is when the turn that emitted `event` ends, and its frames leave.
+    pub(super) fn observe_event(&mut self, node: usize, event: Event, turn_end: Duration) {
         let is_honest = self.nodes[node].is_honest;
         for event in self.nodes[node].observer.describe_event(&event) {
             // A block exists from the end of the turn that mines it, and its delay starts no earlier.
             let is_block = matches!(event, HistoryEvent::BlockMined { .. });
-            let time = if is_block { self.nodes[node].cpu.busy_until } else { self.now };
+            let time = if is_block { turn_end } else { self.now };
             self.recorder.record_event(time.max(self.now), event);
         }
         if let Event::BlockMined { hash, .. } | Event::BlockReceived { hash, .. } = event {

@@ -89,7 +89,7 @@ impl Simulation {
                 if let Output::Event(event) = output
                     && self.may_be_durable(node, &event)
                 {
-                    self.observe_event(node, event);
+                    self.observe_event(node, event, self.nodes[node].cpu.busy_until);
                 }
             }
         }
@@ -219,7 +219,7 @@ impl Simulation {
                     self.close_connection(connection);
                 }
                 Output::Job(job) => self.schedule_job(node, job),
-                Output::Event(event) => self.observe_event(node, event),
+                Output::Event(event) => self.observe_event(node, event, send_time),
             }
         }
         self.collect_submission_results(node);
