@@ -61,6 +61,8 @@ pub struct Chain {
     pub cohort_count: u32,
     pub term_length: u64,
     pub evidence_terms: u64,
+    #[serde(with = "humantime_serde")]
+    pub lock_time: Duration,
     /// As in `DefenseParameters`.
     pub lateness_block_count: u32,
     pub account_count: u64,
@@ -80,6 +82,7 @@ impl Default for Chain {
             cohort_count: defaults.cohort_count,
             term_length: defaults.term_length,
             evidence_terms: defaults.evidence_terms,
+            lock_time: Duration::from_millis(defaults.stake.lock_time_ms),
             lateness_block_count: defaults.defense.lateness_block_count,
             account_count: 10_000,
         }
@@ -98,6 +101,10 @@ impl Chain {
             cohort_count: self.cohort_count,
             term_length: self.term_length,
             evidence_terms: self.evidence_terms,
+            stake: pawl_certificate::StakeParameters {
+                lock_time_ms: to_ms(self.lock_time),
+                ..Default::default()
+            },
             defense: DefenseParameters {
                 lateness_block_count: self.lateness_block_count,
                 ..DefenseParameters::DEFAULT

@@ -31,6 +31,9 @@ pub struct Arguments {
     /// Terms for which stake stays locked after its last seat
     #[arg(long, default_value_t = Chain::default().evidence_terms)]
     evidence_terms: u64,
+    /// Certified time for which stake also stays locked after its last seat
+    #[arg(long, default_value = "14days", value_parser = humantime::parse_duration)]
+    lock_time: Duration,
     /// Seats of the committee
     #[arg(long, default_value_t = Chain::default().seat_count)]
     seats: u32,
@@ -77,6 +80,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         cohort_count: arguments.cohorts,
         term_length: arguments.term_length,
         evidence_terms: arguments.evidence_terms,
+        lock_time: arguments.lock_time,
         ..Chain::default()
     };
     let create_node = |node_index| NodeLayout {
