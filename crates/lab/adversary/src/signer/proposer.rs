@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pawl_agreement::{Phase, Proposal, ProposerSchedule, Statement, VoterMessage};
-use pawl_certificate::{BlockId, Checkpoint, Hash};
+use pawl_certificate::{BlockId, Checkpoint, Hash, StateRoot};
 use pawl_engine::{ConnectionId, Message};
 use pawl_finality::WorkChain;
 
@@ -76,6 +76,19 @@ impl MaliciousSigner {
     ) -> SignerResult<Vec<Proposal>> {
         let (round, pivot) = (original.round, original.checkpoint.get_pivot());
         let position = (self.height, round);
+        if let Some(StateRoot { height, .. }) = original.checkpoint.state_root
+            && original.checkpoint.round == round
+            && matches!(
+                behavior,
+                Behavior::EquivocatingProposer | Behavior::UnknownBlock | Behavior::WithheldBlock
+            )
+            && self.draw_index("state root", position, 4) > 0
+        {
+            let state_root =
+                Some(StateRoot { height, root: self.derive_hash("state root", position) });
+            let checkpoint = Checkpoint { state_root, ..original.checkpoint.clone() };
+            return Ok(vec![self.sign_proposal(checkpoint, Some(original))]);
+        }
         let dag = self.engine.get_dag();
         let forged_pivot = match behavior {
             Behavior::Silent | Behavior::SilentProposer => return Ok(Vec::new()),
@@ -91,13 +104,6 @@ impl MaliciousSigner {
             return Ok(vec![original.clone()]);
         };
         match behavior {
-            Behavior::EquivocatingProposer => {
-                if let Some(state_root) = &mut checkpoint.state_root
-                    && self.draw_index("state root", position, 2) == 0
-                {
-                    state_root.root = self.derive_hash("state root", position);
-                }
-            }
             Behavior::UnknownBlock => checkpoint.pivot_hash = self.derive_hash("pivot", position),
             Behavior::WithheldBlock => {
                 checkpoint.required_block = Some(self.derive_hash("required", position));
