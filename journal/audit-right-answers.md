@@ -65,5 +65,6 @@ Protocol version 2 was read at da13223, and not run.
 | P2 and P5 checkers, the black-box draw | Follow the new rules I5 and C5. |
 | `UnsyncedVote` skips a repeated request | Accepted. It misses only a failed guard save that a replaced disk follows. |
 | The censor's limit at a delay of 40 s | Had gone from 80 s to 100 s, and is now 20 s. |
-| The P3 checker takes each term's delay from its record | Weaker: the history's checkers accept any delay that the nodes state. The excess wait still uses the first delay. |
+| The P3 checker takes each term's delay from its record | It accepted any delay that the nodes stated. The first term now has the run's own; only the simulator checks that later ones were approved. The excess wait still uses the first delay. |
+| Simulated clocks step back by at most 5.8 days, and are corrected for the healed phase | Follows the expiry of trust and rule U2. But safety under larger steps is no longer simulated, although P1 to P5 must not depend on it. |
 | The property test that a selected requirement is accepted | Deleted with the old rules. |

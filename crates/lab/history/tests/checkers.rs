@@ -525,3 +525,21 @@ fn json_lines_round_trip_and_skip_only_a_torn_last_line() {
     let error = read_history(&b"{\"history_version\":2}\n"[..]).err().unwrap();
     assert!(matches!(error, HistoryError::UnsupportedVersion(2)));
 }
+
+#[test]
+fn p3_uses_the_delay_of_the_header_in_the_first_term_and_of_the_record_afterwards() {
+    for (header_delay_ms, delays_ms, expected) in [
+        (10_000, [10_000; 3], &[][..]),
+        (10_000, [10_000, 10_000, 10_500], &[P3]),
+        (10_500, [10_000; 3], &[P3]),
+    ] {
+        assert_violations(expected, |history| {
+            history.header.confirmation_delay_ms = header_delay_ms;
+            for record in &mut history.records {
+                if let Event::Committee(facts) = &mut record.event {
+                    facts.confirmation_delay_ms = Some(delays_ms[facts.term as usize]);
+                }
+            }
+        });
+    }
+}

@@ -77,7 +77,9 @@ impl Facts {
             self.checkpoints.range((height, Id::default())..=(height, Id(u64::MAX)));
         let committee =
             checkpoints.find_map(|(_, it)| self.committees.get(&it.variants.first()?.committee));
+        // No change can take effect in the first term, whatever its record states.
         committee
+            .filter(|it| it.term > 0)
             .and_then(|it| it.confirmation_delay_ms)
             .unwrap_or(self.header.confirmation_delay_ms)
     }
