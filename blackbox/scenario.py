@@ -17,7 +17,7 @@ class Fault:
     snapshot_age_s: float = 4  # how long before `start_s` an old disk or guard is copied
     breaks_quorum: bool = False
     double_spends: bool = False
-    is_deep_fork: bool = False  # the isolated fork must outweigh a rival that was certified
+    is_deep_fork: bool = False  # the isolated fork must outweigh a certified competing fork
 
 
 @dataclass(frozen=True)

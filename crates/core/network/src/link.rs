@@ -185,8 +185,11 @@ impl Link {
             ready!(timer.as_mut().poll(context));
             self.throttle_timer = None;
         }
-        let max_bytes =
-            if self.is_accepted { limits.max_frame_bytes } else { limits.max_greeting_bytes };
+        let max_bytes = if self.is_accepted {
+            limits.max_frame_bytes
+        } else {
+            limits.max_handshake_frame_bytes
+        };
         let frame = ready!(self.reader.poll_frame(&mut self.stream, context, max_bytes))?;
         let now = Instant::now();
         let cost = Duration::from_secs((frame.len() + FRAME_COST_BYTES) as u64);

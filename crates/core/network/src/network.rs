@@ -27,7 +27,7 @@ pub struct Limits {
     pub max_frame_bytes: usize,
     /// Replaces `max_frame_bytes` on an inbound link until a frame is sent on it, so that peers which
     /// the owner has not answered hold little of `max_buffered_bytes`.
-    pub max_greeting_bytes: usize,
+    pub max_handshake_frame_bytes: usize,
     /// A link whose unsent frames would exceed this is closed.
     pub max_send_queue_bytes: usize,
     /// While the unsent and partly received frames of all links exceed this, the link that holds
@@ -48,7 +48,7 @@ impl Limits {
     pub fn new(max_frame_bytes: usize, max_bytes_per_second: u32) -> Self {
         Self {
             max_frame_bytes,
-            max_greeting_bytes: 4096,
+            max_handshake_frame_bytes: 4096,
             max_send_queue_bytes: 4 * max_frame_bytes,
             max_buffered_bytes: 32 * max_frame_bytes,
             max_bytes_per_second,

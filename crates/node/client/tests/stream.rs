@@ -71,20 +71,20 @@ async fn check_lie(
     falsify: impl Fn(&TestChain, &mut CheckpointPage) + Send + Sync + 'static,
 ) {
     let chain = TestChain::create_sample(7);
-    let liar_chain = chain.clone();
+    let malicious_chain = chain.clone();
     let change_page = move |page: &mut CheckpointPage| {
         if page.checkpoints.first().is_some_and(|entry| entry.certificate.checkpoint.height == 2) {
-            falsify(&liar_chain, page);
+            falsify(&malicious_chain, page);
         }
     };
-    let (liar, honest) =
+    let (malicious, honest) =
         (MockNode::start(&chain, change_page).await, MockNode::start_honest(&chain).await);
     let cursor = StreamCursor::from_checkpoint(&chain.get_certificate(1).checkpoint);
-    let mut stream = DepositStream::new(&[&liar.url], cursor).unwrap();
+    let mut stream = DepositStream::new(&[&malicious.url], cursor).unwrap();
     wait_for_report(&mut stream, |report| matches!(report.outcome, Some(Err(_)))).await;
     let health = stream.get_health().to_string();
     assert!(health.contains(reason), "{health}");
-    let urls = [&liar.url, &liar.url, &liar.url, &honest.url];
+    let urls = [&malicious.url, &malicious.url, &malicious.url, &honest.url];
     receive_until(&mut DepositStream::new(&urls, cursor).unwrap(), &chain, 7).await;
 }
 

@@ -53,11 +53,11 @@ fn create_response(network: &Network, height: u64, limit: usize) -> CertificateP
 #[test]
 fn conflict_halts_a_node_only_while_the_stake_of_its_term_is_locked() {
     // Term 0 ends at height 4, and its stake is locked through term 2, which ends at height 12.
-    let rival = Arc::new(get_certificate(&create_history(1, 1, 2), 1));
+    let conflicting_certificate = Arc::new(get_certificate(&create_history(1, 1, 2), 1));
     for (height, expects_halt) in [(11, true), (12, false)] {
         let mut network = create_history(0, height, 2);
         network.attach_peer(0, network.create_hello());
-        network.send_message(0, Message::Certificate(rival.clone()));
+        network.send_message(0, Message::Certificate(conflicting_certificate.clone()));
         let is_logged =
             |(_, event): &(_, Event)| matches!(event, Event::ConflictIgnored { height: 1, .. });
         assert_eq!(network.events.iter().any(is_logged), !expects_halt);

@@ -106,10 +106,10 @@ fn side_weights_count_across_pages_and_restarts() {
         fixture.add_block(*parent, &[]);
     }
     fixture.restart(fixture.store.count_batches());
-    let rival = fixture.add_chain(GENESIS, 249);
+    let competing_chain = fixture.add_chain(GENESIS, 249);
     assert!(fixture.is_pivot(chain[0]));
-    fixture.add_chain(rival[248], 2);
-    assert!(fixture.is_pivot(rival[248]));
+    fixture.add_chain(competing_chain[248], 2);
+    assert!(fixture.is_pivot(competing_chain[248]));
 }
 
 #[test]

@@ -30,16 +30,16 @@ fn deep_reorg_after_a_long_stall_finds_every_body() {
     fixture.insert_block(&block);
     let hash = block.header.compute_hash();
     let displaced = fixture.add_chain(hash, 1000);
-    let rival = fixture.add_chain(GENESIS, 1500);
+    let competing_chain = fixture.add_chain(GENESIS, 1500);
     fixture.advance_seconds(3600);
     fixture.dag.discard_dead_blocks(&[]).unwrap();
-    assert!(fixture.is_pivot(rival[1499]));
+    assert!(fixture.is_pivot(competing_chain[1499]));
 
     assert_eq!(fixture.finalize(hash, None), 1500);
     fixture.dag.discard_dead_blocks(&[]).unwrap();
     assert_eq!(fixture.dag.get_tip().hash, displaced[999]);
     assert_eq!(fixture.dag.get_transactions(&hash).unwrap(), Some(block.transactions));
-    assert_eq!(fixture.get_status(rival[0]), None);
+    assert_eq!(fixture.get_status(competing_chain[0]), None);
 }
 
 /// Syscoin pull request 560: a lock without an ancestry check.
