@@ -148,8 +148,8 @@ impl Pacemaker {
         for &failed_round in &self.timer.expired_rounds {
             let member = view.get_proposer(failed_round);
             // Signers on two forks refuse honest proposals, whose marks would displace those of silent ones.
-            let is_exempt =
-                view.context.is_defending() && self.timer.proposed_round == Some(failed_round);
+            let is_exempt = (view.context.is_defending() || !self.is_optimistic())
+                && self.timer.proposed_round == Some(failed_round);
             if failed_round < round
                 && !is_exempt
                 && !view.is_own(member)
