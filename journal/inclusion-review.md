@@ -28,6 +28,7 @@ that a transaction had when it last counted in no rule.
 
 **`staged_reorg`.** A reorg after 81 s is below the evidence, and a second one after 175 s adds to it. The bound on the first
 attack was therefore the threshold plus the delay, 270 s. A proposer now restores a displaced chain that holds a repeated lateness.
+On 7728976, the longest wait in 24 seeds with 99 malicious seats was 92 s.
 
 The first versions of both failed (8.7 s in defense; 83 s at most), because their forks were empty: the displaced chain covered
 more, and was required again with its pivot time. They succeeded once the fork's last block repeated the displaced transactions.
@@ -58,6 +59,16 @@ longest wait was 16 s, but that run charges no time for computation. In its prof
 mempool to recover displaced bodies. At 10 blocks/s, two runs of ten nodes were stopped after 190 CPU-seconds, where `censor`
 took 6. A flat profile had suggested that the monitor was not involved; only the call graph showed it. No bound was shown.
 
-**Not tried.** No new miner delays blocks or votes, and no new signer behavior was written. A miner whose transfers of a
+**Network control.** Three of the miners also ran on 7728976 under the frame filter of `balance`, which delays blocks by 8 s
+between two halves of the signers (1 seed of 350 s). `aged_spends` misses the 15 s. With malicious seats the two waits of
+`staged_reorg` add up again, within the 340 s that are claimed for a miner that controls the network.
+
+| Miner | Longest wait | p99 in defense |
+|---|---|---|
+| `preempt` | 38; 39 s | 12.4; 14.2 s |
+| `aged_spends` | 148; 149 s | 15.9; 14.1 s |
+| `staged_reorg` | 95; 258 s | 11.2; 10.7 s |
+
+**Not tried.** No new miner adapts to the network or delays votes, and no new signer behavior was written. A miner whose transfers of a
 better rank fill whole honest blocks keeps a deposit out of every block; `crowd_out` cannot do that, because each of its
 batches is one body.
