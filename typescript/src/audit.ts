@@ -1,6 +1,6 @@
 /** Rule F18: verifies any set of objects against one trusted record. */
 import type { Hex } from "./codec.js";
-import { Committee } from "./committee.js";
+import { Committee, verifyParentLink } from "./committee.js";
 import { verifyDraw } from "./draw.js";
 import { assertEqual, assertValid, ConflictError } from "./errors.js";
 import {
@@ -15,14 +15,6 @@ import {
 } from "./formats.js";
 import type { AuditObject } from "./input.js";
 import { verifyCompleteness, verifyPath } from "./receipts.js";
-
-/** Rule F10. Throws an `InvalidError` unless `checkpoint` extends `parent`. */
-export function verifyParentLink(parent: Checkpoint, checkpoint: Checkpoint): void {
-  const name = `checkpoint ${checkpoint.height} does not extend checkpoint ${parent.height}`;
-  assertEqual(`${name}: height`, checkpoint.height, parent.height + 1n);
-  assertEqual(`${name}: parent_hash`, checkpoint.parent_hash, hashCheckpoint(parent));
-  assertEqual(`${name}: committee_hash`, checkpoint.committee_hash, parent.next_committee_hash);
-}
 
 /** Rule F14. `checkpoints` are in ascending order of height. */
 function verifyAncestry(checkpoints: Checkpoint[], headers: Map<Hex, Header>): void {
@@ -100,8 +92,16 @@ export function auditObjects(trustedRecord: CommitteeRecord, objects: AuditObjec
   const records = new Map<Hex, CommitteeRecord>();
   const headers = new Map<Hex, Header>();
   for (const object of objects) {
-    if ("certificate" in object) certificates.push(object.certificate);
-    if (object.kind === "proof") verifyPath(object);
+    if (object.kind === "proof") {
+      verifyPath(object);
+      for (const { certificate, committee } of object.handoffs) {
+        certificates.push(certificate);
+        records.set(hashRecord(committee), committee);
+      }
+      if (object.history) trusted.verifyHistory(object.certificate, object.history);
+      const { certificate } = object.history ?? object;
+      if (certificate) certificates.push(certificate);
+    } else if ("certificate" in object) certificates.push(object.certificate);
     if (object.kind === "entry") verifyCompleteness(object);
     if (object.kind === "record") records.set(hashRecord(object.record), object.record);
     if (object.kind === "header") {

@@ -11,6 +11,8 @@ export interface Codec<T> {
   decode(json: unknown, path: string): T;
   /** Returns the Borsh encoding. */
   encode(value: T): Uint8Array;
+  /** The value of a structure's field that the JSON omits. */
+  defaultValue?: T;
 }
 
 export type Decoded<C> = C extends Codec<infer T> ? T : never;
@@ -92,17 +94,60 @@ export function createOptionCodec<T>(inner: Codec<T>): Codec<T | null> {
   };
 }
 
+/** Returns `codec` for a field that the JSON may omit. */
+export const addDefault = <T>(codec: Codec<T>, defaultValue: T): Codec<T> => ({ ...codec, defaultValue });
+
+type FieldCodecs<T> = { [K in keyof T]: Codec<T[K]> };
+
 /** Returns the codec of a structure with `fields` in the order written. */
-export function createStructCodec<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }): Codec<T> {
+export function createStructCodec<T extends object>(fields: FieldCodecs<T>): Codec<T> {
   const names = Object.keys(fields) as (keyof T & string)[];
   return {
     decode(json, path) {
       if (!isObject(json)) return throwUnreadable(path, "an object");
-      return Object.fromEntries(
-        names.map((name) => [name, fields[name].decode(getField(json, name), `${path}.${name}`)]),
-      ) as T;
+      const decodeField = (name: keyof T & string) =>
+        (Object.hasOwn(json, name) ? undefined : structuredClone(fields[name].defaultValue)) ??
+        fields[name].decode(getField(json, name), `${path}.${name}`);
+      return Object.fromEntries(names.map((name) => [name, decodeField(name)])) as T;
     },
     encode: (value) => Buffer.concat(names.map((name) => fields[name].encode(value[name]))),
+  };
+}
+
+/** Returns the codec of a structure that is unreadable with a field outside `fields`. */
+export function createStrictStructCodec<T extends object>(fields: FieldCodecs<T>): Codec<T> {
+  const codec = createStructCodec(fields);
+  return {
+    ...codec,
+    decode(json, path) {
+      const unknownName = Object.keys(isObject(json) ? json : {}).find((name) => !Object.hasOwn(fields, name));
+      if (unknownName !== undefined)
+        throw new UnreadableError(`${path}: unknown field ${JSON.stringify(unknownName.slice(0, 64))}`);
+      return codec.decode(json, path);
+    },
+  };
+}
+
+/**
+ * Rules F6 and F7. Returns the codec of a structure to which version 2 appends `appendedFields`. `encode` throws an
+ * `InvalidError` for an unknown version, and for a value that the version does not encode and no hash would cover.
+ */
+export function createVersionedCodec<T extends { version: number }, U extends object>(
+  fields: FieldCodecs<T>,
+  appendedFields: FieldCodecs<U>,
+): Codec<T & U> {
+  const [base, appended] = [createStructCodec(fields), createStructCodec(appendedFields)];
+  return {
+    decode: (json, path) => ({ ...base.decode(json, path), ...appended.decode(json, path) }),
+    encode(value) {
+      if (value.version === 2) return Buffer.concat([base.encode(value), appended.encode(value)]);
+      assertValid(value.version === 1, `version is ${value.version}, expected 1 or 2`);
+      for (const name of Object.keys(appendedFields) as (keyof U & string)[]) {
+        const defaultValue: unknown = appendedFields[name].defaultValue ?? null;
+        assertValid((value[name] ?? defaultValue) === defaultValue, `${name} is set, but version 1 has no such field`);
+      }
+      return base.encode(value);
+    },
   };
 }
 

@@ -36,9 +36,10 @@ export function runCommand(args: string[]): { status: 0 | 1 | 2; output: string 
     const { committees, checkpoints } = auditObjects(record, objects);
     const lines = objects.flatMap((object) => {
       if (object.kind !== "proof") return [];
-      const { transaction_hash, amount, recipient, memo } = object.receipt;
+      const { transaction_hash, output_index, amount, recipient, memo } = object.receipt;
       const height = object.certificate.checkpoint.height;
-      return `deposit ${transaction_hash} of ${amount} to ${recipient} with memo ${JSON.stringify(memo)} is final at checkpoint ${height}`;
+      const output = output_index === null ? "" : ` output ${output_index}`;
+      return `deposit ${transaction_hash}${output} of ${amount} to ${recipient} with memo ${JSON.stringify(memo)} is final at checkpoint ${height}`;
     });
     lines.push(
       `valid: objects ${objects.length}, checkpoints ${checkpoints.length}, handoffs ${committees.length - 1}`,

@@ -1,5 +1,5 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { type Hex, MAX_SEAT_COUNT, toBytes, verifySignerIndexes } from "./codec.js";
+import { hashWithDomain, type Hex, MAX_SEAT_COUNT, toBytes, verifySignerIndexes } from "./codec.js";
 import { assertEqual, assertValid, getMessage, InvalidError } from "./errors.js";
 import {
   type Certificate,
@@ -7,27 +7,41 @@ import {
   type CheckpointEntry,
   type CommitteeRecord,
   type DepositProof,
-  FORMAT_VERSION,
   hashCheckpoint,
   hashRecord,
+  type HistoryProof,
   ZERO_HASH,
 } from "./formats.js";
+import { foldPath } from "./merkle.js";
 import { verifyCompleteness, verifyPath } from "./receipts.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const { G1, G2, longSignatures } = bls12_381;
 
-/** Rule F6. */
-function verifyRecord({ version, members, seat_holders, cohort_size }: CommitteeRecord): void {
+/** Rule F10. Throws an `InvalidError` unless `checkpoint` extends `parent`. */
+export function verifyParentLink(parent: Checkpoint, checkpoint: Checkpoint): void {
+  const name = `checkpoint ${checkpoint.height} does not extend checkpoint ${parent.height}`;
+  assertEqual(`${name}: height`, checkpoint.height, parent.height + 1n);
+  assertEqual(`${name}: parent_hash`, checkpoint.parent_hash, hashCheckpoint(parent));
+  assertEqual(`${name}: committee_hash`, checkpoint.committee_hash, parent.next_committee_hash);
+  assertValid(
+    checkpoint.time_ms >= parent.time_ms,
+    `${name}: time_ms is ${checkpoint.time_ms}, expected at least ${parent.time_ms}`,
+  );
+}
+
+/** Rule F6. `hashRecord` checks the version and its fields. */
+function verifyRecord({ version, members, seat_holders, cohort_size, parameters }: CommitteeRecord): void {
   const seatCount = seat_holders.length;
-  assertEqual("the record's version", version, FORMAT_VERSION);
+  const minCohortSize = version === 1 ? 1 : 0;
+  assertValid(version !== 2 || parameters !== null, "a version 2 record requires parameters");
   assertValid(
     seatCount >= 1 && seatCount <= MAX_SEAT_COUNT,
     `seat_holders has ${seatCount} entries, expected 1 to ${MAX_SEAT_COUNT}`,
   );
   assertValid(
-    cohort_size >= 1 && cohort_size <= seatCount,
-    `cohort_size is ${cohort_size}, expected 1 to ${seatCount}`,
+    cohort_size >= minCohortSize && cohort_size <= seatCount,
+    `cohort_size is ${cohort_size}, expected ${minCohortSize} to ${seatCount}`,
   );
   assertValid(
     Math.max(...seat_holders) < members.length,
@@ -69,7 +83,7 @@ export class Committee {
     const { term, chain_id } = this.record;
     if (term !== 0n) return null;
     return {
-      version: FORMAT_VERSION,
+      version: 1,
       chain_id,
       height: 0n,
       parent_hash: ZERO_HASH,
@@ -85,6 +99,10 @@ export class Committee {
       seed: chain_id,
       participation: null,
       required_block: null,
+      time_ms: 0n,
+      defense: null,
+      announcement: null,
+      state_root: null,
     };
   }
 
@@ -92,7 +110,7 @@ export class Committee {
   verifyCertificate({ checkpoint, checkpoint_hash, signers, signature }: Certificate): void {
     const { chain_id, first_height, last_height, members } = this.record;
     const name = `certificate ${checkpoint.height}`;
-    assertEqual(`${name}: version`, checkpoint.version, FORMAT_VERSION);
+    assertEqual(`${name}: version`, checkpoint.version, this.record.version);
     assertEqual(`${name}: checkpoint_hash`, checkpoint_hash, hashCheckpoint(checkpoint));
     assertEqual(`${name}: chain_id`, checkpoint.chain_id, chain_id);
     assertValid(
@@ -117,10 +135,33 @@ export class Committee {
     }
   }
 
-  /** Rule F11. */
+  /** Rules F11 and F20. The deposit is of this term, or `proof` has `handoffs` or a `history` for this term. */
   verifyDepositProof(proof: DepositProof): void {
     verifyPath(proof);
-    this.verifyCertificate(proof.certificate);
+    const newest = proof.handoffs.reduce<Committee>(
+      (previous, { certificate, committee }) => previous.verifyHandoff(certificate, committee),
+      this,
+    );
+    if (proof.history) this.verifyHistory(proof.certificate, proof.history);
+    else newest.verifyCertificate(proof.certificate);
+  }
+
+  /** Rule F20: the checkpoint of `proven` is an ancestor of this term's checkpoints. */
+  verifyHistory(proven: Certificate, { committee, accumulator_path, descendants, certificate }: HistoryProof): void {
+    if (certificate) {
+      assertEqual("with history.certificate, the length of accumulator_path", accumulator_path.length, 0);
+      [...descendants, certificate.checkpoint].forEach((checkpoint, index) => {
+        verifyParentLink(descendants[index - 1] ?? proven.checkpoint, checkpoint);
+      });
+      this.verifyCertificate(certificate);
+    } else {
+      assertEqual("without history.certificate, the number of descendants", descendants.length, 0);
+      const { height } = proven.checkpoint;
+      const leaf = hashWithDomain("pawl/history", toBytes(hashCheckpoint(proven.checkpoint)));
+      const root = foldPath(leaf, height, this.record.accumulator_size, accumulator_path);
+      assertEqual(`the root of checkpoint ${height} and its accumulator_path`, root, this.record.accumulator_root);
+    }
+    new Committee(committee).verifyCertificate(proven);
   }
 
   /** Rule F13. */
@@ -135,6 +176,10 @@ export class Committee {
     assertEqual("the height of the handoff certificate", certificate.checkpoint.height, this.record.last_height);
     assertEqual("the next record's hash", successor.hash, certificate.checkpoint.next_committee_hash);
     assertEqual("the next record's chain_id", record.chain_id, this.record.chain_id);
+    assertValid(
+      record.version >= this.record.version,
+      `the next record's version is ${record.version}, expected at least ${this.record.version}`,
+    );
     assertEqual("the next record's term", record.term, this.record.term + 1n);
     assertEqual("the next record's first_height", record.first_height, this.record.last_height + 1n);
     this.verifyCertificate(certificate);

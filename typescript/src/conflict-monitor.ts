@@ -58,6 +58,11 @@ export class ConflictMonitor {
     }
   }
 
+  /** `record` is the feed's newest authenticated record. */
+  applyRecord(record: CommitteeRecord): void {
+    this.#terms.applyRecord(record);
+  }
+
   /** Decides the open claims with the help of the node at `url`, before its verified `checkpoint` is delivered. */
   async decideClaims(url: string, checkpoint: Checkpoint): Promise<void> {
     this.#terms.initializeAncestor(checkpoint);

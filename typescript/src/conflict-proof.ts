@@ -4,8 +4,8 @@ import { Committee } from "./committee.js";
 import { assertValid } from "./errors.js";
 import { Certificate, type Checkpoint, CommitteeRecord, hashCheckpoint } from "./formats.js";
 
-/** The current term and the default `evidence_terms` before it. The stake of an older committee may be released. */
-const MAX_TERM_COUNT = 337;
+const VERSION_1_EVIDENCE_TERMS = 336;
+const MAX_EVIDENCE_TERMS = 65_536;
 
 export const ConflictEvidence = createStructCodec({ own: Certificate, other: Certificate, committee: CommitteeRecord });
 export type ConflictEvidence = ReturnType<typeof ConflictEvidence.decode>;
@@ -52,10 +52,24 @@ export class TrustedTerms {
   readonly #terms: [Term, ...Term[]];
   /** The checkpoint that extends `#terms` backwards. */
   #nextAncestor: { height: bigint; hash: Hex | null };
+  /** The current term and the `evidence_terms` before it. The stake of an older committee may be released. */
+  #maxTermCount = VERSION_1_EVIDENCE_TERMS + 1;
 
   constructor({ next_height, parent_hash, committee_hash }: Position) {
     this.#terms = [{ committeeHash: committee_hash }];
     this.#nextAncestor = { height: next_height - 1n, hash: parent_hash };
+  }
+
+  /** Takes `evidence_terms` from the feed's newest record. */
+  applyRecord({ parameters }: CommitteeRecord): void {
+    this.#maxTermCount =
+      Math.min(Number(parameters?.evidence_terms ?? VERSION_1_EVIDENCE_TERMS), MAX_EVIDENCE_TERMS) + 1;
+    this.#evictTerms();
+  }
+
+  #evictTerms(): void {
+    // After an eviction, the next ancestor is no longer adjacent to the oldest term.
+    if (this.#terms.splice(0, this.#terms.length - this.#maxTermCount).length > 0) this.#nextAncestor.height = 0n;
   }
 
   /** Takes the hash that a trusted record lacks from the feed's first verified checkpoint. */
@@ -67,12 +81,12 @@ export class TrustedTerms {
   appendCheckpoint(checkpoint: Checkpoint): void {
     if (checkpoint.next_committee_hash === checkpoint.committee_hash) return;
     this.#terms.push({ committeeHash: checkpoint.next_committee_hash, handoffHash: hashCheckpoint(checkpoint) });
-    if (this.#terms.length > MAX_TERM_COUNT) this.#terms.shift();
+    this.#evictTerms();
   }
 
   /** Returns the height that `prependCheckpoint` accepts, or 0 if there is none. */
   getAncestorHeight(): bigint {
-    return this.#nextAncestor.hash !== null && this.#terms.length < MAX_TERM_COUNT ? this.#nextAncestor.height : 0n;
+    return this.#nextAncestor.hash !== null && this.#terms.length < this.#maxTermCount ? this.#nextAncestor.height : 0n;
   }
 
   /** Adds `checkpoint` if its hash is that of the next ancestor. */

@@ -27,37 +27,60 @@ function apportionSeats(table: StakeTable, seatCount: number, cohortSize: number
   return holders;
 }
 
-/** Rule C5. Returns the holder of each seat of the cohort that is drawn for `term`. `table` must have stake. */
+/** Rule C5. Returns ticket `index`, which is below `totalStake`. */
+function drawTicket(seed: Hex, term: bigint, index: number, totalStake: bigint): bigint {
+  for (let attempt = 0; ; attempt++) {
+    const digest = hashWithDomain("pawl/seat", toBytes(seed), u64.encode(term), u32.encode(index), u32.encode(attempt));
+    const sample = BigInt(digest) >> 128n;
+    if (sample < MAX_U128 - (MAX_U128 % totalStake)) return sample % totalStake;
+  }
+}
+
+/** Returns the key of the first of `entries` at which the running sum of amounts exceeds `offset`. */
+function findHolder(entries: StakeTable["entries"], offset: bigint): Hex {
+  let runningSum = 0n;
+  const entry = entries.find(({ amount }) => (runningSum += amount) > offset);
+  if (!entry) throw new RangeError(`offset ${offset} is not below the total stake ${runningSum}`);
+  return entry.public_key;
+}
+
+/** Rule C5. Returns the holder of each seat of `term`, by systematic sampling. `table` must have stake. */
+export function drawCommittee(table: StakeTable, seed: Hex, term: bigint, seatCount: number): Hex[] {
+  const totalStake = sumStake(table);
+  const entries = table.entries
+    .map((entry) => ({
+      ...entry,
+      sortKey: BigInt(hashWithDomain("pawl/order", toBytes(seed), u64.encode(term), toBytes(entry.public_key))),
+    }))
+    .sort((a, b) => Number(a.sortKey - b.sortKey));
+  const ticket = drawTicket(seed, term, 0, totalStake);
+  return Array.from({ length: seatCount }, (_, seat) =>
+    findHolder(entries, (ticket + BigInt(seat) * totalStake) / BigInt(seatCount)),
+  );
+}
+
+/** Rule C6. Returns the holder of each seat of the cohort that is drawn for `term`. `table` must have stake. */
 export function drawCohort(table: StakeTable, seed: Hex, term: bigint, cohortSize: number): Hex[] {
   const totalStake = sumStake(table);
-  const drawSeat = (seat: number): Hex => {
-    for (let attempt = 0; ; attempt++) {
-      const digest = hashWithDomain(
-        "pawl/seat",
-        toBytes(seed),
-        u64.encode(term),
-        u32.encode(seat),
-        u32.encode(attempt),
-      );
-      const sample = BigInt(digest) >> 128n;
-      if (sample >= MAX_U128 - (MAX_U128 % totalStake)) continue;
-      let ticket = sample % totalStake;
-      for (const entry of table.entries) {
-        if (ticket < entry.amount) return entry.public_key;
-        ticket -= entry.amount;
-      }
-    }
-  };
-  return Array.from({ length: cohortSize }, (_, seat) => drawSeat(seat));
+  return Array.from({ length: cohortSize }, (_, seat) =>
+    findHolder(table.entries, drawTicket(seed, term, seat, totalStake)),
+  );
+}
+
+/** Returns the holders of the drawn seats of `record`, which are its last ones. */
+function repeatDraw({ term, seed, cohort_size, seat_holders }: CommitteeRecord, table: StakeTable): Hex[] {
+  if (cohort_size === 0) return drawCommittee(table, seed, term, seat_holders.length);
+  return term === 0n
+    ? apportionSeats(table, seat_holders.length, cohort_size)
+    : drawCohort(table, seed, term, cohort_size);
 }
 
 /** Rule F17. Throws an `InvalidError` unless the drawn seats of `record` follow from `table`. */
 export function verifyDraw(record: CommitteeRecord, table: StakeTable): void {
-  const { term, seed, cohort_size, seat_holders, members } = record;
+  const { term, seat_holders, members } = record;
   assertEqual("the hash of the stake table", hashStakeTable(table), record.stake_table_hash);
   if (sumStake(table) === 0n) return;
-  const expectedKeys =
-    term === 0n ? apportionSeats(table, seat_holders.length, cohort_size) : drawCohort(table, seed, term, cohort_size);
+  const expectedKeys = repeatDraw(record, table);
   const firstSeat = seat_holders.length - expectedKeys.length;
   seat_holders.slice(firstSeat).forEach((holder, index) => {
     assertValid(

@@ -1,3 +1,5 @@
+import type { Hex } from "./codec.js";
+
 /** The input is not JSON, lacks a field, or has a value of the wrong type, length or range (rule F3). */
 export class UnreadableError extends Error {
   override name = "UnreadableError";
@@ -11,6 +13,24 @@ export class InvalidError extends Error {
 /** A quorum has signed two conflicting checkpoints (rules F15 and F16). Stop crediting. */
 export class ConflictError extends InvalidError {
   override name = "ConflictError";
+}
+
+/** The feed's position is older than the trusting period (rule F21). It needs a recent record, or `pinnedHash`. */
+export class ExpiredError extends Error {
+  override name = "ExpiredError";
+
+  /** `hash` is the `pinnedHash` with which the feed would continue. */
+  constructor(
+    readonly hash: Hex,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** The next checkpoint's term has a confirmation delay below `minConfirmationDelayMs` (rule F22). */
+export class ConfirmationDelayError extends Error {
+  override name = "ConfirmationDelayError";
 }
 
 /** Throws an `InvalidError` with `message` unless `condition` holds. */

@@ -1,46 +1,28 @@
-/** Rule F16: a deposit stream that trusts one committee record and no node. */
+/** Rules F16, F21 and F22: a deposit stream that trusts one committee record and no node. */
 import { setMaxListeners } from "node:events";
 import { setImmediate, setTimeout } from "node:timers/promises";
-import { stringify } from "lossless-json";
-import { createOptionCodec, createStructCodec, createVectorCodec, hash, type Hex, u16, u64 } from "./codec.js";
-import { Committee } from "./committee.js";
+import { createOptionCodec, createStructCodec, createVectorCodec, type Hex } from "./codec.js";
+import { Committee, verifyParentLink } from "./committee.js";
 import { ConflictMonitor } from "./conflict-monitor.js";
-import { assertEqual, assertValid, ConflictError } from "./errors.js";
-import {
-  CheckpointEntry,
-  CommitteeRecord,
-  FORMAT_VERSION,
-  hashCheckpoint,
-  type Receipt,
-  ReceiptList,
-} from "./formats.js";
-import { parseJson } from "./json.js";
+import { advanceCursor, serializeCursor } from "./cursor.js";
+import { assertEqual, assertValid, ConfirmationDelayError, ConflictError, ExpiredError } from "./errors.js";
+import { CheckpointEntry, CommitteeRecord, HistoryProof, type Receipt, ReceiptList } from "./formats.js";
 import { verifyCompleteness } from "./receipts.js";
 import { callRpc, RpcError, runWithTimeout } from "./rpc.js";
+import { type TrustOptions, TrustPolicy } from "./trust.js";
 import { redactUrl } from "./url.js";
 
 const NODE_SYNCING_CODE = 1001;
 const PAGE_LIMIT = 100;
 
-const Cursor = createStructCodec({
-  version: u16,
-  chain_id: hash,
-  next_height: u64,
-  parent_hash: createOptionCodec(hash),
-  committee_hash: hash,
-});
 const Page = createStructCodec({
   checkpoints: createVectorCodec(CheckpointEntry),
   committee: createOptionCodec(CommitteeRecord),
 });
 
-export interface FeedOptions {
-  /** The only trusted input, besides `cursor`. Without a cursor the feed starts at its `first_height`. */
-  trustedRecord: CommitteeRecord;
+export interface FeedOptions extends TrustOptions {
   /** The HTTP RPC addresses of one or more nodes. */
   urls: string[];
-  /** The `cursor` of the last batch that the caller has stored. */
-  cursor?: string;
   /** Ends the feed. */
   signal?: AbortSignal;
   /** Called when a node fails. `url` has no user information, path or query, so both arguments are safe to log. */
@@ -83,25 +65,14 @@ async function completeReceipts(url: string, entry: CheckpointEntry, signal: Abo
  * Yields one verified batch per checkpoint height, with no gap and no repetition, until `signal` aborts.
  * Fails over when a node is unreachable, has nothing new, or sends anything that does not verify.
  * Throws a `ConflictError` if a quorum has signed a checkpoint that does not extend the last one delivered,
- * or if any node proves a conflict.
+ * or if any node proves a conflict. Throws an `ExpiredError` or a `ConfirmationDelayError` by rules F21 and F22.
  */
 export async function* streamDeposits(options: FeedOptions): AsyncGenerator<DepositBatch, void> {
-  const { trustedRecord, urls, signal, waitMs = 2000, timeoutMs = 10_000, retryDelayMs = 250 } = options;
+  const { urls, signal, waitMs = 2000, timeoutMs = 10_000, retryDelayMs = 250 } = options;
   if (urls.length === 0) throw new RangeError("urls is empty, expected at least one RPC address");
-  let committee = new Committee(trustedRecord);
-  const genesis = committee.getGenesisCheckpoint();
-  let cursor =
-    options.cursor === undefined
-      ? {
-          version: FORMAT_VERSION,
-          chain_id: trustedRecord.chain_id,
-          next_height: trustedRecord.first_height,
-          parent_hash: genesis && hashCheckpoint(genesis),
-          committee_hash: committee.hash,
-        }
-      : Cursor.decode(parseJson(options.cursor), "cursor");
-  assertEqual("the cursor's version", cursor.version, FORMAT_VERSION);
-  assertEqual("the cursor's chain_id", cursor.chain_id, trustedRecord.chain_id);
+  const policy = new TrustPolicy(options);
+  let committee = policy.trusted;
+  let cursor = policy.initialCursor;
 
   const controller = new AbortController();
   const endSignal = AbortSignal.any([controller.signal, ...(signal ? [signal] : [])]);
@@ -111,44 +82,61 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
   const callNode = (url: string, method: string, params: object) =>
     runRequest((signal) => callRpc(url, method, params, signal));
   const reportError = (url: string, error: unknown) => options.onNodeError?.(redactUrl(url), error);
-  const monitor = new ConflictMonitor(urls, cursor, controller, callNode, reportError);
+  const monitor = new ConflictMonitor(urls, policy.getAnchor(cursor) ?? cursor, controller, callNode, reportError);
+  monitor.applyRecord(committee.record);
+
+  /** Verifies that the checkpoints of `entries` are ancestors of the anchor, whoever has signed them. */
+  async function verifyPageHistory(url: string, entries: CheckpointEntry[]): Promise<void> {
+    const last = entries.at(-1)?.certificate;
+    if (!last) return;
+    entries.forEach(({ certificate }, index) => {
+      const parent = entries[index - 1]?.certificate;
+      if (parent) verifyParentLink(parent.checkpoint, certificate.checkpoint);
+    });
+    const params = { height: last.checkpoint.height, trusted_term: policy.trusted.record.term };
+    policy.trusted.verifyHistory(
+      last,
+      HistoryProof.decode(await callNode(url, "pawl_getHistoryProof", params), "result"),
+    );
+  }
 
   async function* readPage(url: string): AsyncGenerator<DepositBatch, void> {
     const include_committee = committee.hash !== cursor.committee_hash;
     const params = { height: cursor.next_height, limit: PAGE_LIMIT, include_committee, wait_ms: waitMs };
     const page = Page.decode(await callNode(url, "pawl_getCheckpoints", params), "result");
+    const isBeforeAnchor = policy.getAnchor(cursor) !== null;
+    if (isBeforeAnchor) await verifyPageHistory(url, page.checkpoints);
     for (const entry of page.checkpoints) {
       if (committee.hash !== cursor.committee_hash) {
         assertValid(page.committee !== null, `the page lacks the committee record for height ${cursor.next_height}`);
         const offered = new Committee(page.committee);
         assertEqual("the hash of the offered record", offered.hash, cursor.committee_hash);
         committee = offered;
+        if (!isBeforeAnchor) monitor.applyRecord(committee.record);
       }
       const { checkpoint, checkpoint_hash } = entry.certificate;
       assertEqual("the height of the offered checkpoint", checkpoint.height, cursor.next_height);
       committee.verifyCertificate(entry.certificate);
+      // An expired committee proves no conflict either.
+      policy.checkExpiry(cursor, committee.record);
       if (cursor.parent_hash !== null && checkpoint.parent_hash !== cursor.parent_hash) {
         throw new ConflictError(
           `certified checkpoint ${checkpoint.height} has parent_hash ${checkpoint.parent_hash}, expected ${cursor.parent_hash}`,
         );
       }
+      policy.checkConfirmationDelay(committee.record);
       await runRequest((signal) => completeReceipts(url, entry, signal));
-      if (entry === page.checkpoints[0]) await monitor.decideClaims(url, checkpoint);
+      if (!isBeforeAnchor && entry === page.checkpoints[0]) await monitor.decideClaims(url, checkpoint);
       // The monitor's requests need turns of the event loop, also within a long page.
       await setImmediate();
       controller.signal.throwIfAborted();
-      cursor = {
-        ...cursor,
-        next_height: checkpoint.height + 1n,
-        parent_hash: checkpoint_hash,
-        committee_hash: checkpoint.next_committee_hash,
-      };
-      monitor.recordDelivery(checkpoint, cursor);
+      cursor = advanceCursor(cursor, entry.certificate, committee.record);
+      if (!isBeforeAnchor) monitor.recordDelivery(checkpoint, cursor);
       yield {
         checkpointHeight: checkpoint.height,
         checkpointHash: checkpoint_hash,
         receipts: entry.receipts,
-        cursor: String(stringify(cursor)),
+        cursor: serializeCursor(cursor),
       };
     }
   }
@@ -167,7 +155,12 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
           }
         } catch (error) {
           controller.signal.throwIfAborted();
-          if (error instanceof ConflictError) throw error;
+          if (
+            error instanceof ConflictError ||
+            error instanceof ExpiredError ||
+            error instanceof ConfirmationDelayError
+          )
+            throw error;
           if (signal?.aborted) return;
           const isSyncing = error instanceof RpcError && error.code === NODE_SYNCING_CODE;
           if (!isSyncing || !syncingUrls.has(url)) reportError(url, error);

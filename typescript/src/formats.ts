@@ -1,9 +1,13 @@
-/** The structures of rules F6 to F17, and their hashes. Field names are those of the JSON. */
+/** The structures of rules F6 to F20, and their hashes. Field names are those of the JSON. */
 import {
+  addDefault,
   amount,
+  type Codec,
   createOptionCodec,
+  createStrictStructCodec,
   createStructCodec,
   createVectorCodec,
+  createVersionedCodec,
   type Decoded,
   hash,
   hashWithDomain,
@@ -16,42 +20,58 @@ import {
   u32,
   u64,
 } from "./codec.js";
+import { ChainParameters } from "./parameters.js";
 
-export const FORMAT_VERSION = 1;
 export const ZERO_HASH: Hex = `0x${"00".repeat(32)}`;
 
-export const CommitteeRecord = createStructCodec({
-  version: u16,
-  chain_id: hash,
-  term: u64,
-  first_height: u64,
-  last_height: u64,
-  members: createVectorCodec(createStructCodec({ public_key: publicKey, seats: u32 })),
-  seat_holders: createVectorCodec(u16),
-  cohort_size: u32,
-  seed: hash,
-  stake_table_hash: hash,
-});
+export const CommitteeRecord = createVersionedCodec(
+  {
+    version: u16,
+    chain_id: hash,
+    term: u64,
+    first_height: u64,
+    last_height: u64,
+    members: createVectorCodec(createStructCodec({ public_key: publicKey, seats: u32 })),
+    seat_holders: createVectorCodec(u16),
+    cohort_size: u32,
+    seed: hash,
+    stake_table_hash: hash,
+  },
+  {
+    time_ms: addDefault(u64, 0n),
+    parameters: createOptionCodec(ChainParameters),
+    accumulator_root: addDefault(hash, ZERO_HASH),
+    accumulator_size: addDefault(u64, 0n),
+  },
+);
 export type CommitteeRecord = Decoded<typeof CommitteeRecord>;
 
-export const Checkpoint = createStructCodec({
-  version: u16,
-  chain_id: hash,
-  height: u64,
-  parent_hash: hash,
-  pivot_hash: hash,
-  pivot_height: u64,
-  block_count: u32,
-  receipt_count: u32,
-  receipts_root: hash,
-  committee_hash: hash,
-  next_committee_hash: hash,
-  round: u32,
-  vrf_proof: signature,
-  seed: hash,
-  participation: createOptionCodec(createStructCodec({ height: u64, signers: signerSet, signature })),
-  required_block: createOptionCodec(hash),
-});
+export const Checkpoint = createVersionedCodec(
+  {
+    version: u16,
+    chain_id: hash,
+    height: u64,
+    parent_hash: hash,
+    pivot_hash: hash,
+    pivot_height: u64,
+    block_count: u32,
+    receipt_count: u32,
+    receipts_root: hash,
+    committee_hash: hash,
+    next_committee_hash: hash,
+    round: u32,
+    vrf_proof: signature,
+    seed: hash,
+    participation: createOptionCodec(createStructCodec({ height: u64, signers: signerSet, signature })),
+    required_block: createOptionCodec(hash),
+  },
+  {
+    time_ms: addDefault(u64, 0n),
+    defense: createOptionCodec(createStrictStructCodec({ first_height: u64, last_height: u64 })),
+    announcement: createOptionCodec(createStrictStructCodec({ version: u16, parameters: ChainParameters })),
+    state_root: createOptionCodec(createStrictStructCodec({ height: u64, root: hash })),
+  },
+);
 export type Checkpoint = Decoded<typeof Checkpoint>;
 
 export const Certificate = createStructCodec({
@@ -62,21 +82,40 @@ export const Certificate = createStructCodec({
 });
 export type Certificate = Decoded<typeof Certificate>;
 
+/** Rule F11. The marker is no possible length of the `memo` that follows. */
+const outputIndex: Codec<number | null> = {
+  ...createOptionCodec(u32),
+  encode: (value) => Buffer.concat(value === null ? [] : [u32.encode(0xffff_ffff), u32.encode(value)]),
+};
+
 export const Receipt = createStructCodec({
   transaction_hash: hash,
   sender: hash,
   recipient: hash,
   amount,
+  output_index: outputIndex,
   memo: string,
 });
 export type Receipt = Decoded<typeof Receipt>;
 export const ReceiptList = createVectorCodec(Receipt);
+
+export const HistoryProof = createStructCodec({
+  committee: CommitteeRecord,
+  accumulator_path: createVectorCodec(hash),
+  descendants: createVectorCodec(Checkpoint),
+  certificate: createOptionCodec(Certificate),
+});
+export type HistoryProof = Decoded<typeof HistoryProof>;
+
+const Handoff = createStructCodec({ certificate: Certificate, committee: CommitteeRecord });
 
 export const DepositProof = createStructCodec({
   receipt: Receipt,
   index: u32,
   path: createVectorCodec(hash),
   certificate: Certificate,
+  handoffs: addDefault(createVectorCodec(Handoff), []),
+  history: createOptionCodec(HistoryProof),
 });
 export type DepositProof = Decoded<typeof DepositProof>;
 

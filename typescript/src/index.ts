@@ -1,10 +1,11 @@
-export { auditObjects, type AuditResult, verifyParentLink } from "./audit.js";
+export { auditObjects, type AuditResult } from "./audit.js";
 export type { Codec, Hex } from "./codec.js";
-export { Committee } from "./committee.js";
+export { Committee, verifyParentLink } from "./committee.js";
 export { verifyDraw } from "./draw.js";
-export { ConflictError, InvalidError, UnreadableError } from "./errors.js";
+export { ConfirmationDelayError, ConflictError, ExpiredError, InvalidError, UnreadableError } from "./errors.js";
 export { type DepositBatch, type FeedOptions, streamDeposits } from "./feed.js";
 export * from "./formats.js";
 export { type AuditObject, parseObjects, parseRecord } from "./input.js";
 export { parseJson } from "./json.js";
+export { ChainParameters } from "./parameters.js";
 export { RpcError } from "./rpc.js";

@@ -1,7 +1,5 @@
 /** The feed against mock nodes that claim a conflict, are not current, or have a secret in their URL. */
 import assert from "node:assert/strict";
-import { createServer, type IncomingMessage } from "node:http";
-import { json as readJson } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { inspect } from "node:util";
 import { stringify } from "lossless-json";
@@ -15,7 +13,8 @@ import {
   streamDeposits,
 } from "../src/index.js";
 import { getField } from "../src/json.js";
-import { listenOnLoopback, readVector } from "./support.js";
+import { startNode } from "./mock-node.js";
+import { readVector } from "./support.js";
 
 const trustedRecord = parseRecord(readVector("committees/term-0.json"));
 const readCertificate = (field: string) =>
@@ -24,26 +23,6 @@ const conflict = { own: readCertificate("own"), other: readCertificate("other"),
 const certificates = parseObjects(readVector("valid/consecutive-certificates.json"))
   .flatMap((object) => ("certificate" in object ? [object.certificate] : []))
   .sort((left, right) => Number(left.checkpoint.height - right.checkpoint.height));
-
-type Methods = Record<string, (params: { height: number | null; limit: number }, request: IncomingMessage) => unknown>;
-
-/** Returns the URL of a node that answers a method outside `methods` with the error 1001, which quotes the path. */
-async function startNode(context: TestContext, methods: Methods): Promise<string> {
-  const server = createServer((request, response) => {
-    void readJson(request).then(
-      (call) => {
-        const { method, params } = call as { method: string; params: Parameters<Methods[string]>[0] };
-        const result = methods[method]?.(params, request);
-        response.end(stringify(result === undefined ? { error: { code: 1001, message: request.url } } : { result }));
-      },
-      () => response.destroy(),
-    );
-  });
-  context.after(() => {
-    server.close().closeAllConnections();
-  });
-  return `http://127.0.0.1:${await listenOnLoopback(server)}`;
-}
 
 /** Returns the errors that the feed reports until its third poll of an additional node. */
 async function collectErrors(

@@ -12,8 +12,10 @@ import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 import { stringify } from "lossless-json";
 import {
+  CommitteeRecord,
   ConflictError,
   type DepositBatch,
+  ExpiredError,
   type FeedOptions,
   InvalidError,
   parseRecord,
@@ -32,6 +34,7 @@ import {
 
 const NETWORK_SIZE = 4;
 const TERM_LENGTH = 4;
+const [FIRST_PORT = 24_100, LAST_PORT = 24_900] = process.env.PAWL_PORT_RANGE?.split("-").map(Number) ?? [];
 
 const runPawl = async (...args: (string | number)[]) =>
   (await promisify(execFile)(pawlBinary, args.map(String))).stdout;
@@ -39,7 +42,7 @@ const runPawl = async (...args: (string | number)[]) =>
 /** Returns the first of `portCount` consecutive free ports below the ephemeral range. */
 async function findFreePorts(portCount: number): Promise<number> {
   for (;;) {
-    const basePort = randomInt(24_100, 24_900);
+    const basePort = randomInt(FIRST_PORT, LAST_PORT - portCount);
     const servers = Array.from({ length: portCount }, () => createServer());
     const results = await Promise.allSettled(
       servers.map((server, index) => listenOnLoopback(server, basePort + index)),
@@ -200,6 +203,46 @@ test("a live network", binaryTestOptions, async (context) => {
       });
       const options = { ...feedOptions, urls: [silentUrl, proxyUrl], waitMs: 0, timeoutMs: 1000 };
       assert.deepEqual(await collectBatches(options, (received) => received.length === batches.length), batches);
+    },
+  );
+
+  await context.test("an expired cursor catches up through a later record's accumulator", async () => {
+    const cursor = JSON.stringify({ ...(JSON.parse(batches[0]?.cursor ?? "") as object), time_ms: 1 });
+    await assert.rejects(streamDeposits({ ...feedOptions, cursor }).next(), ExpiredError);
+    const trustedRecord = CommitteeRecord.decode(
+      await call("pawl_getCommittee", { height: 2 * TERM_LENGTH + 1 }),
+      "result",
+    );
+    const options = { ...feedOptions, trustedRecord, cursor };
+    assert.deepEqual(
+      await collectBatches(options, (resumed) => resumed.length === batches.length - 1),
+      batches.slice(1),
+    );
+  });
+
+  await context.test(
+    "both verifiers accept a proof from an earlier or a later record, and no change to it",
+    async () => {
+      const batch = batches.find(({ receipts }) => receipts.length > 0);
+      assert.ok(batch);
+      const laterTerm = Math.ceil(Number(batch.checkpointHeight) / TERM_LENGTH);
+      await collectBatches(feedOptions, (received) => received.length > laterTerm * TERM_LENGTH);
+      const [recordPath, proofPath] = [join(directory, "record.json"), join(directory, "proof.json")];
+      for (const [trusted_term, field] of [
+        [laterTerm - 2, "handoffs"],
+        [laterTerm, "history"],
+      ] as const) {
+        const proof = await call("pawl_getDepositProof", { transaction_hash: listHashes([batch])[0], trusted_term });
+        const record = await call("pawl_getCommittee", { height: trusted_term * TERM_LENGTH + 1 });
+        writeFileSync(recordPath, String(stringify(record)));
+        const verifyProof = (label: string) => {
+          writeFileSync(proofPath, String(stringify(proof)));
+          return runBothVerifiers(label, recordPath, [proofPath]);
+        };
+        assert.equal(verifyProof(field), 0);
+        for (const path of mutateLeaves(getField(proof, field), field))
+          if (!/seat_holders\.[1-9]/.test(path)) assert.equal(verifyProof(path), 1, path);
+      }
     },
   );
 

@@ -51,3 +51,46 @@ for (const [name, text, expectedStatus] of cases) {
     assert.equal(runBothVerifiers(name, getVectorPath("committees/term-0.json"), [path]), expectedStatus);
   });
 }
+
+const upgradedRecord = readCompact("committees/upgraded-term-2.json");
+const historyProof = readCompact("valid/history-across-upgrade.json");
+const certificate = readCompact("valid/v2-optional-fields.json");
+const addField = (text: string, parent: string, field: string) => text.replace(`"${parent}":{`, `$&${field},`);
+
+const version2Cases: Record<string, typeof cases> = {
+  "term-0": [
+    ["a version 1 checkpoint with default fields", addField(proof, "checkpoint", '"time_ms":0,"defense":null'), 0],
+    ["a null time_ms", addField(proof, "checkpoint", '"time_ms":null'), 2],
+    ["a second copy of a version 1 checkpoint with a time_ms", proof + addField(proof, "checkpoint", '"time_ms":1'), 1],
+    ["a null accumulator_root", record.replace("{", '{"accumulator_root":null,'), 2],
+    ["empty handoffs and a null history", proof.replace("{", '{"handoffs":[],"history":null,'), 0],
+    ["null handoffs", proof.replace("{", '{"handoffs":null,'), 2],
+    ["a null output_index", addField(proof, "receipt", '"output_index":null'), 0],
+  ],
+  "upgraded-term-2": [
+    ["omitted default parameters", upgradedRecord.replace(/"(limits|defense|stake)":\{.*?\},|"revision":0,/g, ""), 0],
+    ["an omitted difficulty", upgradedRecord.replace('"difficulty":1024,', ""), 2],
+    ["an incomplete parameter group", upgradedRecord.replace('"late_delay_count":4,', ""), 2],
+    ["a null parameter group", upgradedRecord.replace(/"stake":\{.*?\}/, '"stake":null'), 2],
+    ["an unknown parameter", addField(upgradedRecord, "parameters", '"note":1'), 2],
+    ["an unknown parameter in a group", addField(upgradedRecord, "limits", '"note":1'), 2],
+  ],
+  "upgraded-term-4": [
+    ["a history without certificate", historyProof.replace('"certificate":null,', ""), 0],
+    ["a history without descendants", historyProof.replace(',"descendants":[]', ""), 2],
+    ["an unknown field of a history", addField(historyProof, "history", '"note":1'), 0],
+  ],
+  "v2-term-0": [
+    ["an unknown field of an announcement", addField(certificate, "announcement", '"note":1'), 2],
+    ["an unknown field of a state_root", addField(certificate, "state_root", '"note":1'), 2],
+  ],
+};
+for (const [recordName, recordCases] of Object.entries(version2Cases)) {
+  for (const [name, text, expectedStatus] of recordCases) {
+    test(`${name} has exit status ${expectedStatus}`, binaryTestOptions, () => {
+      assert.ok(![proof, upgradedRecord, historyProof].includes(text));
+      writeFileSync(path, text);
+      assert.equal(runBothVerifiers(name, getVectorPath(`committees/${recordName}.json`), [path]), expectedStatus);
+    });
+  }
+}

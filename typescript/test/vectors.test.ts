@@ -3,7 +3,7 @@ import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { runCommand } from "../src/command.js";
-import { drawCohort } from "../src/draw.js";
+import { drawCohort, drawCommittee } from "../src/draw.js";
 import { Committee, DepositProof, type Hex, InvalidError, parseRecord, UnreadableError } from "../src/index.js";
 import { u64 } from "../src/codec.js";
 import { getVectorPath, readVector } from "./support.js";
@@ -61,8 +61,32 @@ test("the library verifies a proof from JSON.parse, and refuses a number that JS
   assert.throws(() => u64.decode(JSON.parse("9007199254740993"), "nonce"), UnreadableError);
 });
 
-test("the draw matches the example of rule C5", () => {
-  const entries = [10n, 0n, 20n, 70n].map((amount, index) => ({ public_key: `0x${index}` as const, amount }));
+test("verifyDepositProof gives the expected result for each proof with handoffs or a history", () => {
+  const vectors = cases.filter(({ name, expected }) => /^(handoffs|history)-/.test(name) && expected !== "unreadable");
+  assert.ok(vectors.length >= 20);
+  for (const {
+    name,
+    committee,
+    files: [file = ""],
+    expected,
+  } of vectors) {
+    const verifyProof = () => {
+      new Committee(parseRecord(readVector(committee))).verifyDepositProof(
+        DepositProof.decode(JSON.parse(readVector(file)), name),
+      );
+    };
+    if (expected === "valid") verifyProof();
+    else assert.throws(verifyProof, InvalidError, name);
+  }
+});
+
+test("the draws match the examples of rules C5 and C6", () => {
+  const entries = [10n, 0n, 20n, 70n].map((amount, index) => ({
+    public_key: `0x${`0${index}`.repeat(48)}` as const,
+    amount,
+  }));
   const seed: Hex = `0x${"09".repeat(32)}`;
-  assert.deepEqual(drawCohort({ entries }, seed, 3n, 6).map(Number), [3, 2, 3, 3, 2, 3]);
+  const getIndex = (key: Hex) => Number(key.at(-1));
+  assert.deepEqual(drawCommittee({ entries }, seed, 3n, 6).map(getIndex), [3, 3, 3, 3, 2, 2]);
+  assert.deepEqual(drawCohort({ entries }, seed, 3n, 6).map(getIndex), [3, 2, 3, 3, 2, 3]);
 });

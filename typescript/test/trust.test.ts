@@ -1,0 +1,154 @@
+/** Rules F16, F21 and F22 against mock chains. The trusting period is 7 days. */
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { TrustedTerms } from "../src/conflict-proof.js";
+import { createCursor } from "../src/cursor.js";
+import {
+  Committee,
+  ConfirmationDelayError,
+  ExpiredError,
+  type FeedOptions,
+  hashRecord,
+  InvalidError,
+  streamDeposits,
+  ZERO_HASH,
+} from "../src/index.js";
+import { MockChain } from "./mock-chain.js";
+
+const DAY_MS = 86_400_000;
+const [version1Term, oldTerm, recentTerm] = [
+  { timeMs: 0 },
+  { timeMs: Date.now() - 30 * DAY_MS },
+  { timeMs: Date.now() },
+];
+const upgradedChain = new MockChain([version1Term, oldTerm, recentTerm, recentTerm]);
+const recentChain = new MockChain([version1Term, recentTerm, { ...recentTerm, delayMs: 999 }, recentTerm]);
+
+/** Reads `chain` from the record of `term` until its last checkpoint, or the first error of the feed or a node. */
+async function readChain(context: TestContext, chain: MockChain, term: number, options: Partial<FeedOptions> = {}) {
+  const result: { heights: number[]; cursors: string[]; error?: unknown; nodeError?: unknown } = {
+    heights: [],
+    cursors: [],
+  };
+  const controller = new AbortController();
+  const feed = streamDeposits({
+    trustedRecord: chain.getRecord(term),
+    urls: [await chain.startNode(context)],
+    signal: controller.signal,
+    onNodeError: (_, error) => {
+      result.nodeError = error;
+      controller.abort();
+    },
+    ...options,
+  });
+  try {
+    for await (const { checkpointHeight, cursor } of feed) {
+      result.heights.push(Number(checkpointHeight));
+      result.cursors.push(cursor);
+      if (Number(checkpointHeight) === chain.certificates.length) break;
+    }
+  } catch (error) {
+    result.error = error;
+  }
+  return result;
+}
+
+/** Returns the cursor after checkpoint 1, with only the fields that protocol version 1 had. */
+function createVersion1Cursor({ certificates: [first] }: MockChain): string {
+  assert.ok(first);
+  const { chain_id, committee_hash } = first.checkpoint;
+  return JSON.stringify({ version: 1, chain_id, next_height: 2, parent_hash: first.checkpoint_hash, committee_hash });
+}
+
+test("a version 1 cursor continues across the upgrade", async (context) => {
+  const { heights } = await readChain(context, recentChain, 0, { cursor: createVersion1Cursor(recentChain) });
+  assert.deepEqual(heights, [2, 3, 4, 5, 6, 7, 8]);
+});
+
+test("a position expires once it has a time, and continues with its own pin or a recent record", async (context) => {
+  const { heights, cursors, error } = await readChain(context, upgradedChain, 0);
+  assert.deepEqual(heights, [1, 2, 3]);
+  assert.ok(error instanceof ExpiredError);
+  assert.equal(error.hash, upgradedChain.certificates[2]?.checkpoint_hash);
+  const cursor = cursors.at(-1);
+  const refused = await readChain(context, upgradedChain, 0, { cursor, pinnedHash: ZERO_HASH });
+  assert.ok(refused.error instanceof ExpiredError && refused.heights.length === 0);
+  const pinned = await readChain(context, upgradedChain, 0, { cursor, pinnedHash: error.hash });
+  assert.deepEqual(pinned.heights, [4, 5, 6, 7, 8]);
+  assert.deepEqual((await readChain(context, upgradedChain, 0, { cursor: pinned.cursors[0] })).heights, [5, 6, 7, 8]);
+  assert.deepEqual((await readChain(context, upgradedChain, 3, { cursor })).heights, [4, 5, 6, 7, 8]);
+});
+
+test("an expired record needs a pin as a start and as an anchor, but not behind a recent cursor", async (context) => {
+  const pinnedHash = hashRecord(upgradedChain.getRecord(2));
+  for (const [cursor, batchCount] of [
+    [undefined, 4],
+    [createVersion1Cursor(upgradedChain), 7],
+  ] as const) {
+    const { heights, error } = await readChain(context, upgradedChain, 2, { cursor });
+    assert.ok(error instanceof ExpiredError && error.hash === pinnedHash && heights.length === 0);
+    const { cursors } = await readChain(context, upgradedChain, 2, { cursor, pinnedHash });
+    assert.equal(cursors.length, batchCount);
+    assert.deepEqual((await readChain(context, upgradedChain, 2, { cursor: cursors.at(-2) })).heights, [8]);
+  }
+});
+
+test("a running feed expires 1 ms after the trusting period", { timeout: 60_000 }, async (context) => {
+  const feed = streamDeposits({
+    trustedRecord: recentChain.getRecord(2),
+    urls: [await recentChain.startNode(context)],
+    signal: context.signal,
+  });
+  let nowMs = recentTerm.timeMs + 7 * DAY_MS;
+  context.mock.method(Date, "now", () => nowMs);
+  assert.equal((await feed.next()).value?.checkpointHeight, 5n);
+  nowMs++;
+  await assert.rejects(feed.next(), ExpiredError);
+});
+
+test("before the anchor, another history from the old keys is only that node's failure", async (context) => {
+  const forgedChain = new MockChain([version1Term, { ...oldTerm, round: 1 }, recentTerm, recentTerm]);
+  const { cursors } = await readChain(context, upgradedChain, 0);
+  // The old keys cannot sign for the anchor's term.
+  forgedChain.certificates.splice(6, 2, ...upgradedChain.certificates.slice(6));
+  // The forged checkpoint 3 extends the first cursor, and the forged checkpoint 4 contradicts the second.
+  for (const cursor of [cursors[1], cursors[2]]) {
+    const { heights, error, nodeError } = await readChain(context, forgedChain, 3, { cursor });
+    assert.deepEqual([heights, error], [[], undefined]);
+    assert.ok(nodeError instanceof InvalidError);
+    assert.match(nodeError.message, /checkpoint 7 does not extend checkpoint 6: parent_hash/);
+  }
+});
+
+test("a cursor that names another record at the trusted record's first_height is refused", async (context) => {
+  const { cursors } = await readChain(context, upgradedChain, 0);
+  const trustedRecord = { ...upgradedChain.getRecord(1), seed: ZERO_HASH };
+  const { error } = await readChain(context, upgradedChain, 1, { cursor: cursors[1], trustedRecord });
+  assert.match(String(error), /the cursor's committee_hash/);
+});
+
+test("the feed stops before a term with a shorter delay, unless that term precedes the anchor", async (context) => {
+  const { heights, cursors, error } = await readChain(context, recentChain, 1);
+  assert.deepEqual(heights, [3, 4]);
+  assert.ok(error instanceof ConfirmationDelayError);
+  const cursor = cursors.at(-1);
+  const accepted = await readChain(context, recentChain, 1, { cursor, minConfirmationDelayMs: 999 });
+  assert.deepEqual(accepted.heights, [5, 6, 7, 8]);
+  const resumed = await readChain(context, recentChain, 1, { cursor: accepted.cursors[0] });
+  assert.ok(resumed.error instanceof ConfirmationDelayError && resumed.heights.length === 0);
+  assert.deepEqual((await readChain(context, recentChain, 3, { cursor })).heights, [5, 6, 7, 8]);
+});
+
+test("evidence counts for the evidence_terms of the newest record", () => {
+  const terms = new TrustedTerms(createCursor(new Committee(recentChain.getRecord(0))));
+  const checkpoints = recentChain.certificates.map(({ checkpoint }) => checkpoint);
+  for (const checkpoint of checkpoints) terms.appendCheckpoint(checkpoint);
+  const record = recentChain.getRecord(4);
+  assert.ok(record.parameters);
+  terms.applyRecord({ ...record, parameters: { ...record.parameters, evidence_terms: 2n } });
+  const proven = checkpoints.filter((checkpoint) => terms.isProven({ checkpoint, disputesHandoff: false }));
+  assert.deepEqual(
+    proven.map(({ height }) => height),
+    [5n, 6n, 7n, 8n],
+  );
+});
