@@ -27,3 +27,26 @@ All differences came from 24 handwritten JSON notations (`test/notation.test.ts`
 - The feed asks one node at a time, and moves on after an empty page too. Otherwise a node that answers "nothing new" forever would stall it.
 
 **Speed.** One proof with 6 signers takes 33 to 47 ms (3 runs of 20, on a machine at three times its core count in load). That is enough for 2 checkpoints/s.
+
+## Version 2
+
+The same method. The first run agreed on all 100 vectors and on a live network, including a change to each field of `handoffs` and `history`.
+18 more handwritten notations gave no difference between the verifiers. The findings were all in the text.
+
+| Where | Finding | Resolution |
+|---|---|---|
+| F6, `cohort_size` | An error: it had to be at least 1, but C5 gives 0. A literal verifier would refuse every record that version 2 draws. | 0 is valid in version 2 only, as in `pawl verify`. |
+| F6, F7, F20 | "May be missing" did not say whether `null` is allowed for `time_ms`, the accumulator and `handoffs`. Both verifiers refuse it. | Stated. |
+| F20, `handoffs` | No order. An audit needs none, but a verifier of one proof does. | Writers use ascending order. |
+| L1 | The table gives `difficulty` to `minimum_stake` a default, but both verifiers require them in a record. | Stated. |
+| F21, anchor | F16 stops at a wrong `parent_hash`, and F21 did not say which check is first. With F16 first, old keys could stop any stream that catches up. | The history proof is first. |
+| F22 | "Before the first checkpoint of a record" would let a stream that resumes within that term continue. Version 1 records have no delay. | Any checkpoint of a version 2 record. |
+
+The last two rows are this implementation's reading, and were not compared with `pawl deposits`.
+
+**Choices.**
+- The encoder refuses a version 1 value that has a version 2 field. A check in `verifyCertificate` would not suffice: an audit skips a second copy of a certificate by its hash, which does not cover that field.
+- The cursor keeps its format version. Its two new fields are optional, and their absence is exactly a version 1 position.
+- A trusted record with a time is the anchor of every earlier cursor, expired or not. That also protects a version 1 cursor, which never expires, for one more request per page.
+- A pin also applies to the anchor. Otherwise an old cursor could not use the newest record after a long pause.
+- The proof of the handoff before the anchor needs a certificate of the anchor's term (F20). If finality pauses exactly there, the last page waits for it.
