@@ -1,4 +1,4 @@
-//! The block DAG: storage, liveness, epochs, fork choice and pivot times.
+//! The block DAG: tables, liveness, epochs, fork choice and pivot times.
 
 mod ancestry;
 mod bodies;
@@ -11,7 +11,7 @@ mod reader;
 mod recent_bodies;
 mod record;
 mod side_weights;
-mod storage;
+mod tables;
 mod template;
 #[cfg(test)]
 mod tests;
@@ -30,7 +30,7 @@ use self::{
     discard::DiscardProgress,
     record::{Clock, Index, MAX_MERGERS, Record, State},
     side_weights::SideWeights,
-    storage::Limits,
+    tables::Limits,
 };
 use crate::{Block, Parameters, Transaction, has_valid_work};
 
@@ -276,7 +276,7 @@ impl Dag {
         self.find_record(hash)?.map(|block| self.compute_status(&block)).transpose()
     }
 
-    /// Returns the position of a block in the order of storage, in which its past precedes it.
+    /// Returns the position of a block in the insertion order, in which its past precedes it.
     pub fn get_arrival_index(&self, hash: &Hash) -> StoreResult<Option<u64>> {
         Ok(self.indices.get(*hash)?.as_deref().copied())
     }

@@ -8,7 +8,7 @@ use pawl_store::{StoreReader, StoreResult, Table};
 use super::{
     bodies::read_body,
     record::{Index, Record},
-    storage::create_missing_error,
+    tables::create_missing_error,
 };
 use crate::Transaction;
 

@@ -6,7 +6,7 @@ pub use pawl_finality::pivot_time::Clock;
 use pawl_finality::pivot_time::PivotTimer;
 
 /// Version of every format in this file.
-pub const STORAGE_VERSION: u16 = 1;
+pub const STATE_VERSION: u16 = 1;
 
 /// Upper bound on [`Record::mergers`].
 pub const MAX_MERGERS: usize = 8;
@@ -139,7 +139,7 @@ impl State {
     pub fn create_genesis(chain_id: Hash) -> Self {
         let genesis = BlockId { height: 0, hash: chain_id };
         Self {
-            version: STORAGE_VERSION,
+            version: STATE_VERSION,
             clock: 0,
             next_index: 1,
             unfinalized_count: 0,

@@ -13,7 +13,7 @@ use pawl_store::{Batch, Entry, MemoryStore, Snapshot, Store, StoreReader, StoreR
 
 use crate::{
     Block, Parameters,
-    dag::{BlockStatus, Dag, Insertion, storage::Limits},
+    dag::{BlockStatus, Dag, Insertion, tables::Limits},
 };
 
 pub const GENESIS: Hash = Hash([7; 32]);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use pawl_finality::pivot_time::PivotChain;
 
 use super::fixture::{Fixture, GENESIS};
-use crate::{Parameters, dag::storage::Limits};
+use crate::{Parameters, dag::tables::Limits};
 
 /// In `script`, `b<a+x` inserts block `b` with parent `a` and reference `x`, and `!a+x` finalizes
 /// `a` with required block `x`. Genesis is `G`.

@@ -6,7 +6,7 @@ use pawl_store::{Batch, Table};
 use super::fixture::{Fixture, GENESIS};
 use crate::{
     AccountKey, Action, Parameters,
-    dag::{BlockStatus, storage::Limits},
+    dag::{BlockStatus, tables::Limits},
 };
 
 fn create_spilling_fixture() -> Fixture {

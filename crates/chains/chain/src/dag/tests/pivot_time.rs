@@ -3,7 +3,7 @@
 use pawl_certificate::Hash;
 
 use super::fixture::{Fixture, GENESIS};
-use crate::{Parameters, dag::storage::Limits};
+use crate::{Parameters, dag::tables::Limits};
 
 fn get_pivot_seconds(fixture: &Fixture, hash: Hash) -> u64 {
     fixture.dag.get_pivot_time(&hash).unwrap().unwrap().as_secs()

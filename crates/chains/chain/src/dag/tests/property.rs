@@ -9,7 +9,7 @@ use proptest::{collection::vec, prelude::*};
 use super::{fixture::Fixture, reference::ReferenceDag};
 use crate::{
     Block, Parameters,
-    dag::{BlockStatus, storage::Limits},
+    dag::{BlockStatus, tables::Limits},
 };
 
 /// Selects a stored block: counting back from the newest, or from the oldest that is not final.

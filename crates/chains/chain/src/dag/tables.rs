@@ -10,7 +10,7 @@ use super::{
     bodies::BodyStore,
     cache::CachedTable,
     discard::DiscardProgress,
-    record::{Index, Record, STORAGE_VERSION, State},
+    record::{Index, Record, STATE_VERSION, State},
     side_weights::SideWeights,
 };
 use crate::Parameters;
@@ -48,11 +48,11 @@ impl Dag {
         let stored_state = store.load::<State>(Table::Metadata, STATE_KEY)?;
         let is_new = stored_state.is_none();
         let state = stored_state.unwrap_or_else(|| State::create_genesis(chain_id));
-        if state.version != STORAGE_VERSION {
+        if state.version != STATE_VERSION {
             return Err(StoreError::mismatch(
                 "the version of the block DAG",
                 state.version,
-                STORAGE_VERSION,
+                STATE_VERSION,
             ));
         }
         let cache_bytes = limits.record_cache_bytes;
