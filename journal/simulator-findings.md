@@ -56,3 +56,11 @@ A campaign and a black-box run on the first fix were stopped for that, unfinishe
 The first campaign with this check failed about one seed in 700 (1450579, 1470202, 1520515 and others). In 1470202 the signer had lost its blocks and kept its guard.
 It repeated the Prepare of its guard's record, and the block arrived again between the sync and the request. In all 13 traced seeds the failing request was identical to an
 earlier one of the same node, which had passed the check. A repetition releases no new signature, and needs no block at all. The check now skips a request that repeats the node's last one.
+
+## P3 on a block that was dated too late
+
+On 38e00c3, seeds 1471378 and 1494122 failed P3 by 148 and 50 ms. Attested time was the first guess, and wrong. The history dated each pivot block 158 and 123 ms after another node had received it.
+The simulator used the end of the miner's CPU work, and a job of the same turn had extended that: in 1471378 a signature, on 0.25% of a core. A block is now dated when its turn's frames leave, which is
+before any other node can start its timer. Both seeds pass on 38e00c3 with only this change.
+
+P3 still rejects early votes: `delay-by-depth` at seed 0, `false-times-adopted` at seed 59, and 20 ms added to every pivot time at seed 81, where the certificate is 7 ms early.

@@ -543,3 +543,18 @@ fn p3_uses_the_delay_of_the_header_in_the_first_term_and_of_the_record_afterward
         });
     }
 }
+
+#[test]
+fn a_wait_excludes_the_delay_that_governs_its_checkpoint() {
+    let report = assert_violations(&[], |history| {
+        for record in &mut history.records {
+            match &mut record.event {
+                Event::Committee(facts) => facts.confirmation_delay_ms = Some(4_000),
+                Event::Credited { checkpoint_height, .. } => *checkpoint_height = 3,
+                _ => {}
+            }
+        }
+    });
+    // Submitted at 1 s and credited at 13 s.
+    assert_eq!(report.compute_excess_wait(..).max, 8.0);
+}

@@ -11,7 +11,6 @@ impl PromiseChecker for LivenessChecker {
             report.add_violation(P6, "the history has no `ended` event".into());
             Default::default()
         });
-        let delay_s = facts.header.confirmation_delay_ms as f64 / 1e3;
         let mut required_height = 0;
         for (transaction, &(time_us, ref submission)) in &facts.submissions {
             if !submission.is_deposit {
@@ -26,6 +25,7 @@ impl PromiseChecker for LivenessChecker {
             let first_credit = credits.iter().min_by_key(|credit| credit.time_us);
             let wait_s = first_credit.map_or(f64::INFINITY, |credit| {
                 required_height = credit.checkpoint_height.max(required_height);
+                let delay_s = facts.get_delay_ms(credit.checkpoint_height) as f64 / 1e3;
                 (credit.time_us as f64 - time_us as f64) / 1e6 - delay_s
             });
             report.excess_waits.push((time_us, wait_s));
