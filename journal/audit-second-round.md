@@ -10,7 +10,7 @@ Each named test failed before its fix.
 | | Severity | Finding | Fix | Test |
 |---|---|---|---|---|
 | 1 | High | One member could grow a signer's memory without limit within a height. Four Sign votes for one checkpoint, with different signatures, filled its list (A15). Later votes then skipped the check for a second checkpoint, and each took an entry of the instance. | A second checkpoint excludes the member even if the vote is not kept. | `second_checkpoint_excludes_a_member_whose_sign_votes_are_at_the_limit` |
-| 2 | High | Links that used their bursts in turn were each charged for fewer rivals than they had (S9). Four links got 42.8 s of estimated work in 42 s, against a quota of half. The excess raised the shared debt without limit, and a new link inherits that debt, so no new peer could sync from the node, even long after the attack. | A peer counts as busy for 30 s, and the shared debt is capped. A new link waits for at most 4 s. | `links_that_take_turns_get_half_of_the_time_and_delay_a_new_link_by_4_s_at_most` |
+| 2 | High | Links that used their bursts in turn were each charged for fewer competing links than they had (S9). Four links got 42.8 s of estimated work in 42 s, against a quota of half. The excess raised the shared debt without limit, and a new link inherits that debt, so no new peer could sync from the node, even long after the attack. | A peer counts as busy for 30 s, and the shared debt is capped. A new link waits for at most 4 s. | `links_that_take_turns_get_half_of_the_time_and_delay_a_new_link_by_4_s_at_most` |
 | 3 | Medium | An acknowledged transfer that waited 7,200 pivot blocks in the overflow table left the client queue (L15). Once it had returned to the mempool, a restart lost it, unless a peer held it. | It stays in the client queue while the overflow table has it. | `client_transfers_that_return_from_an_hour_in_the_overflow_table_survive_a_restart` |
 | 4 | Low | R2 gave 4 s for an interval that is 6 s. R5 said that a node which reaches 100 seats knows that it is current, although they can withhold certificates. | The rules are corrected. | |
 | 9 | Low | The runner's check that every transfer was accepted also counted the pool's double spends, so 100 or 200 unanswered transfers could go unnoticed. | It counts only the trace's. | None with a pool |

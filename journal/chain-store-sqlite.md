@@ -1,5 +1,7 @@
 # The chain store on SQLite
 
+[chain-store.md](chain-store.md) records what replaced this design.
+
 Figures are from `store_benchmark` (in `pawl-storage/examples`) and from real processes, on a shared 32-vCPU virtual
 machine at a load average of 25 to 200. Elapsed times there vary fourfold between runs, so the comparisons use CPU time and bytes
 written. Each row is one run; the variants ran side by side.

@@ -12,7 +12,7 @@ Tests were matched by name and, where the name left doubt, by their assertions. 
 | 5 | CIP-156: standby, or safety file removed | `second_process_on_one_guard_or_data_directory_is_refused`; `missing_or_rolled_back_guard_casts_only_sign_for_two_heights`; `signer_that_sees_its_own_unrecorded_vote_stops_even_after_a_restart` | `pawl/tests/node`; voter `restart.rs` |
 | 6 | Conflux 3505: weight not checked | All of `threshold.rs`; `certificates_and_proofs_fail_with_200_seats_and_pass_with_201`; `quorum_that_the_guard_accepts_needs_201_seats`; `weight_of_200_seats_fails_and_201_passes`; `a_certificate_of_200_seats_is_refused` | voter; `pawl-certificate`; `pawl-signer`; certificate chain; `pawl-client` |
 | 7 | Conflux 3540: one vote counted many times | `single_prepare_and_commit_votes`, `sign_votes` and `timeouts` deliver each vote twice; `a_signer_set_has_one_encoding`; *new* `mutated_samples_are_refused_or_survive_a_round_trip` | voter `threshold.rs`; `pawl-certificate`; `pawl-fuzz` |
-| 8 | Conflux 3558, 3658: a fork's stake read as canonical | `stake_of_a_displaced_branch_never_reaches_the_stake_table` (30 blocks, rival registrations at equal heights); `stake_that_exists_only_on_a_refused_fork_never_gets_a_seat` | `pawl-chain` ledger; `pawl-sim` |
+| 8 | Conflux 3558, 3658: a fork's stake read as canonical | `stake_of_a_displaced_branch_never_reaches_the_stake_table` (30 blocks, competing registrations at equal heights); `stake_that_exists_only_on_a_refused_fork_never_gets_a_seat` | `pawl-chain` ledger; `pawl-sim` |
 | 9 | CIP-173: false and escaped evidence | `two_copies_of_one_vote_are_no_evidence`; `evidence_forfeits_leaving_stake_once` | `pawl-chain` ledger |
 | 10 | Conflux 3541: decoded size far above wire size | *new* `frame_memory.rs`; `decoding_uses_memory_close_to_the_wire_size` | `pawl-fuzz`; `pawl-chain` |
 | 11 | Conflux 3396: pruning outran execution | `deep_reorg_after_a_long_stall_finds_every_body` | `pawl-chain` dag |

@@ -1,7 +1,7 @@
 # Independent review of the inclusion rules
 
-The rules of defense are reasoned, not proven. A reviewer who had their specification, and neither their code nor their
-journal entry, wrote eight miners against these claims:
+The rules of defense are reasoned, not proven. Eight miners were written from their specification alone, without their code or their
+journal entry, against these claims:
 
 - In defense, the p99 wait beyond the delay is at most 15 s.
 - The first attack costs at most 220 s.
@@ -48,8 +48,8 @@ references. The result is the same with 11,000 senders.
 | `overdraft` | A small miner names a nonce with an overdraft, and only signers get the valid transfer. | No defense at 1% or 10% (2 seeds of 200 s each). In a defense that another miner started, 0 of 380 pivot blocks at 10%. |
 
 An earlier form of `overdraft` named transfers of an empty account, and gave only signers their funding. It started no defense
-either. The specification does not explain why `staged_decoy` and `overdraft` fail, and the reviewer did not establish the
-cause, so these two are weak evidence.
+either. The specification does not explain why `staged_decoy` and `overdraft` fail, and the cause was not
+established, so these two are weak evidence.
 
 ## Open
 

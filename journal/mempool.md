@@ -22,7 +22,7 @@ transactions than the mempool holds.
 
 - "Ready" first meant "no gap, and funded". Seed 205 of the model test, with a mempool of 8 transfers, ended with an applicable transfer that was never mined.
   Reading the code gave two ways for ready transactions to become stuck and hold the mempool full until they expired, which also stopped the overflow queue: a
-  skipped stake transaction before them, and a rival that spent their funds. Now whatever follows a pending stake transaction is blocked, and a full mempool
+  skipped stake transaction before them, and a competing transaction that spent their funds. Now whatever follows a pending stake transaction is blocked, and a full mempool
   executes its content and evicts what does not take effect. Both cases have a test, and seeds 0 to 999 pass in all three configurations.
 - After a reorg, the later nonces were moved to the overflow queue before the returned earlier ones. They came back first and held half of the capacity, so
   208 transfers were not mined within 40 blocks of 8. Eviction now comes last.

@@ -11,7 +11,7 @@ restarted. Four mechanisms then turned a short overload into a lasting one, or w
 | A restarted signer requested the same bodies from one more peer every 400 ms. Send queues held the responses. | Rule S7 spaces out requests for bodies. |
 | After 1.5 s every signer retransmitted to all, 90,000 messages every 2 s. Each member then aggregated, and bisected the invalid shares, for itself. | A13: six backup collectors and six rotating members. |
 | Slow quorums started votes to all, and lengthened the timeout of each silent proposer to 6 s and more. | A13 and A11: both now depend on the round trip of a ping. |
-| Each collector disconnected each culprit, and both ends redialed. It verified double signs during its round, and all nodes verified the evidence in one burst: up to 198 pairings each. | A9: the link stays open. A15: evidence is verified at submission, one member per second. |
+| Each collector disconnected each faulty member, and both ends redialed. It verified double signs during its round, and all nodes verified the evidence in one burst: up to 198 pairings each. | A9: the link stays open. A15: evidence is verified at submission, one member per second. |
 
 ## Retransmission alone
 
@@ -45,5 +45,5 @@ Honest signers peaked at 36 MiB or less in the last four runs. The gain of keepi
 ## Not done
 
 - Each collector finds the senders of invalid shares for itself. That took 0.3 to 2.5 s of each height under this attack, before the faster search of `agreement-speed.md`. A list of
-  culprits cannot be taken on trust, because an invalid share proves nothing about its sender to a third party.
+  faulty members cannot be taken on trust, because an invalid share proves nothing about its sender to a third party.
 - Both ends dial after a restart, so some pairs of signers do two handshakes.

@@ -1,5 +1,7 @@
 # When a node may say "nothing new"
 
+[leases.md](leases.md) records what replaced this design. R4 and R5 here are the earlier rules.
+
 An empty page and "not found" claim that no newer checkpoint exists. A node with no peer, or with a peer that is ahead, already refused them (R4).
 Three cases were left: a minority partition, a start among other stale nodes, and a peer that lies about its height.
 
