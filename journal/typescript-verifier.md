@@ -50,3 +50,6 @@ The last two rows are this implementation's reading, and were not compared with 
 - A trusted record with a time is the anchor of every earlier cursor, expired or not. That also protects a version 1 cursor, which never expires, for one more request per page.
 - A pin also applies to the anchor. Otherwise an old cursor could not use the newest record after a long pause.
 - The proof of the handoff before the anchor needs a certificate of the anchor's term (F20). If finality pauses exactly there, the last page waits for it.
+
+**An upgrade on processes** (one manual run). Four nodes of 626f18d took 40 transfers, and that commit's feed stored a cursor at checkpoint 2. The binaries were replaced, and term 3 had version 2.
+From that cursor the new feed delivered checkpoints 3 to 30 with 40 receipts, both with the genesis record and with the record of term 6 as its anchor. All seven draws verified, and so did a version 1 deposit from term 6.
