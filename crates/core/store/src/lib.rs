@@ -1,6 +1,6 @@
 //! The key-value interface through which pawl's state machines persist data.
 //!
-//! The node backs it with SQLite and the simulator with a seeded model of a disk, so the schema and
+//! The node backs it with `pawl-disk` and the simulator with a seeded disk model, so the schema and
 //! the recovery logic that run in production are the ones that are simulated.
 
 mod error;

@@ -70,7 +70,7 @@ struct NewArguments {
     /// Seats in a committee
     #[arg(long, default_value_t = Parameters::default().seat_count)]
     seat_count: u32,
-    /// Terms for which a seat is held. Must divide the seat count
+    /// Terms for which a seat is held in protocol version 1. Must divide the seat count
     #[arg(long, default_value_t = Parameters::default().cohort_count)]
     cohort_count: u32,
     /// Checkpoints per term

@@ -37,7 +37,7 @@ pub struct Arguments {
     /// Seats of the committee
     #[arg(long, default_value_t = Chain::default().seat_count)]
     seats: u32,
-    /// Cohorts of the committee; must divide the seats
+    /// Cohorts of the genesis committee; must divide the seats
     #[arg(long, default_value_t = Chain::default().cohort_count)]
     cohorts: u32,
     /// Blocks per second of all nodes together
