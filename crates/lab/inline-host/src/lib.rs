@@ -2,17 +2,39 @@
 
 use std::{
     collections::VecDeque,
+    net::SocketAddr,
     ops::{Deref, DerefMut},
     time::Duration,
 };
 
+use pawl_certificate::{BlockId, Hash};
 use pawl_chain::{Block, Genesis, Transaction, TransactionError};
 use pawl_engine::{
-    Engine, EngineConfig, EngineError, Input, Job, JobRunner, Output, Protocol, Queries, Resources,
+    Engine, EngineConfig, EngineError, Hello, Input, Job, JobRunner, Output, PeerStatus, Protocol,
+    Queries, Resources, WIRE_VERSION,
 };
 
 /// More timer inputs than this at one instant are a busy loop.
 const MAX_TIMER_COUNT: usize = 10_000;
+
+/// Returns the `Hello` of a scripted relay peer that holds only the genesis of `chain_id`.
+pub fn create_hello(chain_id: Hash, advertised_address: SocketAddr) -> Hello {
+    let tip = BlockId { height: 0, hash: chain_id };
+    Hello {
+        wire_version: WIRE_VERSION,
+        chain_id,
+        advertised_address,
+        is_relay: true,
+        address_record: None,
+        instance_id: 1,
+        status: PeerStatus {
+            checkpoint_height: 0,
+            checkpoint_hash: Hash::ZERO,
+            tip,
+            address_digest: 0,
+        },
+    }
+}
 
 /// Never yields `Output::Job`, and has handled a received message when the call returns.
 pub struct InlineEngine {

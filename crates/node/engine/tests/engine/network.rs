@@ -13,7 +13,7 @@ use pawl_chain::{
     compute_transactions_root, solve_work,
 };
 use pawl_engine::*;
-use pawl_inline_host::InlineEngine;
+use pawl_inline_host::{InlineEngine, create_hello};
 use pawl_signer::{BlsSecretKey, GuardStore, SecretKey, Signer, create_registration};
 use pawl_status::Status;
 use pawl_store::{MemoryStore, StoreResult};
@@ -236,22 +236,7 @@ impl Network {
     }
 
     pub fn create_hello(&self) -> Hello {
-        let chain_id = self.genesis.compute_chain_id();
-        let tip = BlockId { height: 0, hash: chain_id };
-        Hello {
-            wire_version: WIRE_VERSION,
-            chain_id,
-            advertised_address: get_address(200),
-            is_relay: true,
-            address_record: None,
-            instance_id: 1,
-            status: PeerStatus {
-                checkpoint_height: 0,
-                checkpoint_hash: Hash::ZERO,
-                tip,
-                address_digest: 0,
-            },
-        }
+        create_hello(self.genesis.compute_chain_id(), get_address(200))
     }
 
     /// Opens an inbound connection from the scripted peer to node `index`, and sends `hello`.

@@ -13,7 +13,7 @@ use pawl_certificate::*;
 use pawl_chain::*;
 use pawl_client::Client;
 use pawl_engine::*;
-use pawl_inline_host::InlineEngine;
+use pawl_inline_host::{InlineEngine, create_hello};
 use pawl_rpc::{RpcConfig, RpcServer};
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
 use pawl_store::{Batch, Entry, MemoryStore, Snapshot, Store, StoreReader, StoreResult, Table};
@@ -157,21 +157,7 @@ impl TestNode {
     pub fn connect_peer(&self) {
         let (connection, node_id, address) = (PEER, NodeId([1; 32]), ([127, 0, 0, 1], 1).into());
         self.handle_input(Input::Connected { connection, node_id, address, is_outbound: false });
-        let tip = BlockId { height: 0, hash: self.chain_id };
-        let hello = Hello {
-            wire_version: WIRE_VERSION,
-            chain_id: self.chain_id,
-            advertised_address: address,
-            is_relay: true,
-            address_record: None,
-            instance_id: 1,
-            status: PeerStatus {
-                checkpoint_height: 0,
-                checkpoint_hash: Hash::ZERO,
-                tip,
-                address_digest: 0,
-            },
-        };
+        let hello = create_hello(self.chain_id, address);
         let lease = Some(RelayedLease { issued_at_ms: NOW.as_millis() as u64, height: 0 });
         let echo = Some(Echo { sent_at_ms: NOW.as_millis() as u64, attested_height: None, lease });
         let lease_message =
