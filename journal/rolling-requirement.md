@@ -50,7 +50,7 @@ At first a displaced chain was restored if no honest block came within a second 
 ## Cost
 
 `cargo bench -p pawl-chain --bench ledger -- steady 2000 20 1`, at optimization level 2 and a load average of 30: 3.6 to 5.0 µs per transfer, and at most 14 ms per update.
-Reading the pivot time of every followed block in each update made a long pause slow; two reads now suffice.
+Reading the pivot time of every followed block in each update made a long pause slow; two reads now suffice. A signer's heap still grew from 1.8 to 4.7 MiB in a pause of two hours, so a pause now keeps only 256 old entries.
 
 ## Limits
 

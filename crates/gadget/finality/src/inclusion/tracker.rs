@@ -16,6 +16,8 @@ use crate::pivot_time::PivotChain;
 
 /// Upper bound on the entries between updates, apart from the half template: about 6 MiB.
 pub(super) const MAX_ENTRIES: usize = 1 << 15;
+/// The entries that outlast a pause, as evidence of a deadlock after it.
+const PAUSE_ENTRY_COUNT: usize = 256;
 /// Upper bound on the pivot blocks that are followed: 900 KiB.
 const MAX_FOLLOWED_BLOCKS: u64 = 1 << 14;
 /// An update reads no further pivot block once it has read this many resources.
@@ -142,7 +144,9 @@ impl Tracker {
         for resource in chain.list_excluded_resources()? {
             self.insert_entry(resource, now, Duration::ZERO).position = Position::Excluded(now);
         }
-        self.refresh_positions(now, base_height, 2 * (thresholds.delay + thresholds.grace));
+        let max_suspension = 2 * (thresholds.delay + thresholds.grace);
+        self.refresh_positions(now, base_height, max_suspension);
+        self.drop_paused_entries(max_suspension);
         self.evict_entries();
         Ok(())
     }
@@ -225,6 +229,30 @@ impl Tracker {
             }
             true
         });
+    }
+
+    /// Drops the oldest entries whose age trails their pivot time by `max_suspension`, and the old
+    /// blocks below all entries, so that a pause takes constant memory.
+    fn drop_paused_entries(&mut self, max_suspension: Duration) {
+        let is_old = |(_, pivot_time): &(BlockId, Duration)| *pivot_time > max_suspension;
+        if !self.pivot_blocks.front().is_some_and(is_old) {
+            return;
+        }
+        let mut excess_count = self.entries.len().saturating_sub(PAUSE_ENTRY_COUNT);
+        let mut min_height = self.pivot_blocks.back().map_or(0, |(tip, _)| tip.height);
+        self.entries.retain(|_, entry| {
+            if excess_count > 0 && entry.pivot_time > entry.age.duration + max_suspension {
+                excess_count -= 1;
+                return false;
+            }
+            if let Position::Consumed(block) = entry.position {
+                min_height = min_height.min(block.height);
+            }
+            true
+        });
+        while self.pivot_blocks.pop_front_if(|it| is_old(it) && it.0.height < min_height).is_some()
+        {
+        }
     }
 
     /// Above [`MAX_ENTRIES`], keeps the excluded entries, a quarter of the limit by lateness, and a
