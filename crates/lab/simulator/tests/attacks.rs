@@ -8,7 +8,7 @@ use pawl_adversary::{
 };
 use pawl_chain::ledger::StateView;
 use pawl_history::Percentiles;
-use pawl_sim::{Action, Attack, Config, NodeConfig, Outcome, Partition, Role, Simulation};
+use pawl_sim::{Action, Attack, Config, Medium, NodeConfig, Outcome, Partition, Role, Simulation};
 use rayon::prelude::*;
 
 const SIGNER_COUNT: usize = 4;
@@ -22,10 +22,9 @@ fn iter_activities(outcome: &Outcome) -> impl Iterator<Item = &Activity> {
     outcome.adversary_reports.iter().map(|(_, report)| &report.activity)
 }
 
-/// Runs a 70% miner, and returns the longest wait beyond the delay and the p99 after defense started.
-fn measure_waits(name: &str, attack: &Attack) -> (f64, f64) {
-    let outcome = attack.run_simulation();
-    assert_no_failure(&outcome, name);
+/// Returns the longest wait beyond the delay and the p99 after defense started.
+fn measure_waits(name: &str, outcome: &Outcome) -> (f64, f64) {
+    assert_no_failure(outcome, name);
     assert!(outcome.iter_defended_waits().count() >= 20, "{name} started no defense in time");
     let defended_wait = Percentiles::from_samples(outcome.iter_defended_waits()).p99;
     (outcome.report.compute_excess_wait(..).max, defended_wait)
@@ -49,8 +48,8 @@ fn every_deposit_becomes_final_under_each_censoring_miner() {
     let cases = Vec::from_iter(limits.into_iter().flat_map(|each| [(each, false), (each, true)]));
     cases.into_par_iter().for_each(
         |(((name, strategy), seconds, max_wait), has_malicious_seats)| {
-            let (wait, defended_wait) =
-                measure_waits(name, &create_attack(strategy, has_malicious_seats, seconds));
+            let attack = create_attack(strategy, has_malicious_seats, seconds);
+            let (wait, defended_wait) = measure_waits(name, &attack.run_simulation());
             assert!(wait <= max_wait, "{name} delayed a deposit by {wait} s");
             assert!(
                 defended_wait <= 15.0,
@@ -61,12 +60,35 @@ fn every_deposit_becomes_final_under_each_censoring_miner() {
 }
 
 #[test]
+fn every_deposit_becomes_final_under_a_censor_on_version_1() {
+    [false, true].into_par_iter().for_each(|has_malicious_seats| {
+        let attack = create_attack(&Strategy::Censor, has_malicious_seats, [40, 180]);
+        let mut config = attack.create_config();
+        (config.genesis_version, config.parameters) = (1, config.parameters.to_version_1());
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(attack.duration / 2);
+        // A version 1 checkpoint has no `defense` field, so these signers must derive the window again.
+        for (node, disk) in [(0, Medium::Intact), (1, Medium::Empty)] {
+            simulation.apply_action(Action::Kill { node });
+            simulation.apply_action(Action::Start { node, disk, guard: Medium::Intact });
+        }
+        simulation.run_for(attack.duration / 2);
+        let chain = simulation.get_engine(0).unwrap().get_certificates();
+        let certificates = chain.scan_certificates(1, usize::MAX).unwrap();
+        assert!(certificates.iter().all(|each| each.checkpoint.version == 1));
+
+        let (wait, defended_wait) = measure_waits("censor", &simulation.finish());
+        assert!(wait <= 20.0 && defended_wait <= 15.0, "{wait} s, {defended_wait} s in defense");
+    });
+}
+
+#[test]
 fn every_deposit_becomes_final_under_a_balancing_miner() {
     let strategies = [Strategy::Balance, Strategy::Rebalance];
     let cases = Vec::from_iter(strategies.iter().flat_map(|each| [(each, false), (each, true)]));
     cases.into_par_iter().for_each(|(strategy, has_malicious_seats)| {
         let attack = create_attack(strategy, has_malicious_seats, [180, 450]);
-        let (wait, defended_wait) = measure_waits("balance", &attack);
+        let (wait, defended_wait) = measure_waits("balance", &attack.run_simulation());
         assert!(wait > 90.0, "the forks of {strategy:?} caused no deadlock: {wait} s");
         assert!(
             wait <= 340.0 && defended_wait <= 20.0,

@@ -18,7 +18,12 @@ const MAX_DELAYS: f64 = 4.0;
 
 /// Returns, for the slowest deposit, how many honest blocks were mined after its submission and
 /// more than `MAX_DELAYS` before its credit.
-fn count_insufficient_blocks(strategy: Strategy, hash_share: f64, delay: Duration) -> usize {
+fn count_insufficient_blocks(
+    strategy: Strategy,
+    hash_share: f64,
+    delay: Duration,
+    version: u16,
+) -> usize {
     let honest_rate = HONEST_BLOCKS_PER_DELAY / delay.as_secs_f64();
     let duration = Duration::from_secs_f64(HONEST_BLOCK_COUNT / honest_rate);
     let mut config = Config::with_equal_signers(4, delay);
@@ -31,6 +36,9 @@ fn count_insufficient_blocks(strategy: Strategy, hash_share: f64, delay: Duratio
     config.traffic.deposits_per_second = 4.0 * honest_rate;
     // The default of rule I3 is for 360 blocks per delay, and these chains have 1 to 10.
     config.parameters.defense.min_block_count = 2;
+    if version == 1 {
+        (config.genesis_version, config.parameters) = (1, config.parameters.to_version_1());
+    }
     config.heal_timeout = duration;
 
     let mut simulation = Simulation::new(config);
@@ -65,7 +73,7 @@ fn count_insufficient_blocks(strategy: Strategy, hash_share: f64, delay: Duratio
 }
 
 fn assert_inclusion_is_bounded(strategy: Strategy, hash_share: f64, delay: Duration) {
-    let block_count = count_insufficient_blocks(strategy.clone(), hash_share, delay);
+    let block_count = count_insufficient_blocks(strategy.clone(), hash_share, delay, 2);
     assert!(block_count < MAX_HONEST_BLOCKS, "{strategy:?} censored {block_count} honest blocks");
 }
 
@@ -80,5 +88,17 @@ fn deposit_is_final_after_three_honest_blocks_under_each_miner_with_90_percent()
 fn deposit_is_final_after_three_honest_blocks_under_a_miner_with_99_percent() {
     [Strategy::Censor, Strategy::Withhold].into_par_iter().for_each(|strategy| {
         assert_inclusion_is_bounded(strategy, 0.99, Duration::from_secs(6));
+    });
+}
+
+/// Version 1 always has the default thresholds of rule I3, whose 128 blocks include 13 honest ones.
+#[test]
+fn deposit_is_final_on_version_1_under_each_miner_with_90_percent() {
+    Strategy::list_censoring().into_par_iter().for_each(|(name, strategy)| {
+        let block_count = count_insufficient_blocks(strategy, 0.9, Duration::from_millis(1600), 1);
+        assert!(
+            block_count < MAX_HONEST_BLOCKS + 13,
+            "{name} censored {block_count} honest blocks"
+        );
     });
 }

@@ -1,9 +1,9 @@
-//! Restarted and slow signers against production engines.
+//! Restarted and slow signers, and wrong wall clocks, against production engines.
 
 use std::time::Duration;
 
 use pawl_adversary::{Activity, Behavior, SignerConfig};
-use pawl_sim::{Medium, Outage, Outcome, SignerFaults};
+use pawl_sim::{Action, Config, Medium, Outage, Outcome, SignerFaults, Simulation};
 
 const DELAY: Duration = Duration::from_secs(40);
 
@@ -63,5 +63,35 @@ fn slow_proposers_are_skipped_or_cost_little() {
         let skip_count = outcome.coverage.get_count("checkpoints_after_round_change");
         let is_skipped = 6 * skip_count > outcome.report.checkpoint_height;
         assert_eq!(is_skipped, behavior == Behavior::SlowProposer, "{skip_count} skipped rounds");
+    }
+}
+
+/// Random scenarios never step a clock back by more than the trusting period.
+#[test]
+fn clocks_that_step_back_beyond_the_trusting_period_violate_no_safety_promise() {
+    // Only a quorum that certifies the chain's first time can make the history expire (rules U1 and U6).
+    for (stepped_count, step_time_s, is_expired) in [(1, 0, false), (4, 10, false), (4, 0, true)] {
+        let mut config = Config::with_equal_signers(4, Duration::from_secs(3));
+        config.parameters.term_length = 6;
+        config.parameters.stake.trusting_period_ms = 2 * 86_400_000;
+        let mut simulation = Simulation::new(config);
+        for node in 0..stepped_count {
+            // This is a step of 5.8 days.
+            let step = Action::SetWallClock { node, origin: Duration::from_secs(1) };
+            simulation.schedule_action(Duration::from_secs(step_time_s), step);
+        }
+        simulation.run_for(Duration::from_secs(40));
+        simulation.apply_action(Action::Kill { node: 3 });
+        simulation.apply_action(Action::start_intact(3));
+
+        let outcome = simulation.finish();
+        let failures = outcome.list_failures();
+        assert_eq!(outcome.faults.get_count("wall_clock_step"), stepped_count as u64);
+        assert_eq!(outcome.report.checkpoint_height == 1, is_expired, "{failures:?}");
+        assert_eq!(!failures.is_empty(), is_expired, "{failures:?}");
+        assert!(
+            failures.iter().all(|it| it.contains("trusting period") || it.starts_with("P6")),
+            "{failures:?}"
+        );
     }
 }
