@@ -47,9 +47,12 @@ define_scenario_tests!(
     outscore,
     signer_faults,
     restart_then_malice,
+    rolling_restart,
+    signer_move,
     slow_proposers,
     committee_capture,
-    quorum_loss
+    quorum_loss,
+    quorum_backlog
 );
 
 /// Asserts that the check fails with `expected` once `edit` has changed the history's lines.
@@ -208,6 +211,7 @@ fn full_scenarios_resolve_at_full_size() {
         let (node_count, signer_count) = match path.file_stem().unwrap().to_str().unwrap() {
             "baseline" | "slow-proposers" => (400, 300),
             "committee-capture" => (43, 40),
+            "rolling-restart" | "signer-move" => (40, 5),
             "standard" | "hour" | "machines" => (2000, 300),
             "ten-thousand" => (10_000, 300),
             "outscore" => (100, 30),
