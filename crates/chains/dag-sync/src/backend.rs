@@ -91,6 +91,8 @@ pub struct DagBackend {
     /// A miner that lacks a certified block waits for it (rule S6).
     is_mining_suspended: bool,
     is_tick_due: bool,
+    /// Whether dead blocks are discarded once the mempool has recovered their transactions.
+    is_discard_due: bool,
     latest_updated_at: Option<Duration>,
     pub(crate) is_catching_up: bool,
 }
@@ -133,6 +135,7 @@ impl DagBackend {
             saves_pivot_times: config.saves_pivot_times,
             is_mining_suspended: true,
             is_tick_due: false,
+            is_discard_due: false,
             latest_updated_at: None,
             is_catching_up: false,
         })
@@ -173,21 +176,44 @@ impl DagBackend {
     /// Brings the latest state and the mempool to the pivot tip.
     pub fn update_latest(&mut self, context: &mut Context) -> StoreResult<()> {
         self.mirror.mempool.update(&self.mirror.dag, &mut self.mirror.ledger)?;
-        self.latest_updated_at = Some(context.now);
-        let restored = self.mirror.mempool.take_restored_transactions();
-        self.relay.queue_transactions(context, &restored, None);
+        self.record_update(context);
         Ok(())
     }
 
-    /// As [`Self::update_latest`], but at a high rate only every `MAX_LATEST_STATE_AGE`.
+    /// As [`Self::update_latest`], but leaves all but one slice of the mempool's recovery to timers.
+    fn update_latest_slice(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.mirror.mempool.update_slice(&self.mirror.dag, &mut self.mirror.ledger)?;
+        self.record_update(context);
+        Ok(())
+    }
+
+    fn record_update(&mut self, context: &mut Context) {
+        self.latest_updated_at = Some(context.now);
+        let restored = self.mirror.mempool.take_restored_transactions();
+        self.relay.queue_transactions(context, &restored, None);
+    }
+
+    /// As [`Self::update_latest`], but at a high rate only every `MAX_LATEST_STATE_AGE`, and with at
+    /// most one slice of the mempool's recovery.
     pub fn update_latest_for_admission(&mut self, context: &mut Context) -> StoreResult<()> {
         let is_recent =
             self.latest_updated_at.is_some_and(|time| context.now < time + MAX_LATEST_STATE_AGE);
-        if is_recent && self.mirror.transaction_rate.is_high() {
+        if is_recent
+            && (self.mirror.transaction_rate.is_high() || self.mirror.mempool.is_recovering())
+        {
             Ok(())
         } else {
-            self.update_latest(context)
+            self.update_latest_slice(context)
         }
+    }
+
+    /// The mempool takes back the transactions of a block before its body is deleted.
+    fn continue_recovery(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.update_latest_slice(context)?;
+        if !self.mirror.mempool.is_recovering() && mem::take(&mut self.is_discard_due) {
+            self.mirror.dag.discard_dead_blocks(&self.block_sync.list_pinned_blocks())?;
+        }
+        Ok(())
     }
 
     fn sample_queue_delay(&mut self, now: Duration) {
@@ -228,6 +254,10 @@ impl DagBackend {
         transactions: Vec<Transaction>,
     ) -> StoreResult<SubmissionId> {
         self.update_latest_for_admission(context)?;
+        // Only a peer relays again a transaction that an incomplete mempool refuses.
+        if self.mirror.mempool.is_recovering() && !matches!(source, Source::Peer(_)) {
+            self.update_latest(context)?;
+        }
         self.admission.start_batch(context, &mut self.mirror, source, transactions)
     }
 
@@ -350,16 +380,23 @@ impl DagBackend {
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
         self.sample_queue_delay(context.now);
         self.relay.handle_timer(context, &self.mirror);
+        if self.mirror.mempool.is_recovering() {
+            // No block is stored meanwhile, so no peer can prolong the recovery.
+            return self.continue_recovery(context);
+        }
         if mem::take(&mut self.is_tick_due) {
             self.handle_tick(context)?;
         }
         let mut cost = Duration::ZERO;
-        while cost < SLICE_COST {
+        while cost < SLICE_COST && !self.mirror.mempool.is_recovering() {
             // A pass follows each round, so that a burst of announcements overflows no offer queue.
             if self.block_sync.run_pass(context, &mut self.mirror)? {
                 cost += PASS_COST;
             } else if self.admission.has_verified_batch() {
                 self.update_latest_for_admission(context)?;
+                if self.mirror.mempool.is_recovering() {
+                    break;
+                }
                 let count =
                     self.admission.finish_batch(context, &mut self.mirror, &mut self.relay)?;
                 self.block_sync.retry_offers();
@@ -370,7 +407,11 @@ impl DagBackend {
             }
         }
         self.fetcher.run_pass(context, &mut self.mirror, |it| self.admission.can_accept_batch(it));
-        if self.is_mining_suspended { Ok(()) } else { self.mine_block(context) }
+        if self.is_mining_suspended || self.mirror.mempool.is_recovering() {
+            Ok(())
+        } else {
+            self.mine_block(context)
+        }
     }
 
     fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
@@ -386,9 +427,8 @@ impl DagBackend {
         self.update_rate_limit(context);
         self.admission.limiter.handle_tick();
         if !context.checkpoints.is_behind() {
-            // The mempool takes back the transactions of a block before its body is deleted.
-            self.update_latest(context)?;
-            self.mirror.dag.discard_dead_blocks(&self.block_sync.list_pinned_blocks())?;
+            self.is_discard_due = true;
+            self.continue_recovery(context)?;
         }
         self.relay.rebroadcast_stale(context, &mut self.mirror);
         if self.saves_pivot_times { self.mirror.dag.save_clock() } else { Ok(()) }
@@ -534,6 +574,7 @@ impl ChainBackend for DagBackend {
 
     fn get_deadline(&self) -> Option<Duration> {
         let is_due = self.is_tick_due
+            || self.mirror.mempool.is_recovering()
             || self.mirror.dag.has_unstarted_timers()
             || self.admission.has_verified_batch()
             || self

@@ -9,6 +9,7 @@ mod pending_set;
 mod pool;
 mod query;
 mod rebroadcast;
+mod recovery_queue;
 mod selection;
 mod sender_queue;
 mod sharding;
@@ -23,7 +24,8 @@ pub use submission::{AdmissionResult, Submission, VerifiedSubmission};
 pub use transfer_search::TransferSearch;
 
 use self::{
-    pool::Pool, rebroadcast::RebroadcastCursor, sharding::Sharding, submission::SubmissionTracker,
+    pool::Pool, rebroadcast::RebroadcastCursor, recovery_queue::RecoveryQueue, sharding::Sharding,
+    submission::SubmissionTracker,
 };
 use crate::{
     Transaction, TransactionError,
@@ -34,6 +36,8 @@ use crate::{
 
 /// The memory that a node gives pending transactions, which count 500 bytes per transfer.
 pub const MEMPOOL_BYTES: usize = 64 << 20;
+/// A slice of recovery loads no further body once it has recovered this many transactions.
+pub const RECOVERY_SLICE_TRANSACTIONS: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionState {
@@ -75,6 +79,8 @@ pub struct Mempool {
     rebroadcast: RebroadcastCursor,
     /// Whether the transactions of the side branches have been recovered since the start.
     has_recovered_branches: bool,
+    /// The remaining work of an incomplete update.
+    recovery_queue: Option<RecoveryQueue>,
 }
 
 impl Mempool {
@@ -86,6 +92,7 @@ impl Mempool {
             sharding: Sharding::default(),
             rebroadcast: RebroadcastCursor::default(),
             has_recovered_branches: false,
+            recovery_queue: None,
         })
     }
 
@@ -93,13 +100,47 @@ impl Mempool {
     /// if that is unchanged. Called before `Dag::discard_dead_blocks` and before any use of the
     /// latest state. Rules L13 and L15.
     pub fn update(&mut self, dag: &Dag, ledger: &mut Ledger) -> StoreResult<()> {
+        self.update_with_limit(dag, ledger, usize::MAX)
+    }
+
+    /// As [`Self::update`], but recovers bodies only up to [`RECOVERY_SLICE_TRANSACTIONS`]. The caller
+    /// repeats it while [`Self::is_recovering`] holds.
+    pub fn update_slice(&mut self, dag: &Dag, ledger: &mut Ledger) -> StoreResult<()> {
+        self.update_with_limit(dag, ledger, RECOVERY_SLICE_TRANSACTIONS)
+    }
+
+    /// Returns whether an update is incomplete. If so, the mempool lacks transactions, so it must not
+    /// answer a client, and no body may be discarded.
+    pub fn is_recovering(&self) -> bool {
+        self.recovery_queue.is_some()
+    }
+
+    fn update_with_limit(
+        &mut self,
+        dag: &Dag,
+        ledger: &mut Ledger,
+        transaction_limit: usize,
+    ) -> StoreResult<()> {
         self.sharding.advance_time(dag.get_time(), self.pool.get_pending().get_next_sequence());
-        let changes = ledger.update_latest(dag)?;
-        if let Some(changes) = &changes {
-            self.apply_changes(dag, ledger, changes)?;
+        if let Some(changes) = ledger.update_latest(dag)? {
+            self.apply_changes(dag, ledger, &changes)?;
+        }
+        if let Some(queue) = &mut self.recovery_queue {
+            let mut transaction_count = 0;
+            while transaction_count < transaction_limit
+                && let Some(hash) = queue.pop_block()
+            {
+                let body = dag.get_body(&hash)?.unwrap_or_default();
+                self.pool.recover_body(ledger, &body)?;
+                transaction_count += body.len();
+            }
+            if !queue.is_empty() {
+                return Ok(());
+            }
+            self.pool.rebalance_capacity(ledger, queue.is_expiry_due)?;
         }
         self.pool.reload_client_transactions(ledger)?;
-        if changes.is_some_and(|changes| changes.has_new_checkpoint) {
+        if self.recovery_queue.take().is_some_and(|queue| queue.has_new_checkpoint) {
             self.pool.prune_client_queue(ledger)?;
         }
         Ok(())
@@ -116,7 +157,9 @@ impl Mempool {
             dag.get_next_arrival_index(),
             changes.counts,
         );
-        let is_expiry_due = self.pool.set_tip_height(dag.get_tip().height);
+        let queue = self.recovery_queue.get_or_insert_default();
+        queue.has_new_checkpoint |= changes.has_new_checkpoint;
+        queue.is_expiry_due |= self.pool.set_tip_height(dag.get_tip().height);
         self.pool.remove_inapplicable_transactions(ledger, changes.get_addresses())?;
         let mut blocks = Vec::new();
         for hash in changes.undone_blocks.iter().rev() {
@@ -129,11 +172,7 @@ impl Mempool {
             // The mempool of the previous process held the transactions of the side branches.
             blocks.extend(selection::list_merged_blocks(dag, ledger, &dag.create_template()?)?);
         }
-        for hash in blocks {
-            // After a restart, the latest state may name blocks that were recovered and discarded since.
-            self.pool.recover_body(ledger, &dag.get_body(&hash)?.unwrap_or_default())?;
-        }
-        self.pool.rebalance_capacity(ledger, is_expiry_due)
+        blocks.into_iter().try_for_each(|hash| queue.push_block(dag, hash))
     }
 
     /// Makes every check except those of signatures, so that a refused transaction costs none. Rule L14.

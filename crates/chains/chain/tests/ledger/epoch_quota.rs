@@ -11,7 +11,7 @@ const FULL_BODY_LENGTH: u64 = 13_000;
 const FULL_BLOCK_COUNT: u64 = 11;
 
 /// Returns transfers of 0 units. The DAG checks no signature, so all have that of the first.
-fn create_transfers(node: &Node, sender: u64, nonces: Range<u64>) -> Vec<Transaction> {
+pub fn create_transfers(node: &Node, sender: u64, nonces: Range<u64>) -> Vec<Transaction> {
     let first = node.sign_transfer(sender, 0, 0, 0);
     let create_transfer = |nonce| {
         let body = TransactionBody { nonce, ..first.get_body().clone() };

@@ -12,6 +12,7 @@ mod model;
 mod node;
 mod overflow_cost;
 mod pairing_cost;
+mod recovery_slices;
 mod sharding;
 mod size_limits;
 mod small_order;
