@@ -68,3 +68,21 @@ Protocol version 2 was read at da13223, and not run.
 | The P3 checker takes each term's delay from its record | It accepted any delay that the nodes stated. The first term now has the run's own; only the simulator checks that later ones were approved. The excess wait still uses the first delay. |
 | Simulated clocks step back by at most 5.8 days, and are corrected for the healed phase | Follows the expiry of trust and rule U2. But safety under larger steps is no longer simulated, although P1 to P5 must not depend on it. |
 | The property test that a selected requirement is accepted | Deleted with the old rules. |
+
+## Second review of protocol version 2
+
+Read at 4d61916.
+
+| What | Judgment |
+|---|---|
+| A simulated block is dated when its turn's frames leave | Right: no other node can start a timer earlier. P3 has no new tolerance. |
+| A wait excludes the delay of its checkpoint | Right. The figure changes only after a change of the delay. |
+| Consumers skip transfers of the adversary's spender | No deposit uses that account, and a skipped deposit would fail P6. |
+| `UnsyncedVote` skips a repeated request | Accepted: it needs the same node, hash and round, and the first request is checked. |
+| Backward clock steps of at most 5.8 days | Coverage was lost. A new test steps clocks beyond the trusting period. P1 to P5 hold, but if every signer certifies the chain's first time that way, finality halts at height 1. |
+| The black-box checker accepts only version 2 | As strict as before. It cannot check version 1 or an upgrade. |
+| `attacks.rs` | Every limit is equal or lower. Censors get deposits for 180 and 300 s, not 240 and 1,080 s. The ignored test of full blocks no longer reaches rule L18. A new test has a 70% censor on version 1, with two restarts. |
+| `rare_honest_blocks.rs` sets `min_block_count` to 2 | Weaker. With the defaults, which version 1 cannot change, a 90% `flip` miner censors 3 honest blocks and `preempt` 7; the test allows 2. A new test runs the defaults and allows 15. |
+| `handoff-reorg-small` sets `lateness_block_count` to 280 | The expectations are unchanged, and the full-size scenario has the default. Seed 1 passes with either value. |
+
+Of 147 variants of a node config, a genesis, a scenario and two proofs with `trusted_term`, none crashed or was misread.
