@@ -9,7 +9,7 @@ have changed what they do.
 |---|---|---|---|
 | Seed 124 | Finality stopped for good at a handoff. | A member that once misbehaved was ignored for as long as it kept a seat. Its key was repaired, drew 35% of the next committee, and no quorum could form without it. | The exclusion ends with the term. |
 | Seed 152211 | Two acknowledged transfers were lost, and their senders' later ones stayed behind the gap. | Their first node lost its disk, and the client sent them again to nodes on which they were mined but not final. Those acknowledged them without storing them. Their blocks were discarded, and a power loss emptied the mempools. | A client's mined transaction enters the client queue too (L15). |
-| The test with 102 malicious seats | A node entered `conflict` with evidence that named nobody. | It met the rival chain at its next height, where only the parent differs. Only the rival certificate of its own height names the double signers, and a halted node fetched nothing. | A halted node disputes its own height until it has that certificate. |
+| The test with 102 malicious seats | A node entered `conflict` with evidence that named nobody. | It met the conflicting chain at its next height, where only the parent differs. Only the rival certificate of its own height names the double signers, and a halted node fetched nothing. | A halted node disputes its own height until it has that certificate. |
 | Seeds 3212, 62442 and 97338 | A 90% withholding miner held deposits for hundreds of delays. | Honest blocks were 3 to 10 delays apart, so each was bypassed and deleted before the next could reference it. And with a delay of 1.5 to 1.9 s, a block was always eligible within the 2 s for which a proposer waits before it repeats the pivot. | Rule I9, and the wait is at most `D/4`; see [inclusion-rule.md](inclusion-rule.md#rare-honest-blocks). The healed phases took 351 s, 1,066 s and over 375 s, and now take 20, 15 and 17 s. |
 | Reading the code | Nobody would enter `conflict` once two certified chains had drawn different committees. | Each side took the other's certificates for invalid. | A binary search for the first differing height, which has a common committee (R3, d694bf5). `chains_that_diverged_many_terms_ago_still_end_in_conflict` covers 12 terms, also with one chain more than 10 terms longer. |
 
