@@ -33,6 +33,8 @@ process group, as the nodes' logs show. The run above has the same seed, under `
 | 4 | `pawl_getUnfinalizedTransfers` scanned the mempool and decoded up to 32,768 mined transactions on the event loop. | An index by recipient, and a worker for the bodies. In a separate microbenchmark the index costs 0.55 µs per transfer, at 50,000 pending. | `search_reads_bodies_only_from_its_snapshot_and_reports_the_states_at_its_end` |
 | 5 | A node's error put escape sequences and 30 MB of text on the terminal. | The client bounds the text and replaces control characters. | `error_text_of_a_node_is_bounded_and_has_no_control_characters` |
 
+The tests of defects 1 and 2 fail with their fixes reverted. After all five fixes, a debug build passed `full` again (29 checks, 87,730 calls, at most 4.6 s stale) and 300 fresh simulator seeds.
+
 ## Judged and left
 
 - **A null stake and an empty list name no height.** They need a lease like any other answer, so the 5 s bound holds. A height would change the result's type for every client.
@@ -55,3 +57,13 @@ process group, as the nodes' logs show. The run above has the same seed, under `
 | The client queue's limit of 4,096 | The limit is gone. The test asserts one row per transaction, also across restarts. |
 | SQLite store tests | Replaced. A partial batch is covered by the test of power loss; a failed append only by the run above. |
 | Scenarios, other simulator, ledger, voter, deposit and TypeScript tests | Names and interfaces, or more assertions |
+
+Protocol version 2 was read at da13223, and not run.
+
+| What | Judgment |
+|---|---|
+| P2 and P5 checkers, the black-box draw | Follow the new rules I5 and C5. |
+| `UnsyncedVote` skips a repeated request | Accepted. It misses only a failed guard save that a replaced disk follows. |
+| The censor's limit at a delay of 40 s | Had gone from 80 s to 100 s, and is now 20 s. |
+| The P3 checker takes each term's delay from its record | Weaker: the history's checkers accept any delay that the nodes state. The excess wait still uses the first delay. |
+| The property test that a selected requirement is accepted | Deleted with the old rules. |
