@@ -36,3 +36,21 @@ Later findings:
 - In the simulator, saturation lowered the insertion rate until the limiter switched off.
 - A sync pass reads all offers, and ran after each announcement. Nodes with 11 links fell 19 s behind.
 - Retries at a fixed hint grow with the clients' backlog, so hints are now spaced.
+
+## Results and open problems
+
+[The performance page](../docs/performance.md#overload-and-the-cost-of-a-transfer) has the comparison with 626f18d. Its capacity is defined by the wait, and is about half of the rate
+that a saturated network finalizes. Against that rate, its loads are about 1.5 to 2 and 2.5 to 3.3 times, so it overstates the margin. Single runs on a busy machine went further:
+
+| Offered, transfers/s | Final during the burst | Longest gap (s) | Note |
+|---:|---:|---:|---|
+| 2,400 | 1,260 | 1.8 | |
+| 6,000 | 1,300 | 2.0 | |
+| 7,500 | 970 | 3.0 | Before the two fixes from the simulator. Recovery took 273 s, against an ideal 268 s. |
+| 10,000 | 560 | 4.6 | Nodes accepted 1,840/s, and 64,000 accepted transfers were not final 20 s after the traffic. |
+
+- In the last row, the accepted transfers probably wait behind refused nonces, which costs little and so raises no delay. This is not confirmed. A refused nonce is exempt
+  from the limit only if a pending one lacks at most 16, because otherwise one distant nonce would exempt a whole flood.
+- In the simulator, clients keep sending later nonces after a refusal. A burst of 6 times the load passes. One of 15 times is fully credited, but with a gap of 22 s and a later p99 of 44 s.
+- The reduced `peak-attack` had a p99 of 27 s before those two fixes, and 10.9 and 15.1 s after. Its nodes use 83 to 95 of their 100 ms/s, and no function but the signatures (24%) stands out.
+  While the pool withholds its blocks, 0.6 remain per second, so a gap of 10 s also occurs by chance.
