@@ -86,3 +86,7 @@ Read at 4d61916.
 | `handoff-reorg-small` sets `lateness_block_count` to 280 | The expectations are unchanged, and the full-size scenario has the default. Seed 1 passes with either value. |
 
 Of 147 variants of a node config, a genesis, a scenario and two proofs with `trusted_term`, none crashed or was misread.
+
+A release build of e546e10 passed the black-box `full` scenario: 29 checks, 87,973 calls, 28,102 deposits, 15 faults, at most 4.4 s stale. It passed 19 scripts that reproduce earlier defects.
+The one with 384 proof readers passed on 4 cores (1.26 checkpoints/s, against 1.33 without readers). On 32 cores it timed out in four of four runs on two builds: starting its Python threads
+took 23 s in a timed run. It passes there if the threads wait until all have started.
