@@ -64,3 +64,8 @@ The simulator used the end of the miner's CPU work, and a job of the same turn h
 before any other node can start its timer. Both seeds pass on 38e00c3 with only this change.
 
 P3 still rejects early votes: `delay-by-depth` at seed 0, `false-times-adopted` at seed 59, and 20 ms added to every pivot time at seed 81, where the certificate is 7 ms early.
+
+## `LedgerAudit` during a sync
+
+Seeds 3083597 and 3093193 ended while a node had executed a checkpoint whose sync had not completed. The audit compared that ledger with the receipts up to the reported height,
+and the difference was exactly one deposit of that checkpoint. No query sees such a state. The audit now adds the receipts up to the executed height, so it still compares every balance exactly.

@@ -79,7 +79,13 @@ impl Simulation {
             return;
         };
         let ledger = engine.get_ledger();
-        let wrong_balance = consumer.balances.iter().find_map(|(address, &expected)| {
+        // The ledger also holds the checkpoints that are executed and wait for their sync.
+        let mut balances = consumer.balances.clone();
+        let unreported = ledger.scan_receipts(consumer.cursor + 1, usize::MAX).unwrap_or_default();
+        for receipt in unreported.iter().flat_map(|page| &page.1).filter(|it| is_deposit(it)) {
+            *balances.entry(receipt.recipient).or_default() += receipt.amount.0;
+        }
+        let wrong_balance = balances.iter().find_map(|(address, &expected)| {
             let actual =
                 ledger.get_account(address, StateView::Final).map(|account| account.balance.0);
             (actual != Ok(expected))
