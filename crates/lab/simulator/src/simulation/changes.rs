@@ -30,7 +30,7 @@ impl Simulation {
         }
     }
 
-    /// Takes each `checkpoint` when `reporter` is the first node to report it final.
+    /// Checks `checkpoint` against its parent if `reporter` is the first node to report it final.
     pub(super) fn check_signer_policies(
         &mut self,
         reporter: usize,
@@ -38,11 +38,20 @@ impl Simulation {
         committee: &Arc<Committee>,
     ) {
         let Checkpoint { height, time_ms, .. } = *checkpoint;
-        let parent = self.final_checkpoint.replace((time_ms, committee.clone()));
-        let Some((parent_time_ms, previous)) = parent.filter(|_| self.final_height + 1 == height)
-        else {
+        if self
+            .final_checkpoint
+            .as_ref()
+            .is_some_and(|(checked_height, ..)| height <= *checked_height)
+        {
             return;
-        };
+        }
+        let parent = self.final_checkpoint.replace((height, time_ms, committee.clone()));
+        let Some((parent_height, parent_time_ms, previous)) = parent else { return };
+        // Crashes can omit events, so `parent` may be an earlier ancestor. Each quorum check applies
+        // only if the committee that decided is known.
+        let (record, old) = (committee.get_record(), previous.get_record());
+        let has_advanced_time =
+            time_ms > parent_time_ms && parent_height + 1 >= record.first_height;
         let accepts_time = |index: usize| {
             let node = &self.nodes[index];
             node.max_time_origin + node.read_clock(self.now) + MAX_TIME_LEAD + MAX_CLOCK_ORIGIN
@@ -50,14 +59,15 @@ impl Simulation {
                 && node.min_time_origin <= Duration::from_millis(time_ms + 1) + MAX_TIME_LAG
         };
         if time_ms < parent_time_ms
-            || time_ms > parent_time_ms && !self.is_supported_by_quorum(committee, accepts_time)
+            || has_advanced_time && !self.is_supported_by_quorum(committee, accepts_time)
         {
             let description =
                 format!("checkpoint {height} has time_ms {time_ms} after {parent_time_ms}");
             self.report_error("CertifiedTime", reporter, description);
         }
-        let (record, old) = (committee.get_record(), previous.get_record());
-        if let Some(parameters) = record.parameters.filter(|it| Some(*it) != old.parameters) {
+        if record.term <= old.term + 1
+            && let Some(parameters) = record.parameters.filter(|it| Some(*it) != old.parameters)
+        {
             let change = Announcement { version: record.version, parameters };
             if !self.is_supported_by_quorum(&previous, |node| {
                 self.list_approved_changes(node).contains(&change)

@@ -96,8 +96,9 @@ pub struct Simulation {
     finality_times: freshness::FinalityTimes,
     /// The greatest height that any node has executed, which may not be durable yet.
     executed_height: u64,
-    /// The time and the committee of the checkpoint at `final_height`.
-    final_checkpoint: Option<(u64, Arc<pawl_certificate::Committee>)>,
+    /// The height, `time_ms` and committee of the newest checkpoint in a `Finalized` event.
+    /// `final_height` can be greater, since a node's status also raises it.
+    final_checkpoint: Option<(u64, u64, Arc<pawl_certificate::Committee>)>,
     stake_checker: stake_checks::StakeChecker,
 }
 

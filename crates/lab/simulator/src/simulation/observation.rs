@@ -58,8 +58,8 @@ impl Simulation {
                 if is_honest {
                     self.recorder.record_certificate(self.now, &certificate, &committee);
                 }
+                self.check_signer_policies(node, &certificate.checkpoint, &committee);
                 if certificate.checkpoint.height > self.final_height {
-                    self.check_signer_policies(node, &certificate.checkpoint, &committee);
                     self.observe_new_checkpoint(&certificate);
                 }
             }
