@@ -81,7 +81,10 @@ impl Simulation {
         let ledger = engine.get_ledger();
         // The ledger also holds the checkpoints that are executed and wait for their sync.
         let mut balances = consumer.balances.clone();
-        let unreported = ledger.scan_receipts(consumer.cursor + 1, usize::MAX).unwrap_or_default();
+        let unreported = match ledger.scan_receipts(consumer.cursor + 1, usize::MAX) {
+            Ok(pages) => pages,
+            Err(error) => return self.report_error("LedgerAudit", node, error.to_string()),
+        };
         for receipt in unreported.iter().flat_map(|page| &page.1).filter(|it| is_deposit(it)) {
             *balances.entry(receipt.recipient).or_default() += receipt.amount.0;
         }
