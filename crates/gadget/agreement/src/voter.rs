@@ -244,7 +244,8 @@ impl Voter {
         }
         let update_time =
             self.inclusion.advance_time(environment.chain, view.context.into(), now, || {
-                view.can_reach_quorum()
+                // Rule I2. A non-member keeps no links to a quorum, but needs evidence once it is elected.
+                view.own_index.is_none() || view.can_reach_quorum()
             })?;
         loop {
             inbox.extend(self.outbox.loopback.drain(..).map(|message| (own_key, message)));
