@@ -3,8 +3,9 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_agreement::VoterConfig;
-use pawl_certificate::Announcement;
-use pawl_certificate::SignatureScheme;
+use pawl_certificate::{Announcement, Hash, SignatureScheme};
+use pawl_gadget::GadgetConfig;
+use pawl_peers::LinkConfig;
 use pawl_signer::Signer;
 use pawl_store::Store;
 
@@ -62,6 +63,34 @@ impl EngineConfig {
             trust_confirmed_at: Duration::ZERO,
             random_seed,
             unix_time_origin: Duration::ZERO,
+        }
+    }
+
+    /// Returns the settings that every work chain has.
+    pub fn into_gadget_config(
+        self,
+        chain_id: Hash,
+        Resources { store, scheme, signer }: &Resources,
+    ) -> GadgetConfig {
+        GadgetConfig {
+            links: LinkConfig {
+                chain_id,
+                node_id: self.node_id,
+                signer: signer.as_ref().map(Signer::get_public_key),
+                advertised_address: self.advertised_address,
+                bootstrap_addresses: self.bootstrap_addresses,
+                outbound_peer_count: self.outbound_peer_count,
+                max_inbound_peer_count: self.max_inbound_peer_count,
+            },
+            voter: self.voter,
+            trusted_checkpoint: self.trusted_checkpoint,
+            approved_changes: self.approved_changes,
+            trust_confirmed_at: self.trust_confirmed_at,
+            unix_time_origin: self.unix_time_origin,
+            random_seed: self.random_seed,
+            store: store.clone(),
+            scheme: scheme.clone(),
+            guard: signer.as_ref().map(Signer::get_state),
         }
     }
 }

@@ -8,9 +8,7 @@ use std::{
 use pawl_chain::{Genesis, GenesisError, Transaction, dag::Dag, ledger::Ledger, mempool::Mempool};
 use pawl_dag_sync::{DagBackend, DagConfig, create_gadget_genesis};
 use pawl_finality::{certificate_chain::CertificateChain, election::Election};
-use pawl_gadget::{Gadget, GadgetConfig};
-use pawl_peers::LinkConfig;
-use pawl_signer::Signer;
+use pawl_gadget::Gadget;
 use pawl_status::Status;
 
 use crate::{
@@ -27,7 +25,7 @@ impl Engine {
     pub fn open(
         config: EngineConfig,
         genesis: &Genesis,
-        Resources { store, scheme, signer }: &Resources,
+        resources @ Resources { store, scheme, signer }: &Resources,
         now: Duration,
     ) -> Result<Self, EngineError> {
         genesis.validate().map_err(|GenesisError { field, reason }| {
@@ -42,26 +40,7 @@ impl Engine {
             saves_pivot_times: signer.is_some(),
             unix_time_origin: config.unix_time_origin,
         };
-        let gadget_config = GadgetConfig {
-            links: LinkConfig {
-                chain_id: gadget_genesis.chain_id,
-                node_id: config.node_id,
-                signer: signer.as_ref().map(Signer::get_public_key),
-                advertised_address: config.advertised_address,
-                bootstrap_addresses: config.bootstrap_addresses,
-                outbound_peer_count: config.outbound_peer_count,
-                max_inbound_peer_count: config.max_inbound_peer_count,
-            },
-            voter: config.voter,
-            trusted_checkpoint: config.trusted_checkpoint,
-            approved_changes: config.approved_changes,
-            trust_confirmed_at: config.trust_confirmed_at,
-            unix_time_origin: config.unix_time_origin,
-            random_seed: config.random_seed,
-            store: store.clone(),
-            scheme: scheme.clone(),
-            guard: signer.as_ref().map(Signer::get_state),
-        };
+        let gadget_config = config.into_gadget_config(gadget_genesis.chain_id, resources);
         let gadget = Gadget::open(gadget_config, &gadget_genesis, now, |rng| {
             let genesis = (genesis, &gadget_genesis);
             DagBackend::open(&dag_config, genesis, store.clone(), scheme.clone(), rng, now)
@@ -110,15 +89,21 @@ impl Engine {
             return Ok(None);
         }
         self.call_backend(now, DagBackend::update_latest)?;
-        Ok(Some(Queries {
-            status: self.report_status(now)?,
+        let status = self.report_status(now)?;
+        Ok(Some(self.create_queries(status)))
+    }
+
+    /// Recreates the view that [`Self::query`] returned with `status`. No input may come between.
+    pub fn create_queries(&self, status: Status) -> Queries<'_> {
+        Queries {
+            status,
             dag: self.get_dag(),
             ledger: self.get_ledger(),
             mempool: self.get_mempool(),
             certificates: self.get_certificates(),
             election: self.get_election(),
             refused_forks: self.get_backend().get_refused_forks(),
-        }))
+        }
     }
 
     pub fn get_dag(&self) -> &Dag {

@@ -1,14 +1,15 @@
 //! How calls on the RPC thread reach the engine, which the node's event loop owns.
 
-use std::{sync::Arc, time::Instant};
+use std::{any::Any, sync::Arc, time::Instant};
 
 use pawl_api::{ErrorCode, RpcError, Status};
 use pawl_chain::Transaction;
-use pawl_engine::Queries;
+use pawl_engine::{Engine, Queries};
 use pawl_store::{Store, StoreError};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
+    ServedEngine,
     read_queue::{Read, ReadContext},
     receipt_cache::ReceiptCache,
     submission::{Submission, SubmissionResults, Submitter},
@@ -85,7 +86,7 @@ async fn share_views(
     while queue.recv_many(&mut requests, usize::MAX).await > 0 {
         let (store, receipt_cache) = (store.clone(), receipt_cache.clone());
         let create_view = move |context: &mut ReadContext| {
-            Arc::new(NodeView::new(context.queries, store.create_snapshot(), receipt_cache))
+            Arc::new(NodeView::new(context, store.create_snapshot(), receipt_cache))
         };
         let Ok(view) = run_read(&reads, create_view).await else { return };
         requests.drain(..).for_each(|reply| drop(reply.send(view.clone())));
@@ -140,22 +141,35 @@ impl EngineHandle {
         self.convert_result(self.caller.run_job(move || answer(&view)).await).await
     }
 
-    /// Runs `answer` on the event loop, for the mempool and latest state, which are in no snapshot.
-    /// Refused by rule C13 while the history is not trusted.
+    /// [`Self::inspect_engine`] for the built-in chain's mempool and latest state.
     pub async fn run_lookup<T: Send + 'static>(
         &self,
         kind: LookupKind,
         answer: impl FnOnce(&Queries) -> QueryResult<T> + Send + 'static,
     ) -> Result<T, RpcError> {
-        let read = |ReadContext { queries, .. }: &mut ReadContext| {
-            require_trusted_history(queries.certificates.is_trusted(), &queries.status)?;
-            answer(queries)
+        let read =
+            |engine: &Engine, status: &Status| answer(&engine.create_queries(status.clone()));
+        self.inspect_engine(kind, read).await
+    }
+
+    /// Runs `answer` on the event loop, for state that is in no snapshot. `E` is the type that the
+    /// server was started for. Refused by rule C13 while the history is not trusted.
+    pub async fn inspect_engine<E: ServedEngine, T: Send + 'static>(
+        &self,
+        kind: LookupKind,
+        answer: impl FnOnce(&E, &Status) -> QueryResult<T> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let read = |&mut ReadContext { status, engine, .. }: &mut ReadContext| {
+            let is_trusted = engine.get_checkpoint_chain().get_certificates().is_trusted();
+            require_trusted_history(is_trusted, status)?;
+            let engine = (engine as &dyn Any).downcast_ref();
+            answer(engine.expect("a server registers the methods of its own engine"), status)
         };
         self.convert_result(self.run_charged_read(kind, read).await?).await
     }
 
     pub async fn render_metrics(&self) -> Result<String, RpcError> {
-        let read = |context: &mut ReadContext| (context.render_metrics)(&context.queries.status);
+        let read = |context: &mut ReadContext| (context.render_metrics)(context.status);
         self.run_charged_read(LookupKind::Point, read).await
     }
 

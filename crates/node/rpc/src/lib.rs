@@ -29,10 +29,12 @@ mod proofs;
 mod read_queue;
 mod receipt_cache;
 mod routes;
+mod served_engine;
 mod server;
 mod submission;
 mod transport;
 mod view;
 
+pub use served_engine::ServedEngine;
 pub use server::RpcServer;
 pub use transport::{AllowedHost, AllowedOrigin, RpcConfig};

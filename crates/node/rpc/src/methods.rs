@@ -25,13 +25,28 @@ use crate::{
 /// Fewer transactions are decoded in less time than it takes to wake a worker.
 const MIN_WORKER_TRANSACTIONS: usize = 64;
 
-pub(crate) fn create_registry(client: &Arc<EngineClient>) -> Registry {
-    let mut builder =
-        RegistryBuilder { client, registry: Registry::default(), descriptions: Vec::new() };
-    builder.add_method(|handle, _: GetStatus| async move { handle.get_status().await });
+/// Adds the methods that read the built-in chain's blocks, ledger and mempool.
+pub(crate) fn register_builtin_methods(builder: &mut RegistryBuilder) {
     builder.add_read(blocks::get_block);
     builder.add_read(blocks::get_headers);
     builder.add_read(blocks::get_dag);
+    builder.add_method(proofs::get_deposit_proof);
+    builder.add_method(lookups::get_unfinalized_transfers);
+    builder.add_lookup(LookupKind::Point, lookups::get_transaction);
+    builder.add_lookup(LookupKind::Point, lookups::get_account);
+    builder.add_lookup(LookupKind::Point, lookups::get_stake);
+    builder.add_method(send_transaction);
+    builder.add_method(send_transactions);
+}
+
+/// Returns the methods of every work chain, and those that `register_chain_methods` adds.
+pub(crate) fn create_registry(
+    client: &Arc<EngineClient>,
+    register_chain_methods: impl FnOnce(&mut RegistryBuilder),
+) -> Registry {
+    let mut builder =
+        RegistryBuilder { client, registry: Registry::default(), descriptions: Vec::new() };
+    builder.add_method(|handle, _: GetStatus| async move { handle.get_status().await });
     builder.add_read(history::get_certificate);
     builder.add_read(history::get_certificates);
     builder.add_method(feed::get_checkpoints);
@@ -40,14 +55,8 @@ pub(crate) fn create_registry(client: &Arc<EngineClient>) -> Registry {
     builder.add_read(history::get_stake_table);
     builder.add_method(history::get_conflict);
     builder.add_method(feed::get_deposits);
-    builder.add_method(proofs::get_deposit_proof);
     builder.add_read(proofs::get_history_proof);
-    builder.add_method(lookups::get_unfinalized_transfers);
-    builder.add_lookup(LookupKind::Point, lookups::get_transaction);
-    builder.add_lookup(LookupKind::Point, lookups::get_account);
-    builder.add_lookup(LookupKind::Point, lookups::get_stake);
-    builder.add_method(send_transaction);
-    builder.add_method(send_transactions);
+    register_chain_methods(&mut builder);
     builder.add_subscription(feed::stream_deposits);
     builder.add_subscription(feed::stream_certificates);
     let RegistryBuilder { mut registry, descriptions, .. } = builder;
@@ -63,7 +72,7 @@ pub(crate) fn create_registry(client: &Arc<EngineClient>) -> Registry {
     registry
 }
 
-struct RegistryBuilder<'a> {
+pub(crate) struct RegistryBuilder<'a> {
     client: &'a Arc<EngineClient>,
     registry: Registry,
     descriptions: Vec<DescribeMethod>,
@@ -71,7 +80,7 @@ struct RegistryBuilder<'a> {
 
 impl RegistryBuilder<'_> {
     /// Adds a method that a worker thread answers from a snapshot.
-    fn add_read<M: Method>(&mut self, answer: fn(&NodeView, M) -> QueryResult<M::Output>) {
+    pub fn add_read<M: Method>(&mut self, answer: fn(&NodeView, M) -> QueryResult<M::Output>) {
         self.add_method(move |handle: EngineHandle, parameters: M| async move {
             handle.read_view(move |view| answer(view, parameters)).await
         });
@@ -88,9 +97,9 @@ impl RegistryBuilder<'_> {
         });
     }
 
-    fn add_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + Send>(
+    pub fn add_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + Send>(
         &mut self,
-        answer: impl Fn(EngineHandle, M) -> F + Copy + Send + Sync + 'static,
+        answer: impl Fn(EngineHandle, M) -> F + Clone + Send + Sync + 'static,
     ) {
         let client = self.client.clone();
         self.descriptions.push(describe_method::<M>);

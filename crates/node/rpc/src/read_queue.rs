@@ -3,12 +3,13 @@
 use std::{collections::VecDeque, time::Duration};
 
 use pawl_api::Status;
-use pawl_engine::Queries;
 use pawl_store::StoreError;
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
 };
+
+use crate::ServedEngine;
 
 /// One queue takes at most the reciprocal of this share of the event loop's time.
 const TIME_SHARE_DIVISOR: u32 = 8;
@@ -18,7 +19,8 @@ const ACCOUNTING_PERIOD: Duration = Duration::from_millis(500);
 const MAX_TURN_DURATION: Duration = Duration::from_micros(250);
 
 pub(crate) struct ReadContext<'a> {
-    pub queries: &'a Queries<'a>,
+    pub status: &'a Status,
+    pub engine: &'a dyn ServedEngine,
     pub render_metrics: &'a mut dyn FnMut(&Status) -> String,
     pub fatal_error: Option<StoreError>,
 }

@@ -1,6 +1,6 @@
 //! The side of the server that the node's event loop drives.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use pawl_api::Status;
@@ -10,9 +10,9 @@ use tokio::{net::TcpListener, sync::watch};
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    RpcConfig,
+    RpcConfig, ServedEngine,
     engine_handle::{EngineChannels, EngineClient, MAX_QUEUED_LOOKUPS},
-    methods::create_registry,
+    methods::{RegistryBuilder, create_registry, register_builtin_methods},
     read_queue::{ReadContext, ReadQueue},
     routes::serve_path,
     submission::SubmissionQueue,
@@ -21,7 +21,7 @@ use crate::{
 
 /// A listening server. It has no thread before its first connection, and no timer while it is
 /// idle. Dropping it closes every connection.
-pub struct RpcServer {
+pub struct RpcServer<E = Engine> {
     local_address: SocketAddr,
     views: ReadQueue,
     lookups: ReadQueue,
@@ -30,11 +30,22 @@ pub struct RpcServer {
     are_reads_deferred: bool,
     finality_changes: watch::Sender<()>,
     _listener: DropGuard,
+    engine_type: PhantomData<fn(E)>,
 }
 
 impl RpcServer {
     /// Binds the port. `store` is that of the engine.
     pub async fn start(config: &RpcConfig, store: Arc<dyn Store>) -> io::Result<Self> {
+        Self::start_with_methods(config, store, register_builtin_methods).await
+    }
+}
+
+impl<E: ServedEngine> RpcServer<E> {
+    pub(crate) async fn start_with_methods(
+        config: &RpcConfig,
+        store: Arc<dyn Store>,
+        register_chain_methods: impl FnOnce(&mut RegistryBuilder) + Clone + Send + 'static,
+    ) -> io::Result<Self> {
         let listener = TcpListener::bind(config.listen_address).await?;
         let local_address = listener.local_addr()?;
         let (view_sender, views) = ReadQueue::new(1);
@@ -49,7 +60,7 @@ impl RpcServer {
         };
         let _listener = start_listener(listener, config.clone(), || {
             let client = EngineClient::start(channels, store);
-            let registry = create_registry(&client);
+            let registry = create_registry(&client, register_chain_methods);
             let serve_path =
                 move |caller, path| serve_path(path, client.create_handle(caller)).boxed();
             Application { registry, serve_path: Box::new(serve_path) }
@@ -62,6 +73,7 @@ impl RpcServer {
             are_reads_deferred: false,
             finality_changes,
             _listener,
+            engine_type: PhantomData,
         })
     }
 
@@ -85,27 +97,31 @@ impl RpcServer {
     /// The caller then performs the engine's outputs. An error is fatal to the node.
     pub fn serve_requests(
         &mut self,
-        engine: &mut Engine,
+        engine: &mut E,
         now: Duration,
         mut render_metrics: impl FnMut(&Status) -> String,
     ) -> Result<(), EngineError> {
-        self.submissions.submit_group(engine, now)?;
+        if let Some(engine) = engine.get_mempool_engine() {
+            self.submissions.submit_group(engine, now)?;
+        }
         if !self.views.is_ready() && !self.lookups.is_ready() {
             return Ok(());
         }
-        let queries = engine.query(now)?;
-        self.are_reads_deferred = queries.is_none();
-        let Some(queries) = &queries else { return Ok(()) };
+        let status = engine.prepare_reads(now)?;
+        self.are_reads_deferred = status.is_none();
+        let Some(status) = &status else { return Ok(()) };
         let mut context =
-            ReadContext { queries, render_metrics: &mut render_metrics, fatal_error: None };
+            ReadContext { status, engine, render_metrics: &mut render_metrics, fatal_error: None };
         self.views.run_reads(&mut context);
         self.lookups.run_reads(&mut context);
         context.fatal_error.map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// Replies to the submissions that have results. Called after every turn, because a refusal needs no sync.
-    pub fn answer_submissions(&mut self, engine: &mut Engine) {
-        self.submissions.answer_groups(engine);
+    pub fn answer_submissions(&mut self, engine: &mut E) {
+        if let Some(engine) = engine.get_mempool_engine() {
+            self.submissions.answer_groups(engine);
+        }
     }
 
     /// Wakes the subscriptions and long polls that `event` concerns.

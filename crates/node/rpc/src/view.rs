@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use pawl_api::{RefusedFork, RpcError, Status};
 use pawl_certificate::Committee;
-use pawl_engine::Queries;
 use pawl_finality::{certificate_chain::Conflict, history_reader::HistoryReader};
 use pawl_store::Snapshot;
 
-use crate::{freshness::require_current, receipt_cache::ReceiptCache};
+use crate::{freshness::require_current, read_queue::ReadContext, receipt_cache::ReceiptCache};
 
 /// Everything up to `status.checkpoint_height` is durable and in `snapshot`. Certificates can
 /// have later heights, which are not final.
@@ -26,15 +25,17 @@ pub(crate) struct NodeView {
 }
 
 impl NodeView {
-    pub fn new(queries: &Queries, snapshot: Snapshot, receipt_cache: ReceiptCache) -> Self {
+    pub fn new(context: &ReadContext, snapshot: Snapshot, receipt_cache: ReceiptCache) -> Self {
+        let checkpoints = context.engine.get_checkpoint_chain();
+        let certificates = checkpoints.get_certificates();
         Self {
-            status: queries.status.clone(),
-            history: queries.certificates.create_reader(snapshot.clone()),
+            status: context.status.clone(),
+            history: certificates.create_reader(snapshot.clone()),
             snapshot,
-            committee: queries.election.get_context().committee.clone(),
-            conflict: queries.certificates.get_conflict().cloned(),
-            is_trusted: queries.certificates.is_trusted(),
-            refused_forks: queries.refused_forks.to_vec(),
+            committee: checkpoints.get_election().get_context().committee.clone(),
+            conflict: certificates.get_conflict().cloned(),
+            is_trusted: certificates.is_trusted(),
+            refused_forks: context.engine.list_refused_forks(),
             receipt_cache,
         }
     }

@@ -1,4 +1,4 @@
-//! Feeds a protocol its inputs and performs its outputs, on one thread.
+//! Feeds a gadget its inputs and performs its outputs, on one thread.
 
 use std::{
     future::{pending, poll_fn},
@@ -11,12 +11,10 @@ use std::{
 };
 
 use anyhow::Result;
-use pawl_engine::{
-    Completion, ConnectionId, Input, MAX_PRIORITY_TIME, NodeId, Output, Protocol, decode_frame,
-    encode_frame,
-};
+use pawl_gadget::{Completion, Input, MAX_PRIORITY_TIME, Output};
 use pawl_network::{Network, NetworkEvent};
-use pawl_rpc::RpcServer;
+use pawl_peers::{ConnectionId, NodeId, decode_frame, encode_frame};
+use pawl_rpc::{RpcServer, ServedEngine};
 use pawl_store::Store;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
@@ -25,7 +23,12 @@ use tokio::{
 use tracing::{debug, error, info, warn};
 
 use crate::{
-    NodeConfig, bootstrap::BootstrapResolver, job_pool::JobPool, logging::Logger, metrics::Metrics,
+    NodeConfig,
+    bootstrap::BootstrapResolver,
+    hosted_chain::{ChainMessage, HostedChain},
+    job_pool::JobPool,
+    logging::Logger,
+    metrics::Metrics,
     suspend::read_suspended_time,
 };
 
@@ -50,35 +53,36 @@ impl Signals {
     }
 }
 
-enum Wakeup {
+enum Wakeup<E> {
     Timer,
     Network(NetworkEvent),
     Completed(Completion),
+    Driver(E),
     Rpc,
     Resolved(Vec<SocketAddr>),
     Reload,
     Stop,
 }
 
-pub(crate) struct EventLoop {
+pub(crate) struct EventLoop<C: HostedChain> {
     pub config_path: PathBuf,
     pub config: NodeConfig,
-    /// The instant at which the protocol's clock reads zero.
+    /// The instant at which the gadget's clock reads zero.
     pub clock_origin: Instant,
     /// The Unix time of `clock_origin`, as the engine last received it.
     pub unix_time_origin: Duration,
-    pub protocol: Box<dyn Protocol>,
+    pub chain: C,
     pub store: Arc<dyn Store>,
     pub jobs: JobPool,
     pub network: Network,
-    pub rpc: Option<RpcServer>,
+    pub rpc: Option<RpcServer<C::Engine>>,
     pub resolver: BootstrapResolver,
     pub signals: Signals,
     pub logger: Logger,
     pub metrics: Metrics,
 }
 
-async fn wait_for_requests(rpc: &mut Option<RpcServer>) {
+async fn wait_for_requests(rpc: &mut Option<RpcServer<impl ServedEngine>>) {
     match rpc {
         Some(rpc) => rpc.wait_for_requests().await,
         None => pending().await,
@@ -93,7 +97,7 @@ async fn select_in_order<T>(first: impl Future<Output = T>, second: impl Future<
     }
 }
 
-impl EventLoop {
+impl<C: HostedChain> EventLoop<C> {
     /// Returns `Ok` after SIGTERM or SIGINT, with all writes durable.
     pub async fn run_until_stopped(mut self) -> Result<()> {
         let mut timer = pin!(sleep_until(self.clock_origin.into()));
@@ -108,28 +112,29 @@ impl EventLoop {
             let wakeup = self.wait_for_wakeup(timer.as_mut(), is_due, priority_duration).await;
             let is_priority = matches!(wakeup, Wakeup::Network(_) | Wakeup::Completed(_));
             let now = self.clock_origin.elapsed();
-            self.protocol.get_engine().set_suspended_time(read_suspended_time());
+            self.chain.get_gadget().set_suspended_time(read_suspended_time());
             let origin = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(now);
             if origin.abs_diff(self.unix_time_origin) > MIN_CLOCK_STEP {
                 self.unix_time_origin = origin;
-                self.protocol.get_engine().set_unix_time_origin(origin);
+                self.chain.set_unix_time_origin(origin);
             }
             match wakeup {
-                Wakeup::Timer => self.protocol.handle_input(now, Input::Timer)?,
+                Wakeup::Timer => self.chain.handle_input(now, Input::Timer)?,
                 Wakeup::Network(event) => {
                     let input = self.convert_event(event);
-                    self.protocol.handle_input(now, input)?;
+                    self.chain.handle_input(now, input)?;
                 }
                 Wakeup::Completed(completion) => {
                     let is_sync = matches!(completion, Completion::Persisted(_));
-                    self.protocol.handle_input(now, Input::Completed(completion))?;
+                    self.chain.handle_input(now, Input::Completed(completion))?;
                     if is_sync {
                         self.serve_requests(now)?;
                     }
                 }
+                Wakeup::Driver(event) => self.chain.handle_driver_event(now, event)?,
                 Wakeup::Rpc => self.serve_requests(now)?,
                 Wakeup::Resolved(addresses) => {
-                    self.protocol.get_engine().set_bootstrap_addresses(&addresses)
+                    self.chain.get_gadget().set_bootstrap_addresses(&addresses)
                 }
                 Wakeup::Reload => self.reload_config(now),
                 Wakeup::Stop => break,
@@ -157,7 +162,7 @@ impl EventLoop {
         timer: Pin<&mut Sleep>,
         is_due: bool,
         priority_duration: Duration,
-    ) -> Wakeup {
+    ) -> Wakeup<C::DriverEvent> {
         // `select!` starts at a random branch, so no source starves another of its group.
         let priority_wakeup = async {
             tokio::select! {
@@ -169,6 +174,7 @@ impl EventLoop {
             tokio::select! {
                 () = async {}, if is_due => Wakeup::Timer,
                 () = timer, if !is_due => Wakeup::Timer,
+                event = self.chain.wait_for_driver_event() => Wakeup::Driver(event),
                 () = wait_for_requests(&mut self.rpc) => Wakeup::Rpc,
                 addresses = self.resolver.wait_for_addresses() => Wakeup::Resolved(addresses),
                 _ = self.signals.hangup.recv() => Wakeup::Reload,
@@ -183,25 +189,24 @@ impl EventLoop {
         }
     }
 
-    /// Performs the outputs and the periodic work. Returns the protocol's deadline.
+    /// Performs the outputs and the periodic work. Returns the gadget's deadline.
     fn finish_turn(&mut self) -> Result<Instant> {
         self.perform_outputs()?;
         let now = self.clock_origin.elapsed();
-        let engine = self.protocol.get_engine();
         if let Some(rpc) = &mut self.rpc {
-            rpc.answer_submissions(engine);
+            rpc.answer_submissions(self.chain.get_served_engine());
         }
-        if !engine.has_lease(now) {
+        if !self.chain.get_gadget().has_lease(now) {
             self.resolver.request_lookup(now);
         }
         if self.logger.is_status_due(now) {
-            self.logger.log_status(now, &engine.report_status(now)?);
+            self.logger.log_status(now, &self.chain.report_status(now)?);
         }
-        Ok(self.clock_origin + self.protocol.get_deadline())
+        Ok(self.clock_origin + self.chain.get_deadline())
     }
 
     fn perform_outputs(&mut self) -> Result<()> {
-        while let Some(output) = self.protocol.poll_output() {
+        while let Some(output) = self.chain.poll_output() {
             match output {
                 Output::Send { connection, messages } => {
                     self.network.send_frame(connection.0, &encode_frame(&messages));
@@ -225,7 +230,7 @@ impl EventLoop {
         Ok(())
     }
 
-    fn convert_event(&mut self, event: NetworkEvent) -> Input {
+    fn convert_event(&mut self, event: NetworkEvent) -> Input<ChainMessage<C>> {
         match event {
             NetworkEvent::Connected { link, peer_key, address, is_outbound } => {
                 debug!(connection = link, %address, is_outbound, "peer connected");
@@ -255,9 +260,9 @@ impl EventLoop {
     }
 
     fn serve_requests(&mut self, now: Duration) -> Result<()> {
-        let Self { rpc, protocol, metrics, network, .. } = self;
+        let Self { rpc, chain, metrics, network, .. } = self;
         if let Some(rpc) = rpc {
-            let engine = protocol.get_engine();
+            let engine = chain.get_served_engine();
             rpc.serve_requests(engine, now, |status| metrics.render_text(status, network))?;
         }
         Ok(())
@@ -268,7 +273,7 @@ impl EventLoop {
         match NodeConfig::load(&self.config_path) {
             Ok(config) => {
                 let hash_rate = config.get_hash_rate();
-                self.protocol.get_engine().set_hash_rate(now, hash_rate);
+                self.chain.set_hash_rate(now, hash_rate);
                 self.config.miner = config.miner.clone();
                 info!(hash_rate, "hash rate reloaded");
                 if config != self.config {

@@ -7,6 +7,7 @@ mod change_file;
 pub mod config;
 mod event_loop;
 mod genesis_check;
+mod hosted_chain;
 mod job_pool;
 mod json_file;
 pub mod keystore;

@@ -1,18 +1,20 @@
 //! Opens a node's files and sockets.
 
 use std::{
-    path::Path,
+    io,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, bail};
-use pawl_certificate::{Bls, Hash};
+use pawl_certificate::{Bls, Hash, PublicKey};
 use pawl_disk::{DiskStore, SqliteGuardStore, migrate_data_directory};
 use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Protocol, Resources};
 use pawl_network::{Limits, Network};
 use pawl_rpc::RpcServer;
 use pawl_signer::{SecretKey, Signer};
+use pawl_store::Store;
 use tracing::{error, info, warn};
 
 use crate::{
@@ -21,6 +23,7 @@ use crate::{
     config::{RpcConfig, SignerConfig},
     event_loop::{EventLoop, Signals},
     genesis_check::{require_chain_id, verify_genesis_once},
+    hosted_chain::HostedChain,
     job_pool::JobPool,
     logging::{Logger, initialize_logging},
     metrics::Metrics,
@@ -44,9 +47,18 @@ pub fn run_wrapped_node(
     config_path: &Path,
     wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
 ) -> Result<()> {
+    let config = NodeConfig::load(config_path)?;
+    run_event_loop(config, async |config| {
+        start_builtin_node(config_path, config, wrap_engine).await
+    })
+}
+
+fn run_event_loop<C: HostedChain>(
+    config: NodeConfig,
+    start_node: impl AsyncFnOnce(NodeConfig) -> Result<EventLoop<C>>,
+) -> Result<()> {
     #[cfg(target_env = "gnu")]
     crate::allocator::set_allocator_thresholds();
-    let config = NodeConfig::load(config_path)?;
     initialize_logging(&config.log);
     let open_file_limit = rlimit::increase_nofile_limit(OPEN_FILE_LIMIT)?;
     if open_file_limit < OPEN_FILE_LIMIT {
@@ -55,90 +67,155 @@ pub fn run_wrapped_node(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The loop yields by elapsed time. Tokio's budget would interrupt a broadcast after 128 writes.
     runtime.block_on(tokio::task::unconstrained(async {
-        let event_loop = start_node(config_path, config, wrap_engine).await?;
-        let result = event_loop.run_until_stopped().await;
+        let result = start_node(config).await?.run_until_stopped().await;
         result.inspect_err(|error| error!(error = format!("{error:#}"), "stopping after an error"))
     }))
 }
 
-async fn start_node(
+async fn start_builtin_node(
     config_path: &Path,
     config: NodeConfig,
     wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
-) -> Result<EventLoop> {
+) -> Result<EventLoop<Box<dyn Protocol>>> {
     let signals = Signals::install()?;
     let genesis = read_genesis_file(&config.genesis_file).context("genesis_file")?;
     genesis.validate().context("genesis_file")?;
     let chain_id = genesis.compute_chain_id();
-    if let Some(expected) = config.chain_id {
-        require_chain_id(chain_id, expected)?;
-    }
-    let bootstrap_addresses = resolve_addresses(&config.network.bootstrap_addresses).await?;
-    let (key, signer) =
-        config.signer.as_ref().map(|signer| open_signer(signer, chain_id)).transpose()?.unzip();
-    migrate_data_directory(&config.data_directory, |rows| verify_rows(rows, &genesis, chain_id))?;
-    let store = Arc::new(DiskStore::open(&config.data_directory)?);
-    if config.chain_id.is_none() {
-        verify_genesis_once(&genesis, chain_id, &*store)?;
-    }
-
-    let seed = key.as_ref().map_or_else(rand::random, |key| key.derive_transport_seed());
-    let limits = Limits::new(MAX_FRAME_BYTES, config.network.max_peer_bytes_per_second);
-    let listen_address = config.network.listen_address;
-    let network = Network::bind(listen_address, &seed, limits)
-        .with_context(|| format!("cannot listen on network.listen_address {listen_address}"))?;
-    let listen_address = network.get_listen_address()?;
-    let rpc = match &config.rpc {
-        Some(rpc) => Some(start_rpc_server(rpc, store.clone()).await?),
-        None => None,
+    let open_store = |config: &NodeConfig| {
+        let directory = &config.data_directory;
+        migrate_data_directory(directory, |rows| verify_rows(rows, &genesis, chain_id))?;
+        let store = DiskStore::open(directory)?;
+        if config.chain_id.is_none() {
+            verify_genesis_once(&genesis, chain_id, &store)?;
+        }
+        Ok(store)
     };
-
-    let advertised_address = config.network.advertised_address.unwrap_or(listen_address);
-    let mut engine_config =
-        EngineConfig::new(NodeId(network.get_key()), advertised_address, rand::random());
-    config.apply_settings(&mut engine_config);
-    engine_config.bootstrap_addresses = bootstrap_addresses;
-    for change in config.signer.iter().flat_map(|signer| &signer.approved_changes) {
-        engine_config.approved_changes.push(change.load_announcement(&chain_id)?);
-    }
-    let clock_origin = Instant::now();
-    engine_config.unix_time_origin = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let public_key = key.as_ref().map(|key| key.get_public_key());
-    let resources = Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer };
-    let engine = Engine::open(engine_config.clone(), &genesis, &resources, Duration::ZERO)?;
+    let node = OpenedNode::open(config_path, config, signals, chain_id, open_store).await?;
+    let rpc = node.start_rpc_server(RpcServer::start).await?;
+    let engine =
+        Engine::open(node.engine_config.clone(), &genesis, &node.resources, Duration::ZERO)?;
     let context = StartContext {
-        node_config: &config,
-        engine_config: &engine_config,
+        node_config: &node.config,
+        engine_config: &node.engine_config,
         genesis: &genesis,
-        public_key,
-        now: clock_origin.elapsed(),
+        public_key: node.get_public_key(),
+        now: node.clock_origin.elapsed(),
     };
     let protocol = wrap_engine(engine, context)?;
-    info!(
-        version = env!("CARGO_PKG_VERSION"),
-        network = genesis.name,
-        %chain_id,
-        %listen_address,
-        rpc_url = rpc.as_ref().map(|rpc| format!("http://{}", rpc.get_local_address())),
-        hash_rate = engine_config.hash_rate,
-        public_key = public_key.map(|key| key.to_string()),
-        "node started"
-    );
-    Ok(EventLoop {
-        resolver: BootstrapResolver::new(&config.network.bootstrap_addresses),
-        config_path: config_path.to_owned(),
-        config,
-        clock_origin,
-        unix_time_origin: engine_config.unix_time_origin,
-        protocol,
-        jobs: JobPool::new(JobRunner::new(resources.store, resources.signer)),
-        store,
-        network,
-        rpc,
-        signals,
-        logger: Logger::default(),
-        metrics: Metrics::new(),
-    })
+    node.into_event_loop(&genesis.name, protocol, rpc)
+}
+
+/// The files and sockets that a node has beside any work chain.
+pub(crate) struct OpenedNode {
+    config_path: PathBuf,
+    pub config: NodeConfig,
+    signals: Signals,
+    chain_id: Hash,
+    network: Network,
+    pub engine_config: EngineConfig,
+    pub resources: Resources,
+    clock_origin: Instant,
+}
+
+impl OpenedNode {
+    pub async fn open(
+        config_path: &Path,
+        config: NodeConfig,
+        signals: Signals,
+        chain_id: Hash,
+        open_store: impl FnOnce(&NodeConfig) -> Result<DiskStore>,
+    ) -> Result<Self> {
+        if let Some(expected) = config.chain_id {
+            require_chain_id(chain_id, expected)?;
+        }
+        let bootstrap_addresses = resolve_addresses(&config.network.bootstrap_addresses).await?;
+        let (key, signer) =
+            config.signer.as_ref().map(|signer| open_signer(signer, chain_id)).transpose()?.unzip();
+        let store = Arc::new(open_store(&config)?);
+
+        let seed = key.as_ref().map_or_else(rand::random, |key| key.derive_transport_seed());
+        let limits = Limits::new(MAX_FRAME_BYTES, config.network.max_peer_bytes_per_second);
+        let listen_address = config.network.listen_address;
+        let network = Network::bind(listen_address, &seed, limits)
+            .with_context(|| format!("cannot listen on network.listen_address {listen_address}"))?;
+        let listen_address = network.get_listen_address()?;
+
+        let advertised_address = config.network.advertised_address.unwrap_or(listen_address);
+        let mut engine_config =
+            EngineConfig::new(NodeId(network.get_key()), advertised_address, rand::random());
+        config.apply_settings(&mut engine_config);
+        engine_config.bootstrap_addresses = bootstrap_addresses;
+        for change in config.signer.iter().flat_map(|signer| &signer.approved_changes) {
+            engine_config.approved_changes.push(change.load_announcement(&chain_id)?);
+        }
+        let clock_origin = Instant::now();
+        engine_config.unix_time_origin = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Ok(Self {
+            config_path: config_path.to_owned(),
+            config,
+            signals,
+            chain_id,
+            network,
+            engine_config,
+            resources: Resources { store, scheme: Arc::new(Bls::default()), signer },
+            clock_origin,
+        })
+    }
+
+    fn get_public_key(&self) -> Option<PublicKey> {
+        self.resources.signer.as_ref().map(Signer::get_public_key)
+    }
+
+    /// Calls `start_server` if the config has an `rpc` section.
+    pub async fn start_rpc_server<E>(
+        &self,
+        start_server: impl AsyncFnOnce(&pawl_rpc::RpcConfig, Arc<dyn Store>) -> io::Result<RpcServer<E>>,
+    ) -> Result<Option<RpcServer<E>>> {
+        let Some(RpcConfig { listen_address, allowed_hosts, allowed_origins }) =
+            self.config.rpc.clone()
+        else {
+            return Ok(None);
+        };
+        let defaults = pawl_rpc::RpcConfig::new(listen_address);
+        let config = pawl_rpc::RpcConfig { allowed_hosts, allowed_origins, ..defaults };
+        let server = start_server(&config, self.resources.store.clone()).await.map(Some);
+        server.with_context(|| format!("cannot listen on rpc.listen_address {listen_address}"))
+    }
+
+    pub fn into_event_loop<C: HostedChain>(
+        self,
+        network_name: &str,
+        chain: C,
+        rpc: Option<RpcServer<C::Engine>>,
+    ) -> Result<EventLoop<C>> {
+        let listen_address = self.network.get_listen_address()?;
+        info!(
+            version = env!("CARGO_PKG_VERSION"),
+            network = network_name,
+            chain_id = %self.chain_id,
+            %listen_address,
+            rpc_url = rpc.as_ref().map(|rpc| format!("http://{}", rpc.get_local_address())),
+            hash_rate = self.engine_config.hash_rate,
+            public_key = self.get_public_key().map(|key| key.to_string()),
+            "node started"
+        );
+        let Resources { store, signer, .. } = self.resources;
+        Ok(EventLoop {
+            resolver: BootstrapResolver::new(&self.config.network.bootstrap_addresses),
+            config_path: self.config_path,
+            config: self.config,
+            clock_origin: self.clock_origin,
+            unix_time_origin: self.engine_config.unix_time_origin,
+            chain,
+            jobs: JobPool::new(JobRunner::new(store.clone(), signer)),
+            store,
+            network: self.network,
+            rpc,
+            signals: self.signals,
+            logger: Logger::default(),
+            metrics: Metrics::new(),
+        })
+    }
 }
 
 fn open_signer(config: &SignerConfig, chain_id: Hash) -> Result<(Arc<dyn SecretKey>, Signer)> {
@@ -153,16 +230,4 @@ fn open_signer(config: &SignerConfig, chain_id: Hash) -> Result<(Arc<dyn SecretK
         bail!("signer.guard_directory: {failure}");
     }
     Ok((key, signer))
-}
-
-async fn start_rpc_server(
-    config: &RpcConfig,
-    store: Arc<dyn pawl_store::Store>,
-) -> Result<RpcServer> {
-    let address = config.listen_address;
-    let RpcConfig { allowed_hosts, allowed_origins, .. } = config.clone();
-    let config =
-        pawl_rpc::RpcConfig { allowed_hosts, allowed_origins, ..pawl_rpc::RpcConfig::new(address) };
-    let server = RpcServer::start(&config, store).await;
-    server.with_context(|| format!("cannot listen on rpc.listen_address {address}"))
 }
