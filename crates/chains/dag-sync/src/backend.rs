@@ -1,6 +1,6 @@
 //! Dispatches the gadget's commands and events to the parts of the chain, in slices of bounded work.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme, hash_value};
 use pawl_chain::{
@@ -75,6 +75,7 @@ pub fn create_gadget_genesis(genesis: &Genesis) -> GadgetGenesis {
         time_ms: genesis.time_ms,
         parameters: genesis.parameters,
         stake_table: genesis.get_stake_table(),
+        anchor: None,
     }
 }
 
@@ -467,6 +468,8 @@ impl DagBackend {
 
 impl ChainBackend for DagBackend {
     type Message = DagMessage;
+    type DriverCommand = Infallible;
+    type DriverEvent = Infallible;
 
     const STATE_TABLES: &'static [Table] = &[Table::Accounts, Table::Stakes];
 
@@ -484,6 +487,14 @@ impl ChainBackend for DagBackend {
 
     fn get_next_arrival_index(&self) -> u64 {
         self.mirror.dag.get_next_arrival_index()
+    }
+
+    fn get_revision(&self) -> u64 {
+        self.get_next_arrival_index()
+    }
+
+    fn is_checkpoint_ready(&self, checkpoint: &Checkpoint) -> StoreResult<bool> {
+        Ok(self.get_arrival_index(&checkpoint.pivot_hash)?.is_some())
     }
 
     fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus> {
@@ -566,6 +577,14 @@ impl ChainBackend for DagBackend {
             },
         }
         Ok(())
+    }
+
+    fn poll_command(&mut self) -> Option<Infallible> {
+        None
+    }
+
+    fn handle_event(&mut self, _: &mut Context, event: Infallible) -> StoreResult<()> {
+        match event {}
     }
 
     fn take_deferred_messages(&mut self, connection: ConnectionId) -> Vec<DagMessage> {

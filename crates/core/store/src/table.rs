@@ -82,4 +82,22 @@ define_tables! {
     // Engine.
     /// Signing key to verified address record.
     AddressRecords,
+
+    // Mirror of a Bitcoin-family node.
+    /// Block hash to the header and timer of an unfinalized block.
+    MirrorBlocks,
+    /// Block hash to the serialized block, until it is final and the node has flushed it.
+    MirrorBodies,
+    /// Transaction hash to the unfinalized blocks that contain it.
+    MirrorTransactions,
+    /// Block height to the header of a final block.
+    FinalHeaders,
+    /// Block hash to the height of a final block.
+    FinalHeights,
+    /// Block height to the receipts of a final coinbase transaction that has not matured.
+    ImmatureReceipts,
+    /// Signing key and outpoint to a final, time-locked stake output.
+    StakeOutputs,
+    /// Hash to evidence or a resumption that a checkpoint names.
+    StakeActions,
 }

@@ -2,7 +2,7 @@
 
 use std::{fmt::Debug, time::Duration};
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
     BlockId, Checkpoint, DoubleSignEvidence, Hash, Parameters, PublicKey, Signature, StakeTable,
 };
@@ -18,7 +18,11 @@ use crate::{Context, Verdict};
 /// No method may wait for a socket, a disk sync or another process. Every error is fatal to the node.
 pub trait ChainBackend: WorkChain {
     /// What the backends of two nodes send each other.
-    type Message: BorshSerialize + Clone + Debug;
+    type Message: BorshSerialize + BorshDeserialize + Clone + Debug + Send + Sync + 'static;
+    /// What the backend asks of its driver: the part of the host that runs or reaches the chain.
+    type DriverCommand: Debug + Send + 'static;
+    /// What the driver reports.
+    type DriverEvent: Debug + Send + 'static;
 
     /// The tables of the final state, which only [`Self::finalize_checkpoint`] changes. The state root
     /// covers their bytes, so every node must store the same ones. Rule M2.
@@ -39,6 +43,13 @@ pub trait ChainBackend: WorkChain {
     /// Returns the arrival index of the next block. It grows whenever a block is stored.
     fn get_next_arrival_index(&self) -> u64;
 
+    /// Returns a value that changes whenever a block is stored or validated, the tip moves, or
+    /// [`Self::is_checkpoint_ready`] may have become true. It wakes the voter and the finalizer.
+    fn get_revision(&self) -> u64;
+
+    /// Returns whether the next `checkpoint` can be executed now, or be found not to extend its parent.
+    fn is_checkpoint_ready(&self, checkpoint: &Checkpoint) -> StoreResult<bool>;
+
     /// Returns the stake of `key` at the newest executed checkpoint.
     fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus>;
 
@@ -58,6 +69,15 @@ pub trait ChainBackend: WorkChain {
         &mut self,
         context: &mut Context<Self::Message>,
         input: ChainInput<Self::Message>,
+    ) -> StoreResult<()>;
+
+    fn poll_command(&mut self) -> Option<Self::DriverCommand>;
+
+    /// Only queues work, like [`Self::handle_input`].
+    fn handle_event(
+        &mut self,
+        context: &mut Context<Self::Message>,
+        event: Self::DriverEvent,
     ) -> StoreResult<()>;
 
     /// Returns the messages that have waited to share a frame on `connection`. They precede its others.

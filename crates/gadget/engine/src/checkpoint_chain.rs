@@ -51,7 +51,8 @@ impl CheckpointChain {
         let committee = Arc::new(genesis.create_committee());
         let mut certificates = CertificateChain::open(store.clone(), scheme, committee.clone())?;
         let election =
-            Election::open(store.clone(), genesis.parameters, committee, &genesis.stake_table)?;
+            Election::open(store.clone(), genesis.parameters, committee, &genesis.stake_table)?
+                .with_anchor(genesis.anchor);
         certificates.add_committee(election.get_context().committee.clone())?;
         certificates.set_evidence_terms(election.get_context().parameters.evidence_terms);
         if let Some(checkpoint) = config.trusted_checkpoint {
@@ -211,7 +212,7 @@ impl CheckpointChain {
         let height = self.get_executed().height + 1;
         let Some(certificate) = self.certificates.get_certificate(height)? else { return Ok(None) };
         let checkpoint = &certificate.checkpoint;
-        if backend.get_arrival_index(&checkpoint.pivot_hash)?.is_none() {
+        if !backend.is_checkpoint_ready(checkpoint)? {
             return Ok(None);
         }
         self.divergence = find_divergence(&self.election, backend, checkpoint)?;

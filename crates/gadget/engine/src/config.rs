@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use pawl_agreement::VoterConfig;
-use pawl_certificate::{Announcement, Committee, Hash, Parameters, SignatureScheme, StakeTable};
+use pawl_certificate::{
+    Announcement, BlockId, Committee, Hash, Parameters, SignatureScheme, StakeTable,
+};
 use pawl_finality::{election::create_genesis_committee, trusted_history::CheckpointId};
 use pawl_peers::LinkConfig;
 use pawl_signer::GuardState;
@@ -16,6 +18,8 @@ pub struct GadgetGenesis {
     pub time_ms: u64,
     pub parameters: Parameters,
     pub stake_table: StakeTable,
+    /// The block of an existing work chain from which finality starts.
+    pub anchor: Option<BlockId>,
 }
 
 impl GadgetGenesis {

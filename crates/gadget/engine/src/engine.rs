@@ -4,7 +4,7 @@ use std::{collections::VecDeque, mem, net::SocketAddr, sync::Arc, time::Duration
 
 use pawl_agreement::{Voter, VoterCompletion, VoterTiming};
 use pawl_certificate::encode;
-use pawl_finality::signer_policy::SignerPolicy;
+use pawl_finality::{BlockState, signer_policy::SignerPolicy};
 use pawl_peers::{
     ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peers, Quota, SignedAddressRecord,
 };
@@ -38,8 +38,9 @@ const STATE_HASH_COST: Duration = Duration::from_millis(1);
 
 /// One node, beside the chain `B`.
 ///
-/// After each call that takes `&mut self`, the host drains [`Self::poll_output`] and reads
-/// [`Self::get_deadline`] again. `now` is monotonic and starts anywhere.
+/// After each call that takes `&mut self`, the host drains [`Self::poll_output`] and
+/// [`Self::poll_command`], and reads [`Self::get_deadline`] again.
+/// `now` is monotonic and starts anywhere.
 pub struct Gadget<B: ChainBackend> {
     context: Context<B::Message>,
     backend: B,
@@ -51,9 +52,9 @@ pub struct Gadget<B: ChainBackend> {
     initial_time_origin: Duration,
     tick_at: Duration,
     is_slice_deferred: bool,
-    /// [`CheckpointChain::get_revision`] and the next arrival index, as the components last saw them.
+    /// [`CheckpointChain::get_revision`] and [`ChainBackend::get_revision`], as the components last saw them.
     checkpoint_revision: Option<[u64; 3]>,
-    arrival_index_end: u64,
+    backend_revision: u64,
 }
 
 impl<B: ChainBackend> Gadget<B> {
@@ -103,7 +104,7 @@ impl<B: ChainBackend> Gadget<B> {
             tick_at: now,
             is_slice_deferred: false,
             checkpoint_revision: None,
-            arrival_index_end: 0,
+            backend_revision: 0,
         };
         // Requests the signature of the address record, which the first `Hello` needs.
         gadget.handle_tick()?;
@@ -153,6 +154,24 @@ impl<B: ChainBackend> Gadget<B> {
         Ok(())
     }
 
+    /// Delivers an event of the backend's driver.
+    pub fn handle_event(
+        &mut self,
+        now: Duration,
+        event: B::DriverEvent,
+    ) -> Result<(), EngineError> {
+        self.set_time(now)?;
+        self.backend.handle_event(&mut self.context, event)?;
+        self.propagate_changes()?;
+        self.flush_links();
+        Ok(())
+    }
+
+    /// Returns the next command for the backend's driver.
+    pub fn poll_command(&mut self) -> Option<B::DriverCommand> {
+        self.backend.poll_command()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output<B::Message>> {
         let Context { outputs, peers, persistence, checkpoints, .. } = &mut self.context;
         outputs.pop_front().or_else(|| match peers.poll_output() {
@@ -199,7 +218,7 @@ impl<B: ChainBackend> Gadget<B> {
         &mut self.backend
     }
 
-    /// Runs an operation that only this chain has, such as a client's submission or a driver's event.
+    /// Runs an operation that only this chain has, such as a client's submission.
     pub fn call_backend<T>(
         &mut self,
         now: Duration,
@@ -451,7 +470,7 @@ impl<B: ChainBackend> Gadget<B> {
         let Self { context, backend, .. } = self;
         if let Some(hash) = context.checkpoints.get_executed().required_block
             && !context.checkpoints.is_behind()
-            && backend.get_arrival_index(&hash)?.is_none()
+            && backend.get_block_state(&hash)? == BlockState::Missing
         {
             backend.handle_input(context, ChainInput::FetchBlock { hash, connection: None })?;
         }
@@ -501,8 +520,8 @@ impl<B: ChainBackend> Gadget<B> {
             self.backend.handle_input(&mut self.context, ChainInput::CheckpointsChanged)?;
             self.fetch_required_block()?;
         }
-        let index_end = self.backend.get_next_arrival_index();
-        if mem::replace(&mut self.arrival_index_end, index_end) != index_end || has_new_revision {
+        let revision = self.backend.get_revision();
+        if mem::replace(&mut self.backend_revision, revision) != revision || has_new_revision {
             self.finalizer.is_due |= self.context.checkpoints.is_behind();
             if let Some(signing) = &mut self.signing {
                 signing.is_stale = true;

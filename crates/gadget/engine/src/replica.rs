@@ -23,7 +23,8 @@ impl<B: ChainBackend> Replica<B> {
     ) -> StoreResult<Self> {
         let committee = Arc::new(genesis.create_committee());
         let election =
-            Election::open(store.clone(), genesis.parameters, committee, &genesis.stake_table)?;
+            Election::open(store.clone(), genesis.parameters, committee, &genesis.stake_table)?
+                .with_anchor(genesis.anchor);
         backend.set_parameters(genesis.version, &genesis.parameters)?;
         Ok(Self { backend, store, election })
     }

@@ -33,6 +33,8 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
     pub fn create_status(&self) -> Status {
         let Context { now, checkpoints, peers, .. } = self.context;
         let (reported, reported_hash) = self.finalizer.get_reported();
+        let height_context = checkpoints.get_election().get_context();
+        let finalized = height_context.get_pivot_of(reported);
         let signer = self.voter.map(|voter| create_signer_status(voter, self.context));
         let checkpoint_age =
             *now - self.finalizer.finalized_at.unwrap_or(self.finalizer.started_at);
@@ -58,8 +60,8 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             chain_id: checkpoints.get_chain_id(),
             checkpoint_height: reported.height,
             checkpoint_hash: *reported_hash,
-            finalized_hash: reported.pivot_hash,
-            finalized_height: reported.pivot_height,
+            finalized_hash: finalized.hash,
+            finalized_height: finalized.height,
             certified_height: checkpoints.get_certified_height(),
             checkpoint_age_ms: checkpoint_age.as_millis() as u64,
             tip_hash: self.tip.hash,
@@ -68,7 +70,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             protocol_version: checkpoints.get_committee().get_record().version,
             term_length: self.term_length,
             confirmation_delay_ms: self.confirmation_delay.as_millis() as u64,
-            is_defending: checkpoints.get_election().get_context().is_defending(),
+            is_defending: height_context.is_defending(),
             required_block: checkpoints.get_executed().required_block,
             peer_count: peers.count_links(),
             unfinalized_block_count: self.chain.unfinalized_block_count,
@@ -78,7 +80,8 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         if !checkpoints.certificates.is_trusted() {
             let genesis = checkpoints.certificates.get_genesis_checkpoint();
             (status.checkpoint_height, status.checkpoint_hash) = (0, genesis.compute_hash());
-            (status.finalized_height, status.finalized_hash) = (0, genesis.pivot_hash);
+            let pivot = height_context.get_pivot_of(genesis);
+            (status.finalized_height, status.finalized_hash) = (pivot.height, pivot.hash);
             status.certified_height = 0;
         }
         status

@@ -4,8 +4,8 @@ use std::{sync::Arc, task::Poll};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Checkpoint, Committee, CommitteeRecord, Hash, Member, MemberIndex, Parameters, PublicKey,
-    Seats, SignerSet, StakeTable, StateRoot,
+    BlockId, Checkpoint, Committee, CommitteeRecord, Hash, Member, MemberIndex, Parameters,
+    PublicKey, Seats, SignerSet, StakeTable, StateRoot,
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
@@ -176,6 +176,7 @@ impl Election {
             parent,
             parameters: committee.get_record().parameters.unwrap_or(parameters),
             pending_announcement: store.load(Table::Metadata, ANNOUNCEMENT_KEY)?,
+            anchor: None,
             successor: None,
             state_root: Poll::Ready(None),
             committee,
@@ -189,6 +190,12 @@ impl Election {
         }
         election.update_successor();
         Ok(election)
+    }
+
+    /// Sets [`HeightContext::anchor`].
+    pub fn with_anchor(mut self, anchor: Option<BlockId>) -> Self {
+        self.context.anchor = anchor;
+        self
     }
 
     pub fn get_context(&self) -> &HeightContext {

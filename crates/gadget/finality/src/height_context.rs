@@ -15,6 +15,8 @@ pub struct HeightContext {
     /// The newest executed checkpoint.
     pub parent: Checkpoint,
     pub parent_hash: Hash,
+    /// The block of an existing work chain that takes the place of the pivot of checkpoint 0.
+    pub anchor: Option<BlockId>,
     /// The committee for `parent.height + 1`.
     pub committee: Arc<Committee>,
     /// The parameters that govern that height.
@@ -35,6 +37,15 @@ impl HeightContext {
     /// Returns the protocol version that governs the next height.
     pub fn get_version(&self) -> u16 {
         self.committee.get_record().version
+    }
+
+    /// Returns the newest block that `checkpoint` makes final.
+    pub fn get_pivot_of(&self, checkpoint: &Checkpoint) -> BlockId {
+        self.anchor.filter(|_| checkpoint.height == 0).unwrap_or(checkpoint.get_pivot())
+    }
+
+    pub fn get_parent_pivot(&self) -> BlockId {
+        self.get_pivot_of(&self.parent)
     }
 
     /// Returns the certified time of `parent`, which at height 0 is the time of the genesis.

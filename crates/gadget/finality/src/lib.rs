@@ -9,6 +9,7 @@ mod height_context;
 pub mod history_reader;
 pub mod inclusion;
 pub mod pivot_time;
+pub mod receipt_tables;
 pub mod signer_policy;
 pub mod sortition;
 pub mod stake;

@@ -1,17 +1,10 @@
 //! Reads the final state and its history from a store or a snapshot, on any thread.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Hash, Receipt};
+use pawl_finality::receipt_tables::{FinalPosition, load_position, load_receipts};
 use pawl_store::{Snapshot, StoreResult, Table, decode_value};
 
 use super::{Account, Stake};
-
-/// Where a transaction took effect. Only a transfer has a receipt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FinalPosition {
-    pub checkpoint_height: u64,
-    pub receipt_index: Option<u32>,
-}
 
 /// A checkpoint is written in one batch, so every snapshot holds the state of exactly one.
 #[derive(Clone)]
@@ -27,7 +20,7 @@ impl FinalReader {
     }
 
     pub fn get_position(&self, transaction_hash: &Hash) -> StoreResult<Option<FinalPosition>> {
-        self.0.load(Table::TransactionIndex, &transaction_hash.0)
+        load_position(&*self.0, transaction_hash)
     }
 
     /// Returns all stakes, in ascending order of `public_key`.
@@ -37,7 +30,7 @@ impl FinalReader {
     }
 
     pub fn get_receipts(&self, checkpoint_height: u64) -> StoreResult<Vec<Receipt>> {
-        Ok(self.0.load(Table::Receipts, &checkpoint_height.to_be_bytes())?.unwrap_or_default())
+        load_receipts(&*self.0, checkpoint_height)
     }
 
     /// Returns the receipts of the first `limit` checkpoints at or above `height` that have any.

@@ -5,16 +5,17 @@ use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
 use pawl_certificate::{Address, PublicKey, StakeTable};
 use pawl_finality::{
     election::Handoff,
+    receipt_tables::{index_transaction, write_receipts},
     stake::{TermStart, start_term},
 };
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
-    Account, FinalPosition, FinalReader, Stake,
+    Account, FinalReader, Stake,
     account_cache::AccountCache,
     candidate::Candidate,
     execution::{Changes, State},
-    schema::{Metadata, index_receipts},
+    schema::Metadata,
 };
 use crate::{Genesis, Parameters};
 
@@ -96,13 +97,9 @@ impl FinalState {
             }
         }
         for hash in stake_transaction_hashes {
-            let position = FinalPosition { checkpoint_height, receipt_index: None };
-            batch.put(Table::TransactionIndex, &hash.0, &position);
+            index_transaction(checkpoint_height, &hash, batch);
         }
-        if !receipts.is_empty() {
-            batch.put(Table::Receipts, &checkpoint_height.to_be_bytes(), &receipts);
-        }
-        index_receipts(checkpoint_height, &receipts, batch);
+        write_receipts(checkpoint_height, &receipts, batch);
         self.metadata.checkpoint_height = checkpoint_height;
         self.metadata.add_to_batch(batch);
         Ok(term_effects)

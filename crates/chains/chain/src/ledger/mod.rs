@@ -14,12 +14,12 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use branch::BranchState;
-pub use final_reader::{FinalPosition, FinalReader};
+pub use final_reader::FinalReader;
 pub(crate) use latest::{ExecutionCounts, LatestChanges};
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};
 use pawl_finality::election::Handoff;
 use pawl_finality::inclusion::Resource;
-pub use pawl_finality::stake::Stake;
+pub use pawl_finality::{receipt_tables::FinalPosition, stake::Stake};
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 
 use self::{

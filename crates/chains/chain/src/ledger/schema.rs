@@ -5,9 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use indexmap::IndexMap;
 use pawl_certificate::{PublicKey, Receipt};
+use pawl_finality::receipt_tables::index_receipts;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 
-use super::{Account, FinalPosition, FinalReader, Stake};
+use super::{Account, FinalReader, Stake};
 use crate::{Genesis, InactiveStatus};
 
 const METADATA_KEY: &[u8] = b"ledger/final";
@@ -46,13 +47,6 @@ impl Metadata {
 
     pub fn add_to_batch(&self, batch: &mut Batch) {
         batch.put(Table::Metadata, METADATA_KEY, &(STORE_VERSION, self));
-    }
-}
-
-pub(super) fn index_receipts(checkpoint_height: u64, receipts: &[Receipt], batch: &mut Batch) {
-    for (index, receipt) in (0..).zip(receipts) {
-        let position = FinalPosition { checkpoint_height, receipt_index: Some(index) };
-        batch.put(Table::TransactionIndex, &receipt.transaction_hash.0, &position);
     }
 }
 

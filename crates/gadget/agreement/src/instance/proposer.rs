@@ -83,7 +83,7 @@ impl Proposer {
         pacemaker: &Pacemaker,
         pivot: BlockId,
     ) -> StoreResult<(BlockId, Option<Hash>)> {
-        let parent_pivot = view.context.parent.get_pivot();
+        let parent_pivot = view.context.get_parent_pivot();
         let may_disagree = pacemaker.is_optimistic()
             || view.context.is_defending()
                 && pacemaker.get_round_change_count() <= MAX_DEFENDED_ROUND_CHANGES;
@@ -127,9 +127,9 @@ impl Proposer {
             // The reports for an eligible block may be in transit.
             _ if chain.get_newest_eligible()?.is_some() => {
                 let start = pacemaker.get_round_start().max(interval_end);
-                (parent.get_pivot(), start + pacemaker.compute_timeout(view) / 4)
+                (view.context.get_parent_pivot(), start + pacemaker.compute_timeout(view) / 4)
             }
-            _ => (parent.get_pivot(), interval_end),
+            _ => (view.context.get_parent_pivot(), interval_end),
         };
         if view.now < earliest_time {
             outbox.schedule_wakeup(earliest_time);
@@ -165,6 +165,6 @@ fn select_own_block(
         outbox.schedule_wakeup(fallback_time);
         return Ok(None);
     }
-    let height = view.context.parent.pivot_height + 1;
+    let height = view.context.get_parent_pivot().height + 1;
     Ok(chain.get_ancestor(&eligible.hash, height)?.map(|hash| BlockId { height, hash }))
 }

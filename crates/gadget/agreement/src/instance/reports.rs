@@ -38,7 +38,7 @@ impl ReportTable {
         let Some((block, _)) = blocks.iter().rev().find(reaches_quorum) else { return Ok(None) };
         // A binary search, since the parent of a covered block is covered. Without a fork among
         // the reports, the first probe succeeds.
-        let (mut lowest, mut highest) = (view.context.parent.pivot_height + 1, block.height);
+        let (mut lowest, mut highest) = (view.context.get_parent_pivot().height + 1, block.height);
         let (mut height, mut covered_block) = (highest, None);
         while lowest <= highest {
             let mut ancestor_seats = BTreeMap::<Hash, Seats>::new();

@@ -131,7 +131,7 @@ fn validate_checkpoint(
         }));
     }
     // Rule I5.
-    let is_repetition_allowed = pivot == parent.get_pivot()
+    let is_repetition_allowed = pivot == view.context.get_parent_pivot()
         && parent.required_block != checkpoint.required_block
         && checkpoint.required_block.is_some();
     let remaining_delay = match chain.get_block_state(&pivot.hash)? {

@@ -45,7 +45,7 @@ impl From<&HeightContext> for DefenseContext {
         Self {
             parameters: context.parameters,
             is_defending: context.is_defending(),
-            base_hash: context.parent.required_block.unwrap_or(context.parent.pivot_hash),
+            base_hash: context.parent.required_block.unwrap_or(context.get_parent_pivot().hash),
         }
     }
 }

@@ -1,0 +1,139 @@
+//! The contract between the backend and the driver that reaches the nodes.
+//!
+//! A [`Hash`] has the byte order in which a node displays it.
+
+use pawl_certificate::{BlockId, Hash};
+
+use crate::{RawBlock, RawHeader, RawTransaction};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum NodeRole {
+    /// Validates blocks and serves miners. Its only peer is the driver.
+    Enforcing,
+    /// Optional and untrusted. It has peers on the public network.
+    Border,
+    /// Optional. It receives only final blocks, and has no other peer.
+    FinalOnly,
+}
+
+/// Each node has at most one outstanding request per lane. No lane may wait for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Reads and changes the node's chain.
+    Chain,
+    /// Reads final blocks and headers for peers and for the other nodes.
+    History,
+    Transactions,
+    Flush,
+}
+
+/// The driver answers with one [`NodeReport::Response`], or ends the session. It discards a command
+/// whose `session` is not the current one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeCommand {
+    pub role: NodeRole,
+    pub session: u64,
+    pub lane: Lane,
+    pub request: NodeRequest,
+}
+
+/// A list is processed in order, and may be one JSON-RPC batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NodeRequest {
+    /// `getbestblockhash` and that block's height. Answered by [`NodeResponse::Tip`].
+    GetTip,
+    /// `getblockhash` and `getblockheader` for each height. Answered by [`NodeResponse::Headers`].
+    GetHeaders(Vec<u64>),
+    /// `getblock` with verbosity 0. Answered by [`NodeResponse::Blocks`].
+    GetBlocks(Vec<Hash>),
+    /// `submitblock` for each, then the tip. Answered by [`NodeResponse::Submitted`].
+    SubmitBlocks(Vec<RawBlock>),
+    /// `invalidateblock`, then the tip. An unknown block is no error. Answered by [`NodeResponse::Tip`].
+    InvalidateBlock(Hash),
+    /// `reconsiderblock`, then the tip. An unknown block is no error. Answered by [`NodeResponse::Tip`].
+    ReconsiderBlock(Hash),
+    /// The entries of `getchaintips`, except the active one, whose height is at least `min_height`.
+    /// Answered by [`NodeResponse::Branches`].
+    ListBranches { min_height: u64 },
+    /// `getrawtransaction` for each. Answered by [`NodeResponse::Transactions`].
+    GetTransactions(Vec<Hash>),
+    /// `sendrawtransaction` for each, without a fee limit. Answered by [`NodeResponse::Sent`].
+    SendTransactions(Vec<RawTransaction>),
+    /// `getblocktemplate`. Answered by [`NodeResponse::Template`].
+    GetTemplate,
+    /// Makes the node write its blocks and its index to disk, as `gettxoutsetinfo` does. It may take
+    /// minutes. Answered by [`NodeResponse::Flushed`].
+    Flush,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NodeResponse {
+    Tip(BlockId),
+    /// One entry per height: the header on the active chain, or `None` above the tip.
+    Headers(Vec<Option<RawHeader>>),
+    /// One entry per hash: `None` if the node lacks the block's data.
+    Blocks(Vec<Option<RawBlock>>),
+    Submitted {
+        results: Vec<SubmitResult>,
+        tip: BlockId,
+    },
+    Branches(Vec<Branch>),
+    /// One entry per hash: `None` if the transaction is not in the mempool.
+    Transactions(Vec<Option<RawTransaction>>),
+    /// One entry per transaction: its hash if it is now in the mempool, or `None` if it was refused.
+    Sent(Vec<Option<Hash>>),
+    /// `None` if the node gives no template at present.
+    Template(Option<Template>),
+    Flushed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SubmitResult {
+    /// `submitblock` returned null, `duplicate` or `inconclusive`. The block may not be validated.
+    Stored,
+    /// Any other result, or the message of an RPC error.
+    Rejected(String),
+}
+
+/// Blocks that the node holds off its active chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Branch {
+    /// The ancestor of `tip`, or `tip` itself, whose parent is on the active chain.
+    pub root: BlockId,
+    pub tip: BlockId,
+    /// Whether the status of `tip` is `invalid`.
+    pub is_invalid: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Template {
+    pub parent_hash: Hash,
+    /// In the template's order, without a coinbase transaction.
+    pub transactions: Vec<RawTransaction>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeEvent {
+    pub role: NodeRole,
+    pub report: NodeReport,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NodeReport {
+    /// The node has passed the driver's checks, and its announcements are being received. `session`
+    /// differs from all earlier ones of this role.
+    Connected {
+        session: u64,
+    },
+    /// A request failed or timed out, or the node closed the connection. No further report of the
+    /// session follows. The node may have restarted, and lost blocks.
+    Disconnected,
+    /// The node announced a block, so its tip may have changed.
+    BlockAnnounced,
+    /// The node announced these transactions, by their hashes without witnesses.
+    TransactionsAnnounced(Vec<Hash>),
+    Response {
+        lane: Lane,
+        response: NodeResponse,
+    },
+}

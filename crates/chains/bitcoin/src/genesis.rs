@@ -1,0 +1,137 @@
+//! The genesis file of a network beside an existing chain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::BorshSerialize;
+use pawl_certificate::{
+    Amount, BlockId, Hash, PROTOCOL_VERSION, Parameters, SignatureScheme, StakeEntry,
+    StakeRegistration, StakeTable, hash_value,
+};
+use pawl_gadget::{EngineError, GadgetGenesis};
+use serde::{Deserialize, Serialize};
+
+use crate::{Network, StakeLock};
+
+const MIN_VERSION: u16 = 2;
+const MAX_NAME_BYTES: usize = 64;
+
+/// A stake output in the anchor block or one of its ancestors.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisStake {
+    pub transaction_hash: Hash,
+    pub output_index: u32,
+    pub amount: Amount,
+    pub lock: StakeLock,
+    /// Names `lock.owner_key.compute_address()` as the owner.
+    pub registration: StakeRegistration,
+}
+
+/// Stored as JSON.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BitcoinGenesis {
+    pub version: u16,
+    pub name: String,
+    pub work_chain: Network,
+    /// This block and its ancestors are final from the start, and have no receipts.
+    pub anchor: BlockId,
+    /// Unix time of the network's creation.
+    pub time_ms: u64,
+    pub parameters: Parameters,
+    pub stakes: Vec<GenesisStake>,
+}
+
+fn create_error(field: impl Into<String>, reason: impl ToString) -> EngineError {
+    EngineError::InvalidGenesis { field: field.into(), reason: reason.to_string() }
+}
+
+impl BitcoinGenesis {
+    pub fn compute_chain_id(&self) -> Hash {
+        hash_value("pawl/bitcoin-genesis", self)
+    }
+
+    /// Returns the part that the gadget reads. [`Self::validate`] has passed.
+    pub fn create_gadget_genesis(&self) -> GadgetGenesis {
+        let mut amounts = BTreeMap::new();
+        for stake in &self.stakes {
+            *amounts.entry(stake.registration.public_key).or_insert(0) += stake.amount.0;
+        }
+        let create_entry = |(public_key, amount)| StakeEntry { public_key, amount: Amount(amount) };
+        GadgetGenesis {
+            chain_id: self.compute_chain_id(),
+            version: self.version,
+            time_ms: self.time_ms,
+            parameters: self.parameters,
+            stake_table: StakeTable { entries: amounts.into_iter().map(create_entry).collect() },
+            anchor: Some(self.anchor),
+        }
+    }
+
+    /// Checks ranges and duplicates. Costs no pairing, and does not look the outputs up.
+    pub fn validate(&self) -> Result<(), EngineError> {
+        let Self { version, name, parameters, .. } = self;
+        if !(MIN_VERSION..=PROTOCOL_VERSION).contains(version) {
+            let reason =
+                format!("{version} is outside the range {MIN_VERSION} to {PROTOCOL_VERSION}");
+            return Err(create_error("version", reason));
+        }
+        if name.trim() != name
+            || name.chars().any(char::is_control)
+            || !(1..=MAX_NAME_BYTES).contains(&name.len())
+        {
+            let reason = format!(
+                "expected 1 to {MAX_NAME_BYTES} bytes without control characters or outer whitespace"
+            );
+            return Err(create_error("name", reason));
+        }
+        parameters
+            .validate()
+            .map_err(|error| create_error(format!("parameters.{}", error.field), error.reason))?;
+        if self.stakes.is_empty() {
+            return Err(create_error("stakes", "the first committee needs at least one stake"));
+        }
+        let min_lock_time_ms = self.time_ms.saturating_add(parameters.stake.lock_time_ms);
+        let (mut outpoints, mut owners, mut total) = (BTreeSet::new(), BTreeMap::new(), 0_u64);
+        for (index, stake) in self.stakes.iter().enumerate() {
+            let refuse =
+                |field, reason| Err(create_error(format!("stakes[{index}].{field}"), reason));
+            let GenesisStake { transaction_hash, output_index, amount, lock, .. } = *stake;
+            let (key, minimum) = (stake.registration.public_key, parameters.minimum_stake);
+            if !outpoints.insert((transaction_hash, output_index)) {
+                return refuse(
+                    "output_index",
+                    format!("{transaction_hash}:{output_index} is listed twice"),
+                );
+            }
+            if *owners.entry(key).or_insert(lock.owner_key) != lock.owner_key {
+                return refuse("lock.owner_key", format!("{key} is listed with another owner"));
+            }
+            if amount < minimum {
+                return refuse("amount", format!("{amount} is below minimum_stake {minimum}"));
+            }
+            if !lock.is_locked_until(min_lock_time_ms) {
+                let (actual, expected) = (lock.lock_time, min_lock_time_ms.div_ceil(1000));
+                return refuse(
+                    "lock.lock_time",
+                    format!(
+                        "{actual} is not a Unix time of at least {expected}, which is time_ms plus parameters.stake.lock_time_ms"
+                    ),
+                );
+            }
+            match total.checked_add(amount.0) {
+                Some(sum) => total = sum,
+                None => return refuse("amount", "the total stake exceeds 2^64 - 1".into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks every stake's registration, at two pairings each.
+    pub fn verify_registrations(&self, scheme: &dyn SignatureScheme) -> Result<(), EngineError> {
+        self.stakes.iter().enumerate().try_for_each(|(index, stake)| {
+            let result = stake.registration.verify(scheme, &stake.lock.owner_key.compute_address());
+            result.map_err(|error| create_error(format!("stakes[{index}].registration"), error))
+        })
+    }
+}
