@@ -19,6 +19,17 @@ pub struct Deposit {
     pub checkpoint_height: u64,
     /// Position among the receipts of its checkpoint.
     pub index: u32,
+    /// The Unix time that its checkpoint certifies. Absent in protocol version 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certified_time_ms: Option<u64>,
+}
+
+impl Deposit {
+    /// Returns the deposit of `receipt`, which is at `index` in `checkpoint`.
+    pub fn new(checkpoint: &Checkpoint, index: u32, receipt: Receipt) -> Self {
+        let certified_time_ms = Some(checkpoint.time_ms).filter(|time_ms| *time_ms > 0);
+        Self { receipt, checkpoint_height: checkpoint.height, index, certified_time_ms }
+    }
 }
 
 impl<'de> Deserialize<'de> for Deposit {
@@ -27,9 +38,11 @@ impl<'de> Deserialize<'de> for Deposit {
         struct Position {
             checkpoint_height: u64,
             index: u32,
+            certified_time_ms: Option<u64>,
         }
-        let (receipt, Position { checkpoint_height, index }) = deserialize_flattened(deserializer)?;
-        Ok(Self { receipt, checkpoint_height, index })
+        let (receipt, Position { checkpoint_height, index, certified_time_ms }) =
+            deserialize_flattened(deserializer)?;
+        Ok(Self { receipt, checkpoint_height, index, certified_time_ms })
     }
 }
 

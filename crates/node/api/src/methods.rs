@@ -121,6 +121,9 @@ define_methods! {
     /// Returns a proof, which `pawl verify` checks offline, that a transfer is final.
     "pawl_getDepositProof" GetDepositProof {
         pub transaction_hash: Hash,
+        /// The output to prove, if the transaction has several. Its first deposit by default.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub output_index: Option<u32>,
         /// The term of the committee record that the verifier has. The deposit's own by default.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub trusted_term: Option<u64>,

@@ -146,7 +146,8 @@ impl Client {
         &self,
         transaction_hash: Hash,
     ) -> Result<DepositProof, ClientError> {
-        self.call(GetDepositProof { transaction_hash, trusted_term: None }).await
+        self.call(GetDepositProof { transaction_hash, output_index: None, trusted_term: None })
+            .await
     }
 
     /// Fails with [`ErrorCode::NotFound`] if the node does not know the transaction.

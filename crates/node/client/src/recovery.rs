@@ -155,7 +155,7 @@ impl RecoveryHistory {
         checkpoint.verify_receipts(&receipts)?;
         Ok((0..)
             .zip(receipts)
-            .map(|(index, receipt)| Deposit { receipt, checkpoint_height, index })
+            .map(|(index, receipt)| Deposit::new(checkpoint, index, receipt))
             .collect())
     }
 }

@@ -45,12 +45,10 @@ pub struct VerifiedCheckpoint {
 
 impl VerifiedCheckpoint {
     pub fn iter_deposits(&self) -> impl Iterator<Item = Deposit> + '_ {
-        let checkpoint_height = self.cursor.checkpoint_height;
-        (0..).zip(&self.receipts).map(move |(index, receipt)| Deposit {
-            receipt: receipt.clone(),
-            checkpoint_height,
-            index,
-        })
+        let checkpoint = &self.certificate.checkpoint;
+        (0..)
+            .zip(&self.receipts)
+            .map(|(index, receipt)| Deposit::new(checkpoint, index, receipt.clone()))
     }
 
     /// Returns the offline proof of the receipt at `index`, if there is one.

@@ -1,15 +1,45 @@
 //! What differs between the database systems.
 
-use std::collections::HashSet;
+use std::{
+    collections::HashSet,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
+use pawl_certificate::Hash;
 use pawl_client::SecretUrl;
 
 use crate::{postgres::PostgresDatabase, sqlite::SqliteDatabase};
 
 pub(crate) const CREDITS_TABLE: &str = "pawl_credits";
 pub(crate) const INTERNAL_TRANSFERS_TABLE: &str = "pawl_internal_transfers";
+
+pub(crate) const TRANSFER_TABLES: [&str; 2] = [CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE];
+
+/// The `transaction_hash` and `output_index` that identify a row of a table of transfers.
+pub(crate) type TransferKey = (Hash, u32);
+
+/// A transaction of a chain without outputs counts as output 0.
+pub(crate) fn get_transfer_key(transfer: &Deposit) -> TransferKey {
+    (transfer.receipt.transaction_hash, transfer.receipt.output_index.unwrap_or(0))
+}
+
+/// Returns the value of the column `certified_at`, in RFC 3339.
+pub(crate) fn format_certified_time(transfer: &Deposit) -> Option<String> {
+    /// The end of the year 9999, above which formatting panics.
+    const MAX_TIME_MS: u64 = 253_402_300_799_999;
+    let time = UNIX_EPOCH + Duration::from_millis(transfer.certified_time_ms?.min(MAX_TIME_MS));
+    Some(humantime::format_rfc3339_millis(time).to_string())
+}
+
+/// Returns the statements that create the indexes of the table of transfers `table`.
+pub(crate) fn format_index_statements(table: &str) -> String {
+    format!(
+        "CREATE UNIQUE INDEX {table}_output ON {table} (transaction_hash, output_index);
+         CREATE INDEX {table}_recipient ON {table} (recipient, id);"
+    )
+}
 
 /// A connection that runs one transaction at a time. Dropping it rolls that transaction back.
 pub(crate) trait Database {
@@ -21,7 +51,7 @@ pub(crate) trait Database {
         Ok(())
     }
 
-    /// Creates the tables for the chain `chain_id` that are missing.
+    /// Creates the tables for the chain `chain_id` that are missing, and migrates older ones.
     fn create_tables(&mut self, chain_id: &str) -> Result<()>;
 
     /// Fails if the pages of the tables are inconsistent.
@@ -30,15 +60,19 @@ pub(crate) trait Database {
     /// Runs a `statement` whose parameters and columns are all text. `$1` must occur before `$2`.
     fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>>;
 
-    /// Returns those of `transaction_hashes` that have a row in `table`.
+    /// Returns the keys of those of `transfers` that have a row in `table`. May return further keys of `table`.
     fn find_transfers(
         &mut self,
         table: &str,
-        transaction_hashes: &[String],
-    ) -> Result<HashSet<String>>;
+        transfers: &[Deposit],
+    ) -> Result<HashSet<TransferKey>>;
 
-    /// Inserts, in order, the `transfers` that have no row in `table`, and returns their hashes.
-    fn insert_transfers(&mut self, table: &str, transfers: &[&Deposit]) -> Result<HashSet<String>>;
+    /// Inserts, in order, the `transfers` that have no row in `table`, and returns their keys.
+    fn insert_transfers(
+        &mut self,
+        table: &str,
+        transfers: &[&Deposit],
+    ) -> Result<HashSet<TransferKey>>;
 
     /// Appends one row for each of `addresses`, in order, to `pawl_address_changes`.
     fn insert_address_changes(

@@ -5,15 +5,18 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pawl_api::Deposit;
 use postgres::{
-    Client,
+    Client, Row,
     types::{ToSql, Type},
 };
 
 use crate::{
-    database::{CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE},
+    database::{
+        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey,
+        format_certified_time, format_index_statements, get_transfer_key,
+    },
     postgres_connection::connect_client,
 };
 
@@ -50,13 +53,27 @@ const SELECT_TABLES: &str = "
 /// `memo` is binary, because `text` cannot hold NUL.
 const TRANSFER_COLUMNS: &str = "
     id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    transaction_hash text NOT NULL UNIQUE,
+    transaction_hash text NOT NULL,
     checkpoint_height bigint NOT NULL,
     receipt_index bigint NOT NULL,
     sender text NOT NULL,
     recipient text NOT NULL,
     amount numeric(20) NOT NULL,
     memo bytea NOT NULL";
+
+/// Follows [`TRANSFER_COLUMNS`], in new and in migrated tables.
+const ADD_VERSION_3_COLUMNS: &str =
+    "ADD COLUMN output_index bigint NOT NULL DEFAULT 0, ADD COLUMN certified_at timestamptz";
+
+const SELECT_OUTPUT_COLUMN: &str = "
+    SELECT attname::text FROM pg_attribute WHERE attrelid = $1::regclass AND attname = 'output_index'";
+
+/// Returns the constraint on `transaction_hash` that versions 1 and 2 had, unless a foreign key
+/// needs it. It holds on every chain that those versions could read.
+const SELECT_HASH_CONSTRAINT: &str = "
+    SELECT quote_ident(conname) FROM pg_constraint AS own
+    WHERE conrelid = $1::regclass AND pg_get_constraintdef(oid) = 'UNIQUE (transaction_hash)'
+        AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND conindid = own.conindid)";
 
 const CURSOR_COLUMNS: &str = "
     id integer PRIMARY KEY CHECK (id = 1),
@@ -123,13 +140,25 @@ impl PostgresDatabase {
         schema.ok_or(anyhow::anyhow!("search_path names no existing schema"))
     }
 
-    fn query_hashes(
+    fn migrate_transfer_table(&mut self, table: &str) -> Result<()> {
+        for name in self.query_rows(SELECT_HASH_CONSTRAINT, &[table])?.concat() {
+            tracing::info!(table, "migrating; this reads every row once");
+            self.client.batch_execute(&format!("ALTER TABLE {table} DROP CONSTRAINT {name}"))?;
+        }
+        self.client.batch_execute(&format!("ALTER TABLE {table} {ADD_VERSION_3_COLUMNS}"))?;
+        Ok(self.client.batch_execute(&format_index_statements(table))?)
+    }
+
+    fn query_keys(
         &mut self,
         statement: &str,
         parameters: &[(&(dyn ToSql + Sync), Type)],
-    ) -> Result<HashSet<String>> {
-        let rows = self.client.query_typed(statement, parameters)?;
-        rows.iter().map(|row| Ok(row.try_get(0)?)).collect()
+    ) -> Result<HashSet<TransferKey>> {
+        let parse_key = |row: &Row| {
+            let hash = row.try_get::<_, &str>(0)?.parse().map_err(anyhow::Error::msg)?;
+            Ok((hash, row.try_get::<_, i64>(1)?.try_into()?))
+        };
+        self.client.query_typed(statement, parameters)?.iter().map(parse_key).collect()
     }
 }
 
@@ -155,7 +184,19 @@ impl Database for PostgresDatabase {
         self.set_search_path()?;
         for (table, columns) in TABLES {
             if !existing_tables.iter().any(|name| name == table) {
-                self.client.batch_execute(&format!("CREATE TABLE {table} ({columns})"))?;
+                (self.client.batch_execute(&format!("CREATE TABLE {table} ({columns})")))
+                    .with_context(|| {
+                        format!(
+                            "cannot create {table}; start once as a role that may create tables"
+                        )
+                    })?;
+            }
+        }
+        for table in TRANSFER_TABLES {
+            if self.query_rows(SELECT_OUTPUT_COLUMN, &[table])?.is_empty() {
+                (self.migrate_transfer_table(table)).with_context(|| {
+                    format!("cannot migrate {table}; start once as the role that owns it")
+                })?;
             }
         }
         Ok(())
@@ -177,20 +218,27 @@ impl Database for PostgresDatabase {
     fn find_transfers(
         &mut self,
         table: &str,
-        transaction_hashes: &[String],
-    ) -> Result<HashSet<String>> {
-        let query =
-            format!("SELECT transaction_hash FROM {table} WHERE transaction_hash = ANY($1)");
-        self.query_hashes(&query, &[(&transaction_hashes, Type::TEXT_ARRAY)])
+        transfers: &[Deposit],
+    ) -> Result<HashSet<TransferKey>> {
+        let query = format!(
+            "SELECT transaction_hash, output_index FROM {table} WHERE transaction_hash = ANY($1)"
+        );
+        let hashes =
+            Vec::from_iter(transfers.iter().map(|row| row.receipt.transaction_hash.to_string()));
+        self.query_keys(&query, &[(&hashes, Type::TEXT_ARRAY)])
     }
 
-    fn insert_transfers(&mut self, table: &str, transfers: &[&Deposit]) -> Result<HashSet<String>> {
+    fn insert_transfers(
+        &mut self,
+        table: &str,
+        transfers: &[&Deposit],
+    ) -> Result<HashSet<TransferKey>> {
         let statement = format!(
-            "INSERT INTO {table}
-                 (transaction_hash, checkpoint_height, receipt_index, sender, recipient, amount, memo)
-             SELECT * FROM unnest($1, $2, $3, $4, $5, $6::numeric[], $7)
-             ON CONFLICT (transaction_hash) DO NOTHING
-             RETURNING transaction_hash"
+            "INSERT INTO {table} (transaction_hash, checkpoint_height, receipt_index, sender,
+                 recipient, amount, memo, output_index, certified_at)
+             SELECT * FROM unnest($1, $2, $3, $4, $5, $6::numeric[], $7, $8, $9::timestamptz[])
+             ON CONFLICT (transaction_hash, output_index) DO NOTHING
+             RETURNING transaction_hash, output_index"
         );
         let hashes = collect_column(transfers, |row| row.receipt.transaction_hash.to_string());
         let heights = collect_column(transfers, |row| row.checkpoint_height as i64);
@@ -199,7 +247,9 @@ impl Database for PostgresDatabase {
         let recipients = collect_column(transfers, |row| row.receipt.recipient.to_string());
         let amounts = collect_column(transfers, |row| row.receipt.amount.to_string());
         let memos = collect_column(transfers, |row| row.receipt.memo.as_bytes());
-        self.query_hashes(
+        let output_indexes = collect_column(transfers, |row| i64::from(get_transfer_key(row).1));
+        let times = collect_column(transfers, format_certified_time);
+        self.query_keys(
             &statement,
             &[
                 (&hashes, Type::TEXT_ARRAY),
@@ -209,6 +259,8 @@ impl Database for PostgresDatabase {
                 (&recipients, Type::TEXT_ARRAY),
                 (&amounts, Type::TEXT_ARRAY),
                 (&memos, Type::BYTEA_ARRAY),
+                (&output_indexes, Type::INT8_ARRAY),
+                (&times, Type::TEXT_ARRAY),
             ],
         )
     }

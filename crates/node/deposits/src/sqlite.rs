@@ -14,20 +14,31 @@ use pawl_api::Deposit;
 use rusqlite::{Connection, ErrorCode, params, params_from_iter};
 
 use crate::{
-    database::{CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE},
+    database::{
+        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey,
+        format_certified_time, format_index_statements, get_transfer_key,
+    },
     watchdog::OPERATION_TIMEOUT,
 };
 
 /// `amount` is text, because SQLite's integers end at 2^63.
 const TRANSFER_COLUMNS: &str = "
     id INTEGER PRIMARY KEY,
-    transaction_hash TEXT NOT NULL UNIQUE,
+    transaction_hash TEXT NOT NULL,
     checkpoint_height INTEGER NOT NULL,
     receipt_index INTEGER NOT NULL,
     sender TEXT NOT NULL,
     recipient TEXT NOT NULL,
     amount TEXT NOT NULL,
     memo BLOB NOT NULL";
+
+/// Follows [`TRANSFER_COLUMNS`], in new and in migrated tables.
+const VERSION_3_COLUMNS: [&str; 2] =
+    ["output_index INTEGER NOT NULL DEFAULT 0", "certified_at TEXT"];
+
+const SELECT_REFERENCES: &str = "
+    SELECT entry.name FROM sqlite_schema AS entry, pragma_foreign_key_list(entry.name) AS reference
+    WHERE entry.type = 'table' AND reference.\"table\" = $1 COLLATE NOCASE";
 
 const CURSOR_COLUMNS: &str = "
     id INTEGER PRIMARY KEY CHECK (id = 1),
@@ -78,6 +89,38 @@ impl SqliteDatabase {
         connection.pragma_update(None, "synchronous", "FULL")?;
         Ok(Self { connection, inode: fs::metadata(&path)?.ino(), path })
     }
+
+    /// Rebuilds `table` without the constraint on `transaction_hash` that versions 1 and 2 had.
+    /// Keeps the operator's columns, indexes, triggers and views.
+    fn drop_hash_constraint(&mut self, table: &str) -> Result<()> {
+        const OLD_COLUMN: &str = "transaction_hash TEXT NOT NULL UNIQUE";
+        let query = "SELECT sql FROM sqlite_schema WHERE tbl_name = $1 COLLATE NOCASE AND sql IS NOT NULL ORDER BY type <> 'table'";
+        let statements = self.query_rows(query, &[table])?.concat();
+        // A foreign key may need the constraint, which holds on every chain that those versions
+        // could read. Dropping the table would also run the key's ON DELETE action.
+        if !statements[0].contains(OLD_COLUMN)
+            || !self.query_rows(SELECT_REFERENCES, &[table])?.is_empty()
+        {
+            return Ok(());
+        }
+        tracing::info!(table, "migrating; this copies every row once");
+        let create_table = statements[0].replace(OLD_COLUMN, "transaction_hash TEXT NOT NULL");
+        // With `legacy_alter_table`, views and other tables' triggers keep the table's name.
+        self.connection.execute_batch(&format!(
+            "PRAGMA legacy_alter_table = ON;
+             ALTER TABLE {table} RENAME TO pawl_migration;
+             PRAGMA legacy_alter_table = OFF;
+             {create_table}"
+        ))?;
+        let query = "SELECT format('\"%w\"', name) FROM pragma_table_info($1)";
+        let columns = self.query_rows(query, &[table])?.concat().join(",");
+        self.connection.execute_batch(&format!(
+            "INSERT INTO {table} ({columns}) SELECT {columns} FROM pawl_migration; DROP TABLE pawl_migration"
+        ))?;
+        statements[1..]
+            .iter()
+            .try_for_each(|statement| Ok(self.connection.execute_batch(statement)?))
+    }
 }
 
 impl Database for SqliteDatabase {
@@ -97,6 +140,17 @@ impl Database for SqliteDatabase {
         for (table, columns) in TABLES {
             let statement = format!("CREATE TABLE IF NOT EXISTS {table} ({columns}) STRICT");
             self.connection.execute_batch(&statement)?;
+        }
+        for table in TRANSFER_TABLES {
+            let query = "SELECT name FROM pragma_table_info($1) WHERE name = 'output_index'";
+            if self.query_rows(query, &[table])?.is_empty() {
+                self.drop_hash_constraint(table)?;
+                for column in VERSION_3_COLUMNS {
+                    self.connection
+                        .execute_batch(&format!("ALTER TABLE {table} ADD COLUMN {column}"))?;
+                }
+                self.connection.execute_batch(&format_index_statements(table))?;
+            }
         }
         Ok(())
     }
@@ -121,35 +175,42 @@ impl Database for SqliteDatabase {
     fn find_transfers(
         &mut self,
         table: &str,
-        transaction_hashes: &[String],
-    ) -> Result<HashSet<String>> {
-        let query = format!("SELECT 1 FROM {table} WHERE transaction_hash = ?");
+        transfers: &[Deposit],
+    ) -> Result<HashSet<TransferKey>> {
+        let query =
+            format!("SELECT 1 FROM {table} WHERE transaction_hash = ? AND output_index = ?");
         let (mut statement, mut found) = (self.connection.prepare_cached(&query)?, HashSet::new());
-        for hash in transaction_hashes {
-            found.extend(statement.exists([hash])?.then(|| hash.clone()));
+        for key @ (hash, output_index) in transfers.iter().map(get_transfer_key) {
+            found.extend(statement.exists(params![hash.to_string(), output_index])?.then_some(key));
         }
         Ok(found)
     }
 
-    fn insert_transfers(&mut self, table: &str, transfers: &[&Deposit]) -> Result<HashSet<String>> {
+    fn insert_transfers(
+        &mut self,
+        table: &str,
+        transfers: &[&Deposit],
+    ) -> Result<HashSet<TransferKey>> {
         let mut statement = self.connection.prepare_cached(&format!(
-            "INSERT INTO {table}
-                 (transaction_hash, checkpoint_height, receipt_index, sender, recipient, amount, memo)
-             VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (transaction_hash) DO NOTHING"
+            "INSERT INTO {table} (transaction_hash, checkpoint_height, receipt_index, sender,
+                 recipient, amount, memo, output_index, certified_at)
+             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (transaction_hash, output_index) DO NOTHING"
         ))?;
         let mut inserted = HashSet::new();
-        for Deposit { receipt, checkpoint_height, index } in transfers {
-            let hash = receipt.transaction_hash.to_string();
+        for transfer @ Deposit { receipt, checkpoint_height, index, .. } in transfers {
+            let key @ (hash, output_index) = get_transfer_key(transfer);
             let row_count = statement.execute(params![
-                hash,
+                hash.to_string(),
                 i64::try_from(*checkpoint_height)?,
                 index,
                 receipt.sender.to_string(),
                 receipt.recipient.to_string(),
                 receipt.amount.to_string(),
                 receipt.memo.as_bytes(),
+                output_index,
+                format_certified_time(transfer),
             ])?;
-            inserted.extend((row_count == 1).then_some(hash));
+            inserted.extend((row_count == 1).then_some(key));
         }
         Ok(inserted)
     }

@@ -4,8 +4,8 @@ use pawl_certificate::{Address, Hash, hash_value};
 use pawl_client::StreamCursor;
 use serde::{Deserialize, Serialize};
 
-/// In version 1 the value is a [`StreamCursor`].
-pub(crate) const SCHEMA_VERSION: u32 = 2;
+/// In version 1 the value is a [`StreamCursor`]. Before version 3 a transaction had at most one row.
+pub(crate) const SCHEMA_VERSION: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {

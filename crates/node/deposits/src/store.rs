@@ -8,7 +8,9 @@ use pawl_certificate::{Address, Certificate, Hash};
 
 use crate::{
     ServiceConfig,
-    database::{CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, open_database},
+    database::{
+        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, get_transfer_key, open_database,
+    },
     state::{AddressChange, SCHEMA_VERSION, State, StoredState, TableSummary},
     watch_list::WatchList,
     watchdog::{OPERATION_TIMEOUT, Watchdog},
@@ -69,7 +71,7 @@ impl Store {
     }
 
     pub fn create_tables(&mut self, chain_id: Hash) -> Result<()> {
-        self.call_database(|database| database.create_tables(&chain_id.to_string()))
+        self.scan_database(|database| database.create_tables(&chain_id.to_string()))
     }
 
     pub fn load_state(&mut self) -> Result<StoredState> {
@@ -77,7 +79,7 @@ impl Store {
         let Some(row) = self.query_rows(query, &[])?.pop() else { return Ok(StoredState::Missing) };
         match row[0].parse()? {
             1 => serde_json::from_str(&row[1]).map(StoredState::Version1),
-            SCHEMA_VERSION => serde_json::from_str(&row[1]).map(StoredState::Current),
+            2..=SCHEMA_VERSION => serde_json::from_str(&row[1]).map(StoredState::Current),
             version => bail!("pawl_cursor.version is {version}, expected 1 to {SCHEMA_VERSION}"),
         }
         .context("pawl_cursor.cursor is corrupt")
@@ -195,24 +197,23 @@ impl Store {
         let other_table = if is_internal { CREDITS_TABLE } else { INTERNAL_TRANSFERS_TABLE };
         let mut inserted = Vec::new();
         for chunk in transfers.chunks(CHUNK_ROW_COUNT) {
-            let hashes =
-                Vec::from_iter(chunk.iter().map(|row| row.receipt.transaction_hash.to_string()));
             let excluded =
-                self.call_database(|database| database.find_transfers(other_table, &hashes))?;
-            for transaction_hash in &excluded {
+                self.call_database(|database| database.find_transfers(other_table, chunk))?;
+            let (excluded_rows, rows): (Vec<_>, Vec<_>) =
+                chunk.iter().partition(|row| excluded.contains(&get_transfer_key(row)));
+            for (transaction_hash, output_index) in excluded_rows.into_iter().map(get_transfer_key)
+            {
                 tracing::warn!(
-                    transaction_hash,
+                    %transaction_hash,
+                    output_index,
                     "a transfer stays in {other_table}, but the watched addresses now assign it to {table}"
                 );
             }
-            let select_rows = |is_selected: &dyn Fn(&String) -> bool| -> Vec<&Deposit> {
-                let rows = chunk.iter().zip(&hashes).filter(|(_, hash)| is_selected(hash));
-                rows.map(|(row, _)| row).collect()
-            };
-            let rows = select_rows(&|hash| !excluded.contains(hash));
-            let new_hashes =
+            let mut new_keys =
                 self.call_database(|database| database.insert_transfers(table, &rows))?;
-            inserted.extend(select_rows(&|hash| new_hashes.contains(hash)).into_iter().cloned());
+            inserted.extend(
+                rows.into_iter().filter(|row| new_keys.remove(&get_transfer_key(row))).cloned(),
+            );
         }
         if !transfers.is_empty() {
             *summary = self.call_database(|database| extend_summary(database, table, summary))?;

@@ -82,6 +82,7 @@ async fn main() {
     })
     .await;
     report_latency(node, "", async |number| GetDepositProof {
+        output_index: None,
         trusted_term: None,
         transaction_hash: select_hash(number),
     })

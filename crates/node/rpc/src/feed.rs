@@ -108,11 +108,11 @@ impl DepositScan {
                 let list = load_receipts(view, &certificate)?;
                 for (index, receipt) in (0..).zip(&list.receipts).skip(first_index as usize) {
                     if self.addresses.as_ref().is_none_or(|set| set.contains(&receipt.recipient)) {
-                        deposits.push(Deposit {
-                            receipt: receipt.clone(),
-                            checkpoint_height: height,
+                        deposits.push(Deposit::new(
+                            &certificate.checkpoint,
                             index,
-                        });
+                            receipt.clone(),
+                        ));
                         if deposits.len() == self.limit {
                             next_cursor = create_cursor(index + 1);
                             break 'scan;

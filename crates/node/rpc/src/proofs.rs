@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use pawl_api::{limits::MAX_PROOF_LINK_BYTES, methods::*, *};
-use pawl_certificate::{DepositProof, HandoffProof, Hash, HistoryProof};
+use pawl_certificate::{DepositProof, HandoffProof, Hash, HistoryProof, Receipt};
 use pawl_chain::ledger::FinalReader;
 use pawl_finality::accumulator::load_path;
 use serde::Serialize;
@@ -17,10 +17,11 @@ use crate::{
 
 pub(crate) async fn get_deposit_proof(
     handle: EngineHandle,
-    GetDepositProof { transaction_hash: hash, trusted_term }: GetDepositProof,
+    GetDepositProof { transaction_hash: hash, output_index, trusted_term }: GetDepositProof,
 ) -> Result<DepositProof, RpcError> {
     loop {
-        let read = handle.read_view(move |view| find_proof(view, &hash, trusted_term));
+        let read =
+            handle.read_view(move |view| find_proof(view, &hash, output_index, trusted_term));
         if let Some(proof) = read.await? {
             return Ok(proof);
         }
@@ -35,21 +36,27 @@ pub(crate) async fn get_deposit_proof(
 fn find_proof(
     view: &NodeView,
     hash: &Hash,
+    output_index: Option<u32>,
     trusted_term: Option<u64>,
 ) -> QueryResult<Option<DepositProof>> {
     let Some(position) = FinalReader::new(view.snapshot.clone()).get_position(hash)? else {
         return Ok(None);
     };
-    let Some(index) = position.receipt_index else {
+    let Some(first_index) = position.receipt_index else {
         let message = format!("transaction {hash} is not a transfer");
         return Err(report_absence(&view.status, ErrorCode::NotFound, message));
     };
     let height = position.checkpoint_height;
     let certificate = load_certificate(view, height)?;
     let list = load_receipts(view, &certificate)?;
-    let receipt =
-        list.receipts.get(index as usize).filter(|receipt| receipt.transaction_hash == *hash);
-    let receipt = receipt.ok_or_else(|| report_corruption(format!("receipt {hash}")))?.clone();
+    if list.receipts.get(first_index as usize).is_none_or(|first| first.transaction_hash != *hash) {
+        return Err(report_corruption(format!("receipt {hash}")));
+    }
+    let index = find_output(&list.receipts, first_index, output_index).ok_or_else(|| {
+        let message = format!("transaction {hash} has no deposit with this output_index");
+        report_absence(&view.status, ErrorCode::NotFound, message)
+    })?;
+    let receipt = list.receipts[index as usize].clone();
 
     let term = view.compute_term(height);
     let trusted_term = trusted_term.unwrap_or(term);
@@ -62,6 +69,18 @@ fn find_proof(
         .transpose()?;
     let path = list.tree.get_path(index as usize);
     Ok(Some(DepositProof { receipt, index, path, certificate, handoffs, history }))
+}
+
+/// Returns the index of the receipt for `output_index`. The receipts of a transaction are
+/// consecutive from `first_index`, and one without an `output_index` counts as output 0.
+fn find_output(receipts: &[Receipt], first_index: u32, output_index: Option<u32>) -> Option<u32> {
+    let Some(expected) = output_index else { return Some(first_index) };
+    let receipts = receipts.get(first_index as usize..)?;
+    (first_index..)
+        .zip(receipts)
+        .take_while(|(_, receipt)| receipt.transaction_hash == receipts[0].transaction_hash)
+        .find(|(_, receipt)| receipt.output_index.unwrap_or(0) == expected)
+        .map(|(index, _)| index)
 }
 
 /// Rule F20.
@@ -121,7 +140,26 @@ fn load_links<T: Serialize>(
 
 #[cfg(test)]
 mod tests {
+    use pawl_certificate::{Address, Amount};
+
     use super::*;
+
+    #[test]
+    fn output_index_selects_a_receipt_of_the_same_transaction() {
+        let outputs = [(1, None), (2, Some(1)), (2, Some(3)), (3, Some(4))];
+        let receipts = outputs.map(|(hash_byte, output_index)| Receipt {
+            transaction_hash: Hash([hash_byte; 32]),
+            sender: Address([0; 32]),
+            recipient: Address([1; 32]),
+            amount: Amount(1),
+            memo: String::new(),
+            output_index,
+        });
+        assert_eq!(find_output(&receipts, 0, Some(0)), Some(0));
+        let actual = [None, Some(0), Some(1), Some(3), Some(4)]
+            .map(|output_index| find_output(&receipts, 1, output_index));
+        assert_eq!(actual, [Some(1), None, Some(1), Some(2), None]);
+    }
 
     #[test]
     fn oversized_proof_is_refused_after_its_first_link() {

@@ -118,7 +118,7 @@ async fn measure_queries(client: &Client, status: &Status) -> Result<()> {
         let proof = time_call(
             client,
             &mut proof_times,
-            GetDepositProof { transaction_hash, trusted_term: None },
+            GetDepositProof { transaction_hash, output_index: None, trusted_term: None },
         )
         .await?;
         proof.verify(

@@ -182,8 +182,10 @@ impl Network {
         trusted_term: Option<u64>,
         file: &str,
     ) -> u64 {
-        let (client, request) =
-            (self.get_client(index), GetDepositProof { transaction_hash, trusted_term });
+        let (client, request) = (
+            self.get_client(index),
+            GetDepositProof { transaction_hash, output_index: None, trusted_term },
+        );
         let proof = wait_until("a proof", async || client.call(request.clone()).await.ok()).await;
         self.write_json(file, json!(proof));
         proof.certificate.checkpoint.height

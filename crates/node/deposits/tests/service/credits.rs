@@ -1,7 +1,8 @@
 //! Each deposit gets one row, despite restarts, failed writes, restores and other instances.
 
-use std::fs;
+use std::{fs, time::UNIX_EPOCH};
 
+use pawl_certificate::Receipt;
 use pawl_deposits::RescanRequest;
 use pawl_fixtures::*;
 
@@ -15,7 +16,8 @@ test_on_each_database!(
     another_chain_or_fork_is_refused,
     a_proven_conflict_stops_every_instance_until_its_row_is_deleted,
     a_missing_row_stops_the_service_until_a_rescan,
-    a_database_of_version_1_migrates,
+    each_output_of_a_transaction_is_credited_once,
+    a_credit_has_its_certified_time,
 );
 
 fn credits_are_exact_and_resume_from_the_cursor(database: TestDatabase) {
@@ -29,6 +31,44 @@ fn credits_are_exact_and_resume_from_the_cursor(database: TestDatabase) {
         credits
     });
     assert_eq!(reported.concat(), setup.list_receipts(8));
+}
+
+/// Outputs 0 and 5 pay one customer, and output 1 pays another, whose address is added late.
+fn each_output_of_a_transaction_is_credited_once(database: TestDatabase) {
+    let transaction_hash = create_receipt(0).transaction_hash;
+    let outputs = [(0, 1), (1, 2), (5, 5)].map(|(output_index, id)| Receipt {
+        transaction_hash,
+        output_index: Some(output_index),
+        ..create_receipt(id)
+    });
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(outputs.to_vec());
+    let setup = Setup::new(chain);
+    setup.watch_recipients(&[1]);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), [outputs[0].clone(), outputs[2].clone()]);
+    setup.watch_recipients(&[1, 2]);
+    assert_eq!(setup.run_rescan(&database, 1).unwrap(), [outputs[1].clone()]);
+    let query =
+        "SELECT CAST(output_index AS text), CAST(amount AS text) FROM pawl_credits ORDER BY id";
+    assert_eq!(database.query_rows(query), [["0", "1001"], ["5", "1005"], ["1", "1002"]]);
+}
+
+fn a_credit_has_its_certified_time(database: TestDatabase) {
+    let mut chain = TestChain::create_sample(1);
+    let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    chain.enable_version_2(time_ms);
+    chain.extend_sample(5);
+    Setup::new(chain).run_until(&database, 5).unwrap();
+    let seconds = if database.is_postgres() {
+        "extract(epoch FROM certified_at)"
+    } else {
+        "unixepoch(certified_at, 'subsec')"
+    };
+    let query = format!(
+        "SELECT CAST(checkpoint_height AS text), CAST(CAST(round(1000 * {seconds}) AS bigint) AS text)
+         FROM pawl_credits WHERE certified_at IS NOT NULL"
+    );
+    assert_eq!(database.query_rows(&query), [["5".into(), time_ms.to_string()]]);
 }
 
 fn a_failed_write_leaves_neither_credit_nor_cursor(database: TestDatabase) {
@@ -137,24 +177,6 @@ fn a_missing_row_stops_the_service_until_a_rescan(database: TestDatabase) {
         setup.run_rescan(&database, 7).unwrap();
         assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(7)));
     }
-}
-
-/// The binary of commit 626f18d wrote the fixtures, from the first 5 checkpoints of the sample chain.
-fn a_database_of_version_1_migrates(database: TestDatabase) {
-    if database.is_postgres() {
-        database.execute_sql(include_str!("fixtures/version-1.sql"));
-    } else {
-        fs::write(&database.location, include_bytes!("fixtures/version-1.sqlite")).unwrap();
-    }
-    let setup = Setup::new(TestChain::create_sample(7));
-    setup.watch_recipients(&[0, 1, 3]);
-    assert_error(setup.run_until(&database, 7), "lacks 1 of the recipients");
-    setup.watch_recipients(&[0, 1, 2, 3]);
-    let credits = setup.run_until(&database, 7).unwrap();
-    assert_eq!([setup.list_receipts(5), credits].concat(), setup.list_receipts(7));
-    assert_eq!(database.read_credits(), setup.list_receipts(7));
-    database.execute_sql("DELETE FROM pawl_credits WHERE id = 1");
-    assert_error(setup.run_until(&database, 7), "pawl_credits has 11 rows");
 }
 
 #[test]

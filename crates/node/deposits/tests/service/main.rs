@@ -2,6 +2,7 @@
 
 mod addresses;
 mod credits;
+mod migration;
 mod postgres_sessions;
 mod recovery;
 

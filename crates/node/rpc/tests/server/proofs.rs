@@ -14,7 +14,11 @@ async fn every_deposit_verifies_from_the_record_of_every_term() {
         node.finalize_transactions(&[transfer]);
     }
     let get_proof = |transaction_hash, term| {
-        node.client.call(GetDepositProof { transaction_hash, trusted_term: Some(term) })
+        node.client.call(GetDepositProof {
+            transaction_hash,
+            output_index: None,
+            trusted_term: Some(term),
+        })
     };
     // The newest checkpoint names the record of term 3, and has no child yet.
     for (hash, term) in [(hashes[11], 3), (hashes[0], 4), (hashes[0], u64::MAX)] {
