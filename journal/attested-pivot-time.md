@@ -20,3 +20,13 @@ Simulator, `signer_figures`, seed 0, p99 wait with adoption switched off and on:
 
 At 626f18d, `restart-then-malice` failed for lack of an equivocating proposal. The stall of 55 s left two checkpoints in the 60 s of malice. A third of the proposers are malicious, and half of their
 proposals are withheld instead, so two heights have none about 70% of the time. On 33 processes the same interval now has 71 checkpoints and 18 equivocating proposals.
+
+## Attestation that never ended
+
+A false `tip_height` counted toward the third that attests a time, and not toward the quorum that ends the queries. With 99 such seats and one offline, no signer ever stopped.
+A fork that one two-seat signer had seen for 170 s was then final 14.6 s after the majority adopted it (`attestation_window`).
+
+- **Chosen: stop one delay after a third of the seats can attest the tip.** Blocks that arrive later have served most of their delay on the signer's own clock.
+- **Rejected: one delay after the first query.** A signer with an empty disk can take longer than that to sync, and would then wait a whole delay.
+- **Rejected: restart the period while the signer lacks certificates.** Whoever controls the network could keep it open.
+- **Kept: the quorum of matching tips,** which ends the queries after seconds. That quorum can consist of other restarted signers, so answers to the last query count for 16 s more.

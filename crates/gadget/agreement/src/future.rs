@@ -7,24 +7,16 @@ use pawl_certificate::{Committee, PublicKey};
 use crate::VoterMessage;
 
 const MAX_MESSAGES_PER_SENDER: usize = 12;
-/// Senders outside the current committee, who may be members of the next.
-const MAX_OTHER_SENDERS: usize = 300;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct FutureMessages {
+    /// Each sender is a member of the current or the upcoming committee.
     queues: BTreeMap<PublicKey, VecDeque<VoterMessage>>,
-    other_sender_count: usize,
 }
 
 impl FutureMessages {
     /// Keeps `message`, in place of the sender's oldest if its queue is full.
-    pub fn add_message(&mut self, sender: PublicKey, is_member: bool, message: VoterMessage) {
-        if !is_member && !self.queues.contains_key(&sender) {
-            if self.other_sender_count == MAX_OTHER_SENDERS {
-                return;
-            }
-            self.other_sender_count += 1;
-        }
+    pub fn add_message(&mut self, sender: PublicKey, message: VoterMessage) {
         let is_report = |message: &VoterMessage| matches!(message, VoterMessage::Report { .. });
         let is_replaced = |kept: &VoterMessage| {
             *kept == message
@@ -47,7 +39,6 @@ impl FutureMessages {
         committee: &Committee,
     ) -> VecDeque<(PublicKey, VoterMessage)> {
         let mut due_messages = VecDeque::new();
-        self.other_sender_count = 0;
         self.queues.retain(|sender, queue| {
             if committee.find_member(sender).is_none() {
                 return false;

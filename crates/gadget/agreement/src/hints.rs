@@ -2,12 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use pawl_certificate::{MAX_SEATS, PublicKey};
+use pawl_certificate::PublicKey;
 
 /// A member gets at most one hint of each kind in this time, and none for being less far behind.
 pub(crate) const HINT_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the hints within `HINT_INTERVAL`, which may also name signers that are not members.
-const MAX_HINTS: usize = 4 * MAX_SEATS as usize;
 
 /// Where a member is, relative to this voter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +27,6 @@ impl HintLimiter {
             self.hints.clear();
             self.expires_at = now + HINT_INTERVAL;
         }
-        self.hints.len() < MAX_HINTS && self.hints.insert((hint, member))
+        self.hints.insert((hint, member))
     }
 }

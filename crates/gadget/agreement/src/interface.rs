@@ -1,9 +1,10 @@
 //! What a voter takes from its node, and what it returns.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use pawl_certificate::{
-    Certificate, Checkpoint, DoubleSignEvidence, Hash, PublicKey, VerifiedCertificate, VerifyError,
+    Certificate, Checkpoint, Committee, DoubleSignEvidence, Hash, PublicKey, VerifiedCertificate,
+    VerifyError,
 };
 use pawl_finality::{WorkChain, certificate_chain::CertificateChain, election::HeightContext};
 use pawl_signer::{SignRequest, SignResponse, Statement};
@@ -30,6 +31,14 @@ pub struct Environment<'a> {
     pub context: &'a HeightContext,
     /// Runs ahead of `context.parent` while the node is catching up; the voter then casts no vote.
     pub certificates: &'a CertificateChain,
+    /// The committee of the next term, once it is elected.
+    pub upcoming_committee: Option<&'a Arc<Committee>>,
+}
+
+impl Environment<'_> {
+    pub(crate) fn is_upcoming_member(&self, key: &PublicKey) -> bool {
+        self.upcoming_committee.is_some_and(|committee| committee.find_member(key).is_some())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -273,11 +273,10 @@ impl Voter {
             }
             self.apply_observations(environment);
         }
-        let view = &self.source.create_view(environment, self.get_state());
         let times = [
             self.outbox.wakeup_time,
             self.outbox.requests.get_next_timeout(now),
-            self.attestations.get_deadline(view),
+            self.attestations.get_deadline(),
             update_time,
         ];
         self.deadline =
@@ -346,14 +345,16 @@ impl Voter {
                     outbox.send_reply(sender, VoterMessage::PivotTimeAnswer(answer));
                 }
             }
-            (member, message) if height > view.height => {
+            // Any peer can present a signing key.
+            (None, _) if !environment.is_upcoming_member(&sender) => {}
+            (_, message) if height > view.height => {
                 let height = message.infer_executed_height();
                 if height > view.certificates.get_newest().height
                     && self.hints.take_hint(Hint::Ahead, sender, now)
                 {
                     outbox.push_output(VoterOutput::MemberAhead { member: sender, height });
                 }
-                self.future.add_message(sender, member.is_some(), message);
+                self.future.add_message(sender, message);
             }
             (None, _) => {}
             (Some(member), VoterMessage::Answer(answer)) => {

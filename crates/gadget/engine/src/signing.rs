@@ -154,6 +154,7 @@ impl Signing {
             chain: backend,
             context: context.checkpoints.election.get_context(),
             certificates: &context.checkpoints.certificates,
+            upcoming_committee: context.checkpoints.election.get_upcoming_committee(),
         };
         match input {
             VoterInput::Message(sender, message) => {

@@ -168,7 +168,9 @@ impl Network<'_> {
         let (context, certificates) = (node.election.get_context(), &node.certificates);
         let final_height = context.parent.pivot_height;
         let chain = &mut LinearChain { workload: self.workload, now, final_height };
-        let environment = &mut Environment { now, chain, context, certificates };
+        let upcoming_committee = node.election.get_upcoming_committee();
+        let environment =
+            &mut Environment { now, chain, context, certificates, upcoming_committee };
         match input {
             Some(Input::Completion(id, completion)) => {
                 node.voter.handle_completion(environment, id, completion)?

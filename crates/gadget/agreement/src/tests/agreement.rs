@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pawl_certificate::{Checkpoint, Hash, Signature};
+use pawl_certificate::{Amount, Checkpoint, Hash, PublicKey, Signature, StakeEntry};
 use rand::RngExt;
 
 use super::{
@@ -351,4 +351,32 @@ fn next_height_messages_are_kept_until_their_certificate_arrives() {
     node.add_certificate(signers, &first);
     assert!(list_signed(&node.advance_to(to_seconds(1))).contains(&VoteKind::Commit));
     assert_eq!(node.chain.durable_count, 1);
+}
+
+#[test]
+fn keys_without_a_seat_do_not_displace_the_messages_of_an_incoming_member() {
+    let mut signers = Signers::new(&[10, 10, 10, 10, 0], 4);
+    let incoming_key = signers.get_key(4);
+    signers.stake_table.entries.push(StakeEntry { public_key: incoming_key, amount: Amount(10) });
+    let mut network = Network::new(signers, 1);
+    network.stop_nodes([0]);
+    network.expect_checkpoints(5, to_seconds(30));
+    let (signers, certificates) = (&network.signers, &network.certificates);
+    let mut node = Node::new_active(signers, 0, 100);
+    for certificate in &certificates[..3] {
+        node.add_certificate(signers, certificate);
+    }
+    let checkpoint = &certificates[4].checkpoint;
+    let evidence = signers.create_evidence(&[1, 2, 3, 4], Phase::Prepare, 0, checkpoint);
+    let message = VoterMessage::Quorum(evidence);
+    for index in 0..5000_u32 {
+        let mut key = PublicKey([0; 48]);
+        key.0[..4].copy_from_slice(&index.to_be_bytes());
+        node.deliver_message(key, message.clone());
+    }
+
+    let outputs = node.deliver_message(incoming_key, message);
+    node.add_certificate(signers, &certificates[3]);
+    assert!(list_signed(&node.advance_to(to_seconds(1))).contains(&VoteKind::Commit));
+    assert_eq!(outputs, [VoterOutput::MemberAhead { member: incoming_key, height: 4 }]);
 }

@@ -325,8 +325,13 @@ impl Node {
         call: impl FnOnce(&mut Voter, &mut Environment) -> StoreResult<()>,
     ) -> Vec<VoterOutput> {
         let (now, context) = (self.chain.now, self.election.get_context());
-        let mut environment =
-            Environment { now, chain: &mut self.chain, context, certificates: &self.certificates };
+        let mut environment = Environment {
+            now,
+            chain: &mut self.chain,
+            context,
+            certificates: &self.certificates,
+            upcoming_committee: self.election.get_upcoming_committee(),
+        };
         call(&mut self.voter, &mut environment).unwrap();
         assert!(self.voter.get_deadline().is_none_or(|deadline| deadline > now));
         let (requests, mut outputs): (Vec<_>, Vec<_>) =
