@@ -2,12 +2,14 @@
 //! `docs/protocol/bitcoin.md`. This crate has no sockets, disk or clock: a driver executes its
 //! [`NodeCommand`]s and reports [`NodeEvent`]s.
 
+mod address;
 mod block;
 mod driver_interface;
 mod genesis;
 mod network;
 mod stake_script;
 
+pub use address::{AddressError, parse_recipient};
 pub use block::{RawBlock, RawHeader, RawTransaction, convert_hash, map_script, to_node_hash};
 pub use driver_interface::{
     Branch, Lane, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole,

@@ -1,5 +1,7 @@
 //! The constants that tell the chains of the family apart.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::Hash;
 use serde::{Deserialize, Serialize};
@@ -60,5 +62,12 @@ impl Network {
             }
         };
         digits.parse().expect("each constant has 64 hexadecimal digits")
+    }
+}
+
+/// The name in JSON.
+impl fmt::Display for Network {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, formatter)
     }
 }

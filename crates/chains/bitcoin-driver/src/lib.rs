@@ -1,0 +1,13 @@
+//! Connects `pawl-bitcoin` to unmodified nodes of the Bitcoin Core family, over their RPC and peer ports.
+
+mod driver;
+mod node_check;
+mod peer_connection;
+mod requests;
+mod rpc_client;
+
+pub use driver::{Driver, NodeEndpoint, SetupError};
+pub use node_check::identify_network;
+pub use peer_connection::{Announcement, PeerConnection};
+pub use requests::{NodeHash, execute_request, get_template_rules, get_tip};
+pub use rpc_client::{CallError, Credentials, RpcClient};

@@ -1,0 +1,158 @@
+//! Checks that a node is on the expected chain and has the settings that its role needs.
+
+use std::time::Duration;
+
+use pawl_bitcoin::{Network, NodeRole};
+use pawl_certificate::BlockId;
+use serde::{Deserialize, de::IgnoredAny};
+use tracing::warn;
+
+use crate::{CallError, NodeHash, RpcClient, requests::HexBytes};
+
+/// A node that is in initial block download and loads no block for this long is not reindexing.
+const IMPORT_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Deserialize)]
+struct ChainInfo {
+    blocks: u64,
+    headers: u64,
+    bestblockhash: NodeHash,
+    initialblockdownload: bool,
+    pruned: bool,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct PeerInfo {
+    pub id: u64,
+    pub addr: String,
+    pub subver: String,
+    #[serde(default)]
+    permissions: Vec<String>,
+}
+
+fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), CallError> {
+    if condition { Ok(()) } else { Err(CallError::Misconfigured(describe())) }
+}
+
+/// Returns the network whose genesis block the node has.
+pub async fn identify_network(client: &RpcClient) -> Result<Network, CallError> {
+    let NodeHash(hash) = client.call("getblockhash", [0]).await?;
+    Network::ALL.into_iter().find(|network| network.get_genesis_hash() == hash).ok_or_else(|| {
+        CallError::Misconfigured(format!(
+            "{client} is on an unsupported network, whose block 0 is {hash}"
+        ))
+    })
+}
+
+pub(crate) async fn check_chain(
+    client: &RpcClient,
+    role: NodeRole,
+    network: Network,
+    anchor: BlockId,
+) -> Result<(), CallError> {
+    let actual = identify_network(client).await?;
+    require(actual == network, || {
+        format!("{client} is on the network {actual}, but genesis_file is for {network}")
+    })?;
+    let mut info: ChainInfo = client.call("getblockchaininfo", ()).await?;
+    if role == NodeRole::Enforcing {
+        require(!info.pruned, || {
+            format!(
+                "{client} is pruned, so it cannot serve old blocks; restart it with -prune=0 -reindex"
+            )
+        })?;
+        info = wait_for_import(client, info).await?;
+    }
+    if role != NodeRole::FinalOnly {
+        check_relay_settings(client, info.bestblockhash).await?;
+    }
+    if role != NodeRole::Border && info.blocks >= anchor.height {
+        let NodeHash(hash) = client.call("getblockhash", [anchor.height]).await?;
+        require(hash == anchor.hash, || {
+            let BlockId { height, hash: expected } = anchor;
+            format!(
+                "{client} is on another chain than genesis_file: its block {height} is {hash}, but \
+                 the anchor is {expected}; start the node with an empty -datadir"
+            )
+        })?;
+    }
+    Ok(())
+}
+
+/// Waits while the node reindexes or imports blocks. With the required settings, nothing else keeps
+/// it in initial block download, in which it gives no mining template.
+async fn wait_for_import(client: &RpcClient, mut info: ChainInfo) -> Result<ChainInfo, CallError> {
+    let mut stall_duration = Duration::ZERO;
+    while info.initialblockdownload {
+        require(stall_duration < IMPORT_STALL_TIMEOUT, || {
+            format!(
+                "{client} stays in initial block download, in which it serves no miner; restart it \
+                 with -maxtipage=1000000000 -minimumchainwork=0"
+            )
+        })?;
+        tokio::time::sleep(IMPORT_POLL_INTERVAL).await;
+        let progress = (info.blocks, info.headers);
+        info = client.call("getblockchaininfo", ()).await?;
+        let has_progress = progress != (info.blocks, info.headers);
+        stall_duration =
+            if has_progress { Duration::ZERO } else { stall_duration + IMPORT_POLL_INTERVAL };
+    }
+    Ok(info)
+}
+
+async fn check_relay_settings(client: &RpcClient, tip: NodeHash) -> Result<(), CallError> {
+    #[derive(Deserialize)]
+    struct NetworkInfo {
+        localrelay: bool,
+        networkactive: bool,
+    }
+    #[derive(Deserialize)]
+    struct BlockInfo {
+        size: usize,
+    }
+    let info: NetworkInfo = client.call("getnetworkinfo", ()).await?;
+    require(info.localrelay, || format!("{client} relays no transactions; remove -blocksonly"))?;
+    require(info.networkactive, || format!("{client} accepts no peer; remove -networkactive=0"))?;
+    let BlockInfo { size } = client.call("getblock", (tip, 1)).await?;
+    let bytes: HexBytes = client.call("getblock", (tip, 0)).await?;
+    require(bytes.0.len() == size, || {
+        format!("{client} returns incomplete blocks; remove -rpcserialversion")
+    })
+}
+
+/// Returns the connection with `user_agent`, and the node's other peers.
+pub(crate) async fn list_peers(
+    client: &RpcClient,
+    user_agent: &str,
+) -> Result<(PeerInfo, Vec<PeerInfo>), CallError> {
+    let mut peers: Vec<PeerInfo> = client.call("getpeerinfo", ()).await?;
+    let index = peers.iter().rposition(|peer| peer.subver == user_agent).ok_or_else(|| {
+        CallError::Misconfigured(format!("peer_address belongs to another node than {client}"))
+    })?;
+    Ok((peers.remove(index), peers))
+}
+
+pub(crate) async fn check_peers(
+    client: &RpcClient,
+    role: NodeRole,
+    user_agent: &str,
+) -> Result<(), CallError> {
+    let (own_peer, other_peers) = list_peers(client, user_agent).await?;
+    if role != NodeRole::FinalOnly && !own_peer.permissions.iter().any(|name| name == "noban") {
+        warn!(node = %client, "the node delays transactions by seconds; restart it with -whitelist=noban@ and pawl's IP address");
+    }
+    if role == NodeRole::Border {
+        return Ok(());
+    }
+    let advice = "pawl must be its only peer; restart it with -connect=0 and without -addnode, and \
+                  let only pawl reach its peer port";
+    require(other_peers.is_empty(), || {
+        let (count, address) = (other_peers.len(), &other_peers[0].addr);
+        format!(
+            "{client} has {count} other peers, such as {address:?}, which can feed it any fork. {advice}"
+        )
+    })?;
+    let added_nodes: Vec<IgnoredAny> = client.call("getaddednodeinfo", ()).await?;
+    require(added_nodes.is_empty(), || format!("{client} is set to dial other peers. {advice}"))
+}

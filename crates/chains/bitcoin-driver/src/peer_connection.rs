@@ -1,0 +1,146 @@
+//! A connection to a node's peer port, which only listens to its announcements.
+//!
+//! It replaces ZMQ, which Debian's `litecoind` lacks. It also counts as the peer without which a
+//! node gives no mining template.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use bitcoin::{
+    BlockHash, Txid,
+    consensus::{deserialize, serialize},
+    p2p::{
+        Address, Magic, ServiceFlags,
+        message::{NetworkMessage, RawNetworkMessage},
+        message_blockdata::Inventory,
+        message_network::VersionMessage,
+    },
+};
+use pawl_bitcoin::Network;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    time::timeout,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Predates compact blocks, so the node announces each block with an `inv`.
+const PEER_PROTOCOL_VERSION: u32 = 70012;
+const HEADER_BYTES: usize = 24;
+const COMMAND_RANGE: std::ops::Range<usize> = 4..16;
+const LENGTH_RANGE: std::ops::Range<usize> = 16..20;
+/// Holds the largest `inv`, of 50,000 entries.
+const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+/// The `bitcoin` crate cannot decode every message of every chain, so all others are skipped.
+const DECODED_COMMANDS: [&[u8]; 4] = [b"verack\0", b"ping\0", b"pong\0", b"inv\0"];
+
+/// One `inv` message.
+#[derive(Debug, Default)]
+pub struct Announcement {
+    /// The node's tip has changed.
+    pub blocks: Vec<BlockHash>,
+    /// These have entered the node's mempool, parents first.
+    pub transactions: Vec<Txid>,
+}
+
+pub struct PeerConnection {
+    stream: BufReader<TcpStream>,
+    magic: Magic,
+}
+
+fn get_magic(network: Network) -> Magic {
+    match network {
+        Network::Litecoin => Magic::from_bytes([0xfb, 0xc0, 0xb6, 0xdb]),
+        Network::LitecoinTestnet => Magic::from_bytes([0xfd, 0xd2, 0xc8, 0xf1]),
+        Network::Bitcoin => Magic::BITCOIN,
+        Network::BitcoinTestnet4 => Magic::TESTNET4,
+        Network::LitecoinRegtest | Network::BitcoinRegtest => Magic::REGTEST,
+    }
+}
+
+impl PeerConnection {
+    /// Connects and completes the handshake. The node's `getpeerinfo` shows `user_agent`.
+    pub async fn connect(
+        address: SocketAddr,
+        network: Network,
+        user_agent: &str,
+    ) -> io::Result<Self> {
+        let handshake = async {
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            let mut connection = Self { stream: BufReader::new(stream), magic: get_magic(network) };
+            let endpoint = Address::new(&address, ServiceFlags::NONE);
+            let version = VersionMessage {
+                version: PEER_PROTOCOL_VERSION,
+                // The node requests no block from a peer that offers no service.
+                services: ServiceFlags::NONE,
+                timestamp: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64,
+                receiver: endpoint.clone(),
+                sender: endpoint,
+                nonce: 0,
+                user_agent: user_agent.into(),
+                start_height: 0,
+                relay: true,
+            };
+            connection.send_message(NetworkMessage::Version(version)).await?;
+            while connection.read_message().await? != NetworkMessage::Verack {}
+            connection.send_message(NetworkMessage::Verack).await?;
+            // The node announces nothing until it has processed the `verack`, as the `pong` shows.
+            connection.send_message(NetworkMessage::Ping(0)).await?;
+            loop {
+                match connection.read_message().await? {
+                    NetworkMessage::Pong(_) => return Ok(connection),
+                    NetworkMessage::Ping(nonce) => {
+                        connection.send_message(NetworkMessage::Pong(nonce)).await?
+                    }
+                    _ => {}
+                }
+            }
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    /// Answers pings until the node announces something. Not cancel-safe.
+    pub async fn wait_for_announcement(&mut self) -> io::Result<Announcement> {
+        loop {
+            match self.read_message().await? {
+                NetworkMessage::Ping(nonce) => {
+                    self.send_message(NetworkMessage::Pong(nonce)).await?
+                }
+                NetworkMessage::Inv(entries) => {
+                    let mut announcement = Announcement::default();
+                    for entry in entries {
+                        match entry {
+                            Inventory::Block(hash) => announcement.blocks.push(hash),
+                            Inventory::Transaction(id) => announcement.transactions.push(id),
+                            _ => {}
+                        }
+                    }
+                    return Ok(announcement);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn send_message(&mut self, message: NetworkMessage) -> io::Result<()> {
+        self.stream.write_all(&serialize(&RawNetworkMessage::new(self.magic, message))).await
+    }
+
+    async fn read_message(&mut self) -> io::Result<NetworkMessage> {
+        loop {
+            let mut bytes = vec![0; HEADER_BYTES];
+            self.stream.read_exact(&mut bytes).await?;
+            let length = bytes[LENGTH_RANGE].try_into().expect("the field has 4 bytes");
+            let length = u32::from_le_bytes(length) as usize;
+            if !bytes.starts_with(&self.magic.to_bytes()) || length > MAX_PAYLOAD_BYTES {
+                return Err(io::Error::other("the reply is no peer message of this network"));
+            }
+            bytes.resize(HEADER_BYTES + length, 0);
+            self.stream.read_exact(&mut bytes[HEADER_BYTES..]).await?;
+            if DECODED_COMMANDS.iter().any(|name| bytes[COMMAND_RANGE].starts_with(name)) {
+                let message: RawNetworkMessage = deserialize(&bytes).map_err(io::Error::other)?;
+                return Ok(message.into_payload());
+            }
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Translates the backend's requests into RPC calls.
+
+use std::sync::Arc;
+
+use pawl_bitcoin::{
+    Branch, Network, NodeRequest, NodeResponse, RawBlock, RawHeader, RawTransaction, SubmitResult,
+    Template,
+};
+use pawl_certificate::{BlockId, Hash};
+use serde::{Deserialize, Serialize, Serializer, de::IgnoredAny};
+use serde_json::json;
+
+use crate::{CallError, RpcClient};
+
+/// `RPC_INVALID_ADDRESS_OR_KEY`, with which a node reports an unknown block.
+const NOT_FOUND_CODE: i32 = -5;
+/// The results of `submitblock`, other than null, after which the node has the block.
+const STORED_RESULTS: [&str; 2] = ["duplicate", "inconclusive"];
+
+/// A block or transaction hash as a node writes it, without `0x`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "HexBytes<[u8; 32]>")]
+pub struct NodeHash(pub Hash);
+
+#[derive(Deserialize)]
+#[serde(bound = "T: const_hex::FromHex<Error: std::fmt::Display>")]
+pub(crate) struct HexBytes<T = Vec<u8>>(
+    #[serde(deserialize_with = "const_hex::deserialize")] pub T,
+);
+
+impl From<HexBytes<[u8; 32]>> for NodeHash {
+    fn from(bytes: HexBytes<[u8; 32]>) -> Self {
+        Self(Hash(bytes.0))
+    }
+}
+
+impl Serialize for NodeHash {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&const_hex::encode(self.0.0))
+    }
+}
+
+impl From<HexBytes> for Arc<[u8]> {
+    fn from(bytes: HexBytes) -> Self {
+        bytes.0.into()
+    }
+}
+
+/// Returns the `rules` that `getblocktemplate` requires.
+pub fn get_template_rules(network: Network) -> &'static [&'static str] {
+    if network.is_litecoin() { &["segwit", "mweb"] } else { &["segwit"] }
+}
+
+pub async fn get_tip(client: &RpcClient) -> Result<BlockId, CallError> {
+    #[derive(Deserialize)]
+    struct ChainInfo {
+        blocks: u64,
+        bestblockhash: NodeHash,
+    }
+    let info: ChainInfo = client.call("getblockchaininfo", ()).await?;
+    Ok(BlockId { height: info.blocks, hash: info.bestblockhash.0 })
+}
+
+/// Returns the answer that [`NodeRequest`] specifies. An error ends the session.
+pub async fn execute_request(
+    client: &RpcClient,
+    network: Network,
+    request: NodeRequest,
+) -> Result<NodeResponse, CallError> {
+    Ok(match request {
+        NodeRequest::GetTip => NodeResponse::Tip(get_tip(client).await?),
+        NodeRequest::GetHeaders(heights) => {
+            NodeResponse::Headers(get_headers(client, &heights).await?)
+        }
+        NodeRequest::GetBlocks(hashes) => {
+            NodeResponse::Blocks(get_raw_items(client, "getblock", hashes, RawBlock).await?)
+        }
+        NodeRequest::SubmitBlocks(blocks) => {
+            let parameters = blocks.iter().map(|block| [const_hex::encode(&block.0)]);
+            let results = client.call_batch("submitblock", parameters).await?;
+            let results = results.into_iter().map(convert_submit_result).collect();
+            NodeResponse::Submitted { results, tip: get_tip(client).await? }
+        }
+        NodeRequest::InvalidateBlock(hash) => mark_block(client, "invalidateblock", hash).await?,
+        NodeRequest::ReconsiderBlock(hash) => mark_block(client, "reconsiderblock", hash).await?,
+        NodeRequest::ListBranches { min_height } => {
+            NodeResponse::Branches(list_branches(client, min_height).await?)
+        }
+        NodeRequest::GetTransactions(hashes) => NodeResponse::Transactions(
+            get_raw_items(client, "getrawtransaction", hashes, RawTransaction).await?,
+        ),
+        NodeRequest::SendTransactions(transactions) => {
+            let parameters = transactions.iter().map(|it| (const_hex::encode(&it.0), 0));
+            let results = client.call_batch::<NodeHash>("sendrawtransaction", parameters).await?;
+            NodeResponse::Sent(results.into_iter().map(|result| Some(result.ok()?.0)).collect())
+        }
+        NodeRequest::GetTemplate => NodeResponse::Template(get_template(client, network).await?),
+        NodeRequest::Flush => {
+            client.call::<IgnoredAny>("gettxoutsetinfo", ["none"]).await?;
+            NodeResponse::Flushed
+        }
+    })
+}
+
+async fn get_headers(
+    client: &RpcClient,
+    heights: &[u64],
+) -> Result<Vec<Option<RawHeader>>, CallError> {
+    let hashes =
+        client.call_batch::<NodeHash>("getblockhash", heights.iter().map(|it| [it])).await?;
+    let parameters = hashes.iter().flatten().map(|hash| (hash, false));
+    let mut headers = client.call_batch("getblockheader", parameters).await?.into_iter();
+    let take_header = |hash: &Result<_, _>| {
+        let header = hash.as_ref().ok().and_then(|_| headers.next()).transpose()?;
+        Ok(header.map(|HexBytes(bytes)| RawHeader(bytes)))
+    };
+    hashes.iter().map(take_header).collect()
+}
+
+async fn get_raw_items<T>(
+    client: &RpcClient,
+    method: &str,
+    hashes: Vec<Hash>,
+    create_item: fn(Arc<[u8]>) -> T,
+) -> Result<Vec<Option<T>>, CallError> {
+    let parameters = hashes.into_iter().map(|hash| (NodeHash(hash), 0));
+    let results = client.call_batch::<HexBytes>(method, parameters).await?;
+    Ok(results.into_iter().map(|result| Some(create_item(result.ok()?.into()))).collect())
+}
+
+fn convert_submit_result(result: Result<Option<String>, CallError>) -> SubmitResult {
+    match result {
+        Ok(Some(reason)) if !STORED_RESULTS.contains(&&*reason) => SubmitResult::Rejected(reason),
+        Ok(_) => SubmitResult::Stored,
+        Err(error) => SubmitResult::Rejected(error.to_string()),
+    }
+}
+
+async fn mark_block(
+    client: &RpcClient,
+    method: &str,
+    hash: Hash,
+) -> Result<NodeResponse, CallError> {
+    match client.call::<IgnoredAny>(method, [NodeHash(hash)]).await {
+        Ok(_) | Err(CallError::Refused { code: NOT_FOUND_CODE, .. }) => {
+            get_tip(client).await.map(NodeResponse::Tip)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+async fn list_branches(client: &RpcClient, min_height: u64) -> Result<Vec<Branch>, CallError> {
+    #[derive(Deserialize)]
+    struct ChainTip {
+        height: u64,
+        hash: NodeHash,
+        branchlen: u64,
+        status: String,
+    }
+    let mut branches = Vec::new();
+    for entry in client.call::<Vec<ChainTip>>("getchaintips", ()).await? {
+        if entry.branchlen == 0 || entry.height < min_height {
+            continue;
+        }
+        let tip = BlockId { height: entry.height, hash: entry.hash.0 };
+        let mut root = tip;
+        for _ in 1..entry.branchlen.min(entry.height) {
+            let HexBytes(bytes) =
+                client.call("getblockheader", (NodeHash(root.hash), false)).await?;
+            root = BlockId { height: root.height - 1, hash: RawHeader(bytes).get_parent_hash() };
+        }
+        branches.push(Branch { root, tip, is_invalid: entry.status == "invalid" });
+    }
+    Ok(branches)
+}
+
+async fn get_template(client: &RpcClient, network: Network) -> Result<Option<Template>, CallError> {
+    #[derive(Deserialize)]
+    struct Entry {
+        data: HexBytes,
+    }
+    #[derive(Deserialize)]
+    struct BlockTemplate {
+        previousblockhash: NodeHash,
+        transactions: Vec<Entry>,
+        mweb: Option<IgnoredAny>,
+    }
+    let request = json!({ "rules": get_template_rules(network) });
+    let mut template: BlockTemplate = match client.call("getblocktemplate", [request]).await {
+        Err(CallError::Refused { .. }) => return Ok(None),
+        result => result?,
+    };
+    if template.mweb.is_some() {
+        // The last transaction integrates the extension block. Like a coinbase, it is in no mempool.
+        template.transactions.pop();
+    }
+    let transactions = template.transactions.into_iter().map(|it| RawTransaction(it.data.into()));
+    Ok(Some(Template {
+        parent_hash: template.previousblockhash.0,
+        transactions: transactions.collect(),
+    }))
+}

@@ -1,0 +1,278 @@
+//! A client for the JSON-RPC 1.0 server of a Bitcoin-family node.
+
+use std::{error::Error, fmt, fs, path::PathBuf, sync::Arc, time::Duration};
+
+use base64::prelude::*;
+use http::{Request, StatusCode, Uri, header};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Bytes;
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
+use url::{Position, Url};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// `invalidateblock` takes over a minute for 20,000 blocks.
+const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// Shorter than the node's default `-rpcservertimeout`, at which it closes an idle connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Four times the hexadecimal form of the largest block.
+const MAX_RESPONSE_BYTES: usize = 64 << 20;
+/// `RPC_IN_WARMUP`: the node is still loading its block index.
+const WARMUP_CODE: i32 = -28;
+
+/// Where the user name and password come from, if the URL has none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Credentials {
+    /// The file that the node rewrites at each start. It is read for each call.
+    CookieFile(PathBuf),
+    /// A file whose first line is the password of `user`.
+    PasswordFile { user: String, path: PathBuf },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The node is down, starting or overloaded. The call may have taken effect.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Only a change of the settings helps.
+    #[error("{0}")]
+    Misconfigured(String),
+    #[error("{method}: {message} (code {code})")]
+    Refused { method: String, code: i32, message: String },
+}
+
+#[derive(Serialize)]
+struct Call<'a, P> {
+    method: &'a str,
+    params: P,
+    id: usize,
+}
+
+#[derive(Deserialize)]
+struct Reply<'a> {
+    #[serde(borrow)]
+    result: Option<&'a RawValue>,
+    error: Option<ReplyError>,
+}
+
+#[derive(Deserialize)]
+struct ReplyError {
+    code: i32,
+    message: String,
+}
+
+/// Clones share their connections. `Display` and `Debug` show only the host and port.
+#[derive(Clone)]
+pub struct RpcClient {
+    uri: Uri,
+    authentication: Arc<Authentication>,
+    timeout: Duration,
+    http: Client<HttpConnector, Full<Bytes>>,
+}
+
+enum Authentication {
+    /// `user:password`, from the URL.
+    Inline(Vec<u8>),
+    File(Credentials),
+}
+
+impl RpcClient {
+    /// Takes the user name and password from either `url` or `credentials`. No error quotes `url`.
+    pub fn new(url: &str, credentials: Option<Credentials>) -> Result<Self, CallError> {
+        let refuse = |reason: &str| CallError::Misconfigured(reason.into());
+        let url = Url::parse(url).ok().filter(|url| url.scheme() == "http");
+        let url = url.ok_or_else(|| refuse("expected a URL such as http://127.0.0.1:9332"))?;
+        let authentication = match (url.password(), credentials) {
+            (Some(password), None) => Authentication::Inline(
+                percent_decode_str(&format!("{}:{password}", url.username())).collect(),
+            ),
+            (None, Some(credentials)) => Authentication::File(credentials),
+            (Some(_), Some(_)) => {
+                return Err(refuse("the URL has a password, so no file may supply another"));
+            }
+            (None, None) => {
+                return Err(refuse(
+                    "the node's RPC needs its cookie file, or a user name and password",
+                ));
+            }
+        };
+        let uri = format!("http://{}", &url[Position::BeforeHost..Position::AfterPath]);
+        let mut connector = HttpConnector::new();
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        connector.set_nodelay(true);
+        let http = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build(connector);
+        Ok(Self {
+            uri: uri.parse().map_err(|_| refuse("the URL has an invalid host or path"))?,
+            authentication: Arc::new(authentication),
+            timeout: DEFAULT_CALL_TIMEOUT,
+            http,
+        })
+    }
+
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Returns a client for one of several loaded wallets.
+    pub fn select_wallet(&self, name: &str) -> Self {
+        let uri = format!("{self}/wallet/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
+        Self { uri: uri.parse().expect("the name is percent-encoded"), ..self.clone() }
+    }
+
+    /// `parameters` serializes to an array or an object, or is `()`.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        parameters: impl Serialize,
+    ) -> Result<T, CallError> {
+        let (status, body) = self.post_request(&Call { method, params: parameters, id: 0 }).await?;
+        self.decode_reply(method, self.parse_body(status, &body)?)
+    }
+
+    /// Calls `method` once for each item of `parameters`, in order and in one request.
+    pub async fn call_batch<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        parameters: impl IntoIterator<Item = impl Serialize>,
+    ) -> Result<Vec<Result<T, CallError>>, CallError> {
+        let calls = parameters.into_iter().enumerate();
+        let calls = Vec::from_iter(calls.map(|(id, params)| Call { method, params, id }));
+        if calls.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (status, body) = self.post_request(&calls).await?;
+        let replies: Vec<Reply> = self.parse_body(status, &body)?;
+        if replies.len() != calls.len() {
+            let (actual, expected) = (replies.len(), calls.len());
+            let reason = format!("{self} gave {actual} replies to {expected} calls of {method}");
+            return Err(CallError::Unavailable(reason));
+        }
+        let results = replies.into_iter().map(|reply| match self.decode_reply(method, reply) {
+            Err(error) if !matches!(error, CallError::Refused { .. }) => Err(error),
+            result => Ok(result),
+        });
+        results.collect()
+    }
+
+    fn read_credentials(&self) -> Result<Vec<u8>, CallError> {
+        let read_line = |path: &PathBuf| {
+            let text = fs::read_to_string(path)?;
+            let line = text.trim_start_matches('\u{feff}').lines().next();
+            std::io::Result::Ok(line.unwrap_or_default().to_owned())
+        };
+        match &*self.authentication {
+            Authentication::Inline(bytes) => Ok(bytes.clone()),
+            Authentication::File(Credentials::PasswordFile { user, path }) => match read_line(path)
+            {
+                Ok(password) => Ok(format!("{user}:{password}").into()),
+                Err(error) => Err(CallError::Misconfigured(format!(
+                    "cannot read the password file {}: {error}",
+                    path.display()
+                ))),
+            },
+            Authentication::File(Credentials::CookieFile(path)) => {
+                read_line(path).map(Vec::from).map_err(|error| {
+                    let reason = format!("cannot read the cookie file {}: {error}", path.display());
+                    // The node deletes the file when it stops.
+                    match error.kind() {
+                        std::io::ErrorKind::NotFound => CallError::Unavailable(reason),
+                        _ => CallError::Misconfigured(reason),
+                    }
+                })
+            }
+        }
+    }
+
+    async fn post_request(&self, body: &impl Serialize) -> Result<(StatusCode, Bytes), CallError> {
+        let credentials = self.read_credentials()?;
+        let request = Request::post(&self.uri)
+            .header(
+                header::AUTHORIZATION,
+                format!("Basic {}", BASE64_STANDARD.encode(&credentials)),
+            )
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(Full::from(serde_json::to_vec(body).expect("parameters have a JSON form")))
+            .expect("the URI and the headers are valid");
+        let exchange = async {
+            let (head, body) = self.http.request(request).await?.into_parts();
+            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?;
+            Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body.to_bytes()))
+        };
+        let reason = match tokio::time::timeout(self.timeout, exchange).await {
+            Ok(Ok((StatusCode::UNAUTHORIZED, _))) if self.read_credentials()? != credentials => {
+                "its credentials changed during the call".into()
+            }
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(error)) => {
+                let causes = std::iter::successors(Some(&*error as &dyn Error), |&it| it.source());
+                causes.last().expect("the chain starts with the error").to_string()
+            }
+            Err(_) => format!("no reply within {:?}", self.timeout),
+        };
+        Err(CallError::Unavailable(format!("cannot call {self}: {reason}")))
+    }
+
+    fn parse_body<'a, T: Deserialize<'a>>(
+        &self,
+        status: StatusCode,
+        body: &'a [u8],
+    ) -> Result<T, CallError> {
+        serde_json::from_slice(body).map_err(|_| match status {
+            StatusCode::UNAUTHORIZED => CallError::Misconfigured(format!(
+                "{self} refuses the credentials; check the cookie file, or the user name and password"
+            )),
+            StatusCode::FORBIDDEN => CallError::Misconfigured(format!(
+                "{self} refuses this client; check the node's -rpcallowip and -rpcwhitelist"
+            )),
+            // The node answers so while it stops, and when its work queue is full.
+            _ if status.is_server_error() => {
+                CallError::Unavailable(format!("{self} answered with HTTP status {status}"))
+            }
+            _ => CallError::Misconfigured(format!(
+                "{self} is not the RPC port of a Bitcoin-family node (HTTP status {status})"
+            )),
+        })
+    }
+
+    fn decode_reply<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        reply: Reply,
+    ) -> Result<T, CallError> {
+        match reply.error {
+            Some(ReplyError { code: WARMUP_CODE, message }) => {
+                Err(CallError::Unavailable(format!("{self} is starting: {message}")))
+            }
+            Some(ReplyError { code, message }) => {
+                Err(CallError::Refused { method: method.into(), code, message })
+            }
+            None => {
+                serde_json::from_str(reply.result.map_or("null", RawValue::get)).map_err(|error| {
+                    CallError::Misconfigured(format!(
+                        "{self} gave an unexpected result for {method}: {error}"
+                    ))
+                })
+            }
+        }
+    }
+}
+
+impl fmt::Display for RpcClient {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "http://{}", self.uri.authority().expect("the URI has a host"))
+    }
+}
+
+impl fmt::Debug for RpcClient {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
