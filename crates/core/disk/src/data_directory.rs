@@ -10,16 +10,20 @@ use std::{
 };
 
 use pawl_store::{StoreError, StoreResult};
+use rusqlite::Connection;
+use rustix::fs::{Mode, OFlags, fstatvfs, openat};
 
 use crate::{
-    chain_store::is_store_file,
+    chain_store::{FORMAT_VERSION, is_store_file},
     directory::{DirectoryLock, lock_directory},
     sync_directory,
 };
 
-/// The store of format version 1.
+/// The store of format version 1. Beside a later store, it is a placeholder.
 pub(crate) const DATABASE_NAME: &str = "chain.sqlite";
 const DATABASE_FILE_NAMES: [&str; 3] = [DATABASE_NAME, "chain.sqlite-wal", "chain.sqlite-shm"];
+/// One page. A database with a table has at least two.
+const PLACEHOLDER_BYTES: u64 = 512;
 const INCOMPLETE_MARKER_NAME: &str = "chain.incomplete";
 /// Declares that the database's files are obsolete.
 const MIGRATED_MARKER_NAME: &str = "chain.migrated";
@@ -33,7 +37,7 @@ pub(crate) enum Content {
 
 pub(crate) struct DataDirectory {
     pub path: PathBuf,
-    _lock: DirectoryLock,
+    lock: DirectoryLock,
 }
 
 fn convert_error(path: &Path, error: &io::Error) -> StoreError {
@@ -45,7 +49,7 @@ impl DataDirectory {
     pub fn lock(path: &Path) -> StoreResult<Self> {
         let lock =
             lock_directory(path, "chain.lock").map_err(|error| convert_error(path, &error))?;
-        Ok(Self { path: path.to_owned(), _lock: lock })
+        Ok(Self { path: path.to_owned(), lock })
     }
 
     /// Deletes what an interrupted creation or migration left, and returns what remains.
@@ -56,16 +60,54 @@ impl DataDirectory {
                 DATABASE_FILE_NAMES.contains(&name)
             })?;
             let has_store = !list_files(&self.path, is_store_file)?.is_empty();
-            match (has_store, fs::exists(self.path.join(DATABASE_NAME))?) {
-                (false, false) => Ok(Content::Empty),
-                (false, true) => Ok(Content::Database),
-                (true, false) => Ok(Content::Store),
-                (true, true) => Err(io::Error::other(format!(
-                    "it holds both a current store and an earlier release's {DATABASE_NAME}; \
-                     remove either {DATABASE_NAME}* or all other files"
+            match (has_store, self.read_database_size()?) {
+                (false, None | Some(PLACEHOLDER_BYTES)) => Ok(Content::Empty),
+                (false, Some(_)) => Ok(Content::Database),
+                (true, None | Some(..=PLACEHOLDER_BYTES)) => Ok(Content::Store),
+                (true, Some(_)) => Err(io::Error::other(format!(
+                    "it holds both a current store and release 0.1.0's {DATABASE_NAME}. Each may \
+                     have accepted transactions that the other lacks: move {DATABASE_NAME}* to a \
+                     directory of its own, and run a node on each until they are final"
                 ))),
             }
         })
+    }
+
+    fn read_database_size(&self) -> io::Result<Option<u64>> {
+        match fs::metadata(self.path.join(DATABASE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => Ok(Some(result?.len())),
+        }
+    }
+
+    /// Writes an empty database with the current format version, unless it exists. Release 0.1.0
+    /// refuses that, and would otherwise start with an empty history beside the store.
+    pub fn create_placeholder(&self) -> StoreResult<()> {
+        self.run_operation(|| {
+            if self.read_database_size()? == Some(PLACEHOLDER_BYTES) {
+                return Ok(());
+            }
+            let path = self.path.join(DATABASE_NAME);
+            File::create(&path)?;
+            let statements = format!(
+                "PRAGMA journal_mode = OFF; PRAGMA page_size = {PLACEHOLDER_BYTES};
+                 PRAGMA user_version = {FORMAT_VERSION};"
+            );
+            let result =
+                Connection::open(path).and_then(|database| database.execute_batch(&statements));
+            result.map_err(io::Error::other)
+        })
+    }
+
+    /// Opens the locked directory again. The result does not share its lock.
+    pub fn open_descriptor(&self) -> StoreResult<File> {
+        let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+        self.run_operation(|| Ok(openat(&self.lock.directory, ".", flags, Mode::empty())?.into()))
+    }
+
+    pub fn read_free_bytes(&self) -> StoreResult<u64> {
+        let status = self.run_operation(|| Ok(fstatvfs(&self.lock.directory)?))?;
+        Ok(status.f_bavail.saturating_mul(status.f_frsize))
     }
 
     pub fn begin_creation(&self) -> StoreResult<()> {

@@ -156,7 +156,7 @@ impl SqliteGuardStore {
         )?;
         let (sequence, record) = read_row(&connection)?;
         let mut bound_bytes = [0; 8];
-        self.lock.0.read_at(&mut bound_bytes, 0)?;
+        self.lock.file.read_at(&mut bound_bytes, 0)?;
         let bound = i64::from_le_bytes(bound_bytes);
         if sequence < bound {
             return Err(Corruption::RolledBack { sequence, bound }.into());
@@ -181,8 +181,8 @@ impl SqliteGuardStore {
         let temporary_path = path.with_extension("new");
         remove_file_if_present(&temporary_path)?;
         remove_file_if_present(&self.directory.join(WAL_NAME))?;
-        self.lock.0.set_len(0)?;
-        self.lock.0.sync_all()?;
+        self.lock.file.set_len(0)?;
+        self.lock.file.sync_all()?;
         // The deleted guard's log must not reappear beside the new database.
         sync_directory(&self.directory)?;
         let connection = Connection::open(&temporary_path)?;
@@ -209,7 +209,7 @@ impl SqliteGuardStore {
         write_row(connection, self.sequence, record).map_err(io::Error::other)?;
         wal.sync_data()?;
         self.record = Some(record.to_vec());
-        Ok(self.lock.0.write_all_at(&self.sequence.to_le_bytes(), 0)?)
+        Ok(self.lock.file.write_all_at(&self.sequence.to_le_bytes(), 0)?)
     }
 }
 

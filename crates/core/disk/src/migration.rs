@@ -1,19 +1,19 @@
 //! Converts the SQLite database of format version 1 to a [`DiskStore`].
 
-use std::{collections::BTreeMap, mem, path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use borsh::BorshDeserialize;
-use pawl_store::{Batch, Store, StoreError, StoreReader, StoreResult, Table, Write};
+use pawl_store::{StoreError, StoreReader, StoreResult, Table};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use tracing::info;
 
 use crate::{
     DiskStore,
+    chain_store::{TableLoader, estimate_store_bytes},
     data_directory::{Content, DATABASE_NAME, DataDirectory},
 };
 
 const DATABASE_VERSION: u32 = 1;
-const BATCH_BYTES: usize = 256 << 10;
 /// The tables of version 1. Those that [`Table`] no longer has are not copied.
 const TABLE_NAMES: [&str; 22] = [
     "Metadata",
@@ -95,17 +95,15 @@ pub fn migrate_data_directory(
     let path = data_directory.join(DATABASE_NAME);
     info!(path = %path.display(), "migrating the chain store");
     let subject = format!("data_directory file {}", path.display());
-    let result = DiskStore::create_incomplete(directory.clone()).and_then(|store| {
-        copy_database(&path, &store).map_err(|error| error.into_store_error(subject))?;
-        verify_rows(&store)?;
-        store.sync()
-    });
+    let result = copy_database(&path, &directory).map_err(|error| error.into_store_error(subject));
+    let result = result.and_then(|store| verify_rows(&store));
     if let Err(error) = result {
         // Frees the space of the copy.
         directory.recover_content()?;
         return Err(error);
     }
     directory.commit_creation()?;
+    directory.create_placeholder()?;
     info!("chain store migrated");
     Ok(())
 }
@@ -114,11 +112,10 @@ fn find_table(name: &str) -> Option<Table> {
     Table::ALL.iter().copied().find(|table| table.get_name() == name)
 }
 
-fn create_write(table: Table, key: Vec<u8>, value: Option<Vec<u8>>) -> Write {
-    Write { table, key: key.into(), value: value.map(Into::into) }
-}
+/// For each table, the keys whose rows are outdated, and their values. `None` deletes the key.
+type LoggedValues = BTreeMap<Table, BTreeMap<Vec<u8>, Option<Vec<u8>>>>;
 
-fn copy_database(path: &Path, store: &DiskStore) -> Result<(), CopyError> {
+fn copy_database(path: &Path, directory: &Arc<DataDirectory>) -> Result<DiskStore, CopyError> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
     let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
@@ -127,7 +124,7 @@ fn copy_database(path: &Path, store: &DiskStore) -> Result<(), CopyError> {
     match (version, schema_count) {
         (DATABASE_VERSION, _) => {}
         // Its creation was interrupted.
-        (0, 0) => return Ok(()),
+        (0, 0) => return DiskStore::create_incomplete(directory.clone(), |_, _| Ok(())),
         _ => {
             let subject = format!("the format version of {}", path.display());
             return Err(StoreError::mismatch(subject, version, DATABASE_VERSION).into());
@@ -137,26 +134,71 @@ fn copy_database(path: &Path, store: &DiskStore) -> Result<(), CopyError> {
     if report != "ok" {
         return Err(CopyError::Integrity(report));
     }
-    let mut writer = BatchWriter { store, batch: Batch::default(), byte_count: 0 };
-    for table in TABLE_NAMES.into_iter().filter_map(find_table) {
-        info!(?table, "copying a table");
-        let mut statement = connection.prepare(&format!("SELECT key, value FROM [{table:?}]"))?;
-        let mut rows = statement.query([])?;
-        while let Some(row) = rows.next()? {
-            writer.add_write(create_write(table, row.get(0)?, Some(row.get(1)?)))?;
+    let mut logged_values = read_write_log(&connection)?;
+    let (required_bytes, free_bytes) =
+        (estimate_copy_bytes(&connection, &logged_values)?, directory.read_free_bytes()?);
+    if free_bytes < required_bytes {
+        let reason = format!(
+            "its migration needs {} MiB of free space, and the disk has {} MiB; the database is \
+             unchanged, so release 0.1.0 still runs on it",
+            required_bytes.div_ceil(1 << 20),
+            free_bytes >> 20
+        );
+        return Err(StoreError::io(path.display(), reason).into());
+    }
+    DiskStore::create_incomplete(directory.clone(), |table, loader| {
+        if !TABLE_NAMES.contains(&table.get_name()) {
+            return Ok(());
         }
+        info!(?table, "copying a table");
+        copy_table(&connection, table, logged_values.remove(&table).unwrap_or_default(), loader)
+    })
+}
+
+fn estimate_copy_bytes(connection: &Connection, values: &LoggedValues) -> Result<u64, CopyError> {
+    let (mut row_count, mut byte_count) = (0, 0);
+    for table in TABLE_NAMES.into_iter().filter_map(find_table) {
+        let query = format!("SELECT count(*), total(length(key) + length(value)) FROM [{table:?}]");
+        let sums: (i64, f64) = connection.query_row(&query, [], |row| row.try_into())?;
+        row_count += sums.0 as u64;
+        byte_count += sums.1 as u64;
     }
-    for write in read_write_log(&connection)? {
-        writer.add_write(write)?;
+    for (key, value) in values.values().flatten() {
+        row_count += 1;
+        byte_count += (key.len() + value.as_ref().map_or(0, Vec::len)) as u64;
     }
-    Ok(store.write(writer.batch)?)
+    Ok(estimate_store_bytes(row_count, byte_count))
+}
+
+/// Passes the rows of `table` to `loader`, with `logged_values` applied.
+fn copy_table(
+    connection: &Connection,
+    table: Table,
+    logged_values: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    loader: &mut TableLoader,
+) -> Result<(), CopyError> {
+    let mut add_row = |(key, value): (Vec<u8>, Option<Vec<u8>>)| {
+        value.map_or(Ok(()), |value| loader.add_row(&key, &value))
+    };
+    let mut statement =
+        connection.prepare(&format!("SELECT key, value FROM [{table:?}] ORDER BY key"))?;
+    let (mut rows, mut logged_rows) = (statement.query([])?, logged_values.into_iter().peekable());
+    while let Some(row) = rows.next()? {
+        let (key, value): (Vec<u8>, Vec<u8>) = row.try_into()?;
+        while let Some(logged_row) = logged_rows.next_if(|(other, _)| *other < key) {
+            add_row(logged_row)?;
+        }
+        add_row(logged_rows.next_if(|(other, _)| *other == key).unwrap_or((key, Some(value))))?;
+    }
+    Ok(logged_rows.try_for_each(add_row)?)
 }
 
 /// Returns the writes that had not reached their tables. Version 1 kept them below 128 MiB.
-fn read_write_log(connection: &Connection) -> Result<impl Iterator<Item = Write>, CopyError> {
+fn read_write_log(connection: &Connection) -> Result<LoggedValues, CopyError> {
     let mut statement =
         connection.prepare("SELECT sequence, writes FROM write_log ORDER BY sequence")?;
-    let (mut rows, mut values, mut next_sequence) = (statement.query([])?, BTreeMap::new(), None);
+    let (mut rows, mut values, mut next_sequence) =
+        (statement.query([])?, LoggedValues::new(), None);
     while let Some(row) = rows.next()? {
         let (sequence, bytes): (i64, Vec<u8>) = row.try_into()?;
         if let Some(expected) = next_sequence.replace(sequence.wrapping_add(1))
@@ -171,32 +213,12 @@ fn read_write_log(connection: &Connection) -> Result<impl Iterator<Item = Write>
                 .filter(|(name, ..)| TABLE_NAMES.contains(&name.as_str()))
                 .ok_or(CopyError::WriteLog(sequence))?;
             let Some(table) = find_table(&name) else { continue };
+            let values = values.entry(table).or_default();
             match write {
-                LoggedWrite::Buffered(value) => values.insert((table, key), value),
-                LoggedWrite::Direct => values.remove(&(table, key)),
+                LoggedWrite::Buffered(value) => values.insert(key, value),
+                LoggedWrite::Direct => values.remove(&key),
             };
         }
     }
-    Ok(values.into_iter().map(|((table, key), value)| create_write(table, key, value)))
-}
-
-struct BatchWriter<'a> {
-    store: &'a DiskStore,
-    batch: Batch,
-    byte_count: usize,
-}
-
-impl BatchWriter<'_> {
-    fn add_write(&mut self, write: Write) -> StoreResult<()> {
-        self.byte_count += write.key.len() + write.value.as_deref().map_or(0, <[u8]>::len);
-        if write.key.len() > pawl_store::MAX_KEY_BYTES {
-            return Err(StoreError::corrupt_row(write.table, &write.key, "the key is too long"));
-        }
-        self.batch.writes.push(write);
-        if self.byte_count >= BATCH_BYTES {
-            self.byte_count = 0;
-            self.store.write(mem::take(&mut self.batch))?;
-        }
-        Ok(())
-    }
+    Ok(values)
 }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -74,6 +73,11 @@ impl Compactor {
         self.is_cancelled.store(true, Relaxed);
     }
 
+    /// Returns false once merges are cancelled or the store has failed.
+    fn is_active(&self) -> bool {
+        !self.is_cancelled.load(Relaxed) && self.shared.failure.get().is_none()
+    }
+
     fn iter_tables(&self) -> impl Iterator<Item = TableId> {
         (0..=TableId::MAX).take(self.shared.table_count)
     }
@@ -104,9 +108,10 @@ impl Compactor {
         debug!(run = run.pointer.number, byte_count = run.count_bytes(), "memtable flushed");
 
         let mut catalog = self.catalog.lock();
-        catalog.manifest.log_start = log_end.get_next_file_start();
-        catalog.manifest.runs.insert(0, run.pointer);
-        catalog.manifest.save(&self.shared.source.directory)?;
+        catalog.update_manifest(&self.shared, |manifest| {
+            manifest.log_start = log_end.get_next_file_start();
+            manifest.runs.insert(0, run.pointer);
+        })?;
         catalog.retire_files([&memtable.log_file], &run);
         self.shared.update_version(|version| {
             version.frozen = None;
@@ -117,7 +122,7 @@ impl Compactor {
 
     /// Merges runs until no merge is due. Several threads may do so, each on runs of its own.
     pub fn compact_runs(&self) -> StoreResult<()> {
-        while !self.is_cancelled.load(Relaxed) {
+        while self.is_active() {
             self.delete_obsolete_files()?;
             let mut catalog = self.catalog.lock();
             let runs = self.shared.get_version().runs.clone();
@@ -141,9 +146,9 @@ impl Compactor {
         for table in self.iter_tables() {
             merge_rows(create_cursors(inputs, &self.shared.source, table, &[])?, |row| {
                 writer.add_row(table, row)?;
-                Ok(!self.is_cancelled.load(Relaxed))
+                Ok(self.is_active())
             })?;
-            if self.is_cancelled.load(Relaxed) {
+            if !self.is_active() {
                 return Ok(());
             }
             writer.finish_table(table)?;
@@ -161,8 +166,9 @@ impl Compactor {
             catalog.manifest.runs.iter().position(|run| run.number == inputs[0].pointer.number);
         let start = start.expect("only this merge removes its inputs");
         let range = start..start + inputs.len();
-        catalog.manifest.runs.splice(range.clone(), [run.pointer]);
-        catalog.manifest.save(&self.shared.source.directory)?;
+        catalog.update_manifest(&self.shared, |manifest| {
+            manifest.runs.splice(range.clone(), [run.pointer]);
+        })?;
         for input in inputs {
             catalog.merging_runs.remove(&input.pointer.number);
             catalog.retire_files(input.iter_files(), &run);
@@ -175,13 +181,25 @@ impl Compactor {
     pub fn delete_obsolete_files(&self) -> StoreResult<()> {
         let is_unused = |file: &mut FileReference| Arc::strong_count(file) == 1;
         let files = Vec::from_iter(self.catalog.lock().obsolete_files.extract_if(.., is_unused));
-        files
-            .iter()
-            .try_for_each(|file| self.shared.source.directory.access_file(file, fs::remove_file))
+        files.iter().try_for_each(|file| self.shared.source.directory.remove_file(**file))
     }
 }
 
 impl Catalog {
+    /// Saves the manifest that `update` produces. A failure may leave either manifest on disk, so it
+    /// fails the store while the catalog is locked, and no other thread saves one afterwards.
+    fn update_manifest(
+        &mut self,
+        shared: &SharedState,
+        update: impl FnOnce(&mut Manifest),
+    ) -> StoreResult<()> {
+        let mut manifest = self.manifest.clone();
+        update(&mut manifest);
+        shared.run_operation(|| manifest.save(&shared.source.directory))?;
+        self.manifest = manifest;
+        Ok(())
+    }
+
     /// Marks those of `input_files` as obsolete that `output` does not point to.
     fn retire_files<'a>(
         &mut self,
@@ -195,7 +213,37 @@ impl Catalog {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use pawl_store::{Batch, Store, StoreReader, Table};
+
     use super::*;
+    use crate::DiskStore;
+
+    #[test]
+    fn merge_that_outlives_a_failed_manifest_save_loses_no_row() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = DiskStore::open_with_memtable_bytes(directory.path(), 1..=1).unwrap();
+        let write_row = |key: u8| {
+            let mut batch = Batch::default();
+            batch.put(Table::Accounts, &[key], &key);
+            store.write(batch).unwrap();
+            store.wait_for_compaction();
+        };
+        (0..3).for_each(write_row);
+        let runs = store.writer.shared.get_version().runs.clone();
+        let temporary_path = directory.path().join("chain.manifest.tmp");
+        fs::create_dir(&temporary_path).unwrap();
+        write_row(3);
+        fs::remove_dir(&temporary_path).unwrap();
+
+        let manifest = fs::read(directory.path().join("chain.manifest")).unwrap();
+        store.writer.compactor.merge_runs(&runs[..2], &runs[2..]).unwrap();
+        assert_eq!(fs::read(directory.path().join("chain.manifest")).unwrap(), manifest);
+        drop(store);
+        let store = DiskStore::open(directory.path()).unwrap();
+        assert_eq!(store.scan(Table::Accounts, &[], 9).unwrap().len(), 4);
+    }
 
     #[test]
     fn run_count_and_rewrites_are_logarithmic() {

@@ -11,9 +11,10 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::{StoreError, StoreResult};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, renameat, statat, unlinkat};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::sync_directory;
+use crate::data_directory::DataDirectory;
 
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 /// A large file is synced in parts, so that a sync of the log or the guard waits for one at most.
@@ -68,16 +69,24 @@ impl Extent {
 }
 
 /// The directory that holds the files. Its errors name the file.
-#[derive(Clone)]
-pub(super) struct Directory(pub PathBuf);
+///
+/// Files are accessed through its descriptor. If the directory is moved or deleted, another process
+/// may lock a new one at `path`.
+pub(super) struct Directory {
+    pub path: PathBuf,
+    descriptor: File,
+}
 
 impl Directory {
-    pub fn get_path(&self, name: impl Display) -> PathBuf {
-        self.0.join(name.to_string())
+    pub fn new(data_directory: &DataDirectory) -> StoreResult<Self> {
+        Ok(Self {
+            path: data_directory.path.clone(),
+            descriptor: data_directory.open_descriptor()?,
+        })
     }
 
     fn describe_file(&self, name: impl Display) -> String {
-        format!("data_directory file {}", self.get_path(name).display())
+        format!("data_directory file {}", self.path.join(name.to_string()).display())
     }
 
     pub fn create_corruption_error(&self, name: impl Display, reason: impl Display) -> StoreError {
@@ -93,17 +102,51 @@ impl Directory {
         }
     }
 
-    /// Runs `operation` on the path of the file `name`.
-    pub fn access_file<T>(
+    /// Runs `operation` on the name of a file, and converts its error.
+    pub fn access_file<T, E: Into<io::Error>>(
         &self,
         name: impl Display,
-        operation: impl FnOnce(PathBuf) -> io::Result<T>,
+        operation: impl FnOnce(&str) -> Result<T, E>,
     ) -> StoreResult<T> {
-        operation(self.get_path(&name)).map_err(|error| self.convert_error(name, error))
+        operation(&name.to_string()).map_err(|error| self.convert_error(name, error.into()))
+    }
+
+    pub fn open_file(&self, name: impl Display, flags: OFlags) -> StoreResult<File> {
+        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::from(0o666));
+        self.access_file(name, |name| openat(&self.descriptor, name, flags, mode).map(File::from))
+    }
+
+    /// Fails if the file exists.
+    pub fn create_file(&self, id: FileId) -> StoreResult<File> {
+        self.open_file(id, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)
+    }
+
+    pub fn remove_file(&self, id: FileId) -> StoreResult<()> {
+        self.access_file(id, |name| unlinkat(&self.descriptor, name, AtFlags::empty()))
+    }
+
+    pub fn rename_file(&self, source: &str, target: &str) -> StoreResult<()> {
+        self.access_file(target, |_| renameat(&self.descriptor, source, &self.descriptor, target))
+    }
+
+    pub fn read_file_size(&self, id: FileId) -> StoreResult<u64> {
+        let status =
+            self.access_file(id, |name| statat(&self.descriptor, name, AtFlags::empty()))?;
+        Ok(status.st_size as u64)
+    }
+
+    /// Returns the log, run and value files that exist.
+    pub fn list_files(&self) -> StoreResult<Vec<FileId>> {
+        self.access_file("", |_| {
+            let entries = Dir::read_from(&self.descriptor)?;
+            let ids =
+                entries.map(|entry| Ok(FileId::parse_name(&entry?.file_name().to_string_lossy())));
+            ids.filter_map(io::Result::transpose).collect::<io::Result<_>>()
+        })
     }
 
     pub fn sync_entries(&self) -> StoreResult<()> {
-        self.access_file("", |path| sync_directory(&path))
+        self.access_file("", |_| self.descriptor.sync_all())
     }
 
     /// Reads `extent` from `file`, which is the open file `id`, and verifies its checksum.
@@ -130,7 +173,7 @@ pub(super) struct FileWriter<'a> {
 
 impl<'a> FileWriter<'a> {
     pub fn create(directory: &'a Directory, id: FileId) -> StoreResult<Self> {
-        let file = directory.access_file(id, File::create_new)?;
+        let file = directory.create_file(id)?;
         let file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
         Ok(Self { directory, id, file, byte_count: 0, synced_byte_count: 0 })
     }

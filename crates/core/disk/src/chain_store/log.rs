@@ -3,27 +3,39 @@
 //! A record is a checksum (8 bytes), the payload's length (4 bytes) and the payload. Each checksum is
 //! seeded with the previous one, also across files, so only a prefix of the batches can verify. For
 //! each write the payload has the table's id, the row, and the value to which the row points, if any.
+//!
+//! A sync is followed by a sync record, which states the position that is durable. It verifies
+//! without the preceding records, so it shows that an invalid one before that position is damage,
+//! and not the torn end that a power loss leaves.
 
 use std::{
     fs::File,
     io::{self, BufReader, Read},
-    iter,
+    iter, mem,
     os::unix::fs::FileExt,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::{Batch, StoreResult, Write};
+use rustix::fs::OFlags;
+use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     files::{Directory, Extent, FileId},
     memtable::Memtable,
-    row::{self, MAX_INLINE_VALUE_BYTES, Row, TableId, Value, ValuePointer},
+    row::{
+        self, KeyHasher, MAX_INLINE_VALUE_BYTES, Row, TableId, Value, ValuePointer, append_encoding,
+    },
 };
 
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 4;
+/// Starts the payload of a sync record. Its first byte is no table's id.
+const SYNC_RECORD_TAG: &[u8] = b"\xffsync";
+/// The tag, a `LogPosition` and a hash of both.
+const SYNC_PAYLOAD_BYTES: usize = SYNC_RECORD_TAG.len() + 24 + 8;
 
 /// The end of a record, or the start of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,10 +66,17 @@ impl LogPosition {
     }
 }
 
+/// The seed of `hasher` is secret, so no stored value passes for a sync record.
+fn decode_sync_payload(payload: &[u8], hasher: KeyHasher) -> Option<LogPosition> {
+    let (content, hash) = payload.split_last_chunk()?;
+    let position = content.strip_prefix(SYNC_RECORD_TAG)?;
+    borsh::from_slice(position).ok().filter(|_| hasher.hash_key(content).to_le_bytes() == *hash)
+}
+
 fn decode_rows(record: &[u8]) -> impl Iterator<Item = (TableId, Row<'_>)> {
     let mut payload = &record[HEADER_BYTES..];
     iter::from_fn(move || {
-        let table = *payload.split_off_first()?;
+        let table = *payload.split_off_first().filter(|id| **id != SYNC_RECORD_TAG[0])?;
         let row = Row::decode(payload);
         payload = &payload[row.count_encoded_bytes() + row.count_external_bytes() as usize..];
         Some((table, row))
@@ -69,12 +88,14 @@ fn decode_rows(record: &[u8]) -> impl Iterator<Item = (TableId, Row<'_>)> {
 pub(super) struct LogFile {
     file: Arc<File>,
     pub end: LogPosition,
+    /// Whether the next sync has work to do. A sync record alone causes none.
+    pub needs_sync: bool,
 }
 
 impl LogFile {
     pub fn create(directory: &Directory, start: LogPosition) -> StoreResult<Self> {
-        let file = directory.access_file(start.get_file_id(), File::create_new)?;
-        Ok(Self { file: Arc::new(file), end: start })
+        let file = Arc::new(directory.create_file(start.get_file_id())?);
+        Ok(Self { file, end: start, needs_sync: false })
     }
 
     /// Opens the file at `start`, and inserts its records into `memtable` up to the first invalid one.
@@ -84,8 +105,8 @@ impl LogFile {
         synced_end: LogPosition,
         memtable: &Memtable,
     ) -> StoreResult<Self> {
-        directory.access_file(start.get_file_id(), |path| {
-            let file = File::options().read(true).write(true).open(path)?;
+        let file = directory.open_file(start.get_file_id(), OFlags::RDWR)?;
+        directory.access_file(start.get_file_id(), |_| {
             let file_bytes = file.metadata()?.len();
             let (mut reader, mut end) = (BufReader::new(&file), start);
             while let Some(record) = read_record(&mut reader, file_bytes - end.offset)? {
@@ -100,13 +121,38 @@ impl LogFile {
                 memtable.insert_rows(decode_rows(&record));
                 end = next;
             }
-            Ok(Self { file: Arc::new(file), end })
+            io::Result::Ok(Self { file: Arc::new(file), end, needs_sync: false })
         })
+    }
+
+    fn count_invalid_bytes(&self, directory: &Directory) -> StoreResult<u64> {
+        Ok(directory.read_file_size(self.end.get_file_id())? - self.end.offset)
+    }
+
+    /// Returns the positions that the sync records after the last valid record state.
+    pub fn find_later_syncs(
+        &self,
+        directory: &Directory,
+        hasher: KeyHasher,
+    ) -> StoreResult<Vec<LogPosition>> {
+        let mut bytes = vec![0; self.count_invalid_bytes(directory)? as usize];
+        self.convert_result(directory, self.file.read_exact_at(&mut bytes, self.end.offset))?;
+        let payloads = bytes.windows(SYNC_PAYLOAD_BYTES);
+        Ok(payloads.filter_map(|payload| decode_sync_payload(payload, hasher)).collect())
     }
 
     /// Discards the bytes after the last valid record.
     pub fn truncate_file(&self, directory: &Directory) -> StoreResult<()> {
+        if let byte_count @ 1.. = self.count_invalid_bytes(directory)? {
+            let (file, offset) = (self.end.get_file_id(), self.end.offset);
+            warn!(%file, offset, byte_count, "discarding the incomplete end of the store's log");
+        }
         self.convert_result(directory, self.file.set_len(self.end.offset))
+    }
+
+    /// Returns a handle with which to sync the file, and clears `needs_sync`, if that is set.
+    pub fn take_unsynced_file(&mut self) -> Option<Self> {
+        mem::take(&mut self.needs_sync).then(|| self.clone())
     }
 
     pub fn sync_file(&self, directory: &Directory) -> StoreResult<()> {
@@ -122,15 +168,37 @@ impl LogFile {
         memtable: &Memtable,
     ) -> StoreResult<()> {
         let mut record = self.encode_record(batch, table_ids);
-        let next = self.end.skip_record(&record);
-        record[..CHECKSUM_BYTES].copy_from_slice(&next.checksum.to_le_bytes());
-        self.convert_result(directory, self.file.write_all_at(&record, self.end.offset))?;
-        self.end = next;
+        self.append_record(directory, &mut record)?;
+        self.needs_sync = true;
         memtable.insert_rows(decode_rows(&record));
         Ok(())
     }
 
-    /// Returns the record of `batch` with a zero checksum.
+    /// Records that the log is durable up to `synced_end`.
+    pub fn append_sync_record(
+        &mut self,
+        directory: &Directory,
+        synced_end: LogPosition,
+        hasher: KeyHasher,
+    ) -> StoreResult<()> {
+        let mut record = [&[0; HEADER_BYTES], SYNC_RECORD_TAG].concat();
+        append_encoding(&mut record, &synced_end);
+        record.extend(hasher.hash_key(&record[HEADER_BYTES..]).to_le_bytes());
+        self.append_record(directory, &mut record)
+    }
+
+    /// Fills in the header of `record`, and writes it.
+    fn append_record(&mut self, directory: &Directory, record: &mut [u8]) -> StoreResult<()> {
+        let length = u32::try_from(record.len() - HEADER_BYTES).expect("a batch is below 4 GiB");
+        record[CHECKSUM_BYTES..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+        let next = self.end.skip_record(record);
+        record[..CHECKSUM_BYTES].copy_from_slice(&next.checksum.to_le_bytes());
+        self.convert_result(directory, self.file.write_all_at(record, self.end.offset))?;
+        self.end = next;
+        Ok(())
+    }
+
+    /// Returns the record of `batch` with a zero header.
     fn encode_record(&self, batch: &Batch, table_ids: &[TableId]) -> Vec<u8> {
         let measure_pointer_row =
             |key: &[u8]| row::HEADER_BYTES + key.len() + ValuePointer::ENCODED_BYTES;
@@ -157,8 +225,6 @@ impl LogFile {
                     .encode(&mut record),
             }
         }
-        let length = u32::try_from(record.len() - HEADER_BYTES).expect("a batch is below 4 GiB");
-        record[CHECKSUM_BYTES..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
         record
     }
 

@@ -1,13 +1,14 @@
 //! The two small files from which all other data is verified: the manifest and the sync marker.
 
 use std::{
-    fs::{self, File},
-    io::Write,
+    fs::File,
+    io::{Read, Write},
     os::unix::fs::FileExt,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::{StoreError, StoreResult, Table};
+use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -17,8 +18,8 @@ use super::{
     run::RunPointer,
 };
 
-/// Version 1 was a SQLite database.
-pub(super) const FORMAT_VERSION: u32 = 2;
+/// Version 1 was a SQLite database. Version 2 differs only in having no sync records in the log.
+pub(crate) const FORMAT_VERSION: u32 = 3;
 const MANIFEST_NAME: &str = "chain.manifest";
 const TEMPORARY_MANIFEST_NAME: &str = "chain.manifest.tmp";
 const SYNC_MARKER_NAME: &str = "chain.synced";
@@ -32,32 +33,36 @@ fn encode_file(value: &impl BorshSerialize) -> Vec<u8> {
     bytes
 }
 
-fn read_file<T: BorshDeserialize>(directory: &Directory, name: &str) -> StoreResult<T> {
-    let bytes = directory.access_file(name, fs::read)?;
+/// Returns the format version and the value.
+fn read_file<T: BorshDeserialize>(directory: &Directory, name: &str) -> StoreResult<(u32, T)> {
+    let (mut file, mut bytes) = (directory.open_file(name, OFlags::RDONLY)?, Vec::new());
+    directory.access_file(name, |_| file.read_to_end(&mut bytes))?;
     let (mut content, _) = bytes
         .split_last_chunk()
         .filter(|(content, checksum)| xxh3_64(content).to_le_bytes() == **checksum)
         .ok_or_else(|| directory.create_corruption_error(name, "it fails its checksum"))?;
     let convert_error = |error| directory.create_corruption_error(name, error);
     match u32::deserialize(&mut content).map_err(convert_error)? {
-        FORMAT_VERSION => borsh::from_slice(content).map_err(convert_error),
+        version @ 2..=FORMAT_VERSION => {
+            Ok((version, borsh::from_slice(content).map_err(convert_error)?))
+        }
         version => {
-            let subject = format!("the format version of {}", directory.0.display());
+            let subject = format!("the format version of {}", directory.path.display());
             Err(StoreError::mismatch(subject, version, FORMAT_VERSION))
         }
     }
 }
 
 fn write_file(directory: &Directory, name: &str, value: &impl BorshSerialize) -> StoreResult<()> {
-    directory.access_file(name, |path| {
-        let mut file = File::create(path)?;
+    let mut file = directory.open_file(name, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
+    directory.access_file(name, |_| {
         file.write_all(&encode_file(value))?;
         file.sync_data()
     })
 }
 
 /// Lists the runs, and the position in the log from which batches are not in them.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest {
     pub hasher: KeyHasher,
     /// Indexed by `TableId`. Names are only appended.
@@ -78,7 +83,8 @@ impl Manifest {
         }
     }
 
-    pub fn load(directory: &Directory) -> StoreResult<Self> {
+    /// Returns the stored format version and the manifest.
+    pub fn load(directory: &Directory) -> StoreResult<(u32, Self)> {
         read_file(directory, MANIFEST_NAME)
     }
 
@@ -86,8 +92,7 @@ impl Manifest {
     pub fn save(&self, directory: &Directory) -> StoreResult<()> {
         write_file(directory, TEMPORARY_MANIFEST_NAME, self)?;
         directory.sync_entries()?;
-        let temporary_path = directory.get_path(TEMPORARY_MANIFEST_NAME);
-        directory.access_file(MANIFEST_NAME, |path| fs::rename(temporary_path, path))?;
+        directory.rename_file(TEMPORARY_MANIFEST_NAME, MANIFEST_NAME)?;
         directory.sync_entries()
     }
 
@@ -98,11 +103,12 @@ impl Manifest {
             self.table_names.push(name.into());
             self.table_names.len() - 1
         });
-        index.try_into().expect("there are at most 256 tables")
+        index.try_into().ok().filter(|id| *id < TableId::MAX).expect("there are at most 255 tables")
     }
 }
 
-/// Records how much of the log is durable, which tells damage from the torn end that a crash leaves.
+/// Records how much of the log is durable, which tells a truncated, stale or missing log file from
+/// the torn end that a crash leaves.
 ///
 /// It is overwritten within one sector after each sync, and is itself synced only when the store
 /// closes. After a power loss it may therefore be too low, but never too high.
@@ -117,10 +123,8 @@ impl SyncMarker {
     }
 
     pub fn open(directory: &Directory) -> StoreResult<Self> {
-        let position = read_file(directory, SYNC_MARKER_NAME)?;
-        let file = directory
-            .access_file(SYNC_MARKER_NAME, |path| File::options().write(true).open(path))?;
-        Ok(Self { file, position })
+        let (_, position) = read_file(directory, SYNC_MARKER_NAME)?;
+        Ok(Self { file: directory.open_file(SYNC_MARKER_NAME, OFlags::WRONLY)?, position })
     }
 
     pub fn set_position(

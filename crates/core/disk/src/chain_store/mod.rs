@@ -5,6 +5,7 @@
 //! or runs are merged. `journal/chain-store.md` has the alternatives and their measurements.
 
 mod block;
+mod bulk_load;
 mod compaction;
 mod cursor;
 mod files;
@@ -23,8 +24,13 @@ use std::{ops::RangeInclusive, path::Path, sync::Arc, time::Instant};
 
 use pawl_store::{Batch, Entry, Snapshot, Store, StoreError, StoreReader, StoreResult, Table};
 
+pub(crate) use self::{
+    bulk_load::{TableLoader, estimate_store_bytes},
+    manifest::FORMAT_VERSION,
+};
 use self::{
     files::{Directory, FileId},
+    manifest::Manifest,
     memory_limit::MemoryLimit,
     recovery::{create_files, recover_store},
     run::BlockSource,
@@ -38,11 +44,6 @@ const MEMTABLE_BYTES: RangeInclusive<usize> = 1 << 20..=64 << 20;
 
 pub(crate) fn is_store_file(name: &str) -> bool {
     manifest::FILE_NAMES.contains(&name) || FileId::parse_name(name).is_some()
-}
-
-fn create_incomplete_files(data_directory: &DataDirectory) -> StoreResult<()> {
-    data_directory.begin_creation()?;
-    create_files(&Directory(data_directory.path.clone()))
 }
 
 /// A [`Store`] in a data directory that it locks.
@@ -69,28 +70,36 @@ impl DiskStore {
         match data_directory.recover_content()? {
             Content::Store => {}
             Content::Empty => {
-                create_incomplete_files(&data_directory)?;
+                data_directory.begin_creation()?;
+                create_files(&Directory::new(&data_directory)?, &Manifest::create_empty())?;
                 data_directory.commit_creation()?;
             }
             Content::Database => {
                 let subject = format!("the format version of {}", data_directory.path.display());
-                return Err(StoreError::mismatch(subject, 1, manifest::FORMAT_VERSION));
+                return Err(StoreError::mismatch(subject, 1, FORMAT_VERSION));
             }
         }
-        Self::open_files(data_directory, memtable_bytes)
+        let store = Self::open_files(data_directory.clone(), memtable_bytes)?;
+        data_directory.create_placeholder()?;
+        Ok(store)
     }
 
-    /// Creates an empty store that the next open deletes, unless its creation has been committed.
-    pub(crate) fn create_incomplete(data_directory: Arc<DataDirectory>) -> StoreResult<Self> {
-        create_incomplete_files(&data_directory)?;
-        Self::open_files(data_directory, MEMTABLE_BYTES)
+    /// Creates a store with the rows that `load_table` adds. The next open deletes it, unless its
+    /// creation has been committed.
+    pub(crate) fn create_incomplete<E: From<StoreError>>(
+        data_directory: Arc<DataDirectory>,
+        load_table: impl FnMut(Table, &mut TableLoader) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        data_directory.begin_creation()?;
+        bulk_load::load_tables(Directory::new(&data_directory)?, load_table)?;
+        Ok(Self::open_files(data_directory, MEMTABLE_BYTES)?)
     }
 
     fn open_files(
         data_directory: Arc<DataDirectory>,
         memtable_bytes: RangeInclusive<usize>,
     ) -> StoreResult<Self> {
-        let directory = Directory(data_directory.path.clone());
+        let directory = Directory::new(&data_directory)?;
         let now = Instant::now();
         let limit = MemoryLimit::new(memtable_bytes, now);
         let store = recover_store(BlockSource::new(directory, limit.get_cache_bytes(now)))?;

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
     sync::{Arc, OnceLock},
 };
 
@@ -12,16 +11,14 @@ use pawl_store::{StoreResult, Table};
 use super::{
     files::{Directory, FileId},
     log::{LogFile, LogPosition},
-    manifest::{Manifest, SyncMarker},
+    manifest::{FORMAT_VERSION, Manifest, SyncMarker},
     memtable::Memtable,
     run::{BlockSource, Run},
     version::{SharedState, Version},
 };
-use crate::data_directory::list_files;
 
-/// Durably creates an empty store in the existing `directory`.
-pub(super) fn create_files(directory: &Directory) -> StoreResult<()> {
-    let manifest = Manifest::create_empty();
+/// Durably creates a store with the runs of `manifest` and an empty log.
+pub(super) fn create_files(directory: &Directory, manifest: &Manifest) -> StoreResult<()> {
     LogFile::create(directory, manifest.log_start)?;
     SyncMarker::create_file(directory, manifest.log_start)?;
     manifest.save(directory)
@@ -37,10 +34,10 @@ pub(super) struct RecoveredStore {
     pub frozen_log_end: Option<LogPosition>,
 }
 
-/// Discards nothing unless the log reaches the sync marker and every file is present.
+/// Discards nothing unless the log reaches every position that is known to be synced, and every file is present.
 pub(super) fn recover_store(source: BlockSource) -> StoreResult<RecoveredStore> {
     let directory = &source.directory;
-    let mut manifest = Manifest::load(directory)?;
+    let (stored_version, mut manifest) = Manifest::load(directory)?;
     let mut marker = SyncMarker::open(directory)?;
     let stored_table_count = manifest.table_names.len();
     let table_ids = Table::ALL.iter().map(|table| manifest.register_table(*table)).collect();
@@ -55,24 +52,32 @@ pub(super) fn recover_store(source: BlockSource) -> StoreResult<RecoveredStore> 
     let mut frozen = None;
     // A third file is created only after the manifest has moved past the first.
     let next_start = log.end.get_next_file_start();
-    if directory.access_file(next_start.get_file_id(), fs::exists)? {
+    let file_ids = directory.list_files()?;
+    if file_ids.contains(&next_start.get_file_id()) {
         frozen = Some((log, active));
         (log, active) = replay_file(next_start)?;
     }
     let (frozen_log, frozen) = frozen.unzip();
-    check_log_ends(directory, frozen_log.as_ref().map(|log| log.end), log.end, marker.position)?;
+    let mut synced_ends = vec![marker.position];
+    for log in frozen_log.iter().chain([&log]) {
+        synced_ends.extend(log.find_later_syncs(directory, hasher)?);
+    }
+    for synced_end in synced_ends.into_iter().rev() {
+        check_log_ends(directory, frozen_log.as_ref().map(|log| log.end), log.end, synced_end)?;
+    }
 
     for log in frozen_log.iter().chain([&log]) {
         log.truncate_file(directory)?;
         log.sync_file(directory)?;
     }
     directory.sync_entries()?;
-    marker.set_position(directory, log.end)?;
-    if table_count > stored_table_count {
+    // From here on, an earlier release refuses the directory.
+    if table_count > stored_table_count || stored_version < FORMAT_VERSION {
         manifest.save(directory)?;
     }
+    marker.set_position(directory, log.end)?;
     let version = Version { active, frozen, runs };
-    delete_unreferenced_files(directory, &version)?;
+    delete_unreferenced_files(directory, file_ids, &version)?;
     let (version, failure) = (Mutex::new(Arc::new(version)), OnceLock::new());
     let shared = SharedState { source, hasher, table_ids, table_count, version, failure };
     Ok(RecoveredStore {
@@ -112,8 +117,7 @@ fn open_runs(directory: &Directory, manifest: &Manifest) -> StoreResult<Vec<Arc<
     for pointer in &manifest.runs {
         let run = Run::open(directory, *pointer)?;
         for (file, usage) in &run.footer.value_files {
-            let (actual, expected) =
-                (directory.access_file(file, fs::metadata)?.len(), usage.file_bytes);
+            let (actual, expected) = (directory.read_file_size(**file)?, usage.file_bytes);
             if actual < expected {
                 let reason = format!("it has {actual} bytes, expected {expected}");
                 return Err(directory.create_corruption_error(file, reason));
@@ -125,13 +129,14 @@ fn open_runs(directory: &Directory, manifest: &Manifest) -> StoreResult<Vec<Arc<
 }
 
 /// Deletes the inputs or the output of an interrupted flush or merge.
-fn delete_unreferenced_files(directory: &Directory, version: &Version) -> StoreResult<()> {
+fn delete_unreferenced_files(
+    directory: &Directory,
+    file_ids: Vec<FileId>,
+    version: &Version,
+) -> StoreResult<()> {
     let logs = version.frozen.iter().chain([&version.active]).map(|memtable| &memtable.log_file);
     let files = version.runs.iter().flat_map(|run| run.iter_files()).chain(logs);
     let referenced_ids = BTreeSet::from_iter(files.map(|file| **file));
-    let is_unreferenced =
-        |name: &str| FileId::parse_name(name).is_some_and(|id| !referenced_ids.contains(&id));
-    directory.access_file("", |path| {
-        list_files(&path, is_unreferenced)?.iter().try_for_each(fs::remove_file)
-    })
+    let mut unreferenced_ids = file_ids.into_iter().filter(|id| !referenced_ids.contains(id));
+    unreferenced_ids.try_for_each(|id| directory.remove_file(id))
 }

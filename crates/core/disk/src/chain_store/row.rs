@@ -3,10 +3,9 @@
 //! A row is the key's length (1 byte), a tag (2 bytes), the key and a payload. Rows are decoded only
 //! from bytes that have passed their checksum.
 
-use std::fs::File;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::StoreResult;
+use rustix::fs::OFlags;
 
 use super::files::{Directory, Extent, FileId};
 
@@ -33,7 +32,7 @@ impl ValuePointer {
     pub fn read_value(self, directory: &Directory) -> StoreResult<Vec<u8>> {
         directory.read_extent(
             self.file,
-            &directory.access_file(self.file, File::open)?,
+            &directory.open_file(self.file, OFlags::RDONLY)?,
             self.extent,
         )
     }

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, fs::File, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::StoreResult;
 use quick_cache::{Weighter, sync::Cache};
+use rustix::fs::OFlags;
 
 use super::{
     block::Block,
@@ -86,7 +87,7 @@ fn decode_child(row: Row) -> Extent {
 impl Run {
     pub fn open(directory: &Directory, pointer: RunPointer) -> StoreResult<Self> {
         let id = FileId::Run(pointer.number);
-        let file = directory.access_file(id, File::open)?;
+        let file = directory.open_file(id, OFlags::RDONLY)?;
         let footer = borsh::from_slice(&directory.read_extent(id, &file, pointer.footer)?)
             .map_err(|error| directory.create_corruption_error(id, error))?;
         Ok(Self { pointer, footer, reference: Arc::new(id), file })

@@ -7,7 +7,7 @@ use pawl_store::StoreResult;
 use super::{
     block::BlockBuilder,
     files::{Extent, FileId, FileWriter},
-    row::{KeyHasher, Row, TableId, Value, ValuePointer, append_encoding},
+    row::{KeyHasher, MAX_INLINE_VALUE_BYTES, Row, TableId, Value, ValuePointer, append_encoding},
     run::{BlockSource, Footer, Run, RunPointer, Tree, ValueFileUsage, ValueFiles, find_value},
 };
 
@@ -118,6 +118,9 @@ impl<'a> RunWriter<'a> {
     pub fn add_row(&mut self, table: TableId, mut row: Row) -> StoreResult<()> {
         let key_hash = self.hasher.hash_key(row.key);
         match row.value {
+            Value::Inline(bytes) if bytes.len() > MAX_INLINE_VALUE_BYTES => {
+                row.value = Value::Pointer(self.append_value(bytes)?);
+            }
             Value::Inline(_) => {}
             Value::Pointer(pointer) => row.value = Value::Pointer(self.retain_value(pointer)?),
             Value::Tombstone => {
@@ -143,12 +146,17 @@ impl<'a> RunWriter<'a> {
                 u64::from(pointer.extent.length);
             return Ok(pointer);
         }
+        self.append_value(&pointer.read_value(&self.source.directory)?)
+    }
+
+    /// Writes `bytes` to this run's own value file.
+    fn append_value(&mut self, bytes: &[u8]) -> StoreResult<ValuePointer> {
         let (directory, file) = (&self.source.directory, FileId::Values(self.number));
         let writer = match &mut self.value_file {
             Some(writer) => writer,
             None => self.value_file.insert(FileWriter::create(directory, file)?),
         };
-        Ok(ValuePointer { file, extent: writer.append_bytes(&pointer.read_value(directory)?)? })
+        Ok(ValuePointer { file, extent: writer.append_bytes(bytes)? })
     }
 
     /// Must follow the last row of `table`.

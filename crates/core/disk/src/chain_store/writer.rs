@@ -36,7 +36,7 @@ struct AppendState {
 
 pub(super) struct Writer {
     pub shared: Arc<SharedState>,
-    compactor: Compactor,
+    pub compactor: Compactor,
     /// Never held during an fsync.
     state: Mutex<AppendState>,
     flush_ended: Condvar,
@@ -92,7 +92,9 @@ impl Writer {
 
     fn freeze_memtable(self: &Arc<Self>, state: &mut AppendState) -> StoreResult<()> {
         let (shared, log_end) = (&self.shared, state.log.end);
-        let log = LogFile::create(&shared.source.directory, log_end.get_next_file_start())?;
+        let mut log = LogFile::create(&shared.source.directory, log_end.get_next_file_start())?;
+        // The next sync must record that the previous file is complete.
+        log.needs_sync = true;
         let memtable =
             Arc::new(Memtable::new(log.end.file_number, shared.table_count, shared.hasher));
         let unsynced_log = state.previous_log.replace(mem::replace(&mut state.log, log));
@@ -131,15 +133,16 @@ impl Writer {
         self.shared.run_operation(|| {
             let (previous_log, log) = {
                 let mut state = self.state.lock();
-                (state.previous_log.take(), state.log.clone())
+                (state.previous_log.take(), state.log.take_unsynced_file())
             };
             if let Some(previous_log) = previous_log {
                 previous_log.sync_file(directory)?;
                 directory.sync_entries()?;
             }
-            if marker.position != log.end {
+            if let Some(log) = log {
                 log.sync_file(directory)?;
                 marker.set_position(directory, log.end)?;
+                self.state.lock().log.append_sync_record(directory, log.end, self.shared.hasher)?;
             }
             Ok(())
         })

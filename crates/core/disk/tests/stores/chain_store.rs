@@ -174,3 +174,28 @@ fn failed_flush_fails_every_later_call_and_loses_no_batch() {
         }
     }
 }
+
+#[test]
+fn deleted_lock_file_admits_no_second_store() {
+    let directory = tempdir().unwrap();
+    let _first = DiskStore::open(directory.path()).unwrap();
+    fs::remove_file(directory.path().join("chain.lock")).unwrap();
+    assert!(matches!(DiskStore::open(directory.path()), Err(StoreError::Locked { .. })));
+}
+
+#[test]
+fn store_in_a_moved_directory_leaves_its_successor_intact() {
+    let directory = tempdir().unwrap();
+    let paths = ["moved", "data"].map(|name| directory.path().join(name));
+    let first = open_store(&paths[1], 1024).unwrap();
+    fs::rename(&paths[1], &paths[0]).unwrap();
+    let stores = [first, open_store(&paths[1], 1024).unwrap()];
+    let mut workloads = [0, 1].map(|seed| Workload::new(seed, 40));
+    for (workload, store) in workloads.iter_mut().zip(stores) {
+        workload.write_batches(&store, 50);
+    }
+    for (workload, path) in workloads.iter().zip(paths) {
+        let store = DiskStore::open(&path).unwrap();
+        workload.compare_rows(&store, &workload.reference, "reopened").unwrap();
+    }
+}

@@ -1,15 +1,14 @@
-//! The chain store tells damage, which it reports, from a power loss, from which it recovers.
+//! The chain store reports damage, and never takes it for the effect of a power loss.
 
-use std::{collections::BTreeMap, fs};
+use std::collections::BTreeMap;
 
 use pawl_disk::DiskStore;
-use pawl_store::{Store, StoreReader};
-use rand::RngExt;
+use pawl_store::Store;
 use tempfile::tempdir;
 
 use crate::{
     file_damage::{Damage, DirectoryImage, get_trial_count},
-    workload::{TABLES, Workload, open_store},
+    workload::{Workload, open_store},
 };
 
 #[test]
@@ -55,65 +54,36 @@ fn later_log_file_does_not_hide_the_loss_of_synced_batches() {
     store.sync().unwrap();
     drop(store);
     let mut image = DirectoryImage::read_files(directory.path());
-    image.0.get_mut("chain-00000000.segment").unwrap().pop();
+    image.0.get_mut("chain-00000000.segment").unwrap().truncate(100);
     image.0.insert("chain-00000001.segment".into(), Vec::new());
     image.write_files(directory.path());
     assert!(DiskStore::open(directory.path()).is_err_and(|error| error.is_corruption()));
 }
 
 #[test]
-fn power_loss_keeps_a_prefix_with_all_synced_batches() {
-    const SECTOR_BYTES: usize = 512;
-    let list_rows =
-        |store: &dyn StoreReader| TABLES.map(|table| store.scan(table, &[], usize::MAX).unwrap());
+fn damage_to_synced_batches_is_reported_despite_a_stale_sync_marker() {
+    const SYNC_RECORD_BYTES: usize = 49;
+    const LOG_NAME: &str = "chain-00000000.segment";
     let (directory, mut workload) = (tempdir().unwrap(), Workload::new(0, 40));
     let store = DiskStore::open(directory.path()).unwrap();
-    workload.write_batches(&store, 5);
-    store.sync().unwrap();
+    let stale_image = DirectoryImage::read_files(directory.path());
+    for _ in 0..3 {
+        workload.write_batches(&store, 2);
+        store.sync().unwrap();
+    }
     drop(store);
-    let synced_image = DirectoryImage::read_files(directory.path());
-
-    // The later batches span two log files. A link keeps the first one past its flush.
-    let names = ["chain-00000000.segment", "chain-00000001.segment"];
-    fs::hard_link(directory.path().join(names[0]), directory.path().join("link")).unwrap();
-    let mut prefixes = vec![workload.reference.clone()];
-    for index in 0..12 {
-        let store = open_store(directory.path(), if index == 5 { 1 } else { 1 << 20 }).unwrap();
-        workload.write_batches(&store, 1);
-        prefixes.push(workload.reference.clone());
-    }
-    let logs = ["link", names[1]].map(|name| fs::read(directory.path().join(name)).unwrap());
-
-    let mut kept_counts = Vec::new();
-    for _ in 0..60 {
-        let mut image = synced_image.clone();
-        for (name, mut bytes) in names.into_iter().zip(logs.clone()) {
-            let synced_bytes = image.0.get(name).map_or(0, Vec::len);
-            let offset = workload.rng.random_range(synced_bytes..bytes.len());
-            match workload.rng.random_range(0..5) {
-                0 => continue,
-                1 => bytes.truncate(offset),
-                2 => bytes.iter_mut().skip(offset).take(SECTOR_BYTES).for_each(|byte| *byte = 0),
-                _ => {}
-            }
-            image.0.insert(name.into(), bytes);
+    let mut image = DirectoryImage::read_files(directory.path());
+    image.0.insert("chain.synced".into(), stale_image.0["chain.synced"].clone());
+    let synced_bytes = image.0[LOG_NAME].len() - SYNC_RECORD_BYTES;
+    for offset in (0..16).chain((16..synced_bytes).rev().step_by(97)) {
+        for length in [1, 512] {
+            let mut image = image.clone();
+            let synced_log = &mut image.0.get_mut(LOG_NAME).unwrap()[..synced_bytes];
+            synced_log.iter_mut().skip(offset).take(length).for_each(|byte| *byte ^= 0x80);
+            image.write_files(directory.path());
+            let result = DiskStore::open(directory.path());
+            assert!(result.is_err_and(|error| error.is_corruption()), "{offset} {length}");
+            assert!(DirectoryImage::read_files(directory.path()) == image);
         }
-        image.write_files(directory.path());
-        let store = DiskStore::open(directory.path()).unwrap();
-        let rows = list_rows(&store);
-        let kept_count = prefixes.iter().position(|prefix| list_rows(prefix) == rows).unwrap();
-        kept_counts.push(kept_count);
-        // Discarded batches must not return after further writes.
-        workload.reference = prefixes[kept_count].clone();
-        workload.write_batches(&store, 1);
-        drop(store);
-        workload
-            .compare_rows(
-                &DiskStore::open(directory.path()).unwrap(),
-                &workload.reference,
-                "reopened",
-            )
-            .unwrap();
     }
-    assert!([0, 6, 12].iter().all(|count| kept_counts.contains(count)), "{kept_counts:?}");
 }
