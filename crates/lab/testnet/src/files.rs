@@ -2,18 +2,18 @@
 
 use std::{
     fs::{self, File},
-    io::{BufWriter, Write},
+    io::{self, BufWriter, Write},
     path::Path,
 };
 
 use anyhow::{Context, Result};
+use encoding_rs_io::DecodeReaderBytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Reads UTF-8 text, without the byte order mark that some editors write.
+/// Reads UTF-8 text, or text in the encoding that its byte order mark names.
 pub fn read_text(path: &Path) -> Result<String> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or(text))
+    let text = File::open(path).map(DecodeReaderBytes::new).and_then(io::read_to_string);
+    text.with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub fn write_bytes(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
@@ -46,7 +46,7 @@ pub fn create_file(path: &Path) -> Result<BufWriter<File>> {
 /// Removes a directory with its contents, if it exists.
 pub fn remove_directory(path: &Path) -> Result<()> {
     match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.with_context(|| format!("cannot remove {}", path.display())),
     }
 }

@@ -227,12 +227,13 @@ pub(crate) async fn stream_deposits(
     handle: EngineHandle,
     SubscribeDeposits { cursor, addresses }: SubscribeDeposits,
 ) -> Result<impl Stream<Item = Result<DepositPage, RpcError>>, RpcError> {
-    let mut scan =
+    let scan =
         DepositScan::new(GetDeposits { cursor, addresses, limit: Some(SUBSCRIPTION_PAGE_SIZE) })?;
     let changes = handle.watch_finality();
-    let (first_page, is_complete) = scan.advance(&handle).await?;
-    let state = (handle, scan, changes, is_complete);
-    let later_pages =
+    // Reports a bad cursor. The page is dropped: no memory limit would count it until it is sent.
+    DepositScan { limit: 1, ..scan.clone() }.advance(&handle).await?;
+    let state = (handle, scan, changes, false);
+    let pages =
         stream::try_unfold(state, |(handle, mut scan, mut changes, mut is_complete)| async move {
             loop {
                 if is_complete {
@@ -248,7 +249,7 @@ pub(crate) async fn stream_deposits(
                 };
             }
         });
-    Ok(stream::iter((!first_page.deposits.is_empty()).then_some(Ok(first_page))).chain(later_pages))
+    Ok(pages)
 }
 
 pub(crate) async fn stream_certificates(

@@ -2,12 +2,13 @@
 
 use std::{future::pending, net::SocketAddr, time::Duration};
 
-use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::{net::lookup_host, task::JoinSet, time::timeout};
 use tracing::warn;
 
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A start waits this long for the first lookup, which then continues in the background.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_RESOLUTION_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An IP address or host name, and a port.
@@ -48,9 +49,9 @@ impl From<SocketAddr> for BootstrapAddress {
     }
 }
 
-/// Resolves `addresses` concurrently. Logs each failure, and fails only if all of them do.
-pub(crate) async fn resolve_addresses(addresses: &[BootstrapAddress]) -> Result<Vec<SocketAddr>> {
-    let lookups = JoinSet::from_iter(addresses.iter().cloned().map(|address| async move {
+/// Resolves `addresses` concurrently. Logs each failure.
+async fn resolve_addresses(addresses: Vec<BootstrapAddress>) -> Vec<SocketAddr> {
+    let lookups = JoinSet::from_iter(addresses.into_iter().map(|address| async move {
         let lookup =
             async { anyhow::Ok(timeout(RESOLUTION_TIMEOUT, lookup_host(&address.0)).await??) };
         lookup.await.map(Vec::from_iter).unwrap_or_else(|error| {
@@ -58,31 +59,36 @@ pub(crate) async fn resolve_addresses(addresses: &[BootstrapAddress]) -> Result<
             Vec::new()
         })
     }));
-    let resolved =
-        Vec::from_iter(lookups.join_all().await.into_iter().flatten().filter(is_dialable));
-    ensure!(
-        addresses.is_empty() || !resolved.is_empty(),
-        "network.bootstrap_addresses: no host name resolves to an IP address"
-    );
-    Ok(resolved)
+    lookups.join_all().await.into_iter().flatten().filter(is_dialable).collect()
 }
 
-/// Resolves the bootstrap addresses again, for a node that has no lease.
+/// Resolves the bootstrap addresses at the start, and again while the node has no lease.
 pub(crate) struct BootstrapResolver {
     /// Empty unless at least one is a host name.
     addresses: Vec<BootstrapAddress>,
     resolve_at: Duration,
-    lookup: JoinSet<Result<Vec<SocketAddr>>>,
+    lookup: JoinSet<Vec<SocketAddr>>,
 }
 
 impl BootstrapResolver {
-    pub fn new(addresses: &[BootstrapAddress]) -> Self {
-        let has_host_name =
-            addresses.iter().any(|address| address.0.parse::<SocketAddr>().is_err());
-        Self {
-            addresses: if has_host_name { addresses.to_vec() } else { Vec::new() },
-            resolve_at: MIN_RESOLUTION_INTERVAL,
+    /// Also returns the addresses to dial first. A failed or slow lookup does not prevent the start,
+    /// because the node may reach the members whose addresses it has stored.
+    pub async fn start(addresses: &[BootstrapAddress]) -> (Self, Vec<SocketAddr>) {
+        let literals =
+            Vec::from_iter(addresses.iter().filter_map(|address| address.0.parse().ok()));
+        let mut resolver = Self {
+            addresses: if literals.len() < addresses.len() {
+                addresses.to_vec()
+            } else {
+                Vec::new()
+            },
+            resolve_at: Duration::ZERO,
             lookup: JoinSet::new(),
+        };
+        resolver.request_lookup(Duration::ZERO);
+        match timeout(STARTUP_TIMEOUT, resolver.lookup.join_next()).await {
+            Ok(Some(Ok(resolved))) => (resolver, resolved),
+            _ => (resolver, literals),
         }
     }
 
@@ -90,15 +96,16 @@ impl BootstrapResolver {
     pub fn request_lookup(&mut self, now: Duration) {
         if now >= self.resolve_at && !self.addresses.is_empty() {
             self.resolve_at = now + MIN_RESOLUTION_INTERVAL;
-            let addresses = self.addresses.clone();
-            self.lookup.spawn(async move { resolve_addresses(&addresses).await });
+            self.lookup.spawn(resolve_addresses(self.addresses.clone()));
         }
     }
 
     /// Returns the result of the next lookup that finds an address. Cancel-safe.
     pub async fn wait_for_addresses(&mut self) -> Vec<SocketAddr> {
         while let Some(result) = self.lookup.join_next().await {
-            if let Ok(Ok(addresses)) = result {
+            if let Ok(addresses) = result
+                && !addresses.is_empty()
+            {
                 return addresses;
             }
         }
@@ -110,14 +117,14 @@ impl BootstrapResolver {
 mod tests {
     use super::*;
 
-    async fn resolve_texts(texts: &[&str]) -> Result<Vec<SocketAddr>> {
+    async fn resolve_texts(texts: &[&str]) -> Vec<SocketAddr> {
         let addresses = texts.iter().map(|text| text.to_string().try_into().unwrap());
-        resolve_addresses(&Vec::from_iter(addresses)).await
+        BootstrapResolver::start(&Vec::from_iter(addresses)).await.1
     }
 
     #[tokio::test]
     async fn host_name_resolves() {
-        let resolved = resolve_texts(&["localhost:7400", "[::1]:7402"]).await.unwrap();
+        let resolved = resolve_texts(&["localhost:7400", "[::1]:7402"]).await;
         for expected in ["127.0.0.1:7400", "[::1]:7402"] {
             assert!(resolved.contains(&expected.parse().unwrap()), "{resolved:?}");
         }
@@ -127,7 +134,7 @@ mod tests {
     async fn addresses_are_resolved_again_at_a_bounded_rate() {
         let addresses =
             ["localhost:7400", "127.0.0.1:7402"].map(|text| BootstrapAddress(text.into()));
-        let mut resolver = BootstrapResolver::new(&addresses);
+        let (mut resolver, _) = BootstrapResolver::start(&addresses).await;
         for (seconds, lookup_count) in [(9, 0), (10, 1), (19, 1), (20, 2)] {
             resolver.request_lookup(Duration::from_secs(seconds));
             assert_eq!(resolver.lookup.len(), lookup_count, "after {seconds} s");
@@ -135,18 +142,16 @@ mod tests {
         let resolved = resolver.wait_for_addresses().await;
         assert!(resolved.iter().any(|address| address.port() == 7400));
         assert!(resolved.iter().any(|address| address.port() == 7402));
-        let mut resolver = BootstrapResolver::new(&addresses[1..]);
+        let (mut resolver, _) = BootstrapResolver::start(&addresses[1..]).await;
         resolver.request_lookup(Duration::from_secs(60));
         assert!(resolver.lookup.is_empty());
     }
 
     /// The resolver refuses an empty label without sending a query.
     #[tokio::test]
-    async fn failure_is_fatal_only_if_no_address_remains() {
-        let resolved = resolve_texts(&["a..invalid:7400", "127.0.0.1:7402"]).await.unwrap();
+    async fn failed_lookup_leaves_the_other_addresses() {
+        let resolved = resolve_texts(&["a..invalid:7400", "127.0.0.1:7402"]).await;
         assert_eq!(resolved, ["127.0.0.1:7402".parse().unwrap()]);
-        let error = resolve_texts(&["a..invalid:7400"]).await.unwrap_err();
-        assert!(error.to_string().contains("network.bootstrap_addresses"));
-        assert_eq!(resolve_texts(&[]).await.unwrap(), []);
+        assert_eq!(resolve_texts(&["a..invalid:7400"]).await, []);
     }
 }

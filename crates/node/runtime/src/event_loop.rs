@@ -29,7 +29,7 @@ use crate::{
     job_pool::JobPool,
     logging::Logger,
     metrics::Metrics,
-    suspend::read_suspended_time,
+    suspend::SuspensionClock,
 };
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
@@ -71,6 +71,7 @@ pub(crate) struct EventLoop<C: HostedChain> {
     pub clock_origin: Instant,
     /// The Unix time of `clock_origin`, as the engine last received it.
     pub unix_time_origin: Duration,
+    pub suspension_clock: SuspensionClock,
     pub chain: C,
     pub store: Arc<dyn Store>,
     pub jobs: JobPool,
@@ -112,7 +113,7 @@ impl<C: HostedChain> EventLoop<C> {
             let wakeup = self.wait_for_wakeup(timer.as_mut(), is_due, priority_duration).await;
             let is_priority = matches!(wakeup, Wakeup::Network(_) | Wakeup::Completed(_));
             let now = self.clock_origin.elapsed();
-            self.chain.get_gadget().set_suspended_time(read_suspended_time());
+            self.chain.get_gadget().set_suspended_time(self.suspension_clock.read_suspended_time());
             let origin = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(now);
             if origin.abs_diff(self.unix_time_origin) > MIN_CLOCK_STEP {
                 self.unix_time_origin = origin;

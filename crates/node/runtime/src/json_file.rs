@@ -2,28 +2,24 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read},
+    io::{self, BufReader, Read},
     path::Path,
 };
 
 use anyhow::{Context, Result};
+use encoding_rs_io::DecodeReaderBytes;
 use pawl_chain::Genesis;
 use serde::de::DeserializeOwned;
 
 /// Upper bound on a config, keystore, password, registration, account or guard export file.
 const MAX_FILE_BYTES: u64 = 1 << 20;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// Opens a file, and skips the byte order mark that some editors write.
-fn open_text_file(path: &Path) -> io::Result<BufReader<File>> {
-    let mut reader = BufReader::new(File::open(path)?);
-    if reader.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
-        reader.consume(BYTE_ORDER_MARK.len());
-    }
-    Ok(reader)
+/// Opens a file in UTF-8, or in the encoding that its byte order mark names.
+fn open_text_file(path: &Path) -> io::Result<BufReader<impl Read + use<>>> {
+    Ok(BufReader::new(DecodeReaderBytes::new(File::open(path)?)))
 }
 
-/// Reads a UTF-8 file of at most [`MAX_FILE_BYTES`].
+/// Reads a text file of at most [`MAX_FILE_BYTES`].
 pub(crate) fn read_text_file(path: &Path) -> io::Result<String> {
     let text = io::read_to_string(open_text_file(path)?.take(MAX_FILE_BYTES + 1))?;
     if text.len() as u64 > MAX_FILE_BYTES {

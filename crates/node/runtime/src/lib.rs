@@ -5,6 +5,7 @@ mod allocator;
 mod bootstrap;
 mod change_file;
 pub mod config;
+mod descriptors;
 mod event_loop;
 mod genesis_check;
 mod hosted_chain;

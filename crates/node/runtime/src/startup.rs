@@ -15,12 +15,13 @@ use pawl_network::{Limits, Network};
 use pawl_rpc::RpcServer;
 use pawl_signer::{SecretKey, Signer};
 use pawl_store::Store;
-use tracing::{error, info, warn};
+use tracing::{error, info};
 
 use crate::{
     NodeConfig, StartContext,
-    bootstrap::{BootstrapResolver, resolve_addresses},
+    bootstrap::BootstrapResolver,
     config::{RpcConfig, SignerConfig},
+    descriptors::SocketLimits,
     event_loop::{EventLoop, Signals},
     genesis_check::{require_chain_id, verify_genesis_once},
     hosted_chain::HostedChain,
@@ -30,10 +31,8 @@ use crate::{
     migration::verify_rows,
     read_genesis_file,
     signer_files::unlock_keystore,
+    suspend::SuspensionClock,
 };
-
-/// Exceeds the limits on links, handshakes and RPC connections together.
-const OPEN_FILE_LIMIT: u64 = 8192;
 
 /// Runs the node that the file at `config_path` describes, until SIGTERM, SIGINT or a fatal error.
 ///
@@ -60,10 +59,6 @@ fn run_event_loop<C: HostedChain>(
     #[cfg(target_env = "gnu")]
     crate::allocator::set_allocator_thresholds();
     initialize_logging(&config.log);
-    let open_file_limit = rlimit::increase_nofile_limit(OPEN_FILE_LIMIT)?;
-    if open_file_limit < OPEN_FILE_LIMIT {
-        warn!(open_file_limit, expected = OPEN_FILE_LIMIT, "the hard limit on open files is low");
-    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The loop yields by elapsed time. Tokio's budget would interrupt a broadcast after 128 writes.
     runtime.block_on(tokio::task::unconstrained(async {
@@ -115,6 +110,9 @@ pub(crate) struct OpenedNode {
     pub engine_config: EngineConfig,
     pub resources: Resources,
     clock_origin: Instant,
+    suspension_clock: SuspensionClock,
+    resolver: BootstrapResolver,
+    socket_limits: SocketLimits,
 }
 
 impl OpenedNode {
@@ -128,13 +126,17 @@ impl OpenedNode {
         if let Some(expected) = config.chain_id {
             require_chain_id(chain_id, expected)?;
         }
-        let bootstrap_addresses = resolve_addresses(&config.network.bootstrap_addresses).await?;
+        let socket_limits = SocketLimits::reserve_descriptors()?;
+        let (resolver, bootstrap_addresses) =
+            BootstrapResolver::start(&config.network.bootstrap_addresses).await;
         let (key, signer) =
             config.signer.as_ref().map(|signer| open_signer(signer, chain_id)).transpose()?.unzip();
         let store = Arc::new(open_store(&config)?);
 
         let seed = key.as_ref().map_or_else(rand::random, |key| key.derive_transport_seed());
-        let limits = Limits::new(MAX_FRAME_BYTES, config.network.max_peer_bytes_per_second);
+        let mut limits = Limits::new(MAX_FRAME_BYTES, config.network.max_peer_bytes_per_second);
+        limits.max_link_count = limits.max_link_count.min(socket_limits.link_count);
+        limits.max_inbound_handshake_count = socket_limits.connection_count;
         let listen_address = config.network.listen_address;
         let network = Network::bind(listen_address, &seed, limits)
             .with_context(|| format!("cannot listen on network.listen_address {listen_address}"))?;
@@ -159,6 +161,9 @@ impl OpenedNode {
             engine_config,
             resources: Resources { store, scheme: Arc::new(Bls::default()), signer },
             clock_origin,
+            suspension_clock: SuspensionClock::start(),
+            resolver,
+            socket_limits,
         })
     }
 
@@ -177,7 +182,9 @@ impl OpenedNode {
             return Ok(None);
         };
         let defaults = pawl_rpc::RpcConfig::new(listen_address);
-        let config = pawl_rpc::RpcConfig { allowed_hosts, allowed_origins, ..defaults };
+        let max_connections = self.socket_limits.connection_count as u32;
+        let config =
+            pawl_rpc::RpcConfig { allowed_hosts, allowed_origins, max_connections, ..defaults };
         let server = start_server(&config, self.resources.store.clone()).await.map(Some);
         server.with_context(|| format!("cannot listen on rpc.listen_address {listen_address}"))
     }
@@ -201,7 +208,8 @@ impl OpenedNode {
         );
         let Resources { store, signer, .. } = self.resources;
         Ok(EventLoop {
-            resolver: BootstrapResolver::new(&self.config.network.bootstrap_addresses),
+            resolver: self.resolver,
+            suspension_clock: self.suspension_clock,
             config_path: self.config_path,
             config: self.config,
             clock_origin: self.clock_origin,

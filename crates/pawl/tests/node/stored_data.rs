@@ -89,10 +89,10 @@ fn check_recorded_answers(fixture: &Fixture) {
             query_node(&node, answer["method"].as_str().unwrap(), &answer["params"]).unwrap();
         assert!(contains_fields(&result, &answer["result"]), "{result}, expected {line}");
     }
-    assert!(
-        !fixture.get_path("data/chain.sqlite").exists()
-            && !fixture.get_path("data/chain.sqlite-wal").exists()
-    );
+    // Release 0.1.0 refuses a database whose `user_version`, at offset 60, is not 1.
+    let placeholder = fs::read(fixture.get_path("data/chain.sqlite")).unwrap();
+    assert_eq!((placeholder.len(), &placeholder[60..64]), (512, &[0, 0, 0, 3][..]));
+    assert!(!fixture.get_path("data/chain.sqlite-wal").exists());
 }
 
 /// Waits until the node has certified its tip. Returns its height, or `None` if the node fails.
@@ -259,7 +259,7 @@ fn migration_completes_after_a_kill_at_any_step() {
     })
     .unwrap();
     let (mut half_copied, mut committed) = (images[1].clone(), images[1].clone());
-    half_copied.0.get_mut("chain-00000000.segment").unwrap().truncate(100_000);
+    half_copied.0.get_mut("chain-00000000.run").unwrap().truncate(50_000);
     let marker = committed.0.remove("chain.incomplete").unwrap();
     let ambiguous = committed.clone();
     committed.0.insert("chain.migrated".into(), marker);

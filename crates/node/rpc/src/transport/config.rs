@@ -1,6 +1,6 @@
 //! The settings of a server.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use super::{AllowedHost, AllowedOrigin};
 
@@ -17,6 +17,8 @@ pub struct RpcConfig {
     pub max_request_bytes: usize,
     /// Upper bound on the unsent responses of all connections together.
     pub max_unsent_bytes: usize,
+    /// The time for a request's headers, from the previous response on, and again for its body.
+    pub request_timeout: Duration,
 }
 
 impl RpcConfig {
@@ -28,6 +30,7 @@ impl RpcConfig {
             max_connections: 512,
             max_request_bytes: 48 << 20,
             max_unsent_bytes: 128 << 20,
+            request_timeout: Duration::from_secs(30),
         }
     }
 }

@@ -1,14 +1,6 @@
 //! One HTTP connection.
 
-use std::{
-    convert::Infallible,
-    future::{pending, poll_fn},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{convert::Infallible, future::poll_fn, sync::Arc};
 
 use http::{HeaderValue, Method, StatusCode, header};
 use http_body_util::{BodyExt, Full};
@@ -17,13 +9,10 @@ use hyper::{
     server::conn::http1,
     service::service_fn,
 };
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use pawl_api::limits::MAX_REQUEST_BYTES;
 use soketto::handshake::http::{Server, is_upgrade_request};
-use tokio::{
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use tokio::{net::TcpStream, time::timeout};
 
 use super::{
     Caller,
@@ -35,8 +24,6 @@ use super::{
     websocket::serve_websocket,
 };
 
-/// The time for the first request's headers, and for each request's body.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The read buffer, which must hold a request's headers: 16 MiB for 512 connections.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 const JSON_TYPE: &str = "application/json; charset=utf-8";
@@ -68,30 +55,24 @@ pub(super) async fn serve_http(
 ) {
     let is_loopback =
         stream.local_addr().map_or(true, |address| address.ip().to_canonical().is_loopback());
-    let has_request = AtomicBool::new(false);
     let service = service_fn(|request| {
         slot.record_request();
-        has_request.store(true, Ordering::Relaxed);
         let connection = connection.clone();
         async move { Ok::<_, Infallible>(handle_request(&connection, request, is_loopback).await) }
     });
     // With vectored writes, a response's buffer stays charged until it is written, and is not copied.
     let serve_requests = http1::Builder::new()
         .max_buf_size(MAX_BUFFER_BYTES)
+        .max_header_size(MAX_BUFFER_BYTES)
+        .timer(TokioTimer::new())
+        .header_read_timeout(connection.server.request_timeout)
         .writev(true)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
-    let wait_for_timeout = async {
-        sleep(REQUEST_TIMEOUT).await;
-        if has_request.load(Ordering::Relaxed) {
-            pending().await
-        }
-    };
     tokio::select! {
         biased;
         () = connection.cancellation.cancelled() => {}
         _ = serve_requests => {}
-        () = wait_for_timeout => {}
     }
 }
 
@@ -133,7 +114,8 @@ fn has_json_body(request: &HttpRequest) -> bool {
 }
 
 async fn handle_post(connection: &Arc<Connection>, body: Incoming) -> HttpResponse {
-    let request = match timeout(REQUEST_TIMEOUT, read_body(connection, body)).await {
+    let request_timeout = connection.server.request_timeout;
+    let request = match timeout(request_timeout, read_body(connection, body)).await {
         Ok(Ok(Some(request))) => request,
         Ok(Ok(None)) => {
             let error = encode_error(RequestId::default(), ProtocolError::OversizedRequest);
@@ -141,7 +123,7 @@ async fn handle_post(connection: &Arc<Connection>, body: Incoming) -> HttpRespon
         }
         Ok(Err(error)) => return create_refusal(StatusCode::BAD_REQUEST, error),
         Err(_) => {
-            let reason = format!("the request body did not arrive within {REQUEST_TIMEOUT:?}");
+            let reason = format!("the request body did not arrive within {request_timeout:?}");
             return create_refusal(StatusCode::REQUEST_TIMEOUT, reason);
         }
     };

@@ -37,6 +37,7 @@ pub(super) struct ServerState {
     pub response_budget: MemoryBudget,
     pub websockets: Arc<ConnectionTable>,
     pub workers: Scheduler,
+    pub request_timeout: Duration,
 }
 
 /// Waits on the current runtime for the first connection. `create_application` then runs on the
@@ -95,6 +96,7 @@ fn spawn_thread(
                 response_budget: MemoryBudget::new(config.max_unsent_bytes),
                 websockets: ConnectionTable::new(config.max_connections, OverflowPolicy::Refuse),
                 workers: Scheduler::new(worker_count as u32),
+                request_timeout: config.request_timeout,
             };
             accept_connections(listener, first_stream, Arc::new(server), config.max_connections)
                 .await;
@@ -154,5 +156,7 @@ async fn accept_connections(
             let connection = Connection { server: server.clone(), id, client, cancellation };
             tokio::spawn(serve_http(Arc::new(connection), stream, slot));
         }
+        // A displaced connection must close its descriptor before the next one is accepted.
+        tokio::task::yield_now().await;
     }
 }

@@ -214,3 +214,41 @@ async fn running_calls_and_subscriptions_count_and_answered_calls_do_not() {
         timeout(TIMEOUT, read_until_closed).await.expect("the connection is still open");
     }
 }
+
+const PARTIAL_REQUEST: &str = "HEAD / HTTP/1.1\r\nhost: localhost\r\nx-padding: ";
+
+async fn exchange_headers(socket: &mut TcpStream, header_bytes: usize) -> String {
+    let padding = "x".repeat(header_bytes - PARTIAL_REQUEST.len() - 4);
+    socket.write_all(format!("{PARTIAL_REQUEST}{padding}\r\n\r\n").as_bytes()).await.unwrap();
+    let mut response = Vec::new();
+    while !response.ends_with(b"\r\n\r\n") {
+        response.push(socket.read_u8().await.unwrap());
+    }
+    String::from_utf8_lossy(&response[9..12]).into()
+}
+
+#[tokio::test]
+async fn header_limit_applies_to_every_request() {
+    let node = start_node(8).await;
+    for header_bytes in [(32 << 10) + 1, 48_000] {
+        let mut socket = connect_socket(&node).await;
+        assert_eq!(exchange_headers(&mut socket, 32 << 10).await, "200");
+        assert_eq!(exchange_headers(&mut socket, header_bytes).await, "431");
+    }
+}
+
+#[tokio::test]
+async fn header_timeout_applies_to_every_request() {
+    let configure = |config: &mut RpcConfig| config.request_timeout = Duration::from_secs(2);
+    let node = TestNode::start_without_peer("test", Box::<MemoryStore>::default(), configure).await;
+    let mut sockets = [connect_socket(&node).await, connect_socket(&node).await];
+    assert_eq!(exchange_headers(&mut sockets[1], 100).await, "200");
+    for socket in &mut sockets {
+        socket.write_all(PARTIAL_REQUEST.as_bytes()).await.unwrap();
+    }
+    for mut socket in sockets {
+        drop(
+            timeout(TIMEOUT, socket.read_to_end(&mut Vec::new())).await.expect("it is still open"),
+        );
+    }
+}
