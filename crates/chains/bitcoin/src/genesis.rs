@@ -86,7 +86,7 @@ impl BitcoinGenesis {
             return Err(create_error("name", reason));
         }
         parameters
-            .validate()
+            .validate(self.version)
             .map_err(|error| create_error(format!("parameters.{}", error.field), error.reason))?;
         if self.stakes.is_empty() {
             return Err(create_error("stakes", "the first committee needs at least one stake"));

@@ -124,11 +124,14 @@ impl Genesis {
             return Err(GenesisError::new("version", reason));
         }
         if self.version == 1
-            && (self.time_ms, self.anchor, self.parameters)
-                != (0, None, self.parameters.to_version_1())
+            && (self.time_ms, self.parameters) != (0, self.parameters.to_version(1))
         {
-            let reason = "time_ms, anchor and the parameters after minimum_stake require version 2";
+            let reason = "time_ms and the parameters after minimum_stake require version 2";
             return Err(GenesisError::new("version", reason));
+        }
+        if self.anchor.is_some() && self.version != 2 {
+            let reason = "the built-in chain starts at its genesis block, and has no anchor";
+            return Err(GenesisError::new("anchor", reason));
         }
         if let Some(recovery) = &self.recovery {
             if self.version == 1 {
@@ -148,7 +151,10 @@ impl Genesis {
         if self.name.trim() != self.name {
             return Err(GenesisError::new("name", "expected no leading or trailing whitespace"));
         }
-        self.parameters.validate().map_err(|error| {
+        // A chain of an earlier version may already run on parameters that are now refused.
+        let check =
+            if self.version < 3 { Parameters::validate_ranges } else { Parameters::validate };
+        check(&self.parameters, self.version).map_err(|error| {
             GenesisError::new(format!("parameters.{}", error.field), error.reason)
         })?;
         if self.stakes.is_empty() {

@@ -34,12 +34,28 @@ struct GenesisV1<'a> {
 struct GenesisV2<'a> {
     version: &'a u16,
     name: &'a str,
-    parameters: &'a Parameters,
+    #[borsh(serialize_with = "write_parameters")]
+    #[serde(serialize_with = "serialize_parameters")]
+    parameters: (u16, &'a Parameters),
     accounts: &'a [GenesisAccount],
     stakes: &'a [GenesisStake],
     time_ms: &'a u64,
     anchor: &'a Option<BlockId>,
     recovery: &'a Option<Recovery>,
+}
+
+fn write_parameters(
+    (version, parameters): &(u16, &Parameters),
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    parameters.write_version(*version, writer)
+}
+
+fn serialize_parameters<S: Serializer>(
+    (_, parameters): &(u16, &Parameters),
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    Serialize::serialize(parameters, serializer)
 }
 
 impl<'a> From<&'a Genesis> for GenesisV1<'a> {
@@ -63,6 +79,7 @@ impl<'a> From<&'a Genesis> for GenesisV2<'a> {
     fn from(genesis: &'a Genesis) -> Self {
         let Genesis { version, name, parameters, accounts, stakes, time_ms, anchor, recovery } =
             genesis;
+        let parameters = (*version, parameters);
         Self { version, name, parameters, accounts, stakes, time_ms, anchor, recovery }
     }
 }

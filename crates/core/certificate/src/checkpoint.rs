@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Announcement, BlockId, DefenseWindow, Hash, Receipt, Signature, SignerSet, VerifyError,
-    compute_receipts_root,
+    Announcement, BlockId, DefenseWindow, Hash, Receipt, Signature, SignerSet, StakeUpdate,
+    VerifyError, compute_receipts_root,
     error::require_hash,
     hash_value,
     version::{impl_versioned_encoding, is_default},
@@ -42,6 +42,7 @@ pub struct Checkpoint {
     /// Certified Unix time, which never decreases. Version 1 lacks this field and those below.
     #[serde(default, skip_serializing_if = "is_default")]
     pub time_ms: u64,
+    /// The newest defense window of version 2. Version 3 has `defense_end_ms` in its place.
     #[serde(default, skip_serializing_if = "is_default")]
     pub defense: Option<DefenseWindow>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -49,6 +50,13 @@ pub struct Checkpoint {
     /// Set once per term.
     #[serde(default, skip_serializing_if = "is_default")]
     pub state_root: Option<StateRoot>,
+    /// The certified time at which the newest defense window ends, or zero. Version 2 lacks this
+    /// field and the next.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub defense_end_ms: u64,
+    /// Changes of stake status, on a work chain whose transactions cannot carry them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub stake_updates: Vec<StakeUpdate>,
 }
 
 impl_versioned_encoding!(
@@ -70,7 +78,14 @@ impl_versioned_encoding!(
         participation,
         required_block
     ],
-    [time_ms, defense, announcement, state_root]
+    [
+        2 => time_ms,
+        2 => defense,
+        2 => announcement,
+        2 => state_root,
+        3 => defense_end_ms,
+        3 => stake_updates
+    ]
 );
 
 /// The Merkle root of the sorted final state after the checkpoint at `height`.
@@ -119,6 +134,8 @@ impl Checkpoint {
             defense: None,
             announcement: None,
             state_root: None,
+            defense_end_ms: 0,
+            stake_updates: Vec::new(),
         }
     }
 

@@ -76,7 +76,7 @@ impl_versioned_encoding!(
         seed,
         stake_table_hash
     ],
-    [time_ms, parameters, accumulator_root, accumulator_size]
+    [2 => time_ms, 2 => parameters, 2 => accumulator_root, 2 => accumulator_size]
 );
 
 impl CommitteeRecord {

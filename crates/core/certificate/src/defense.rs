@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// The checkpoint heights during which the required block may advance.
+use crate::version::is_default;
+
+/// The checkpoint heights during which the required block may advance, before version 3.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[derive(Serialize, Deserialize)]
@@ -26,12 +28,19 @@ pub struct DefenseParameters {
     pub min_block_count: u32,
     /// Smaller latenesses are evidence once they have lasted for this many delays.
     pub late_delay_count: u32,
+    /// Zero from version 3, which has [`crate::Parameters::defense_window_ms`].
+    #[serde(default, skip_serializing_if = "is_default")]
     pub initial_window_heights: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub max_window_heights: u32,
 }
 
 impl DefenseParameters {
-    pub const DEFAULT: Self = Self {
+    pub const DEFAULT: Self =
+        Self { initial_window_heights: 0, max_window_heights: 0, ..Self::VERSION_1 };
+
+    /// The values of a chain whose genesis has none.
+    pub const VERSION_1: Self = Self {
         lateness_percent: 50,
         lateness_block_count: 128,
         min_block_count: 16,
@@ -39,10 +48,4 @@ impl DefenseParameters {
         initial_window_heights: 86_400,
         max_window_heights: 86_400,
     };
-}
-
-impl Default for DefenseParameters {
-    fn default() -> Self {
-        Self::DEFAULT
-    }
 }

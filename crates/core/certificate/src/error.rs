@@ -7,8 +7,8 @@ use crate::{Hash, Seats};
 pub enum VerifyError {
     #[error("format version is {0}, but this release supports versions 1 to {v}", v = crate::PROTOCOL_VERSION)]
     UnsupportedVersion(u16),
-    #[error("{0} is set, but version 1 has no such field")]
-    FieldOutsideVersion(&'static str),
+    #[error("{field} has a value that version {version} does not encode")]
+    FieldOutsideVersion { field: &'static str, version: u16 },
     #[error("the checkpoint has version {actual}, but its committee record has version {expected}")]
     WrongVersion { actual: u16, expected: u16 },
     #[error("time_ms is {actual}, which is before the parent's {parent}")]

@@ -13,6 +13,7 @@ mod error;
 mod header;
 mod history;
 pub mod merkle;
+mod parameter_check;
 mod parameters;
 mod receipt;
 mod recovery;
@@ -32,11 +33,13 @@ pub use defense::{DefenseParameters, DefenseWindow};
 pub use error::VerifyError;
 pub use header::{BlockId, Header, MAX_REFERENCES};
 pub use history::{HandoffProof, HistoryProof, compute_accumulator_leaf};
-pub use parameters::{ParameterError, Parameters, SizeLimits, StakeParameters};
+pub use parameter_check::ParameterError;
+pub use parameters::{Parameters, SizeLimits, StakeParameters};
 pub use receipt::{DepositProof, MAX_MEMO_BYTES, Receipt, compute_receipts_root};
 pub use recovery::{RecoveryLink, RecoveryPoint};
 pub use signer_set::{MemberIndex, SignerSet};
 pub use stake::{
-    DoubleSignEvidence, StakeEntry, StakeRegistration, StakeTable, compute_resume_hash,
+    DoubleSignEvidence, StakeEntry, StakeRegistration, StakeTable, StakeUpdate, StakeUpdateKind,
+    compute_resume_hash,
 };
 pub use version::{FORMAT_VERSION, PROTOCOL_VERSION};

@@ -1,25 +1,23 @@
 //! The rules of a chain that are numbers.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{
+    io::{self, Read, Write},
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, DefenseParameters, MAX_SEATS, Seats};
+use crate::{Amount, DefenseParameters, PROTOCOL_VERSION, Seats, version::is_default};
 
-const DAY_MS: u64 = 24 * 3600 * 1000;
-/// Keeps sums of durations far from overflow.
-const MAX_DURATION_MS: u64 = 30 * DAY_MS;
-const MAX_LOCK_TIME_MS: u64 = 3650 * DAY_MS;
-/// Keeps sums and products of heights and terms far from overflow.
-const MAX_COUNT: u64 = u32::MAX as u64;
-/// The headers of one epoch must fit one network frame.
-const MAX_EPOCH_BLOCKS: u64 = 3072;
+pub(crate) const DAY_MS: u64 = 24 * 3600 * 1000;
 
 /// Rules that all nodes of a network share.
 ///
 /// A version 1 genesis ends at `minimum_stake`. Its chain has the defaults of the other fields, also
 /// after its handoff to version 2, so those defaults are a part of the protocol.
+///
+/// The Borsh encoding is that of the newest version. [`Self::write_version`] writes the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[derive(Serialize, Deserialize)]
@@ -44,10 +42,22 @@ pub struct Parameters {
     pub revision: u32,
     #[serde(default)]
     pub limits: SizeLimits,
-    #[serde(default)]
+    #[serde(default = "get_version_1_defense")]
     pub defense: DefenseParameters,
     #[serde(default)]
     pub stake: StakeParameters,
+    /// The expected time between blocks. This field and those below are zero before version 3.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub block_interval_ms: u64,
+    /// Certified time for which one piece of evidence of censorship starts defense.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub defense_window_ms: u64,
+    /// The greatest number of heights by which a block's dependencies may lie below it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reference_depth: u32,
+    /// Waives the checks that protect funds, so that a test can use short locks and small limits.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_test_network: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -94,13 +104,6 @@ impl Default for Parameters {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("invalid {field}: {reason}")]
-pub struct ParameterError {
-    pub field: &'static str,
-    pub reason: String,
-}
-
 impl Parameters {
     pub const DEFAULT: Self = Self {
         difficulty: 1024,
@@ -124,6 +127,19 @@ impl Parameters {
             trusting_period_ms: 7 * DAY_MS,
             max_suspended_percent: 10,
         },
+        block_interval_ms: 500,
+        defense_window_ms: DAY_MS,
+        reference_depth: 4096,
+        is_test_network: false,
+    };
+
+    /// The defaults of versions 1 and 2.
+    pub const VERSION_1: Self = Self {
+        defense: DefenseParameters::VERSION_1,
+        block_interval_ms: 0,
+        defense_window_ms: 0,
+        reference_depth: 0,
+        ..Self::DEFAULT
     };
 
     pub fn get_confirmation_delay(&self) -> Duration {
@@ -134,70 +150,90 @@ impl Parameters {
         Duration::from_millis(self.inclusion_grace_ms)
     }
 
-    /// Returns these parameters with the default of each field that version 1 lacks.
-    pub fn to_version_1(self) -> Self {
-        let Self { revision, limits, defense, stake, .. } = Self::DEFAULT;
-        Self { revision, limits, defense, stake, ..self }
+    /// Returns the expected time between blocks, which before version 3 is the default.
+    pub fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.to_version(3).block_interval_ms)
     }
 
-    pub fn validate(&self) -> Result<(), ParameterError> {
-        let Self { seat_count, cohort_count, limits, defense, stake, .. } = *self;
-        let ranges: [(_, u64, RangeInclusive<u64>); _] = [
-            ("difficulty", self.difficulty, 1..=u64::MAX),
-            ("confirmation_delay_ms", self.confirmation_delay_ms, 0..=MAX_DURATION_MS),
-            ("inclusion_grace_ms", self.inclusion_grace_ms, 0..=MAX_DURATION_MS),
-            ("max_epoch_blocks", self.max_epoch_blocks.into(), 2..=MAX_EPOCH_BLOCKS),
-            ("seat_count", seat_count.into(), 1..=MAX_SEATS.into()),
-            ("cohort_count", cohort_count.into(), 1..=seat_count.into()),
-            ("term_length", self.term_length, 2..=MAX_COUNT),
-            ("evidence_terms", self.evidence_terms, 0..=MAX_COUNT),
-            ("minimum_stake", self.minimum_stake.0, 1..=u64::MAX),
-            // A block must hold the largest transaction, and fit one network frame.
-            (
-                "limits.max_block_transaction_bytes",
-                limits.max_block_transaction_bytes.into(),
-                1 << 13..=2 << 20,
-            ),
-            // The receipts of one checkpoint must fit one RPC response.
-            (
-                "limits.max_epoch_transactions",
-                limits.max_epoch_transactions.into(),
-                1 << 14..=1 << 17,
-            ),
-            (
-                "limits.max_checkpoint_transactions",
-                limits.max_checkpoint_transactions.into(),
-                1..=1 << 17,
-            ),
-            ("defense.lateness_percent", defense.lateness_percent.into(), 1..=10_000),
-            ("defense.lateness_block_count", defense.lateness_block_count.into(), 1..=MAX_COUNT),
-            ("defense.min_block_count", defense.min_block_count.into(), 1..=MAX_COUNT),
-            ("defense.late_delay_count", defense.late_delay_count.into(), 1..=MAX_COUNT),
-            (
-                "defense.initial_window_heights",
-                defense.initial_window_heights.into(),
-                1..=MAX_COUNT,
-            ),
-            (
-                "defense.max_window_heights",
-                defense.max_window_heights.into(),
-                defense.initial_window_heights.into()..=MAX_COUNT,
-            ),
-            ("stake.lock_time_ms", stake.lock_time_ms, 0..=MAX_LOCK_TIME_MS),
-            ("stake.trusting_period_ms", stake.trusting_period_ms, 1..=MAX_LOCK_TIME_MS),
-            ("stake.max_suspended_percent", stake.max_suspended_percent.into(), 0..=100),
-        ];
-        if let Some((field, value, range)) =
-            ranges.into_iter().find(|(_, value, range)| !range.contains(value))
-        {
-            let reason =
-                format!("{value} is outside the range {} to {}", range.start(), range.end());
-            return Err(ParameterError { field, reason });
+    /// Returns these parameters as a chain of `version` has them: without the fields that it lacks,
+    /// and with the default of those that it adds.
+    pub fn to_version(self, version: u16) -> Self {
+        let Self { revision, limits, stake, .. } = Self::DEFAULT;
+        let window = if version < 3 { DefenseParameters::VERSION_1 } else { Self::DEFAULT.defense };
+        let with_fields_of = |source: Self| Self {
+            defense: DefenseParameters {
+                initial_window_heights: window.initial_window_heights,
+                max_window_heights: window.max_window_heights,
+                ..self.defense
+            },
+            block_interval_ms: source.block_interval_ms,
+            defense_window_ms: source.defense_window_ms,
+            reference_depth: source.reference_depth,
+            is_test_network: source.is_test_network,
+            ..self
+        };
+        match (version, self.is_within_version(2)) {
+            (..=1, _) => {
+                Self { revision, limits, stake, defense: window, ..with_fields_of(Self::VERSION_1) }
+            }
+            (2, false) => with_fields_of(Self::VERSION_1),
+            (3.., true) => with_fields_of(Self::DEFAULT),
+            _ => self,
         }
-        if !seat_count.is_multiple_of(cohort_count) {
-            let reason = format!("{cohort_count} does not divide seat_count {seat_count}");
-            return Err(ParameterError { field: "cohort_count", reason });
+    }
+
+    /// Returns whether every field that is added after `version` 2 or later is zero.
+    pub(crate) fn is_within_version(&self, version: u16) -> bool {
+        let Self { block_interval_ms, defense_window_ms, reference_depth, is_test_network, .. } =
+            *self;
+        version >= 3
+            || is_default(&(block_interval_ms, defense_window_ms, reference_depth, is_test_network))
+    }
+
+    /// Writes the encoding of `version`, which is a prefix of the newest one.
+    pub fn write_version(&self, version: u16, writer: &mut impl Write) -> io::Result<()> {
+        let bytes = borsh::to_vec(self)?;
+        writer.write_all(&bytes[..get_encoded_length(version)])
+    }
+
+    pub(crate) fn read_version(version: u16, reader: &mut impl Read) -> io::Result<Self> {
+        let mut bytes = [0; get_encoded_length(PROTOCOL_VERSION)];
+        reader.read_exact(&mut bytes[..get_encoded_length(version)])?;
+        borsh::from_slice(&bytes)
+    }
+}
+
+const fn get_encoded_length(version: u16) -> usize {
+    match version {
+        ..=1 => 60,
+        2 => 120,
+        3.. => 141,
+    }
+}
+
+fn get_version_1_defense() -> DefenseParameters {
+    DefenseParameters::VERSION_1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_version_reads_what_it_writes() {
+        let parameters = Parameters { is_test_network: true, ..Parameters::DEFAULT };
+        assert_eq!(borsh::object_length(&parameters).unwrap(), get_encoded_length(3));
+        for version in [2, 3] {
+            let (expected, mut bytes) = (parameters.to_version(version), Vec::new());
+            expected.write_version(version, &mut bytes).unwrap();
+            assert_eq!(Parameters::read_version(version, &mut &bytes[..]).unwrap(), expected);
         }
-        Ok(())
+    }
+
+    #[test]
+    fn conversion_fills_in_defaults() {
+        assert_eq!(Parameters::DEFAULT.to_version(1), Parameters::VERSION_1);
+        assert_eq!(Parameters::DEFAULT.to_version(2), Parameters::VERSION_1);
+        assert_eq!(Parameters::VERSION_1.to_version(3), Parameters::DEFAULT);
     }
 }

@@ -75,6 +75,28 @@ pub fn compute_resume_hash(chain_id: &Hash, suspended_term: u64) -> Hash {
     hash_value("pawl/resume", &(chain_id, suspended_term))
 }
 
+/// The outcome of evidence or of a request to resume. Signers check the proof before they vote, and
+/// the checkpoint omits it, because evidence itself contains checkpoints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StakeUpdate {
+    pub public_key: PublicKey,
+    pub kind: StakeUpdateKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StakeUpdateKind {
+    /// The key signed twice, and no later draw reads its stake.
+    Exclude,
+    /// The key's suspension ends.
+    Resume,
+}
+
 /// One key's Sign signatures on two different checkpoints of one height.
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,

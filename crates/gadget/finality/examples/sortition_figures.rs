@@ -52,7 +52,8 @@ fn create_table(percent: u64, key_quota: u64, honest_weights: &[f64]) -> StakeTa
 /// Makes `term_count` draws. Each seed that a strategy evaluates yields another one of them.
 fn measure_strategies(table: &StakeTable, term_count: u64) -> [String; 3] {
     let draw_term = |term| {
-        let keys = draw_seats(&hash_value("example/seed", &term), term, SEAT_COUNT as u32, table);
+        let keys =
+            draw_seats(3, &hash_value("example/seed", &term), term, SEAT_COUNT as u32, table);
         keys.iter().filter(|key| key.0[0] == 1).count()
     };
     let draws = Vec::from_iter((0..term_count).map(draw_term));

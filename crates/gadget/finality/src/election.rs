@@ -4,8 +4,8 @@ use std::{sync::Arc, task::Poll};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    BlockId, Checkpoint, Committee, CommitteeRecord, Hash, Member, MemberIndex, Parameters,
-    PublicKey, Seats, SignerSet, StakeTable, StateRoot,
+    Announcement, BlockId, Checkpoint, Committee, CommitteeRecord, Hash, Member, MemberIndex,
+    PROTOCOL_VERSION, Parameters, PublicKey, Seats, SignerSet, StakeTable, StateRoot,
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
@@ -21,7 +21,7 @@ const COMMITTEES_KEY: &[u8] = b"election/v1/committees";
 /// Key of the announcement that has not taken effect yet.
 const ANNOUNCEMENT_KEY: &[u8] = b"election/v2/announcement";
 
-/// Apportions the seats of term 0 in proportion to genesis stake, by largest remainder.
+/// Returns the committee of term 0. Rule C2.
 ///
 /// # Panics
 /// If `parameters` or `stake_table` would not pass genesis validation.
@@ -32,29 +32,36 @@ pub fn create_genesis_committee(
     parameters: &Parameters,
     stake_table: &StakeTable,
 ) -> Committee {
-    let cohort_size = parameters.seat_count / parameters.cohort_count;
-    let seat_keys = apportion_seats(parameters.seat_count, cohort_size, stake_table);
-    let record = create_record(chain_id, parameters, 0, chain_id, stake_table, &seat_keys);
-    create_committee(version, CommitteeRecord { time_ms, ..record })
+    let Parameters { seat_count, cohort_count, .. } = *parameters;
+    let cohort_size = if version < 3 { seat_count / cohort_count } else { 0 };
+    let seat_keys = match cohort_size {
+        0 => draw_seats(version, &chain_id, 0, seat_count, stake_table),
+        _ => apportion_seats(seat_count, cohort_size, stake_table),
+    };
+    let parameters = parameters.to_version(version);
+    let record = create_record(chain_id, &parameters, 0, chain_id, stake_table, &seat_keys);
+    create_committee(version, CommitteeRecord { time_ms, cohort_size, ..record })
 }
 
-/// Returns the successor of `committee`, by the draw of the version of `committee`.
+/// Returns the successor of `committee`, for a term that has the version and parameters of `rules`.
 /// From version 2 the result is a draft, which the handoff completes.
 pub fn elect_next_committee(
     committee: &Committee,
-    parameters: &Parameters,
+    rules: &Announcement,
     seed: Hash,
     stake_table: &StakeTable,
 ) -> Committee {
     let record = committee.get_record();
-    let term = record.term + 1;
+    // Rule U5 stops a node before it uses the draft of a version that it does not know.
+    let (version, term) = (rules.version.min(PROTOCOL_VERSION), record.term + 1);
+    let parameters = &rules.parameters.to_version(version);
     let mut seat_keys = list_seat_keys(committee);
     let (drawn_keys, cohort_size) = if record.version == 1 {
         // Rule C6.
         seat_keys.rotate_left(record.cohort_size as usize);
         (draw_cohort(&seed, term, record.cohort_size, stake_table), record.cohort_size)
     } else {
-        (draw_seats(&seed, term, parameters.seat_count, stake_table), 0)
+        (draw_seats(version, &seed, term, parameters.seat_count, stake_table), 0)
     };
     if !drawn_keys.is_empty() {
         seat_keys.truncate(if cohort_size == 0 { 0 } else { seat_keys.len() - drawn_keys.len() });
@@ -62,7 +69,7 @@ pub fn elect_next_committee(
     }
     let next = create_record(record.chain_id, parameters, term, seed, stake_table, &seat_keys);
     let next = CommitteeRecord { cohort_size, ..next };
-    create_committee(record.version, next)
+    create_committee(version, next)
 }
 
 pub(crate) fn create_committee(version: u16, record: CommitteeRecord) -> Committee {
@@ -94,7 +101,6 @@ fn create_record(
         last_height: (term + 1).saturating_mul(parameters.term_length),
         seat_holders: seat_keys.iter().map(find_member).collect(),
         members,
-        cohort_size: parameters.seat_count / parameters.cohort_count,
         seed,
         stake_table_hash: stake_table.compute_hash(),
         parameters: Some(*parameters),
@@ -248,7 +254,7 @@ impl Election {
         batch: &mut Batch,
     ) -> StoreResult<()> {
         let next_committee = self.check_child(checkpoint)?;
-        let height = checkpoint.height;
+        let (height, defense_parameters) = (checkpoint.height, self.context.parameters.defense);
         let record = self.context.committee.get_record();
         let (term, last_height) = (record.term, record.last_height);
         let seed_height = record.first_height - 1 + self.context.parameters.term_length / 2;
@@ -267,10 +273,12 @@ impl Election {
         if height == seed_height {
             // Rule C4.
             let stake = self.pending_stake.take().ok_or_else(|| report_missing("stake table"))?;
-            let (committee, seed) = (&self.context.committee, checkpoint.seed);
-            let announcement = self.context.pending_announcement;
-            let parameters = announcement.map_or(self.context.parameters, |it| it.parameters);
-            let upcoming = elect_next_committee(committee, &parameters, seed, &stake);
+            let context = &self.context;
+            let current =
+                Announcement { version: context.get_version(), parameters: context.parameters };
+            let rules = context.pending_announcement.unwrap_or(current);
+            let upcoming =
+                elect_next_committee(&context.committee, &rules, checkpoint.seed, &stake);
             self.upcoming_committee = Some(Arc::new(upcoming));
             self.save_committees(batch);
         } else if height == last_height {
@@ -288,12 +296,20 @@ impl Election {
             credited_members = SignerSet::default();
             self.save_committees(batch);
         }
-        let HeightContext { defense, parent, parameters, .. } = &mut self.context;
-        let window =
-            compute_window(*defense, parent, checkpoint.required_block, &parameters.defense);
-        if std::mem::replace(defense, window) != window {
-            tracing::warn!(?window, "the committee has started defense against a censoring miner");
+        let HeightContext { defense, parent, .. } = &mut self.context;
+        let window = (checkpoint.version < 3).then(|| {
+            compute_window(*defense, parent, checkpoint.required_block, &defense_parameters)
+        });
+        let window = window.unwrap_or(*defense);
+        if (window, checkpoint.defense_end_ms) != (*defense, parent.defense_end_ms) {
+            let end_ms = checkpoint.defense_end_ms;
+            tracing::warn!(
+                ?window,
+                end_ms,
+                "the committee has started defense against a censoring miner"
+            );
             save_window(window, batch);
+            *defense = window;
         }
         let progress = Progress { parent: Some(checkpoint.clone()), credited_members };
         batch.put(Table::Metadata, PROGRESS_KEY, &progress);

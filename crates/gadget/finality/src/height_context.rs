@@ -29,7 +29,7 @@ pub struct HeightContext {
     pub credited_members: SignerSet,
     /// The `state_root` of the next checkpoint. Pending while this node lacks a root that is due.
     pub state_root: Poll<Option<StateRoot>>,
-    /// The newest defense window, also after its end. In version 1 no checkpoint records it.
+    /// The newest defense window before version 3, also after its end. No checkpoint of version 1 records it.
     pub defense: Option<DefenseWindow>,
 }
 
@@ -55,37 +55,54 @@ impl HeightContext {
 
     /// Returns whether the next height is in a defense window.
     pub fn is_defending(&self) -> bool {
-        inclusion::is_defending(self.defense, self.parent.height + 1)
+        match self.parent.version {
+            ..3 => inclusion::is_defending(self.defense, self.parent.height + 1),
+            3.. => self.parent.time_ms < self.parent.defense_end_ms,
+        }
     }
 
-    /// Rule I4. Returns the `defense` of a child of `parent` that has `required_block`.
-    pub fn compute_defense_field(&self, required_block: Option<Hash>) -> Option<DefenseWindow> {
-        inclusion::compute_window(
-            self.defense,
-            &self.parent,
-            required_block,
-            &self.parameters.defense,
-        )
-        .filter(|_| self.get_version() > 1)
+    /// Rule I4. Returns the `defense` and `defense_end_ms` of a child of `parent` that has `required_block`.
+    pub fn compute_defense_fields(
+        &self,
+        required_block: Option<Hash>,
+    ) -> (Option<DefenseWindow>, u64) {
+        let Self { parent, parameters, .. } = self;
+        if self.get_version() < 3 {
+            let window = inclusion::compute_window(
+                self.defense,
+                parent,
+                required_block,
+                &parameters.defense,
+            );
+            return (window.filter(|_| self.get_version() > 1), 0);
+        }
+        let starts_window = match self.is_defending() {
+            true => parent.version < 3,
+            false => required_block.is_some() && required_block != parent.required_block,
+        };
+        let new_end_ms = self.get_parent_time_ms().saturating_add(parameters.defense_window_ms);
+        (None, if starts_window { new_end_ms } else { parent.defense_end_ms })
     }
 
     /// Returns the announcement that takes effect after the next checkpoint.
     pub fn get_due_announcement(&self) -> Option<Announcement> {
         let parameters = self.successor.as_ref()?.parameters?;
-        self.pending_announcement.filter(|announcement| announcement.parameters == parameters)
+        self.pending_announcement
+            .filter(|announcement| announcement.get_effective_parameters() == parameters)
     }
 
-    /// Returns the committee for `parent.height + 2`, if the child of `parent` has `time_ms` and a
-    /// handoff names a record of `version`.
+    /// Returns the committee for `parent.height + 2`, if the child of `parent` has `time_ms`. A handoff
+    /// names a record of `version`, or of the announced version if that is later.
     pub fn create_next_committee(&self, version: u16, time_ms: u64) -> Arc<Committee> {
         let Some(record) = self.successor.as_deref() else { return self.committee.clone() };
+        let version = version.max(record.version);
         Arc::new(create_committee(version, CommitteeRecord { time_ms, ..record.clone() }))
     }
 
     /// Returns the committee that the child `checkpoint` names as next, if it may name that one.
     /// A handoff of version 1 chooses between the records of versions 1 and 2.
     pub fn find_next_committee(&self, checkpoint: &Checkpoint) -> Option<Arc<Committee>> {
-        (self.get_version()..=2)
+        (self.get_version()..=self.get_version().max(2))
             .map(|version| self.create_next_committee(version, checkpoint.time_ms))
             .find(|committee| committee.get_hash() == checkpoint.next_committee_hash)
     }
@@ -99,6 +116,7 @@ impl HeightContext {
         vrf_proof: Signature,
     ) -> Checkpoint {
         let (version, time_ms) = (self.get_version(), self.get_parent_time_ms());
+        let (defense, defense_end_ms) = self.compute_defense_fields(None);
         Checkpoint {
             version,
             chain_id: self.parent.chain_id,
@@ -117,12 +135,14 @@ impl HeightContext {
             participation: None,
             required_block: None,
             time_ms,
-            defense: self.compute_defense_field(None),
+            defense,
             announcement: None,
             state_root: match self.state_root {
                 Poll::Ready(state_root) => state_root,
                 Poll::Pending => None,
             },
+            defense_end_ms,
+            stake_updates: Vec::new(),
         }
     }
 }

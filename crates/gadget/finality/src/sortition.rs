@@ -2,11 +2,12 @@
 
 use std::{cmp::Reverse, iter};
 
-use pawl_certificate::{Committee, Hash, PublicKey, Seats, StakeTable, hash_value};
+use pawl_certificate::{Amount, Committee, Hash, PublicKey, Seats, StakeTable, hash_value};
 
 /// Draws all seats of a term by systematic sampling, so that each key gets the floor or the ceiling of
 /// its quota. Empty if `stake_table` holds no stake.
 pub fn draw_seats(
+    version: u16,
     seed: &Hash,
     term: u64,
     seat_count: Seats,
@@ -18,7 +19,11 @@ pub fn draw_seats(
         return Vec::new();
     }
     let mut entries = Vec::from_iter(&stake_table.entries);
-    entries.sort_by_cached_key(|entry| hash_value("pawl/order", &(seed, term, entry.public_key)));
+    entries.sort_by_cached_key(|entry| {
+        let class_order = (version >= 3)
+            .then(|| hash_value("pawl/class", &(seed, term, compute_size_class(entry.amount))));
+        (class_order, hash_value("pawl/order", &(seed, term, entry.public_key)))
+    });
     let mut point = draw_ticket(seed, term, 0, total_stake);
     let (mut range_end, mut seat_keys) = (0, Vec::new());
     for entry in entries {
@@ -30,6 +35,13 @@ pub fn draw_seats(
     }
     assert_eq!(seat_keys.len(), seat_count as usize);
     seat_keys
+}
+
+/// Returns `amount` with all but its three highest significant bits cleared. The keys of one class are
+/// adjacent in the draw, so no seed moves more than one seat between keys of different sizes.
+fn compute_size_class(amount: Amount) -> u64 {
+    let cleared_bit_count = amount.0.checked_ilog2().unwrap_or(0).saturating_sub(2);
+    amount.0 >> cleared_bit_count << cleared_bit_count
 }
 
 /// Draws `seat_count` independent seats, as version 1 does. Empty if `stake_table` holds no stake.
@@ -113,7 +125,7 @@ pub fn list_seat_keys(committee: &Committee) -> Vec<PublicKey> {
 
 /// Repeats the draw of `committee`, or of its newest cohort, and explains any difference. Rule F17.
 ///
-/// For term 0 it repeats the apportionment of all seats. A table without stake draws no seat, so
+/// For term 0 before version 3 it repeats the apportionment of all seats. A table without stake draws no seat, so
 /// only its hash is checked.
 pub fn verify_draw(committee: &Committee, stake_table: &StakeTable) -> Result<(), String> {
     let record = committee.get_record();
@@ -125,7 +137,7 @@ pub fn verify_draw(committee: &Committee, stake_table: &StakeTable) -> Result<()
     }
     let seat_count = committee.get_total_seats();
     let expected_keys = match (record.term, record.cohort_size) {
-        (term, 0) => draw_seats(&record.seed, term, seat_count, stake_table),
+        (term, 0) => draw_seats(record.version, &record.seed, term, seat_count, stake_table),
         (0, cohort_size) => apportion_seats(seat_count, cohort_size, stake_table),
         (term, cohort_size) => draw_cohort(&record.seed, term, cohort_size, stake_table),
     };

@@ -9,7 +9,7 @@
 //! | `rate` | The miner's blocks/s, in place of its share | |
 //! | `seeds`, `seconds`, `delay` | | 2, 1800, 180 |
 //! | `grace` | `inclusion_grace` in seconds | A sixth of the delay |
-//! | `window` | `initial_window_heights` | 86400 |
+//! | `window` | The defense window, in seconds | 86400 |
 
 use std::{collections::HashMap, env, error::Error, process::ExitCode, time::Duration};
 
@@ -28,7 +28,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     let seed_count = take_number("seeds")?.unwrap_or(2.0) as u64;
     let duration = Duration::from_secs_f64(take_number("seconds")?.unwrap_or(1800.0));
     let delay = Duration::from_secs_f64(take_number("delay")?.unwrap_or(180.0));
-    let (grace_s, window_heights) = (take_number("grace")?, take_number("window")?);
+    let (grace_s, window_s) = (take_number("grace")?, take_number("window")?);
     if let Some(name) = arguments.keys().next() {
         return Err(format!("unknown argument {name}").into());
     }
@@ -54,7 +54,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             let (miner, parameters) = (config.nodes.len() - 1, &mut config.parameters);
             block_rate.inspect(|rate| config.nodes[miner].block_rate = *rate);
             grace_s.inspect(|grace_s| parameters.inclusion_grace_ms = (grace_s * 1000.0) as u64);
-            window_heights.inspect(|it| parameters.defense.initial_window_heights = *it as u32);
+            window_s.inspect(|it| parameters.defense_window_ms = *it as u64 * 1000);
             attack.run_config(config)
         };
         (0..seed_count).into_par_iter().map(run_seed).collect()

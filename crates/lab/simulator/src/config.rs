@@ -139,6 +139,7 @@ impl Config {
                 difficulty: 2,
                 confirmation_delay_ms,
                 inclusion_grace_ms: (confirmation_delay_ms / 6).max(1000),
+                is_test_network: true,
                 ..Parameters::default()
             },
             genesis_version: pawl_certificate::PROTOCOL_VERSION,

@@ -64,7 +64,7 @@ fn every_deposit_becomes_final_under_a_censor_on_version_1() {
     [false, true].into_par_iter().for_each(|has_malicious_seats| {
         let attack = create_attack(&Strategy::Censor, has_malicious_seats, [40, 180]);
         let mut config = attack.create_config();
-        (config.genesis_version, config.parameters) = (1, config.parameters.to_version_1());
+        (config.genesis_version, config.parameters) = (1, config.parameters.to_version(1));
         let mut simulation = Simulation::new(config);
         simulation.run_for(attack.duration / 2);
         // A version 1 checkpoint has no `defense` field, so these signers must derive the window again.

@@ -155,8 +155,27 @@ fn miner_with_10_percent_and_99_seats_displaces_no_chain_and_gains_no_pivot_bloc
 }
 
 #[test]
-fn window_ends_survives_a_restart_and_doubles() {
+fn window_ends_in_certified_time_and_survives_a_restart() {
     let mut config = create_config(DELAY / 3, MinerConfig::new(Strategy::Censor), 0.7);
+    config.parameters.defense_window_ms = 20_000;
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(1));
+    for _ in 0..2 {
+        assert!(simulation.wait_until(4 * DELAY, is_defending));
+        simulation.apply_action(Action::Kill { node: 0 });
+        simulation.apply_action(Action::start_intact(0));
+        simulation.run_for(Duration::from_secs(10));
+        assert!(is_defending(&mut simulation));
+        let timeout = Duration::from_secs(15);
+        assert!(simulation.wait_until(timeout, |simulation| !is_defending(simulation)));
+    }
+    finish_simulation(simulation);
+}
+
+#[test]
+fn window_of_version_2_ends_survives_a_restart_and_doubles() {
+    let mut config = create_config(DELAY / 3, MinerConfig::new(Strategy::Censor), 0.7);
+    (config.genesis_version, config.parameters) = (2, config.parameters.to_version(2));
     config.parameters.defense.initial_window_heights = 20;
     config.parameters.defense.max_window_heights = 60;
     let mut simulation = Simulation::new(config);

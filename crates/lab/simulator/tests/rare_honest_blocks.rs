@@ -37,7 +37,7 @@ fn count_insufficient_blocks(
     // The default of rule I3 is for 360 blocks per delay, and these chains have 1 to 10.
     config.parameters.defense.min_block_count = 2;
     if version == 1 {
-        (config.genesis_version, config.parameters) = (1, config.parameters.to_version_1());
+        (config.genesis_version, config.parameters) = (1, config.parameters.to_version(1));
     }
     config.heal_timeout = duration;
 

@@ -38,6 +38,5 @@ pub fn read_change_file(path: &Path) -> Result<Announcement> {
         "{}: this release cannot change to protocol version {version}",
         describe_file()
     );
-    announcement.parameters.validate().with_context(describe_file)?;
     Ok(announcement)
 }

@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
 use pawl_node::{read_change_file, read_genesis_file};
-use serde_json::{Value, json};
+
+use crate::parameter_assignment::{assign_parameters, format_field, list_fields};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,13 +21,16 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Write a change file for the newest protocol version, and print its hash
+    /// Write a change file, and print its hash
     New {
         #[command(flatten)]
         files: Files,
-        /// A parameter as the genesis file names it, such as confirmation_delay_ms=60000. Repeatable
+        /// A parameter as the genesis file names it, such as confirmation_delay=90s. Repeatable
         #[arg(long = "set", value_name = "NAME=VALUE")]
         assignments: Vec<String>,
+        /// The version that the chain changes to [default: the newest, or 2 from version 1]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(2..=i64::from(PROTOCOL_VERSION)))]
+        protocol_version: Option<u16>,
     },
     /// Validate a change file, list what it changes, and print its hash
     Check(Files),
@@ -55,10 +59,12 @@ pub fn run(Arguments { command }: Arguments) -> Result<ExitCode> {
     let parameters = record.parameters.unwrap_or(genesis.parameters);
     let current = Announcement { version: record.version, parameters };
     let change = match &command {
-        Command::New { assignments, .. } => {
+        Command::New { assignments, protocol_version, .. } => {
             let revision = parameters.revision.saturating_add((record.version > 1).into());
-            let parameters = assign_parameters(Parameters { revision, ..parameters }, assignments)?;
-            Announcement { version: PROTOCOL_VERSION, parameters }
+            let newest_version = if record.version == 1 { 2 } else { PROTOCOL_VERSION };
+            let version = protocol_version.unwrap_or(newest_version);
+            let parameters = Parameters { revision, ..parameters };
+            Announcement { version, parameters: assign_parameters(parameters, assignments)? }
         }
         Command::Check(_) => read_change_file(&files.change_file)?,
     };
@@ -68,7 +74,7 @@ pub fn run(Arguments { command }: Arguments) -> Result<ExitCode> {
         write_change_file(path, &change)
             .with_context(|| format!("cannot create {}", path.display()))?;
     }
-    print_differences("", &json!(current), &json!(change));
+    print_differences(&current, &change);
     println!("{}", change.compute_hash(&chain_id));
     Ok(ExitCode::SUCCESS)
 }
@@ -77,28 +83,18 @@ fn write_change_file(path: &Path, change: &Announcement) -> Result<()> {
     Ok(writeln!(File::create_new(path)?, "{}", serde_json::to_string_pretty(change)?)?)
 }
 
-fn assign_parameters(parameters: Parameters, assignments: &[String]) -> Result<Parameters> {
-    let mut fields = json!(parameters);
-    for assignment in assignments {
-        let describe = |reason| format!("--set {assignment}: {reason}");
-        let (name, text) =
-            assignment.split_once('=').with_context(|| describe("expected NAME=VALUE"))?;
-        let number: u64 = text.parse().with_context(|| describe("expected an unsigned integer"))?;
-        let field = fields.pointer_mut(&format!("/{}", name.replace('.', "/")));
-        let field = field
-            .filter(|field| !field.is_object())
-            .with_context(|| describe("unknown parameter"))?;
-        *field = if field.is_string() { number.to_string().into() } else { number.into() };
+fn print_differences(current: &Announcement, change: &Announcement) {
+    if current.version != change.version {
+        eprintln!("version: {} -> {}", current.version, change.version);
     }
-    serde_json::from_value(fields).context("--set")
-}
-
-fn print_differences(name: &str, old: &Value, new: &Value) {
-    match old.as_object() {
-        Some(fields) => {
-            fields.iter().for_each(|(name, old)| print_differences(name, old, &new[name]))
+    let old_fields = list_fields(&current.parameters);
+    for (name, new) in list_fields(&change.parameters) {
+        if old_fields[&name] != new {
+            eprintln!(
+                "{name}: {} -> {}",
+                format_field(&name, &old_fields[&name]),
+                format_field(&name, &new)
+            );
         }
-        None if old != new => eprintln!("{name}: {old} -> {new}"),
-        None => {}
     }
 }

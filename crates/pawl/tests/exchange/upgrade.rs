@@ -61,7 +61,7 @@ impl Network {
             network.replace_genesis(Genesis {
                 version: 1,
                 time_ms: 0,
-                parameters: genesis.parameters.to_version_1(),
+                parameters: genesis.parameters.to_version(1),
                 ..genesis
             });
         }

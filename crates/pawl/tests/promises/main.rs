@@ -168,6 +168,7 @@ async fn newcomer_wins_seats_and_signs_a_leaver_is_repaid_and_an_empty_node_foll
     let mut network = Network::create_with(5, 3, |parameters| {
         (parameters.cohort_count, parameters.evidence_terms) = (2, 1);
         parameters.stake.lock_time_ms = 2000;
+        parameters.is_test_network = true;
     });
     let key = Arc::new(BlsSecretKey::from_seed(&[9; 32]));
     let directory = network.get_data_directory(3).with_file_name("newcomer");

@@ -103,7 +103,7 @@ pub fn create_genesis() -> Genesis {
             difficulty: 1,
             evidence_terms: EVIDENCE_TERMS,
             minimum_stake: Amount(MINIMUM_STAKE),
-            ..Parameters::default()
+            ..Parameters::VERSION_1
         },
         accounts: (0..ACCOUNT_COUNT).map(create_account).collect(),
         stakes: vec![GenesisStake { owner, amount: Amount(500), registration }],

@@ -14,7 +14,7 @@ const LIMITS: SizeLimits = SizeLimits {
 fn create_node() -> Node {
     let mut node = Node::new(Limits::default());
     let parameters = Parameters { limits: LIMITS, ..create_genesis().parameters };
-    assert_eq!(parameters.validate(), Ok(()));
+    assert_eq!(parameters.validate_ranges(2), Ok(()));
     node.dag.set_parameters(&parameters);
     node.ledger.set_parameters(2, &parameters).unwrap();
     node

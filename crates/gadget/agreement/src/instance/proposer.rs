@@ -69,10 +69,16 @@ impl Proposer {
         let execution = chain.execute(&pivot.hash)?;
         let required_block =
             new_required_block.or(get_open_requirement(chain, parent, &pivot.hash)?);
-        let defense = view.context.compute_defense_field(required_block);
+        let (defense, defense_end_ms) = view.context.compute_defense_fields(required_block);
         let checkpoint = view.context.create_checkpoint(pivot, execution, round, vrf_proof);
         let checkpoint = view.policy.complete_checkpoint(view.context, checkpoint, view.now);
-        Ok(Some(Checkpoint { participation, required_block, defense, ..checkpoint }))
+        Ok(Some(Checkpoint {
+            participation,
+            required_block,
+            defense,
+            defense_end_ms,
+            ..checkpoint
+        }))
     }
 
     /// Rule A12. Returns the pivot block to propose in place of `pivot`, and the new required block.

@@ -41,7 +41,9 @@ enum Rejection {
     )]
     RequirementOffBase(Hash),
     #[error("its defense window is {stated:?}, expected {expected:?}")]
-    WrongDefense { stated: Option<DefenseWindow>, expected: Option<DefenseWindow> },
+    WrongDefense { stated: (Option<DefenseWindow>, u64), expected: (Option<DefenseWindow>, u64) },
+    #[error("stake_updates has an entry for which this signer holds no proof")]
+    UnprovenStakeUpdate,
     #[error("it states {stated:?}, but execution gives {actual:?}")]
     WrongExecution { stated: ExecutionResult, actual: ExecutionResult },
 }
@@ -123,12 +125,13 @@ fn validate_checkpoint(
     check: RequirementCheck,
 ) -> StoreResult<Validity> {
     let (parent, pivot) = (&view.context.parent, checkpoint.get_pivot());
-    let expected = view.context.compute_defense_field(checkpoint.required_block);
-    if checkpoint.defense != expected {
-        return Ok(Validity::Invalid(Rejection::WrongDefense {
-            stated: checkpoint.defense,
-            expected,
-        }));
+    let stated = (checkpoint.defense, checkpoint.defense_end_ms);
+    let expected = view.context.compute_defense_fields(checkpoint.required_block);
+    if stated != expected {
+        return Ok(Validity::Invalid(Rejection::WrongDefense { stated, expected }));
+    }
+    if !checkpoint.stake_updates.is_empty() {
+        return Ok(Validity::Invalid(Rejection::UnprovenStakeUpdate));
     }
     // Rule I5.
     let is_repetition_allowed = pivot == view.context.get_parent_pivot()

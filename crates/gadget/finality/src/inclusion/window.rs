@@ -54,7 +54,7 @@ pub fn load_window(store: &dyn Store, executed: &Checkpoint) -> StoreResult<Opti
                 window,
                 &parent,
                 checkpoint.required_block,
-                &DefenseParameters::DEFAULT,
+                &DefenseParameters::VERSION_1,
             );
             parent = checkpoint;
         }

@@ -158,7 +158,7 @@ fn handoff_accepts_only_the_named_committee() {
     let elect_committee = |seed| {
         Arc::new(elect_next_committee(
             &harness.committee,
-            &PARAMETERS,
+            &pawl_certificate::Announcement { version: 1, parameters: PARAMETERS },
             seed,
             &create_table(&[0, 1]),
         ))

@@ -15,7 +15,7 @@ use pawl_signer::{BlsSecretKey, SecretKey};
 
 pub const CHAIN_ID: Hash = Hash([7; 32]);
 pub const PARAMETERS: Parameters =
-    Parameters { seat_count: 300, cohort_count: 6, term_length: 4, ..Parameters::DEFAULT };
+    Parameters { seat_count: 300, cohort_count: 6, term_length: 4, ..Parameters::VERSION_1 };
 
 static KEYS: LazyLock<BTreeMap<PublicKey, BlsSecretKey>> = LazyLock::new(|| {
     let keys = (0..302).map(|index| BlsSecretKey::from_seed(&hash_value("test", &index).0));

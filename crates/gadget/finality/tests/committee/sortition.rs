@@ -7,6 +7,10 @@ use sha2::{Digest, Sha256};
 
 use crate::fixture::{CHAIN_ID, PARAMETERS, count_seats, create_committee, create_table, get_key};
 
+fn create_rules(version: u16) -> pawl_certificate::Announcement {
+    pawl_certificate::Announcement { version, parameters: PARAMETERS }
+}
+
 #[test]
 fn equal_genesis_stakers_get_one_seat_each() {
     let committee = create_committee(&[5; 300]);
@@ -70,9 +74,10 @@ fn seats_are_proportional_to_stake_whose_sum_exceeds_64_bits() {
 fn verify_draw_names_a_wrong_seat_and_a_wrong_table() {
     let table = create_table(&[1, 1, 1]);
     let genesis = create_committee(&[1, 1, 1]);
-    let next = elect_next_committee(&genesis, &PARAMETERS, hash_value("test", &1), &table);
+    let next = elect_next_committee(&genesis, &create_rules(1), hash_value("test", &1), &table);
     let version_2 = create_genesis_committee(CHAIN_ID, 2, 1, &PARAMETERS, &table);
-    let systematic = elect_next_committee(&version_2, &PARAMETERS, hash_value("test", &1), &table);
+    let systematic =
+        elect_next_committee(&version_2, &create_rules(2), hash_value("test", &1), &table);
     assert_eq!([0, 1, 2].map(|index| count_seats(&systematic, index)), [100; 3]);
     for committee in [&*genesis, &next, &version_2, &systematic] {
         assert_eq!(verify_draw(committee, &table), Ok(()));
@@ -92,14 +97,14 @@ fn systematic_draw_matches_the_example_of_rule_c5() {
     let mut table = create_table(&[10, 0, 20, 70]);
     (0..).zip(&mut table.entries).for_each(|(index, it)| it.public_key = PublicKey([index; 48]));
     let expected = [3, 3, 3, 3, 2, 2].map(|index| PublicKey([index; 48]));
-    assert_eq!(draw_seats(&Hash([9; 32]), 3, 6, &table), expected);
+    assert_eq!(draw_seats(2, &Hash([9; 32]), 3, 6, &table), expected);
 }
 
 #[test]
 fn each_key_gets_its_quota_rounded_and_on_average_exactly() {
     let weights = [0, 1, 7, 40, 333, 619];
     let table = create_table(&weights.map(|weight| weight * (u64::MAX / 619)));
-    let draws = Vec::from_iter((0..2000).map(|term| draw_seats(&Hash::ZERO, term, 300, &table)));
+    let draws = Vec::from_iter((0..2000).map(|term| draw_seats(3, &Hash::ZERO, term, 300, &table)));
     for (entry, weight) in table.entries.iter().zip(weights) {
         let count_excess = |keys: &Vec<_>| {
             keys.iter().filter(|&&key| key == entry.public_key).count() as f64 - 0.3 * weight as f64
@@ -113,6 +118,6 @@ fn each_key_gets_its_quota_rounded_and_on_average_exactly() {
 #[test]
 fn seats_keep_their_holders_if_no_stake_is_left() {
     let genesis = create_genesis_committee(CHAIN_ID, 2, 1, &PARAMETERS, &create_table(&[1, 2]));
-    let next = elect_next_committee(&genesis, &PARAMETERS, Hash::ZERO, &create_table(&[]));
+    let next = elect_next_committee(&genesis, &create_rules(2), Hash::ZERO, &create_table(&[]));
     assert_eq!(list_seat_keys(&next), list_seat_keys(&genesis));
 }

@@ -51,7 +51,7 @@ fn measure_capture(version: u16) -> usize {
     let (mut first_victim, mut max_seats) = (40, 0);
     for term in 0..336 {
         let table = registry.end_term(LOCK_TIME_MS, first_victim..40).stake_table;
-        let seat_keys = draw_seats(&hash_value("test", &term), term, 300, &table);
+        let seat_keys = draw_seats(3, &hash_value("test", &term), term, 300, &table);
         let count_seats_below = |key| seat_keys.iter().filter(|holder| **holder < key).count();
         while first_victim > 8 && count_seats_below(get_key(first_victim - 1)) >= 201 {
             first_victim -= 1;

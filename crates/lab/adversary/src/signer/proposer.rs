@@ -115,7 +115,8 @@ impl MaliciousSigner {
             _ => {}
         }
         let context = self.engine.get_election().get_context();
-        checkpoint.defense = context.compute_defense_field(checkpoint.required_block);
+        (checkpoint.defense, checkpoint.defense_end_ms) =
+            context.compute_defense_fields(checkpoint.required_block);
         let mut proposals = vec![self.sign_proposal(checkpoint, Some(original))];
         if behavior == Behavior::EquivocatingProposer {
             proposals.push(original.clone());

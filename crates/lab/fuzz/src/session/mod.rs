@@ -132,6 +132,7 @@ pub(crate) fn create_genesis(setup: u8) -> Genesis {
             difficulty: DIFFICULTY,
             confirmation_delay_ms: 1000,
             inclusion_grace_ms: 1000,
+            is_test_network: true,
             max_epoch_blocks: if setup & 2 == 0 { 64 } else { 3 },
             seat_count: 12,
             cohort_count: 3,

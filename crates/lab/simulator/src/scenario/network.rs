@@ -58,11 +58,12 @@ impl Generator {
             evidence_terms: self.draw_item(&[0, 1, 4, 336]),
             // Short enough that stake is released within a run.
             stake: pawl_certificate::StakeParameters { lock_time_ms: 60_000, ..Default::default() },
+            // The seed selects this without a draw. Short windows end, and restart, within a run.
+            defense_window_ms: [10_000, 60_000, 86_400_000][self.config.seed as usize / 3 % 3],
+            is_test_network: true,
             ..Default::default()
         };
-        // The seed selects these without a draw. Short windows end, and restart, within a run.
         let defense = &mut self.config.parameters.defense;
-        defense.initial_window_heights = [10, 60, 86_400][self.config.seed as usize / 3 % 3];
         (defense.min_block_count, defense.lateness_block_count) =
             [(16, 128), (2, 4)][self.config.seed as usize % 2];
         self.config.voter.checkpoint_interval =

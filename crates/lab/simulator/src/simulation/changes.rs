@@ -68,9 +68,11 @@ impl Simulation {
         if record.term <= old.term + 1
             && let Some(parameters) = record.parameters.filter(|it| Some(*it) != old.parameters)
         {
-            let change = Announcement { version: record.version, parameters };
+            let is_change = |change: &Announcement| {
+                (change.version, change.get_effective_parameters()) == (record.version, parameters)
+            };
             if !self.is_supported_by_quorum(&previous, |node| {
-                self.list_approved_changes(node).contains(&change)
+                self.list_approved_changes(node).iter().any(is_change)
             }) {
                 self.report_error(
                     "Approval",
@@ -78,7 +80,7 @@ impl Simulation {
                     format!("no quorum approved the change at height {height}"),
                 );
             }
-            self.outcome.coverage.increment(if old.version == 1 {
+            self.outcome.coverage.increment(if old.version < record.version {
                 "upgrades"
             } else {
                 "parameter_changes"

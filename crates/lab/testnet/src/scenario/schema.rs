@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use pawl_certificate::DefenseParameters;
+use pawl_certificate::PROTOCOL_VERSION;
 use pawl_chain::Parameters;
 use serde::{Deserialize, Serialize};
 
@@ -92,7 +93,8 @@ impl Default for Chain {
 impl Chain {
     pub fn to_parameters(&self) -> Parameters {
         let to_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
-        Parameters {
+        let parameters = Parameters {
+            block_interval_ms: ((1000.0 / self.blocks_per_s) as u64).clamp(1, 3_600_000),
             difficulty: self.difficulty,
             confirmation_delay_ms: to_ms(self.confirmation_delay),
             inclusion_grace_ms: to_ms(self.inclusion_grace),
@@ -110,7 +112,8 @@ impl Chain {
                 ..DefenseParameters::DEFAULT
             },
             ..Parameters::default()
-        }
+        };
+        Parameters { is_test_network: parameters.validate(PROTOCOL_VERSION).is_err(), ..parameters }
     }
 }
 

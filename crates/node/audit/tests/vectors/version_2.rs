@@ -49,7 +49,7 @@ fn add_format_cases(vectors: &mut Vectors) {
     }
 
     let complete = chain.certify_variant(2, |checkpoint| {
-        let parameters = Parameters { revision: 1, ..Parameters::DEFAULT };
+        let parameters = Parameters { revision: 1, ..Parameters::VERSION_1 };
         checkpoint.defense = Some(DefenseWindow { first_height: 2, last_height: 90 });
         checkpoint.announcement = Some(Announcement { version: 3, parameters }.into());
         checkpoint.state_root = Some(StateRoot { height: 1, root: Hash([5; 32]) });
@@ -65,8 +65,8 @@ fn add_format_cases(vectors: &mut Vectors) {
     }
     let earlier = chain.certify_variant(2, |checkpoint| checkpoint.time_ms = TIME_MS - 1);
     vectors.add_invalid("v2-decreasing-time", "before the parent's", (&certificates[0], earlier));
-    let unknown = chain.certify_variant(2, |checkpoint| checkpoint.version = 3);
-    vectors.add_invalid("v2-unknown-version", "version is 3", unknown);
+    let unknown = chain.certify_variant(2, |checkpoint| checkpoint.version = 4);
+    vectors.add_invalid("v2-unknown-version", "version is 4", unknown);
     let older = chain.certify_variant(2, |it| (it.version, it.time_ms) = (1, 0));
     vectors.add_invalid("v2-record-with-v1-checkpoint", "has version 1", older);
 
@@ -93,11 +93,11 @@ fn add_upgrade_cases(vectors: &mut Vectors, chain: &TestChain) {
     vectors.add_invalid("handoffs-with-gap", "needs certificate 3", incomplete);
     let mut timed = chain.get_certificate(2);
     timed.checkpoint.time_ms = TIME_MS;
-    vectors.add_invalid("v1-checkpoint-with-time", "version 1 has no such field", timed);
+    vectors.add_invalid("v1-checkpoint-with-time", "version 1 does not encode", timed);
     let record =
         CommitteeRecord { accumulator_size: 3, ..chain.committees[1].get_record().clone() };
     let input = (chain.get_certificate(3), record);
-    vectors.add_invalid("v1-record-with-accumulator", "version 1 has no such field", input);
+    vectors.add_invalid("v1-record-with-accumulator", "version 1 does not encode", input);
 }
 
 fn add_history_cases(vectors: &mut Vectors, chain: &TestChain) {

@@ -200,6 +200,7 @@ fn create_timed_history(seed: u8, seconds: f64) -> Network {
     let mut network = Network::new(0);
     network.genesis.time_ms = GENESIS_TIME.as_millis() as u64;
     network.genesis.parameters.stake.trusting_period_ms = 20_000;
+    network.genesis.parameters.is_test_network = true;
     network.add_node(|config| {
         (config.random_seed, config.unix_time_origin) = ([seed; 32], GENESIS_TIME)
     });
@@ -268,11 +269,11 @@ fn isolated_node_expires_and_resumes_from_a_confirmed_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "UnknownVersion { version: 3, height: 4 }")]
+#[should_panic(expected = "UnknownVersion { version: 4, height: 4 }")]
 fn node_stops_before_the_handoff_to_an_unknown_version() {
     let mut network = Network::new(0);
     let parameters = pawl_certificate::Parameters { revision: 1, ..network.genesis.parameters };
-    let change = pawl_certificate::Announcement { version: 3, parameters };
+    let change = pawl_certificate::Announcement { version: 4, parameters };
     network.add_node(|config| config.approved_changes = vec![change]);
     network.run_for(30.0);
 }

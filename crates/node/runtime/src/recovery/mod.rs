@@ -127,7 +127,7 @@ pub fn recover_chain(
         RecoveryPoint { chain_id, checkpoint_height: last.height, checkpoint_hash: last.hash };
     let genesis = Genesis {
         name: previous.name,
-        parameters: context.parameters,
+        parameters: context.parameters.to_version(pawl_certificate::PROTOCOL_VERSION),
         accounts,
         stakes,
         time_ms,
