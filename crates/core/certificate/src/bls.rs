@@ -20,7 +20,9 @@ pub const POSSESSION_CIPHERSUITE: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_
 const MAX_CACHED_KEYS: usize = 4096;
 /// A batch of at most this many signatures is verified on the calling thread.
 const MAX_INLINE_SIGNATURES: usize = 64;
-/// Upper bound on the threads that verify a larger batch.
+/// A search for invalid shares takes one thread for at least this many shares.
+const MIN_BISECTED_CHUNK_LENGTH: usize = 8;
+/// Upper bound on the threads of a larger batch or search.
 const MAX_BATCH_THREADS: usize = 8;
 /// The weights of a batch are public, so a forger can search offline: 64 bits would be too few.
 const WEIGHT_BITS: usize = 128;
@@ -112,6 +114,26 @@ fn parse_key(key: &PublicKey) -> Option<min_pk::PublicKey> {
 /// Rule F4. Refuses the identity and points outside the subgroup.
 fn parse_signature(signature: &Signature) -> Option<min_pk::Signature> {
     min_pk::Signature::sig_validate(&signature.0, true).ok()
+}
+
+/// Splits `items` evenly among the cores, and calls `function` with each chunk's offset and items.
+fn map_chunks<'a, T: Sync, R: Send>(
+    items: &'a [T],
+    min_chunk_length: usize,
+    function: impl Fn(usize, &'a [T]) -> R + Sync,
+) -> Vec<R> {
+    let thread_count = thread::available_parallelism().map_or(1, usize::from);
+    let length = items.len().div_ceil(thread_count.min(MAX_BATCH_THREADS)).max(min_chunk_length);
+    let function = &function;
+    thread::scope(|scope| {
+        let chunks = items.chunks(length).enumerate();
+        let threads = Vec::from_iter(
+            chunks.map(|(index, chunk)| scope.spawn(move || function(index * length, chunk))),
+        );
+        Vec::from_iter(
+            threads.into_iter().map(|it| it.join().expect("verification does not panic")),
+        )
+    })
 }
 
 impl Bls {
@@ -225,7 +247,11 @@ impl SignatureScheme for Bls {
         let parse_share = |(key, signature): &(&PublicKey, Signature)| {
             Some((self.parse_keys(&[key])?.pop()?, parse_signature(signature)?))
         };
-        isolation::find_invalid_shares(shares.iter().map(parse_share), message)
+        let indexes = map_chunks(shares, MIN_BISECTED_CHUNK_LENGTH, |offset, chunk| {
+            let indexes = isolation::find_invalid_shares(chunk.iter().map(parse_share), message);
+            Vec::from_iter(indexes.into_iter().map(|index| offset + index))
+        });
+        indexes.concat()
     }
 
     fn remember_own_signature(&self, key: &PublicKey, message: &Hash, signature: &Signature) {
@@ -241,13 +267,7 @@ impl SignatureScheme for Bls {
             _ if batch.len() <= MAX_INLINE_SIGNATURES => return verify_chunk(batch),
             _ => {}
         }
-        let thread_count = thread::available_parallelism().map_or(1, usize::from);
-        let chunks = batch.chunks(batch.len().div_ceil(thread_count.min(MAX_BATCH_THREADS)));
-        thread::scope(|scope| {
-            let threads =
-                Vec::from_iter(chunks.map(|chunk| scope.spawn(move || verify_chunk(chunk))));
-            threads.into_iter().all(|thread| thread.join().expect("verification does not panic"))
-        })
+        map_chunks(batch, 1, |_, chunk| verify_chunk(chunk)).into_iter().all(|is_valid| is_valid)
     }
 
     fn aggregate_signatures(&self, signatures: &[Signature]) -> Option<Signature> {

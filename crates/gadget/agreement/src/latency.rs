@@ -13,12 +13,16 @@ const MAX_ROUND_TRIPS_PER_QUORUM: u32 = 4;
 const MIN_LATENCY_LIMIT: Duration = Duration::from_millis(600);
 /// Prepare, Commit and Sign.
 const STEPS_PER_ROUND: u32 = 3;
-const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_TIMEOUT: Duration = Duration::from_millis(300);
+/// The lower bound of [`LatencyEstimate::compute_timeout_limit`].
+const MIN_TIMEOUT_LIMIT: Duration = Duration::from_millis(500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers a guard sync, execution and the isolation of invalid shares.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(200);
-/// Rounds of one height that start without a longer timeout: faulty proposers explain that many.
-const ROUNDS_WITHOUT_BACKOFF: u32 = 2;
+/// Covers the scheduling of the proposer's threads.
+const STEP_MARGIN: Duration = Duration::from_millis(50);
+/// The timer follows the second longest of this many steps, which are those of six heights.
+const STEP_SAMPLE_COUNT: usize = 24;
 
 /// The newest samples. Their median ignores one pause, and follows a lasting change within a height.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -28,6 +32,9 @@ pub(crate) struct LatencyEstimate {
     ping_time: Duration,
     /// The round trip of the newest answered ping.
     round_trip: Duration,
+    /// The times from a start of the round timer to the proposer's next message, newest first.
+    step_durations: [Duration; STEP_SAMPLE_COUNT],
+    slow_step_duration: Duration,
     pub rounds: RoundDurations,
 }
 
@@ -37,6 +44,8 @@ impl Default for LatencyEstimate {
             samples: [INITIAL_LATENCY; 5],
             ping_time: Duration::ZERO,
             round_trip: Duration::ZERO,
+            step_durations: [MAX_TIMEOUT; STEP_SAMPLE_COUNT],
+            slow_step_duration: MAX_TIMEOUT,
             rounds: RoundDurations::default(),
         }
     }
@@ -47,6 +56,17 @@ impl LatencyEstimate {
         self.samples.rotate_right(1);
         self.samples[0] = latency.min(MAX_TIMEOUT);
         self.ping_time = self.ping_time.min(latency);
+    }
+
+    pub fn add_step_duration(&mut self, duration: Duration) {
+        self.step_durations.rotate_right(1);
+        self.step_durations[0] = duration.min(MAX_TIMEOUT);
+        self.slow_step_duration =
+            *self.step_durations.clone().select_nth_unstable(STEP_SAMPLE_COUNT - 2).1;
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     pub fn set_ping_time(&mut self, round_trip: Duration) {
@@ -92,10 +112,18 @@ impl LatencyEstimate {
         samples[samples.len() / 2]
     }
 
-    /// Returns the time allowed for one step, after `round_change_count` round changes at a height.
-    pub fn compute_timeout(&self, round_change_count: u32) -> Duration {
-        let exponent = round_change_count.saturating_sub(ROUNDS_WITHOUT_BACKOFF).min(8);
-        let base = (3 * self.get_estimate() + TIMEOUT_MARGIN).max(MIN_TIMEOUT);
-        (base * 2u32.pow(exponent)).min(MAX_TIMEOUT)
+    /// Returns the longest time that slow steps can obtain for one step, without backoff.
+    pub fn compute_timeout_limit(&self) -> Duration {
+        (3 * self.get_estimate() + TIMEOUT_MARGIN).max(MIN_TIMEOUT_LIMIT)
+    }
+
+    /// Returns the time allowed for one step, after `backoff_count` doublings.
+    pub fn compute_timeout(&self, backoff_count: u32) -> Duration {
+        let mut timeout = self.compute_timeout_limit();
+        if backoff_count == 0 && !self.has_slow_quorums() {
+            let step = self.get_estimate().max(self.slow_step_duration);
+            timeout = (step * 3 / 2 + STEP_MARGIN).clamp(MIN_TIMEOUT, timeout);
+        }
+        (timeout * 2u32.pow(backoff_count.min(8))).min(MAX_TIMEOUT)
     }
 }

@@ -1,8 +1,8 @@
 //! Which signers are reachable, excluded or skipped as proposers.
 
 use std::{
-    cell::OnceCell,
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -10,6 +10,8 @@ use pawl_certificate::{Committee, MemberIndex, PublicKey, Seats};
 
 /// A failed proposer is skipped for about this many of its turns.
 const SKIPPED_TURN_COUNT: u64 = 8;
+/// Rule A10. In this time a member that has started opens its links and catches up.
+pub(crate) const START_DURATION: Duration = Duration::from_secs(10);
 /// Rule A9. A term does not end during a pause, so an exclusion also ends after this time.
 pub(crate) const EXCLUSION_DURATION: Duration = Duration::from_secs(600);
 
@@ -18,7 +20,12 @@ pub(crate) struct MemberTable {
     reachable: BTreeSet<PublicKey>,
     /// The part of `reachable` that the voter has not acted on.
     new_links: BTreeSet<PublicKey>,
-    reachable_seats: OnceCell<Seats>,
+    /// `None` before the first term.
+    committee: Option<Arc<Committee>>,
+    /// The seats of `reachable` in `committee`.
+    reachable_seats: Seats,
+    /// Members that have just started, each with the time until which it is skipped as a proposer.
+    starting_members: BTreeMap<PublicKey, Duration>,
     /// Proposers whose round failed, oldest first, each with the height of its next attempt.
     failed_proposers: VecDeque<(PublicKey, u64)>,
     /// Members that have sent something invalid, each with the time at which its exclusion ends.
@@ -27,13 +34,14 @@ pub(crate) struct MemberTable {
 
 impl MemberTable {
     pub fn set_reachable(&mut self, member: PublicKey, is_reachable: bool) {
-        self.reachable_seats.take();
-        for set in [&mut self.reachable, &mut self.new_links] {
-            if is_reachable {
-                set.insert(member);
-            } else {
-                set.remove(&member);
-            }
+        let count_own_seats = |it: &Arc<Committee>| count_seats(it, [&member].into_iter());
+        let seats = self.committee.as_ref().map_or(0, count_own_seats);
+        if is_reachable {
+            self.new_links.insert(member);
+            self.reachable_seats += seats * Seats::from(self.reachable.insert(member));
+        } else {
+            self.new_links.remove(&member);
+            self.reachable_seats -= seats * Seats::from(self.reachable.remove(&member));
         }
     }
 
@@ -47,14 +55,16 @@ impl MemberTable {
         keys.iter().filter_map(|key| committee.find_member(key)).collect()
     }
 
-    /// Counts the seats of the other members of the current committee that have a link.
-    pub fn count_reachable_seats(&self, committee: &Committee) -> Seats {
-        *self.reachable_seats.get_or_init(|| count_seats(committee, self.reachable.iter()))
+    /// Returns the seats of the other members of the current committee that have a link.
+    pub fn get_reachable_seats(&self) -> Seats {
+        self.reachable_seats
     }
 
     /// Forgets those who are not in `committee`, which bounds every collection by its size.
-    pub fn enter_term(&mut self, committee: &Committee) {
-        self.reachable_seats.take();
+    pub fn enter_term(&mut self, committee: &Arc<Committee>) {
+        self.committee = Some(committee.clone());
+        self.reachable_seats = count_seats(committee, self.reachable.iter());
+        self.starting_members.retain(|key, _| committee.find_member(key).is_some());
         self.failed_proposers.retain(|(key, _)| committee.find_member(key).is_some());
         // A key that was compromised and then repaired must not stay excluded from every quorum.
         self.exclusions.clear();
@@ -73,6 +83,14 @@ impl MemberTable {
 
     pub fn expire_exclusions(&mut self, now: Duration) {
         self.exclusions.retain(|_, expires_at| now < *expires_at);
+    }
+
+    pub fn add_starting_member(&mut self, member: PublicKey, now: Duration) {
+        self.starting_members.insert(member, now + START_DURATION);
+    }
+
+    pub fn is_starting(&self, member: &PublicKey, now: Duration) -> bool {
+        self.starting_members.get(member).is_some_and(|end_time| now < *end_time)
     }
 
     pub fn is_failed_proposer(&self, member: &PublicKey, height: u64) -> bool {

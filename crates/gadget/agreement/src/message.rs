@@ -107,6 +107,15 @@ impl VoterMessage {
         }
     }
 
+    /// Returns the round, if this is a message that the round's proposer sends to all.
+    pub(crate) fn get_proposer_round(&self) -> Option<u32> {
+        match self {
+            Self::Proposal(proposal) => Some(proposal.round),
+            Self::Quorum(evidence) => Some(evidence.quorum.statement.round),
+            _ => None,
+        }
+    }
+
     /// Returns the least height that an honest sender of this message has executed.
     pub(crate) fn infer_executed_height(&self) -> u64 {
         // Reports and timeouts are sent one height in advance.

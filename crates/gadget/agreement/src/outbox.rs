@@ -29,8 +29,12 @@ pub(crate) enum Observation {
         proposer: PublicKey,
         duration: Duration,
     },
+    /// A member has started, long after this voter did.
+    StartingMember(PublicKey),
     /// The time from a vote to its quorum.
     LatencySample(Duration),
+    /// The time from a start of the round timer to the proposer's next message.
+    StepDuration(Duration),
     /// A valid quorum has a vote of this key on the statement.
     OwnVote(Statement),
 }

@@ -95,6 +95,11 @@ impl Startup {
         self.started_at.as_nanos() as u64
     }
 
+    /// Returns whether a member that starts at `now` may have started together with this signer.
+    pub fn is_recent(&self, now: Duration) -> bool {
+        now < self.started_at + LATE_QUERY_DURATION
+    }
+
     pub fn get_public_key(&self) -> PublicKey {
         self.guard.public_key
     }

@@ -76,11 +76,19 @@ impl VerifyRequest {
         Self { committee, check: Box::new(check) }
     }
 
-    /// Returns the pairings that [`Self::run`] takes, unless it has to find invalid shares.
+    /// Returns the cost of [`Self::run`] in pairings, unless it has to find invalid shares. Only a
+    /// request that costs 1 never takes longer.
     pub fn count_pairings(&self) -> u32 {
         match &*self.check {
             Check::Proposal { checkpoint, .. } if checkpoint.participation.is_some() => 2,
-            _ => 1,
+            Check::Proposal { .. }
+            | Check::Quorum(_)
+            | Check::Certificate(_)
+            | Check::Signature { .. } => 1,
+            // Adding up the shares takes about as long as the pairing.
+            Check::VoteShares { .. }
+            | Check::SignShares { .. }
+            | Check::ParticipationShares { .. } => 2,
         }
     }
 

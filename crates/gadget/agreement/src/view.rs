@@ -164,8 +164,7 @@ impl View<'_> {
 
     pub fn can_reach_quorum(&self) -> bool {
         let own_seats = self.own_index.map_or(0, |index| self.get_seats(index));
-        own_seats + self.members.count_reachable_seats(self.committee)
-            >= self.committee.get_quorum()
+        own_seats + self.members.get_reachable_seats() >= self.committee.get_quorum()
     }
 
     /// Returns the proposer of `round` at the current height.
@@ -205,6 +204,7 @@ impl View<'_> {
     fn is_expected_to_fail(&self, member: MemberIndex, height: u64) -> bool {
         !self.is_reachable(member)
             || self.is_excluded(member)
+            || self.members.is_starting(&self.get_key(member), self.now)
             || self.members.is_failed_proposer(&self.get_key(member), height)
     }
 

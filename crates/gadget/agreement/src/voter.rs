@@ -311,7 +311,13 @@ impl Voter {
                         self.source.members.add_failed_proposer(proposer, height, committee);
                     }
                 }
+                Observation::StartingMember(member) => {
+                    self.source.members.add_starting_member(member, now);
+                }
                 Observation::LatencySample(latency) => self.source.latency.add_sample(latency),
+                Observation::StepDuration(duration) => {
+                    self.source.latency.add_step_duration(duration);
+                }
                 Observation::OwnVote(statement) => {
                     if self.startup.get_record().is_some_and(|record| record.lacks_vote(&statement))
                     {
@@ -332,7 +338,10 @@ impl Voter {
         let (now, outbox) = (view.now, &mut self.outbox);
         let height = message.get_height().unwrap_or(0);
         match (view.committee.find_member(&sender), message) {
-            (_, VoterMessage::Query { nonce }) => {
+            (member, VoterMessage::Query { nonce }) => {
+                if member.is_some() && !self.startup.is_recent(now) {
+                    outbox.push_observation(Observation::StartingMember(sender));
+                }
                 let answer = self.startup.create_answer(view, &self.vote_log, &sender, nonce)?;
                 outbox.send_reply(sender, VoterMessage::Answer(Box::new(answer)));
             }
@@ -367,7 +376,8 @@ impl Voter {
                 self.participation.add_share(view, member, height, signature);
             }
             (Some(_), VoterMessage::Pong { sent_at_ns }) => {
-                if let Some(time) = self.pinger.receive_pong(now, Duration::from_nanos(sent_at_ns))
+                if let Some(time) =
+                    self.pinger.receive_pong(now, sender, Duration::from_nanos(sent_at_ns))
                 {
                     self.source.latency.set_ping_time(time);
                 }

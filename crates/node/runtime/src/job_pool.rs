@@ -5,11 +5,13 @@ use std::{
     thread::available_parallelism, time::Duration,
 };
 
-use pawl_engine::{Completion, Job, JobRunner, Priority};
+use pawl_engine::{Completion, Job, JobRunner, PAIRING_COST, Priority};
 use tokio::task::JoinSet;
 
 /// A verification up to this cost runs on the event loop, which saves two thread wakeups.
 const MAX_INLINE_COST: Duration = Duration::from_micros(500);
+/// The same for votes and certificates, of which a few a second each need one pairing.
+const MAX_INLINE_VOTE_COST: Duration = PAIRING_COST;
 /// Upper bound on the threads per priority. Eight verify more transfers than the engine can execute.
 const MAX_VERIFICATION_THREADS: usize = 8;
 
@@ -55,7 +57,9 @@ impl JobPool {
         let class = match &job {
             Job::Persist => JobClass::Persist,
             Job::Sign(_) => JobClass::Sign,
-            Job::Verify(verification) if verification.cost <= MAX_INLINE_COST => {
+            Job::Verify(verification)
+                if verification.cost <= get_inline_limit(verification.priority) =>
+            {
                 return self.inline_completions.push_back(self.runner.run_job(job));
             }
             Job::Verify(verification) => match verification.priority {
@@ -92,6 +96,10 @@ impl JobPool {
     }
 }
 
+fn get_inline_limit(priority: Priority) -> Duration {
+    if priority == Priority::Vote { MAX_INLINE_VOTE_COST } else { MAX_INLINE_COST }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::RwLock;
@@ -108,7 +116,7 @@ mod tests {
         let _write_guard = lock.write().unwrap();
         runtime.block_on(async {
             let mut pool = JobPool::new(JobRunner::new(Arc::new(MemoryStore::default()), None));
-            let cost = 2 * MAX_INLINE_COST;
+            let cost = 2 * MAX_INLINE_VOTE_COST;
             for _ in 0..2 * MAX_VERIFICATION_THREADS {
                 let lock = lock.clone();
                 let wait_for_lock = move || drop(lock.read());

@@ -70,7 +70,7 @@ impl Instance {
     /// Takes over what `previous`, the instance of the preceding height, knows of time.
     pub fn inherit_timing(
         &mut self,
-        previous: Self,
+        mut previous: Self,
         checkpoint_interval: Duration,
         outbox: &mut Outbox,
     ) {
@@ -112,6 +112,11 @@ impl Instance {
             if member != view.get_proposer(proposal.round));
         if !self.is_deciding(view) || view.is_excluded(member) || is_foreign_proposal {
             return;
+        }
+        if let Some(round) = message.get_proposer_round()
+            && member == view.get_proposer(round)
+        {
+            self.pacemaker.end_overdue_step(view.now, round, outbox);
         }
         if let Some(vote) = message.get_vote() {
             self.collector.add_vote(view, &self.rounds, member, vote);
@@ -216,7 +221,11 @@ impl Instance {
                 // The commit quorum replaces a proposal: every member answers it with its Sign.
                 outbox.broadcast_message(view, VoterMessage::Quorum(decided.to_evidence()));
                 let candidate = Candidate::new(decided.checkpoint.clone(), None);
-                self.adopt_candidate(view, Candidate { verdict: Verdict::Rejected, ..candidate });
+                self.adopt_candidate(
+                    view,
+                    Candidate { verdict: Verdict::Rejected, ..candidate },
+                    outbox,
+                );
                 return Ok(true);
             }
             (None, None, Some(value)) => {
@@ -239,7 +248,7 @@ impl Instance {
         let Checkpoint { height, pivot_height, required_block, .. } = candidate.checkpoint;
         debug!(height, round, pivot_height, ?required_block, "proposing a checkpoint");
         // The proposal travels while this voter's Prepare waits for the delay and the disk.
-        self.adopt_candidate(view, Candidate { is_announced: true, ..candidate });
+        self.adopt_candidate(view, Candidate { is_announced: true, ..candidate }, outbox);
         let proposal = self.caster.create_proposal_message(&self.rounds);
         outbox.broadcast_message(view, proposal.expect("the round has no prepare quorum"));
         Ok(true)
@@ -419,7 +428,7 @@ impl Instance {
             && self.rounds.candidate.is_none()
             && let Some(checkpoint) = checkpoint
         {
-            self.adopt_candidate(view, Candidate::new(checkpoint, quorum));
+            self.adopt_candidate(view, Candidate::new(checkpoint, quorum), outbox);
         }
     }
 
@@ -450,14 +459,14 @@ impl Instance {
         }
         if phase == Phase::Commit || round == self.rounds.round {
             self.caster.observe_quorum(view, &statement, outbox);
-            self.reset_timers();
+            self.end_step(view, outbox);
         }
     }
 
-    fn adopt_candidate(&mut self, view: &View, candidate: Candidate) {
+    fn adopt_candidate(&mut self, view: &View, candidate: Candidate, outbox: &mut Outbox) {
         self.rounds.candidate = Some(candidate);
         self.pacemaker.observe_proposal(view, self.rounds.round);
-        self.reset_timers();
+        self.end_step(view, outbox);
     }
 
     /// Moves to `round`, if it is later than the current one.
@@ -476,6 +485,11 @@ impl Instance {
             self.pacemaker.start_round(view, round, outbox);
             self.retransmitter.reset_timer();
         }
+    }
+
+    fn end_step(&mut self, view: &View, outbox: &mut Outbox) {
+        self.pacemaker.end_step(view.now, outbox);
+        self.retransmitter.reset_timer();
     }
 
     fn reset_timers(&mut self) {

@@ -133,7 +133,7 @@ impl Proposer {
             // The reports for an eligible block may be in transit.
             _ if chain.get_newest_eligible()?.is_some() => {
                 let start = pacemaker.get_round_start().max(interval_end);
-                (view.context.get_parent_pivot(), start + pacemaker.compute_timeout(view) / 4)
+                (view.context.get_parent_pivot(), start + view.latency.compute_timeout_limit() / 4)
             }
             _ => (view.context.get_parent_pivot(), interval_end),
         };
@@ -166,7 +166,7 @@ fn select_own_block(
     outbox: &mut Outbox,
 ) -> StoreResult<Option<BlockId>> {
     let Some(eligible) = chain.get_newest_eligible()? else { return Ok(None) };
-    let fallback_time = pacemaker.get_round_start() + pacemaker.compute_timeout(view) / 4;
+    let fallback_time = pacemaker.get_round_start() + view.latency.compute_timeout_limit() / 4;
     if view.now < fallback_time {
         outbox.schedule_wakeup(fallback_time);
         return Ok(None);

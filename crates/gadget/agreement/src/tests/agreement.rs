@@ -72,6 +72,20 @@ pub fn corrupt_third(network: &mut Network) {
     });
 }
 
+/// Each of `malicious` either withholds its proposals or sends half of the members another one.
+pub fn corrupt_proposers(network: &mut Network, malicious: impl IntoIterator<Item = usize>) {
+    corrupt_nodes(network, malicious, |signers, sender, recipient, mut message| {
+        match message {
+            VoterMessage::Proposal(_) if sender % 2 == 0 => return None,
+            VoterMessage::Proposal(_) if recipient % 2 == 0 => {
+                change_checkpoint(signers, sender, &mut message, |it| it.time_ms += 1);
+            }
+            _ => {}
+        }
+        Some(message)
+    });
+}
+
 #[test]
 fn committees_of_any_shape_certify_with_three_guard_syncs_per_height() {
     for seats in [&[300][..], &[150, 150], &[1, 1, 1, 1], &[210, 60, 30], &[5; 30], &[1, 1, 1, 0]] {

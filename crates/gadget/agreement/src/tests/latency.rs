@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{fixtures::*, network::Network};
+use super::{agreement::corrupt_proposers, fixtures::*, network::Network};
 use crate::*;
 
 #[test]
@@ -85,4 +85,49 @@ pub fn measure_overload(member_count: usize, phase_time: Duration) -> (u64, Dura
 fn network_that_its_own_votes_overload_returns_to_one_collector() {
     let (height, _) = measure_overload(100, to_millis(1500));
     assert!(height <= 34, "{height}");
+}
+
+/// Returns the longest wait of a block at a height whose first `faulty_count` proposers get `fault`.
+fn measure_faulty_run(faulty_count: u32, fault: fn(&mut Network, Vec<usize>)) -> Duration {
+    let mut network = Network::with_equal_seats(30, 1);
+    network.expect_checkpoints(15, to_seconds(30));
+    let get_proposer = |round| network.signers.get_proposer(17, round);
+    let proposers = Vec::from_iter((0..faulty_count).map(get_proposer));
+    network.expect_checkpoints(1, to_seconds(5));
+    fault(&mut network, proposers);
+    network.expect_checkpoints(2, to_seconds(30));
+    assert_eq!(network.certificates[16].checkpoint.round, faulty_count);
+    network.get_wait(100)
+}
+
+#[test]
+fn each_faulty_proposer_of_a_run_costs_the_same_few_round_trips() {
+    let silence = |network: &mut Network, proposers| network.partitioned.extend(proposers);
+    for fault in [silence, corrupt_proposers] {
+        let wait = measure_faulty_run(6, fault);
+        assert!(wait < to_millis(1000 + 6 * 600), "{wait:?}");
+    }
+}
+
+#[test]
+fn restarted_proposers_that_are_catching_up_cost_no_timeout() {
+    let wait = measure_faulty_run(4, |network, proposers| {
+        for &index in &proposers {
+            network.nodes[index].chain.eligible_times.clear();
+        }
+        network.start_nodes(proposers);
+    });
+    assert!(wait < to_millis(1400), "{wait:?}");
+}
+
+#[test]
+fn timer_adapts_to_proposers_that_are_all_slower_than_the_links() {
+    let mut network = Network::with_equal_seats(30, 1);
+    network.expect_checkpoints(15, to_seconds(30));
+    // Only a proposer requests the sum of the shares.
+    let is_aggregation = |output: &VoterOutput| matches!(output, VoterOutput::Verify { request, .. } if request.count_pairings() > 1);
+    network.delay_requests(to_millis(450), is_aggregation);
+    network.expect_checkpoints(20, to_seconds(45));
+    let rounds = Vec::from_iter(network.signatures.keys().filter(|it| it.2 > 18).map(|it| it.3));
+    assert!(rounds.iter().all(|round| *round <= Some(0)));
 }

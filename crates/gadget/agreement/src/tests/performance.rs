@@ -3,7 +3,13 @@
 
 use std::time::Duration;
 
-use super::{agreement::corrupt_third, fixtures::*, network::Network};
+use rayon::prelude::*;
+
+use super::{
+    agreement::{corrupt_proposers, corrupt_third},
+    fixtures::*,
+    network::Network,
+};
 use crate::shares::{Shares, Verifier};
 
 /// Returns this thread's CPU time, on Linux. It includes the simulated network and certificate checks.
@@ -151,5 +157,59 @@ fn measure_sync_time() {
         let mut network = Network::with_equal_seats(30, 1);
         network.delay_requests(max_delay, is_disk_request);
         print_measurement(&format!("syncs of up to {max_delay:?}"), network, to_seconds(300));
+    }
+}
+
+/// Starts `fault` in a third of the members, and returns for the next 40 s the duration of each height
+/// and the waits of deposits that are submitted every 10 ms and mined in the next block.
+fn run_fault(member_count: usize, seed: u64, fault: &str) -> (Vec<Duration>, Vec<Duration>) {
+    let mut network = Network::with_equal_seats(member_count, seed);
+    (network.delay, network.jitter) = (to_millis(70), to_millis(20));
+    network.delay_requests(to_millis(10), is_request);
+    network.add_gossip_lag(to_millis(200));
+    network.run_for(to_seconds(15));
+    let (start, faulty_members) = (network.now, 1..=(member_count - 1) / 3);
+    match fault {
+        "calm" => {}
+        "dead" => network.stop_nodes(faulty_members),
+        "silent" => network.partitioned = faulty_members.collect(),
+        "proposers" => corrupt_proposers(&mut network, faulty_members),
+        _ => panic!("unknown fault {fault}"),
+    }
+    let period = start..start + to_seconds(40);
+    let block_count = network.eligible_times.partition_point(|time| *time < period.end) + 1;
+    network.run_until(to_seconds(100), |network| network.statistics.waits.len() >= block_count);
+    let (mut durations, mut waits) = (Vec::new(), Vec::new());
+    let (mut submitted_at, mut previous_final_at) = (start, Duration::ZERO);
+    for (&eligible_at, &wait) in network.eligible_times.iter().zip(&network.statistics.waits) {
+        let final_at = eligible_at + wait;
+        if final_at > previous_final_at && period.contains(&eligible_at) {
+            durations.push(final_at - previous_final_at.max(eligible_at));
+        }
+        previous_final_at = final_at;
+        while submitted_at < eligible_at.min(period.end) {
+            waits.push(final_at - submitted_at);
+            submitted_at += to_millis(10);
+        }
+    }
+    assert_eq!(submitted_at, period.end, "seed {seed} has deposits that are not final");
+    (durations, waits)
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_faulty_third_over_seeds() {
+    let member_count = std::env::var("MEMBER_COUNT").map_or(300, |text| text.parse().unwrap());
+    let summarize = |samples: Vec<Vec<Duration>>| {
+        let mut samples = samples.concat();
+        samples.sort_unstable();
+        let [p50, p95, p99, max] =
+            [50, 95, 99, 100].map(|percentile| samples[(samples.len() - 1) * percentile / 100]);
+        format!("p50 {p50:.2?}, p95 {p95:.2?}, p99 {p99:.2?}, max {max:.2?}")
+    };
+    for fault in std::env::var("FAULTS").unwrap_or("calm dead silent proposers".into()).split(' ') {
+        let (durations, waits) =
+            (0..100).into_par_iter().map(|seed| run_fault(member_count, seed, fault)).unzip();
+        println!("{fault}: height {}; deposit {}", summarize(durations), summarize(waits));
     }
 }
