@@ -3,13 +3,17 @@
 use std::{fmt, sync::Arc};
 
 use bitcoin::{
-    Script,
+    Script, Transaction, TxIn, VarInt,
+    consensus::{Decodable, encode},
     hashes::{Hash as BitcoinHash, sha256, sha256d},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Hash};
 
 const HEADER_BYTES: usize = 80;
+/// Bits of the flag byte that follows an empty list of inputs.
+const WITNESS_FLAG: u8 = 1;
+const MWEB_FLAG: u8 = 8;
 
 /// Converts a block or transaction hash to the byte order in which a node displays it.
 pub fn convert_hash(hash: impl BitcoinHash<Bytes = [u8; 32]>) -> Hash {
@@ -38,7 +42,7 @@ impl RawHeader {
     }
 
     pub fn get_parent_hash(&self) -> Hash {
-        convert_hash(self.decode().prev_blockhash)
+        convert_hash(sha256d::Hash::from_slice(&self.0[4..36]).expect("a hash has 32 bytes"))
     }
 
     pub fn decode(&self) -> bitcoin::block::Header {
@@ -61,6 +65,53 @@ impl RawBlock {
     pub fn get_header(&self) -> Option<RawHeader> {
         self.0.first_chunk().copied().map(RawHeader)
     }
+
+    pub fn compute_hash(&self) -> Option<Hash> {
+        self.get_header().map(|header| header.compute_hash())
+    }
+
+    /// Returns the transactions, the coinbase first. An extension block is not read.
+    pub fn decode_transactions(&self) -> Result<Vec<BlockTransaction>, encode::Error> {
+        let mut reader = self.0.get(HEADER_BYTES..).unwrap_or_default();
+        let count = VarInt::consensus_decode(&mut reader)?.0;
+        (0..count).map(|_| BlockTransaction::decode(&mut reader)).collect()
+    }
+}
+
+/// A transaction in the form that it has in a block.
+pub struct BlockTransaction {
+    pub hash: Hash,
+    pub body: Transaction,
+    /// Whether it moves coins to and from Litecoin's extension block. Only a miner creates one.
+    pub is_integration: bool,
+}
+
+impl BlockTransaction {
+    /// Unlike the decoder of [`Transaction`], accepts the flag of Litecoin's integrating transaction.
+    pub(crate) fn decode(reader: &mut &[u8]) -> Result<Self, encode::Error> {
+        let version = read_value(reader)?;
+        let (mut input, mut flags): (Vec<TxIn>, u8) = (read_value(reader)?, 0);
+        if input.is_empty() {
+            (flags, input) = (read_value(reader)?, read_value(reader)?);
+        }
+        let output = read_value(reader)?;
+        if flags & WITNESS_FLAG != 0 {
+            for input in &mut input {
+                input.witness = read_value(reader)?;
+            }
+        }
+        let is_integration = flags & MWEB_FLAG != 0;
+        let has_mweb_body = is_integration && read_value::<u8>(reader)? != 0;
+        if has_mweb_body || flags & !(WITNESS_FLAG | MWEB_FLAG) != 0 {
+            return Err(encode::Error::UnsupportedSegwitFlag(flags));
+        }
+        let body = Transaction { version, input, output, lock_time: read_value(reader)? };
+        Ok(Self { hash: convert_hash(body.compute_txid()), body, is_integration })
+    }
+}
+
+fn read_value<T: Decodable>(reader: &mut &[u8]) -> Result<T, encode::Error> {
+    T::consensus_decode_from_finite_reader(reader)
 }
 
 impl fmt::Debug for RawBlock {
@@ -72,6 +123,17 @@ impl fmt::Debug for RawBlock {
 /// Not necessarily valid.
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RawTransaction(pub Arc<[u8]>);
+
+impl RawTransaction {
+    pub fn encode(transaction: &Transaction) -> Self {
+        Self(encode::serialize(transaction).into())
+    }
+
+    /// Returns a hash of all bytes. Without a witness, it is the transaction's hash.
+    pub(crate) fn compute_digest(&self) -> Hash {
+        convert_hash(sha256d::Hash::hash(&self.0))
+    }
+}
 
 impl fmt::Debug for RawTransaction {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

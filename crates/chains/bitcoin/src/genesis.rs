@@ -92,20 +92,17 @@ impl BitcoinGenesis {
             return Err(create_error("stakes", "the first committee needs at least one stake"));
         }
         let min_lock_time_ms = self.time_ms.saturating_add(parameters.stake.lock_time_ms);
-        let (mut outpoints, mut owners, mut total) = (BTreeSet::new(), BTreeMap::new(), 0_u64);
+        let (mut outpoints, mut total) = (BTreeSet::new(), 0_u64);
         for (index, stake) in self.stakes.iter().enumerate() {
             let refuse =
                 |field, reason| Err(create_error(format!("stakes[{index}].{field}"), reason));
             let GenesisStake { transaction_hash, output_index, amount, lock, .. } = *stake;
-            let (key, minimum) = (stake.registration.public_key, parameters.minimum_stake);
+            let minimum = parameters.minimum_stake;
             if !outpoints.insert((transaction_hash, output_index)) {
                 return refuse(
                     "output_index",
                     format!("{transaction_hash}:{output_index} is listed twice"),
                 );
-            }
-            if *owners.entry(key).or_insert(lock.owner_key) != lock.owner_key {
-                return refuse("lock.owner_key", format!("{key} is listed with another owner"));
             }
             if amount < minimum {
                 return refuse("amount", format!("{amount} is below minimum_stake {minimum}"));

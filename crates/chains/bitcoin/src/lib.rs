@@ -3,18 +3,57 @@
 //! [`NodeCommand`]s and reports [`NodeEvent`]s.
 
 mod address;
+mod backend;
 mod block;
+mod candidates;
+mod certified;
 mod driver_interface;
 mod genesis;
+mod inclusion;
+mod ledger;
+mod links;
+mod mirror;
 mod network;
+mod nodes;
 mod stake_script;
+mod transactions;
+mod work_chain;
 
 pub use address::{AddressError, parse_recipient};
-pub use block::{RawBlock, RawHeader, RawTransaction, convert_hash, map_script, to_node_hash};
+pub use backend::{BitcoinBackend, BitcoinConfig};
+pub use block::{
+    BlockTransaction, RawBlock, RawHeader, RawTransaction, convert_hash, map_script, to_node_hash,
+};
 pub use driver_interface::{
     Branch, Lane, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole,
     SubmitResult, Template,
 };
 pub use genesis::{BitcoinGenesis, GenesisStake};
+pub use ledger::{COINBASE_MATURITY, StakeOutput};
+pub use links::{BitcoinMessage, Request, Response};
+pub use mirror::{BlockInfo, FinalBlockReader};
 pub use network::Network;
-pub use stake_script::{OwnerKey, StakeLock};
+pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};
+
+type Context = pawl_gadget::Context<BitcoinMessage>;
+
+/// Where a block or a transaction came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Node(NodeRole),
+    Peer(pawl_peers::ConnectionId),
+}
+
+impl Source {
+    /// Counts `cost` against a peer's share of this node's time (rule S9).
+    fn charge_quota(
+        self,
+        context: &mut Context,
+        quota: pawl_peers::Quota,
+        cost: std::time::Duration,
+    ) {
+        if let Self::Peer(connection) = self {
+            context.peers.charge_quota(context.now, connection, quota, cost);
+        }
+    }
+}

@@ -1,14 +1,29 @@
-//! The script that locks stake.
+//! The scripts and transactions that lock and withdraw stake (rule B12).
 
 use bitcoin::{
-    ScriptBuf,
-    absolute::LOCK_TIME_THRESHOLD,
+    FeeRate, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness,
+    absolute::{LOCK_TIME_THRESHOLD, LockTime},
+    ecdsa,
     hashes::{Hash as _, sha256},
-    opcodes::all::{OP_CHECKSIGVERIFY, OP_CLTV},
+    opcodes::all::{OP_CHECKSIG, OP_CHECKSIGVERIFY, OP_CLTV, OP_EQUALVERIFY, OP_SHA256},
+    script::PushBytesBuf,
+    secp256k1::{Message, Secp256k1, SecretKey},
+    sighash::{EcdsaSighashType, SighashCache},
+    transaction::Version,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::Address;
+use pawl_certificate::{Address, Amount, StakeRegistration, encode};
 use serde::{Deserialize, Serialize};
+
+use crate::{StakeOutput, to_node_hash};
+
+/// Starts the data output of a transaction that locks stake.
+const MARKER_TAG: [u8; 4] = *b"pawl";
+/// The largest witness item that nodes relay. A registration fills three.
+const WITNESS_ITEM_BYTES: usize = 80;
+const REGISTRATION_ITEM_COUNT: usize = 3;
+/// With its hash type.
+const MAX_SIGNATURE_BYTES: usize = 73;
 
 /// The compressed secp256k1 key that can spend a stake output.
 #[derive(
@@ -67,4 +82,169 @@ impl StakeLock {
     pub fn is_locked_until(&self, time_ms: u64) -> bool {
         self.lock_time >= LOCK_TIME_THRESHOLD && u64::from(self.lock_time) * 1000 >= time_ms
     }
+}
+
+/// Returns the lock of output 0 and the unverified registration, if `transaction` locks stake.
+pub(crate) fn parse_lock(transaction: &Transaction) -> Option<(StakeLock, StakeRegistration)> {
+    let [stake, marker, ..] = &transaction.output[..] else { return None };
+    let data = marker.script_pubkey.as_bytes().get(2..)?.strip_prefix(&MARKER_TAG)?;
+    let lock: StakeLock = borsh::from_slice(data).ok()?;
+    if marker.script_pubkey != create_marker(&lock)
+        || stake.script_pubkey != lock.create_output_script()
+    {
+        return None;
+    }
+    let items = transaction.input.first()?.witness.iter().skip(1).take(REGISTRATION_ITEM_COUNT);
+    Some((lock, borsh::from_slice(&items.collect::<Vec<_>>().concat()).ok()?))
+}
+
+fn create_marker(lock: &StakeLock) -> ScriptBuf {
+    let data = PushBytesBuf::try_from(encode(&(MARKER_TAG, lock)));
+    ScriptBuf::new_op_return(data.expect("the marker has 41 bytes"))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StakeTransactionError {
+    #[error("the input of {amount} does not cover the fee of {fee} and a spendable output")]
+    InsufficientAmount { amount: Amount, fee: Amount },
+    #[error("the stake output belongs to another owner key")]
+    WrongOwner,
+}
+
+/// Signs the transactions of one owner key.
+pub struct StakeOwner {
+    secret_key: SecretKey,
+}
+
+impl StakeOwner {
+    pub fn new(secret_key: SecretKey) -> Self {
+        Self { secret_key }
+    }
+
+    pub fn get_owner_key(&self) -> OwnerKey {
+        OwnerKey(self.secret_key.public_key(&Secp256k1::signing_only()).serialize())
+    }
+
+    /// Returns the output script that funds [`Self::create_lock`]. Only this owner can spend it, and
+    /// spending it reveals `registration`.
+    pub fn create_funding_script(&self, registration: &StakeRegistration) -> ScriptBuf {
+        self.create_registration_script(registration).to_p2wsh()
+    }
+
+    fn create_registration_script(&self, registration: &StakeRegistration) -> ScriptBuf {
+        let mut builder = ScriptBuf::builder();
+        for item in encode(registration).chunks(WITNESS_ITEM_BYTES).rev() {
+            let digest = sha256::Hash::hash(item).to_byte_array();
+            builder = builder.push_opcode(OP_SHA256).push_slice(digest).push_opcode(OP_EQUALVERIFY);
+        }
+        builder.push_slice(self.get_owner_key().0).push_opcode(OP_CHECKSIG).into_script()
+    }
+
+    /// Returns the transaction that spends `amount` at `funding`, an output with
+    /// [`Self::create_funding_script`], and locks it less the fee in its output 0.
+    pub fn create_lock(
+        &self,
+        (funding, amount): (OutPoint, Amount),
+        registration: &StakeRegistration,
+        lock_time: u32,
+        fee_rate: FeeRate,
+    ) -> Result<Transaction, StakeTransactionError> {
+        let mut transaction = self.create_unsigned_lock(registration, lock_time);
+        transaction.input[0].previous_output = funding;
+        self.sign_transaction(transaction, amount, fee_rate)
+    }
+
+    /// Returns the fee that [`Self::create_lock`] deducts.
+    pub fn compute_lock_fee(
+        &self,
+        registration: &StakeRegistration,
+        lock_time: u32,
+        fee_rate: FeeRate,
+    ) -> Amount {
+        compute_fee(&self.create_unsigned_lock(registration, lock_time), fee_rate)
+    }
+
+    fn create_unsigned_lock(
+        &self,
+        registration: &StakeRegistration,
+        lock_time: u32,
+    ) -> Transaction {
+        let lock = StakeLock { owner_key: self.get_owner_key(), lock_time };
+        create_unsigned(
+            &encode(registration),
+            self.create_registration_script(registration),
+            [lock.create_output_script(), create_marker(&lock)],
+        )
+    }
+
+    /// Returns the transaction that pays `output` less the fee to `destination`. A node accepts it
+    /// once the chain's median time is past the lock. To renew, `destination` is a funding script.
+    pub fn create_withdrawal(
+        &self,
+        output: &StakeOutput,
+        destination: ScriptBuf,
+        fee_rate: FeeRate,
+    ) -> Result<Transaction, StakeTransactionError> {
+        if output.lock.owner_key != self.get_owner_key() {
+            return Err(StakeTransactionError::WrongOwner);
+        }
+        let mut transaction =
+            create_unsigned(&[], output.lock.create_witness_script(), [destination]);
+        transaction.lock_time = LockTime::from_consensus(output.lock.lock_time);
+        transaction.input[0].previous_output =
+            OutPoint::new(to_node_hash(output.transaction_hash), output.output_index);
+        self.sign_transaction(transaction, output.amount, fee_rate)
+    }
+
+    /// Sets the value of output 0 to `amount` less the fee, and replaces the placeholder signature.
+    fn sign_transaction(
+        &self,
+        mut transaction: Transaction,
+        amount: Amount,
+        fee_rate: FeeRate,
+    ) -> Result<Transaction, StakeTransactionError> {
+        let fee = compute_fee(&transaction, fee_rate);
+        let output = &mut transaction.output[0];
+        output.value = bitcoin::Amount::from_sat(amount.0.saturating_sub(fee.0));
+        if output.value < output.script_pubkey.minimal_non_dust() {
+            return Err(StakeTransactionError::InsufficientAmount { amount, fee });
+        }
+        let mut items = transaction.input[0].witness.to_vec();
+        let script = ScriptBuf::from(items.last().expect("the witness has a script").clone());
+        let value = bitcoin::Amount::from_sat(amount.0);
+        let sighash = SighashCache::new(&transaction)
+            .p2wsh_signature_hash(0, &script, value, EcdsaSighashType::All)
+            .expect("input 0 exists");
+        let signature =
+            Secp256k1::signing_only().sign_ecdsa(&Message::from(sighash), &self.secret_key);
+        items[0] = ecdsa::Signature::sighash_all(signature).to_vec();
+        transaction.input[0].witness = Witness::from_slice(&items);
+        Ok(transaction)
+    }
+}
+
+/// Returns a transaction whose one input has a placeholder signature, `data` and `witness_script`.
+fn create_unsigned(
+    data: &[u8],
+    witness_script: ScriptBuf,
+    output_scripts: impl IntoIterator<Item = ScriptBuf>,
+) -> Transaction {
+    let mut witness = Witness::from_slice(&[[0; MAX_SIGNATURE_BYTES]]);
+    data.chunks(WITNESS_ITEM_BYTES).for_each(|item| witness.push(item));
+    witness.push(witness_script);
+    let create_output = |script_pubkey| TxOut { value: bitcoin::Amount::ZERO, script_pubkey };
+    Transaction {
+        version: Version::TWO,
+        lock_time: LockTime::ZERO,
+        input: vec![TxIn {
+            sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
+            witness,
+            ..TxIn::default()
+        }],
+        output: output_scripts.into_iter().map(create_output).collect(),
+    }
+}
+
+fn compute_fee(transaction: &Transaction, fee_rate: FeeRate) -> Amount {
+    Amount(fee_rate.fee_vb(transaction.vsize() as u64).map_or(u64::MAX, bitcoin::Amount::to_sat))
 }

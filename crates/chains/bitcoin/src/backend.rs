@@ -1,0 +1,481 @@
+//! Dispatches the gadget's inputs and the driver's events to the parts of the backend.
+
+use std::{collections::VecDeque, time::Duration};
+
+use pawl_certificate::{BlockId, Checkpoint, Hash, Parameters, PublicKey};
+use pawl_finality::{
+    election::Handoff, pivot_time::PivotChain, receipt_tables::load_position, stake::Stake,
+};
+use pawl_gadget::{
+    ChainBackend, ChainInput, ChainSummary, EngineError, Event, FinalizationEffects, Gadget,
+    GadgetConfig, StakeStatus,
+};
+use pawl_peers::{ConnectionId, Quota};
+use pawl_status::RefusedFork;
+use pawl_store::{Batch, StoreResult, Table};
+use tracing::{info, warn};
+
+use crate::{
+    BitcoinGenesis, BitcoinMessage, BlockInfo, Context, NodeCommand, NodeEvent, NodeReport,
+    NodeRole, RawTransaction, Source, StakeOutput,
+    candidates::Candidates,
+    certified::CertifiedBlocks,
+    ledger::{Execution, Stakes},
+    links::{BlockRelay, Downloader, answer_request, send_blocks},
+    mirror::Mirror,
+    nodes::{Enforcer, Feeder, HistoryReader, Recipient, Sessions, Step},
+    transactions::TransactionRelay,
+};
+
+/// A slice takes no further message once its estimated cost has reached this.
+const SLICE_COST: Duration = Duration::from_millis(1);
+
+/// Local settings. None affects safety.
+#[derive(Clone, Debug)]
+pub struct BitcoinConfig {
+    /// Whether the enforcing node may be switched to a lighter branch for a moment, to validate it.
+    /// A signer needs that to defend against a censor. Miners would get templates on that branch.
+    pub may_probe: bool,
+    /// How long relayed transactions wait to share a frame.
+    pub transaction_batch_delay: Duration,
+}
+
+impl Default for BitcoinConfig {
+    fn default() -> Self {
+        Self { may_probe: false, transaction_batch_delay: Duration::from_millis(100) }
+    }
+}
+
+pub struct BitcoinBackend {
+    pub(crate) mirror: Mirror,
+    pub(crate) parameters: Parameters,
+    /// The result for the newest pivot block that was executed.
+    pub(crate) execution: Option<Execution>,
+    pub(crate) enforcer: Enforcer,
+    pub(crate) transactions: TransactionRelay,
+    stakes: Stakes,
+    sessions: Sessions,
+    border: Feeder,
+    final_only: Feeder,
+    history: HistoryReader,
+    certified: CertifiedBlocks,
+    candidates: Candidates,
+    downloader: Downloader,
+    relay: BlockRelay,
+    /// Messages that were within their senders' quotas.
+    inbox: VecDeque<(ConnectionId, BitcoinMessage)>,
+    is_signer: bool,
+    is_slice_due: bool,
+    /// Counts the slices after which an unexecuted certificate may have become ready.
+    wakeup_count: u64,
+}
+
+impl BitcoinBackend {
+    /// Resumes from the store of `gadget_config`, or starts at `genesis`.
+    pub fn open_gadget(
+        gadget_config: GadgetConfig,
+        genesis: &BitcoinGenesis,
+        config: BitcoinConfig,
+        now: Duration,
+    ) -> Result<Gadget<Self>, EngineError> {
+        genesis.validate()?;
+        let gadget_genesis = genesis.create_gadget_genesis();
+        let (store, scheme) = (gadget_config.store.clone(), gadget_config.scheme.clone());
+        let is_signer = gadget_config.guard.is_some();
+        Gadget::open(gadget_config, &gadget_genesis, now, |_| {
+            let committee = gadget_genesis.create_committee();
+            let seated_keys = committee.get_record().members.iter().map(|it| it.public_key);
+            Ok(Self {
+                stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
+                enforcer: Enforcer::open(&*store, config.may_probe, now)?,
+                mirror: Mirror::open(store, genesis.anchor)?,
+                parameters: genesis.parameters,
+                execution: None,
+                transactions: TransactionRelay::new(config.transaction_batch_delay),
+                sessions: Sessions::default(),
+                border: Feeder::new(NodeRole::Border),
+                final_only: Feeder::new(NodeRole::FinalOnly),
+                history: HistoryReader::default(),
+                certified: CertifiedBlocks::new(now),
+                candidates: Candidates::default(),
+                downloader: Downloader::default(),
+                relay: BlockRelay::default(),
+                inbox: VecDeque::new(),
+                is_signer,
+                is_slice_due: false,
+                wakeup_count: 0,
+            })
+        })
+    }
+
+    /// Returns a block that is final, from the anchor on, or that can still become final.
+    pub fn get_block(&self, hash: &Hash) -> StoreResult<Option<BlockInfo>> {
+        self.mirror.get_block(hash)
+    }
+
+    /// Returns the final or pivot block at `height`.
+    pub fn get_pivot_block(&self, height: u64) -> StoreResult<Option<BlockInfo>> {
+        match self.mirror.tree.get_pivot_hash(height) {
+            Some(hash) => self.mirror.get_block(&hash),
+            None => self.mirror.final_chain.reader.get_by_height(height),
+        }
+    }
+
+    /// Returns the unfinalized pivot block that contains a transaction.
+    pub fn find_mining_block(&self, transaction_hash: &Hash) -> StoreResult<Option<BlockId>> {
+        self.mirror.find_mining_block(transaction_hash)
+    }
+
+    /// Returns the most recently refused forks, oldest first.
+    pub fn get_refused_forks(&self) -> &[RefusedFork] {
+        self.relay.get_refused_forks()
+    }
+
+    pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
+        self.stakes.get_stake(key)
+    }
+
+    /// Returns the final and unspent stake outputs of `key`, also those that no longer count.
+    pub fn list_stake_outputs(&self, key: &PublicKey) -> Vec<StakeOutput> {
+        self.stakes.iter_outputs().filter(|output| output.public_key == *key).cloned().collect()
+    }
+
+    /// Returns the newest known tip of a node, or `None` while that node is not connected.
+    pub fn get_node_tip(&self, role: NodeRole) -> Option<BlockId> {
+        match role {
+            NodeRole::Enforcing => self.enforcer.get_node_tip(),
+            NodeRole::Border => self.border.get_node_tip(),
+            NodeRole::FinalOnly => self.final_only.get_node_tip(),
+        }
+    }
+
+    pub(crate) fn is_final(&self, hash: &Hash) -> StoreResult<bool> {
+        let final_chain = &self.mirror.final_chain;
+        Ok(*hash == final_chain.anchor.hash || final_chain.reader.get_by_hash(hash)?.is_some())
+    }
+
+    pub(crate) fn take_execution(&mut self, pivot_hash: &Hash) -> StoreResult<Execution> {
+        match self.execution.take().filter(|execution| execution.pivot_hash == *pivot_hash) {
+            Some(execution) => Ok(execution),
+            None => Execution::execute_blocks(&self.mirror, *pivot_hash),
+        }
+    }
+
+    /// Charges `message` to its sender (rule S9), and queues it if that is within its share.
+    fn queue_message(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        message: BitcoinMessage,
+    ) {
+        let quota = match message {
+            BitcoinMessage::Transactions(_) => Quota::Transactions,
+            BitcoinMessage::Request { .. } => Quota::Requests,
+            _ => Quota::Announcements,
+        };
+        let is_within_share =
+            context.peers.charge_quota(context.now, connection, quota, message.estimate_cost());
+        // A requested response is always handled. The debt delays the next request.
+        let is_accepted = match message {
+            BitcoinMessage::Response { id, .. } => self.downloader.accept_response(connection, id),
+            _ => is_within_share,
+        };
+        self.inbox.extend(is_accepted.then_some((connection, message)));
+    }
+
+    fn set_session(&mut self, role: NodeRole, session: Option<u64>) {
+        self.sessions.set_session(role, session);
+        self.transactions.reset_session(role);
+        match role {
+            NodeRole::Enforcing => self.enforcer.reset_session(&mut self.mirror),
+            NodeRole::Border => self.border = Feeder::new(role),
+            NodeRole::FinalOnly => self.final_only = Feeder::new(role),
+        }
+    }
+
+    /// Handles messages up to `SLICE_COST`, and lets each part take its next step.
+    fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
+        let Self {
+            mirror,
+            sessions,
+            certified,
+            candidates,
+            relay,
+            enforcer,
+            downloader,
+            history,
+            ..
+        } = self;
+        let (now, response_count) = (context.now, enforcer.count_responses());
+        certified.update_base(context, mirror)?;
+        let step = &mut Step { context, mirror, sessions, certified, candidates, relay };
+        let mut cost = Duration::ZERO;
+        while cost < SLICE_COST
+            && let Some((connection, message)) = self.inbox.pop_front()
+        {
+            cost += message.estimate_cost();
+            match message {
+                _ if step.context.peers.get(connection).is_none() => {}
+                BitcoinMessage::Block { height, block } => {
+                    downloader.handle_pushed_block(step, connection, height, block)
+                }
+                BitcoinMessage::Announce { block, parent_hash } => {
+                    downloader.handle_announcement(step, connection, block, parent_hash)
+                }
+                BitcoinMessage::Response { id, response } => {
+                    downloader.handle_response(step, connection, id, response)?
+                }
+                BitcoinMessage::Request { id, request } => {
+                    answer_request(step.context, step.mirror, history, (connection, id), request)?;
+                    cost += SLICE_COST;
+                }
+                BitcoinMessage::Transactions(list) => {
+                    self.transactions.add_transactions(Source::Peer(connection), list)
+                }
+            }
+        }
+        // The border node's step precedes the enforcer's to supply blocks, and follows it to receive them.
+        self.border.run_step(step, history)?;
+        step.certified.update_base(step.context, step.mirror)?;
+        enforcer.run_step(step)?;
+        for source in step.candidates.take_failed_sources() {
+            match source {
+                Source::Peer(connection) => downloader.refuse_offers(now, connection),
+                Source::Node(_) => self.border.record_rejection(now),
+            }
+        }
+        self.border.run_step(step, history)?;
+        self.final_only.run_step(step, history)?;
+        let has_anchor =
+            enforcer.has_active_block(step.mirror, step.mirror.final_chain.anchor.height);
+        let oldest_height = step.mirror.final_chain.get_oldest_header_height();
+        let read = history.run_step(step, has_anchor)?;
+        self.is_slice_due =
+            read.is_some() || step.mirror.final_chain.get_oldest_header_height() < oldest_height;
+        match read {
+            Some((Recipient::Peer { connection, id, offset }, blocks)) => {
+                send_blocks(step.context, (connection, id), blocks, offset)
+            }
+            Some((Recipient::Node(NodeRole::Border), blocks)) => {
+                self.border.add_read_blocks(now, blocks)
+            }
+            Some((Recipient::Node(_), blocks)) => self.final_only.add_read_blocks(now, blocks),
+            None => {}
+        }
+        downloader.run_pass(step);
+        if enforcer.count_responses() > response_count && context.checkpoints.is_behind() {
+            self.wakeup_count += 1;
+        }
+        self.delete_blocks()?;
+        self.transactions.run_step(context, &mut self.sessions);
+        let depth = self.mirror.tree.take_reorg_depth();
+        if depth > 0 {
+            context.emit_event(Event::Reorg { depth });
+        }
+        self.mirror.write_changes()
+    }
+
+    /// Rules B8 and B16. A dead block waits until the node can take back its transactions.
+    fn delete_blocks(&mut self) -> StoreResult<()> {
+        let mirror = &mut self.mirror;
+        if mirror.has_flushed_bodies() {
+            self.is_slice_due = true;
+            return mirror.delete_flushed_bodies();
+        }
+        if !(mirror.tree.has_dead_blocks()
+            && self.enforcer.is_synchronized(mirror)
+            && self.transactions.accepts_displaced())
+        {
+            return Ok(());
+        }
+        self.is_slice_due = true;
+        let mut displaced = Vec::new();
+        for transaction in mirror.delete_dead_block()?.iter().flatten().skip(1) {
+            if !transaction.is_integration
+                && mirror.find_mining_block(&transaction.hash)?.is_none()
+                && load_position(&*mirror.store, &transaction.hash)?.is_none()
+            {
+                displaced.push(RawTransaction::encode(&transaction.body));
+            }
+        }
+        self.transactions.add_displaced(displaced);
+        Ok(())
+    }
+}
+
+impl ChainBackend for BitcoinBackend {
+    type Message = BitcoinMessage;
+    type DriverCommand = NodeCommand;
+    type DriverEvent = NodeEvent;
+
+    const STATE_TABLES: &'static [Table] =
+        &[Table::Stakes, Table::ImmatureReceipts, Table::StakeOutputs];
+
+    fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
+        self.mirror.tree.advance_clock(now);
+        Ok(())
+    }
+
+    fn set_parameters(&mut self, _: u16, parameters: &Parameters) -> StoreResult<()> {
+        self.parameters = *parameters;
+        self.mirror.tree.confirmation_delay = parameters.get_confirmation_delay();
+        Ok(())
+    }
+
+    fn get_tip(&self) -> BlockId {
+        self.mirror.tree.get_tip()
+    }
+
+    /// A final block was written before all that the tree holds.
+    fn get_arrival_index(&self, hash: &Hash) -> StoreResult<Option<u64>> {
+        match self.mirror.tree.get_record(hash) {
+            Some(record) => Ok(Some(record.arrival_index)),
+            None => Ok(self.is_final(hash)?.then_some(0)),
+        }
+    }
+
+    fn get_next_arrival_index(&self) -> u64 {
+        self.mirror.tree.get_next_arrival_index()
+    }
+
+    fn get_revision(&self) -> u64 {
+        self.mirror.tree.get_revision() + self.wakeup_count
+    }
+
+    fn is_checkpoint_ready(&self, checkpoint: &Checkpoint) -> StoreResult<bool> {
+        let tree = &self.mirror.tree;
+        Ok(match tree.find_block(&checkpoint.pivot_hash) {
+            Some(pivot) => {
+                tree.is_pivot(pivot) && self.enforcer.has_active_block(&self.mirror, pivot.height)
+            }
+            None => {
+                checkpoint.pivot_height <= tree.get_base().height
+                    || self.certified.is_conflicting(&checkpoint.pivot_hash)
+            }
+        })
+    }
+
+    fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus> {
+        Ok(self.stakes.get_stake(key).map_or(StakeStatus::Unstaked, Stake::get_status))
+    }
+
+    fn create_summary(&self) -> StoreResult<ChainSummary> {
+        Ok(ChainSummary {
+            oldest_pivot_time: self.mirror.tree.get_oldest_pivot_time()?,
+            unfinalized_block_count: self.mirror.tree.count_blocks() as u64,
+            pending_transaction_count: self.transactions.template.count_transactions(),
+        })
+    }
+
+    fn finalize_checkpoint(
+        &mut self,
+        checkpoint: &Checkpoint,
+        handoff: Option<Handoff>,
+        batch: &mut Batch,
+    ) -> StoreResult<FinalizationEffects> {
+        let execution = self.take_execution(&checkpoint.pivot_hash)?;
+        execution.write_receipts(checkpoint.height, batch);
+        self.mirror.finalize_blocks(
+            checkpoint.height,
+            checkpoint.get_pivot(),
+            &execution.transaction_hashes,
+            batch,
+        )?;
+        self.mirror.finalized_bytes += execution.byte_count;
+        self.stakes.apply_events(
+            execution.stake_events,
+            &self.parameters,
+            checkpoint.time_ms,
+            batch,
+        );
+        let stake_table = handoff.map(|handoff| self.stakes.start_term(&handoff, batch));
+        Ok(FinalizationEffects { stake_table, reorg_depth: 0 })
+    }
+
+    fn handle_input(
+        &mut self,
+        context: &mut Context,
+        input: ChainInput<BitcoinMessage>,
+    ) -> StoreResult<()> {
+        let tree = &mut self.mirror.tree;
+        match input {
+            ChainInput::Timer => return self.run_slice(context),
+            ChainInput::Tick if self.is_signer => tree.save_clock(),
+            ChainInput::Tick | ChainInput::CheckpointsChanged => {}
+            ChainInput::Received { connection, message } => {
+                self.queue_message(context, connection, message);
+                return Ok(());
+            }
+            ChainInput::PeerTip { connection, tip } => {
+                self.downloader.handle_tip(context.now, tree, connection, tip);
+                return Ok(());
+            }
+            ChainInput::LinkDialed(_) => return Ok(()),
+            ChainInput::LinkClosed(connection) => {
+                self.downloader.remove_peer(connection);
+                self.relay.remove_peer(connection);
+                self.candidates.remove_source(Source::Peer(connection));
+                self.transactions.remove_peer(connection);
+            }
+            ChainInput::FetchBlock { hash, .. } if tree.get_record(&hash).is_some() => {
+                self.enforcer.request_probe(hash)
+            }
+            ChainInput::FetchBlock { hash, connection } => {
+                self.downloader.fetch_block(context, hash, connection)
+            }
+            ChainInput::SubmitStakeAction(action) => {
+                warn!(?action, "this protocol version cannot record a stake action")
+            }
+            ChainInput::Verified(_) => unreachable!("this backend requests no verification"),
+        }
+        self.is_slice_due = true;
+        Ok(())
+    }
+
+    fn poll_command(&mut self) -> Option<NodeCommand> {
+        self.sessions.poll_command()
+    }
+
+    fn handle_event(
+        &mut self,
+        _: &mut Context,
+        NodeEvent { role, report }: NodeEvent,
+    ) -> StoreResult<()> {
+        match report {
+            NodeReport::Connected { session } => {
+                info!(?role, "a node is connected");
+                self.set_session(role, Some(session));
+            }
+            NodeReport::Disconnected => self.set_session(role, None),
+            NodeReport::BlockAnnounced => match role {
+                NodeRole::Enforcing => self.enforcer.handle_announcement(),
+                NodeRole::Border => self.border.handle_announcement(),
+                NodeRole::FinalOnly => self.final_only.handle_announcement(),
+            },
+            NodeReport::TransactionsAnnounced(hashes) => {
+                self.transactions.handle_announcement(role, hashes)
+            }
+            NodeReport::Response { lane, response } => {
+                self.sessions.add_response(role, lane, response)
+            }
+        }
+        self.is_slice_due = true;
+        Ok(())
+    }
+
+    fn take_deferred_messages(&mut self, _: ConnectionId) -> Vec<BitcoinMessage> {
+        Vec::new()
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        let is_due =
+            self.is_slice_due || !self.inbox.is_empty() || self.mirror.tree.has_unstarted_timers();
+        let deadlines = [
+            is_due.then_some(Duration::ZERO),
+            self.enforcer.get_deadline(),
+            self.downloader.get_deadline(),
+            self.transactions.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}

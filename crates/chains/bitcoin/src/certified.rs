@@ -1,0 +1,204 @@
+//! Tracks the blocks that certificates name and this node lacks (rules B3 and B7).
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_store::StoreResult;
+
+use crate::{Context, RawBlock, RawHeader, Source, links::MAX_HEADERS, mirror::Mirror};
+
+/// The number of unexecuted certificates whose pivot blocks are fetched.
+const MAX_PIVOTS: usize = 256;
+/// How long a node that may lack certificates waits for evidence that it does not.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node with more unexecuted certificates than this may not have received the newest.
+const MAX_NORMAL_LAG: u64 = 16;
+
+/// What to fetch next. Any source may supply it, since hashes authenticate it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// The headers at `heights`, of the ancestors of `tip`, or else of the anchor.
+    Headers {
+        tip: Option<Hash>,
+        heights: Range<u64>,
+    },
+    Bodies(Vec<Hash>),
+}
+
+pub(crate) struct CertifiedBlocks {
+    /// The checkpoint height and the pivot block of the oldest unexecuted certificates.
+    pivots: VecDeque<(u64, BlockId)>,
+    /// Those of `pivots` that do not descend from the base.
+    conflicting_hashes: BTreeSet<Hash>,
+    /// The blocks from the child of the base to one of `pivots`.
+    path: VecDeque<BlockId>,
+    /// The certified blocks that the enforcing node needs next.
+    needed_hashes: Vec<Hash>,
+    bodies: BTreeMap<Hash, (Source, RawBlock)>,
+    /// Set while this node may lack certificates that the network has.
+    catch_up_deadline: Option<Duration>,
+    last_reading: Duration,
+}
+
+impl CertifiedBlocks {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            pivots: VecDeque::new(),
+            conflicting_hashes: BTreeSet::new(),
+            path: VecDeque::new(),
+            needed_hashes: Vec::new(),
+            bodies: BTreeMap::new(),
+            catch_up_deadline: Some(now + CATCH_UP_TIMEOUT),
+            last_reading: now,
+        }
+    }
+
+    /// Reads the new certificates, and moves the base to the newest stored block that they fix.
+    pub fn update_base(&mut self, context: &Context, mirror: &mut Mirror) -> StoreResult<()> {
+        let (checkpoints, tree) = (&context.checkpoints, &mut mirror.tree);
+        let (executed, certificates) = (checkpoints.get_executed(), checkpoints.get_certificates());
+        while self.pivots.pop_front_if(|(height, _)| *height <= executed.height).is_some() {}
+        let next_height = self.pivots.back().map_or(executed.height, |(height, _)| *height) + 1;
+        if checkpoints.is_halted() {
+            self.pivots.clear();
+            self.path.clear();
+        } else if certificates.is_trusted() && next_height <= checkpoints.get_certified_height() {
+            let new =
+                certificates.scan_certificates(next_height, MAX_PIVOTS - self.pivots.len())?;
+            self.pivots
+                .extend(new.iter().map(|it| (it.checkpoint.height, it.checkpoint.get_pivot())));
+        }
+        let stored_path = self.path.iter().map_while(|block| tree.find_block(&block.hash)).last();
+        let stored_pivot = self.pivots.iter().rev().find_map(|(_, it)| tree.find_block(&it.hash));
+        let required = executed.required_block.and_then(|hash| tree.find_block(&hash));
+        if let Some(base) = stored_path.max(stored_pivot).max(required) {
+            tree.set_base(base);
+        }
+        while self.path.pop_front_if(|block| block.height <= tree.get_base().height).is_some() {}
+        self.update_catch_up(context);
+        Ok(())
+    }
+
+    fn update_catch_up(&mut self, Context { now, checkpoints, peers, .. }: &Context) {
+        let was_paused = *now > std::mem::replace(&mut self.last_reading, *now) + CATCH_UP_TIMEOUT;
+        if was_paused || checkpoints.count_unexecuted() > MAX_NORMAL_LAG && !checkpoints.is_halted()
+        {
+            self.catch_up_deadline = Some(*now + CATCH_UP_TIMEOUT);
+        }
+        let height = checkpoints.get_certified_height();
+        self.catch_up_deadline.take_if(|deadline| {
+            *now >= *deadline
+                || !was_paused
+                    && peers.get_leases().is_valid(*now)
+                    && !checkpoints.is_behind()
+                    && peers.iter().all(|(_, peer)| peer.certified_height <= height)
+        });
+    }
+
+    /// Returns whether the enforcing node may receive blocks that no certificate covers (rule B3).
+    pub fn admits_uncertified(&self, context: &Context) -> bool {
+        let checkpoints = &context.checkpoints;
+        self.catch_up_deadline.is_none()
+            && (checkpoints.is_halted()
+                || !checkpoints.is_behind() && !checkpoints.is_below_trusted_checkpoint())
+    }
+
+    /// Returns the greatest height that the known certificates cover, if any is unexecuted.
+    pub fn get_max_height(&self) -> Option<u64> {
+        self.pivots.back().map(|(_, pivot)| pivot.height)
+    }
+
+    pub fn is_conflicting(&self, hash: &Hash) -> bool {
+        self.conflicting_hashes.contains(hash)
+    }
+
+    /// Returns the hash of the certified or required block at `height`, if it is known.
+    pub fn get_hash(&self, mirror: &Mirror, height: u64) -> StoreResult<Option<Hash>> {
+        let tree = &mirror.tree;
+        Ok(match height.checked_sub(tree.get_base().height + 1) {
+            Some(index) => self.path.get(index as usize).map(|block| block.hash),
+            None if height <= tree.get_checkpoint().height => mirror.get_chain_hash(height)?,
+            None => tree.iter_blocks(height).next().map(|block| block.hash),
+        })
+    }
+
+    /// Sets the blocks to fetch, and drops all other fetched ones.
+    pub fn set_needed_hashes(&mut self, hashes: Vec<Hash>) {
+        self.bodies.retain(|hash, _| hashes.contains(hash));
+        self.needed_hashes = hashes;
+    }
+
+    pub fn take_body(&mut self, hash: &Hash) -> Option<(Source, RawBlock)> {
+        let body = self.bodies.remove(hash)?;
+        self.needed_hashes.retain(|other| other != hash);
+        Some(body)
+    }
+
+    /// Returns what to fetch next, and the checkpoint height that a source must have for it.
+    pub fn get_need(&self, context: &Context, mirror: &Mirror) -> Option<(Need, u64)> {
+        let heights = mirror.final_chain.get_missing_heights(MAX_HEADERS as u64);
+        if !heights.is_empty() {
+            return Some((Need::Headers { tip: None, heights }, 0));
+        }
+        let base_height = mirror.tree.get_base().height;
+        // One response is held while the node validates the one before it.
+        if !self.needed_hashes.is_empty() {
+            let height =
+                context.checkpoints.get_executed().height + u64::from(!self.path.is_empty());
+            return Some((Need::Bodies(self.needed_hashes.clone()), height))
+                .filter(|_| self.bodies.is_empty());
+        }
+        let heights = base_height + 1..=base_height + MAX_HEADERS as u64;
+        let (checkpoint_height, pivot) = self.pivots.iter().rev().find(|(_, pivot)| {
+            self.path.is_empty()
+                && heights.contains(&pivot.height)
+                && !self.is_conflicting(&pivot.hash)
+        })?;
+        let heights = base_height + 1..pivot.height + 1;
+        Some((Need::Headers { tip: Some(pivot.hash), heights }, *checkpoint_height))
+    }
+
+    /// Takes the answer to a [`Need::Headers`] with `tip`. Returns whether it was of use.
+    pub fn add_headers(
+        &mut self,
+        mirror: &mut Mirror,
+        tip: Option<Hash>,
+        headers: &[RawHeader],
+    ) -> StoreResult<bool> {
+        let Some(tip) = tip else { return mirror.final_chain.add_ancestors(headers) };
+        let Some(&(_, pivot)) = self.pivots.iter().find(|(_, pivot)| pivot.hash == tip) else {
+            return Ok(false);
+        };
+        let (base, mut block, mut path) = (mirror.tree.get_base(), pivot, VecDeque::new());
+        for header in headers.iter().rev() {
+            if block.height <= base.height || header.compute_hash() != block.hash {
+                break;
+            }
+            path.push_front(block);
+            block = BlockId { height: block.height - 1, hash: header.get_parent_hash() };
+        }
+        if block == base {
+            self.path = path;
+        } else if block.height == base.height {
+            self.conflicting_hashes.insert(tip);
+        }
+        Ok(block.height <= base.height)
+    }
+
+    /// Takes the answer to a [`Need::Bodies`]. Returns whether it starts with the first needed block.
+    pub fn add_bodies(&mut self, source: Source, blocks: Vec<RawBlock>) -> bool {
+        let mut count = 0;
+        for (block, hash) in blocks.into_iter().zip(&self.needed_hashes) {
+            if block.compute_hash() != Some(*hash) {
+                break;
+            }
+            self.bodies.entry(*hash).or_insert((source, block));
+            count += 1;
+        }
+        count > 0
+    }
+}

@@ -1,0 +1,102 @@
+//! Presents a linear chain to the inclusion rules (rule B15).
+
+use std::{cell::RefCell, cmp::Reverse};
+
+use pawl_certificate::Hash;
+use pawl_finality::{
+    inclusion::{ChildBlock, Consumption, InclusionChain, InclusionSource, Resource},
+    pivot_time::PivotChain,
+};
+use pawl_store::StoreResult;
+
+use crate::{
+    BitcoinBackend, BlockTransaction, convert_hash,
+    mirror::{Mirror, Validity},
+    nodes::Enforcer,
+    transactions::TemplateTracker,
+};
+
+/// The transactions of an honest miner's block, if each has at most 900 virtual bytes.
+const MIN_BLOCK_CAPACITY: usize = 1000;
+
+/// Returns the first outpoint that `transaction` spends, so that each transaction counts once.
+pub(crate) fn get_resource(transaction: &BlockTransaction) -> Option<Resource> {
+    let outpoint = transaction.body.input.first()?.previous_output;
+    (!outpoint.is_null() && !transaction.is_integration)
+        .then(|| Resource { owner: convert_hash(outpoint.txid).0, index: outpoint.vout.into() })
+}
+
+struct InclusionView<'a> {
+    mirror: &'a Mirror,
+    template: &'a TemplateTracker,
+    enforcer: RefCell<&'a mut Enforcer>,
+}
+
+impl InclusionSource for BitcoinBackend {
+    fn count_stored_blocks(&self) -> u64 {
+        self.mirror.tree.get_next_arrival_index()
+    }
+
+    fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
+        let Self { mirror, transactions, enforcer, .. } = self;
+        let (template, enforcer) = (&transactions.template, RefCell::new(enforcer));
+        Ok(Some(Box::new(InclusionView { mirror, template, enforcer })))
+    }
+}
+
+impl InclusionView<'_> {
+    fn list_resources(&self, hash: &Hash) -> StoreResult<Vec<Resource>> {
+        Ok(self.mirror.load_transactions(hash)?.iter().filter_map(get_resource).collect())
+    }
+}
+
+impl InclusionChain for InclusionView<'_> {
+    fn get_pivot_chain(&self) -> &dyn PivotChain {
+        &self.mirror.tree
+    }
+
+    fn get_block_height(&self, hash: &Hash) -> StoreResult<Option<u64>> {
+        Ok(self.mirror.tree.find_block(hash).map(|block| block.height))
+    }
+
+    fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>> {
+        let mut resources = Vec::new();
+        for (hash, resource) in self.template.get_best_half() {
+            let blocks = self.mirror.list_containing_blocks(hash)?;
+            if !blocks.is_empty() && !blocks.iter().any(|block| self.mirror.tree.is_pivot(*block)) {
+                resources.push(*resource);
+            }
+        }
+        Ok(resources)
+    }
+
+    fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>> {
+        self.list_resources(&self.mirror.tree.get_timed_block(height)?.0.hash)
+    }
+
+    /// A child that the node has not connected is left out, and probed if it has transactions.
+    fn list_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>> {
+        let tree = &self.mirror.tree;
+        let mut children = Vec::from_iter(
+            tree.find_block(parent).into_iter().flat_map(|it| tree.iter_children(it)),
+        );
+        children.sort_by_key(|(_, record)| Reverse(record.arrival_index));
+        for (hash, record) in children.iter().rev() {
+            if record.validity == Validity::Unknown && record.summary.has_transactions {
+                self.enforcer.borrow_mut().request_probe(*hash);
+            }
+        }
+        children.retain(|(_, record)| record.validity == Validity::Valid);
+        let blocks = children.into_iter().take(limit).map(|(hash, record)| ChildBlock {
+            hash,
+            age: tree.get_age(record),
+            pivot_time: tree.get_pivot_time(&hash).unwrap_or_default(),
+        });
+        Ok(blocks.collect())
+    }
+
+    fn execute_side_block(&mut self, hash: &Hash) -> StoreResult<Consumption> {
+        let resources = self.list_resources(hash)?;
+        Ok(Consumption { cost: resources.len(), resources, capacity: MIN_BLOCK_CAPACITY })
+    }
+}

@@ -1,0 +1,232 @@
+//! The final stake outputs, and each key's stake (rules B12 and B13).
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{
+    Amount, Hash, Parameters, PublicKey, SignatureScheme, StakeRegistration, StakeTable, encode,
+};
+use pawl_finality::{
+    election::Handoff,
+    stake::{Stake, start_term},
+};
+use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
+use serde::{Deserialize, Serialize};
+
+use crate::{BitcoinGenesis, BlockTransaction, StakeLock, convert_hash, stake_script::parse_lock};
+
+/// Key of the current term.
+const TERM_KEY: &[u8] = b"bitcoin/term";
+
+/// A transaction hash and an output index.
+type Outpoint = (Hash, u32);
+
+/// A final stake output that no final transaction has spent.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct StakeOutput {
+    pub transaction_hash: Hash,
+    pub output_index: u32,
+    pub public_key: PublicKey,
+    pub amount: Amount,
+    /// The part of `amount` that counts as stake. Zero once the lock ends too soon.
+    pub staked_amount: Amount,
+    pub lock: StakeLock,
+}
+
+pub(crate) enum StakeEvent {
+    Locked(Box<(StakeOutput, StakeRegistration)>),
+    Spent(Outpoint),
+}
+
+impl StakeEvent {
+    pub fn extract_events(transaction: &BlockTransaction) -> impl Iterator<Item = Self> {
+        // Spending a stake output takes a signature and a script.
+        let inputs = transaction.body.input.iter().filter(|input| input.witness.len() == 2);
+        let outpoints =
+            inputs.map(|it| (convert_hash(it.previous_output.txid), it.previous_output.vout));
+        let lock = parse_lock(&transaction.body).map(|(lock, registration)| {
+            let amount = Amount(transaction.body.output[0].value.to_sat());
+            let output = StakeOutput {
+                transaction_hash: transaction.hash,
+                output_index: 0,
+                public_key: registration.public_key,
+                amount,
+                staked_amount: amount,
+                lock,
+            };
+            Self::Locked(Box::new((output, registration)))
+        });
+        outpoints.map(Self::Spent).chain(lock)
+    }
+}
+
+/// The `amount` of each key's stake is the sum of the `staked_amount` of its outputs.
+pub(crate) struct Stakes {
+    scheme: Arc<dyn SignatureScheme>,
+    term: u64,
+    stakes: BTreeMap<PublicKey, Stake>,
+    outputs: BTreeMap<Outpoint, StakeOutput>,
+}
+
+fn load_rows<T: BorshDeserialize>(store: &dyn Store, table: Table) -> StoreResult<Vec<T>> {
+    let rows = store.scan(table, &[], u32::MAX as usize)?;
+    rows.iter().map(|(key, value)| decode_value(table, key, value)).collect()
+}
+
+impl Stakes {
+    /// Resumes from `store`, or writes the stake of `genesis`, whose first committee has `seated_keys`.
+    pub fn open(
+        store: &dyn Store,
+        scheme: Arc<dyn SignatureScheme>,
+        genesis: &BitcoinGenesis,
+        seated_keys: impl Iterator<Item = PublicKey>,
+    ) -> StoreResult<Self> {
+        let mut state = Self { scheme, term: 0, stakes: BTreeMap::new(), outputs: BTreeMap::new() };
+        if let Some(term) = store.load(Table::Metadata, TERM_KEY)? {
+            let (stakes, outputs) =
+                (load_rows(store, Table::Stakes)?, load_rows(store, Table::StakeOutputs)?);
+            state.term = term;
+            state.stakes.extend(stakes.into_iter().map(|it: Stake| (it.public_key, it)));
+            state.outputs.extend(
+                outputs
+                    .into_iter()
+                    .map(|it: StakeOutput| ((it.transaction_hash, it.output_index), it)),
+            );
+            return Ok(state);
+        }
+        let mut batch = Batch::default();
+        for stake in &genesis.stakes {
+            let output = StakeOutput {
+                transaction_hash: stake.transaction_hash,
+                output_index: stake.output_index,
+                public_key: stake.registration.public_key,
+                amount: stake.amount,
+                staked_amount: stake.amount,
+                lock: stake.lock,
+            };
+            state.add_output(output, &mut batch);
+        }
+        for key in seated_keys {
+            state.edit_stake(&key, &mut batch, |stake| stake.last_seated_term = Some(0));
+        }
+        batch.put(Table::Metadata, TERM_KEY, &state.term);
+        store.write(batch).map(|()| state)
+    }
+
+    pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
+        self.stakes.get(key)
+    }
+
+    pub fn iter_outputs(&self) -> impl Iterator<Item = &StakeOutput> {
+        self.outputs.values()
+    }
+
+    pub fn edit_stake(
+        &mut self,
+        key: &PublicKey,
+        batch: &mut Batch,
+        edit: impl FnOnce(&mut Stake),
+    ) {
+        if let Some(stake) = self.stakes.get_mut(key) {
+            edit(stake);
+            batch.put(Table::Stakes, &key.0, stake);
+        }
+    }
+
+    fn add_output(&mut self, output: StakeOutput, batch: &mut Batch) {
+        let (key, owner) = (output.public_key, output.lock.owner_key.compute_address());
+        self.stakes.entry(key).or_insert_with(|| Stake::new(key, owner, Amount(0)));
+        self.edit_stake(&key, batch, |stake| {
+            stake.amount.0 += output.staked_amount.0;
+            stake.unlocked_term = None;
+        });
+        let outpoint = (output.transaction_hash, output.output_index);
+        batch.put(Table::StakeOutputs, &encode(&outpoint), &output);
+        self.outputs.insert(outpoint, output);
+    }
+
+    /// Stops counting the output at `outpoint` as stake.
+    fn retire_output(&mut self, outpoint: &Outpoint, batch: &mut Batch) {
+        let Some(output) = self.outputs.get_mut(outpoint).filter(|it| it.staked_amount.0 > 0)
+        else {
+            return;
+        };
+        let (key, amount, term) =
+            (output.public_key, std::mem::take(&mut output.staked_amount), self.term);
+        batch.put(Table::StakeOutputs, &encode(outpoint), output);
+        self.edit_stake(&key, batch, |stake| {
+            stake.amount.0 -= amount.0;
+            stake.suspended_amount = stake.suspended_amount.min(stake.amount);
+            if stake.amount.0 == 0 {
+                stake.unlocked_term = Some(term);
+            }
+        });
+    }
+
+    /// Applies the `events` of a checkpoint with the certified `time_ms`.
+    pub fn apply_events(
+        &mut self,
+        events: Vec<StakeEvent>,
+        parameters: &Parameters,
+        time_ms: u64,
+        batch: &mut Batch,
+    ) {
+        for event in events {
+            match event {
+                StakeEvent::Spent(outpoint) => {
+                    self.retire_output(&outpoint, batch);
+                    if self.outputs.remove(&outpoint).is_some() {
+                        batch.delete(Table::StakeOutputs, &encode(&outpoint));
+                    }
+                }
+                StakeEvent::Locked(lock) => {
+                    let (output, registration) = *lock;
+                    let owner = output.lock.owner_key.compute_address();
+                    // The pairings come last, so that each costs a locked minimum stake.
+                    if output.amount >= parameters.minimum_stake
+                        && output
+                            .lock
+                            .is_locked_until(time_ms.saturating_add(parameters.stake.lock_time_ms))
+                        && registration.verify(&*self.scheme, &owner).is_ok()
+                    {
+                        self.add_output(output, batch);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Applies `handoff`, and returns the stake that the next draw reads.
+    pub fn start_term(&mut self, handoff: &Handoff, batch: &mut Batch) -> StakeTable {
+        let min_time_ms = handoff.time_ms.saturating_add(handoff.parameters.stake.lock_time_ms);
+        let expiring = self.outputs.iter().filter(|(_, it)| !it.lock.is_locked_until(min_time_ms));
+        for outpoint in Vec::from_iter(expiring.map(|(outpoint, _)| *outpoint)) {
+            self.retire_output(&outpoint, batch);
+        }
+        self.term += 1;
+        batch.put(Table::Metadata, TERM_KEY, &self.term);
+        let previous_stakes = self.stakes.clone();
+        let stake_table = start_term(&mut self.stakes, self.term, handoff).stake_table;
+        let mut released_amounts = BTreeMap::new();
+        for (key, previous) in previous_stakes {
+            let stake = self.stakes.get(&key);
+            released_amounts.insert(key, previous.amount.0 - stake.map_or(0, |it| it.amount.0));
+            match stake {
+                None => batch.delete(Table::Stakes, &key.0),
+                Some(stake) if *stake == previous => {}
+                Some(stake) => batch.put(Table::Stakes, &key.0, stake),
+            }
+        }
+        // Stake that stayed suspended no longer counts (rule C17), although its coins stay locked.
+        for (outpoint, output) in &mut self.outputs {
+            let Some(remainder) = released_amounts.get_mut(&output.public_key) else { continue };
+            let amount = output.staked_amount.0.min(*remainder);
+            if amount > 0 {
+                *remainder -= amount;
+                output.staked_amount.0 -= amount;
+                batch.put(Table::StakeOutputs, &encode(outpoint), output);
+            }
+        }
+        stake_table
+    }
+}

@@ -1,0 +1,435 @@
+//! Fetches from peers the blocks that they offer and the blocks that certificates name (rule B14).
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_gadget::{FetchTable, RETRANSMIT_DELAY, RequestId};
+use pawl_peers::{ConnectionId, Quota};
+use pawl_store::StoreResult;
+
+use super::{
+    BitcoinMessage, MAX_BLOCKS, Request, Response,
+    message::{MAX_BLOCK_BYTES, MAX_PART_BYTES, MAX_PUSHED_BLOCK_BYTES},
+};
+use crate::{
+    Context, RawBlock, RawHeader, Source, certified::Need, mirror::BlockTree, nodes::Step,
+};
+
+const MAX_OFFERS_PER_PEER: usize = 4;
+/// A peer's further pushed blocks count only as offers.
+const MAX_PUSHED_BLOCKS_PER_PEER: usize = 8;
+/// The headers per request for an offer, and how far below the tips the first request starts.
+const OFFER_HEADER_COUNT: u16 = 512;
+const USUAL_FORK_DEPTH: u64 = 8;
+/// A block in a peer's status has usually been pushed already, or is in transit.
+const STATUS_DELAY: Duration = Duration::from_millis(300);
+/// How long a peer's offers are ignored after one was refused or rejected.
+const REFUSAL_DELAY: Duration = Duration::from_secs(3);
+
+/// A block that a peer claims to have.
+struct Offer {
+    hash: Hash,
+    height: Option<u64>,
+    ready_at: Duration,
+    /// Whether it has been delayed for another source's copy. That happens once, since the copy may be
+    /// invalid and be sent again and again.
+    has_waited: bool,
+    /// Where the next request for headers starts. `None` before the first.
+    next_height: Option<u64>,
+    /// The next blocks that lead to it. The parent of the first is stored or queued.
+    path: VecDeque<Hash>,
+}
+
+#[derive(Default)]
+struct PeerOffers {
+    offers: VecDeque<Offer>,
+    ignored_until: Duration,
+}
+
+enum Task {
+    /// Headers for the offer of `tip`.
+    Headers {
+        tip: Hash,
+        first_height: u64,
+    },
+    CertifiedHeaders {
+        tip: Option<Hash>,
+    },
+    /// `received` is the beginning of a first block that comes in parts.
+    Bodies {
+        hashes: Vec<Hash>,
+        is_certified: bool,
+        received: Vec<u8>,
+    },
+}
+
+impl Task {
+    fn is_certified(&self) -> bool {
+        matches!(self, Self::CertifiedHeaders { .. } | Self::Bodies { is_certified: true, .. })
+    }
+
+    /// Returns the offered block that this task is about.
+    fn get_subject(&self) -> Option<Hash> {
+        match self {
+            Self::Headers { tip, .. } => Some(*tip),
+            Self::Bodies { hashes, is_certified: false, .. } => hashes.first().copied(),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Downloader {
+    peers: BTreeMap<ConnectionId, PeerOffers>,
+    fetches: FetchTable<Task, BitcoinMessage>,
+}
+
+impl Downloader {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.fetches.get_deadline()
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.peers.remove(&connection);
+        self.fetches.remove_peer(connection);
+    }
+
+    /// Returns false unless this is the first response to an outstanding request.
+    pub fn accept_response(&mut self, connection: ConnectionId, id: RequestId) -> bool {
+        self.fetches.accept_response(connection, id)
+    }
+
+    /// Drops the offers of a peer that led to nothing, and ignores its next ones for a while.
+    pub fn refuse_offers(&mut self, now: Duration, connection: ConnectionId) {
+        self.fetches.record_failure(now, connection);
+        if let Some(peer) = self.peers.get_mut(&connection) {
+            *peer = PeerOffers { offers: VecDeque::new(), ignored_until: now + REFUSAL_DELAY };
+        }
+    }
+
+    /// Returns the offer, unless it is a repetition or ignored.
+    fn add_offer(
+        &mut self,
+        ready_at: Duration,
+        connection: ConnectionId,
+        hash: Hash,
+        height: Option<u64>,
+    ) -> Option<&mut Offer> {
+        let peer = self.peers.entry(connection).or_default();
+        if ready_at < peer.ignored_until || peer.offers.iter().any(|offer| offer.hash == hash) {
+            return None;
+        }
+        // The oldest offer stays, since it may be a long chain that is partly fetched.
+        if peer.offers.len() == MAX_OFFERS_PER_PEER {
+            peer.offers.remove(1);
+        }
+        self.fetches.schedule_pass(ready_at);
+        peer.offers.push_back(Offer {
+            hash,
+            height,
+            ready_at,
+            has_waited: false,
+            next_height: None,
+            path: VecDeque::new(),
+        });
+        peer.offers.back_mut()
+    }
+
+    pub fn handle_tip(
+        &mut self,
+        now: Duration,
+        tree: &BlockTree,
+        connection: ConnectionId,
+        tip: BlockId,
+    ) {
+        if tip.height > tree.get_base().height && tree.find_block(&tip.hash).is_none() {
+            self.add_offer(now + STATUS_DELAY, connection, tip.hash, Some(tip.height));
+        }
+    }
+
+    /// Asks `connection`, or else the next relay peer in turn, for the block `hash` and its past.
+    pub fn fetch_block(&mut self, context: &Context, hash: Hash, connection: Option<ConnectionId>) {
+        let connection = connection.filter(|connection| context.peers.get(*connection).is_some());
+        let other = self.fetches.select_peer(context, |peer| peer.is_relay);
+        for (connection, delay) in [(connection, Duration::ZERO), (other, STATUS_DELAY)] {
+            connection.map(|it| self.add_offer(context.now + delay, it, hash, None));
+        }
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        step: &mut Step,
+        connection: ConnectionId,
+        block: BlockId,
+        parent_hash: Hash,
+    ) {
+        step.relay.record_peer_block(connection, block.hash);
+        let has_parent = step.mirror.tree.find_parent(&parent_hash).is_some();
+        if let Some(offer) =
+            self.add_offer(step.context.now, connection, block.hash, Some(block.height))
+        {
+            offer.path.extend(has_parent.then_some(block.hash));
+        }
+    }
+
+    pub fn handle_pushed_block(
+        &mut self,
+        step: &mut Step,
+        connection: ConnectionId,
+        height: u64,
+        block: RawBlock,
+    ) {
+        let Some(header) = block.get_header().filter(|_| block.0.len() <= MAX_PUSHED_BLOCK_BYTES)
+        else {
+            let reason = format!("it pushed a block of {} bytes", block.0.len());
+            return step.context.peers.disconnect(connection, reason);
+        };
+        let (hash, source, now) =
+            (header.compute_hash(), Source::Peer(connection), step.context.now);
+        step.relay.record_peer_block(connection, hash);
+        // The offer finds the block's past if that is missing, and repeats a block that is dropped.
+        if step.mirror.tree.find_block(&hash).is_none()
+            && self.add_offer(now, connection, hash, Some(height)).is_some()
+            && step.candidates.count_blocks(source) < MAX_PUSHED_BLOCKS_PER_PEER
+        {
+            step.candidates.add_block(source, block);
+        }
+    }
+
+    pub fn handle_response(
+        &mut self,
+        step: &mut Step,
+        connection: ConnectionId,
+        id: RequestId,
+        response: Response,
+    ) -> StoreResult<()> {
+        let Some(task) = self.fetches.take_fetch(connection, id) else { return Ok(()) };
+        let (source, is_certified) = (Source::Peer(connection), task.is_certified());
+        let is_useful = match (task, response) {
+            (Task::Headers { tip, first_height }, Response::Headers(headers)) => {
+                self.add_offer_headers(step, connection, tip, first_height, &headers)
+            }
+            (Task::CertifiedHeaders { tip }, Response::Headers(headers)) => {
+                step.certified.add_headers(step.mirror, tip, &headers)?
+            }
+            (Task::Bodies { hashes, .. }, Response::Blocks(blocks)) => {
+                add_bodies(step, source, &hashes, blocks, is_certified)
+            }
+            (Task::Bodies { hashes, mut received, .. }, Response::BlockPart { bytes, is_last }) => {
+                let is_assembling = |task: &Task| matches!(task, Task::Bodies { received, .. } if !received.is_empty() && task.is_certified() == is_certified);
+                received.extend(&bytes);
+                if is_last {
+                    add_bodies(step, source, &hashes, vec![RawBlock(received.into())], is_certified)
+                } else if bytes.len() != MAX_PART_BYTES
+                    || received.len() >= MAX_BLOCK_BYTES
+                    || self.fetches.iter().any(|(_, fetch)| is_assembling(&fetch.state))
+                {
+                    false
+                } else {
+                    self.request_bodies(step.context, connection, hashes, is_certified, received);
+                    true
+                }
+            }
+            _ => false,
+        };
+        match (is_useful, is_certified) {
+            (true, _) => {}
+            (false, true) => self.fetches.record_failure(step.context.now, connection),
+            (false, false) => self.refuse_offers(step.context.now, connection),
+        }
+        Ok(())
+    }
+
+    /// Returns whether `headers` bring the offer of `tip` closer.
+    fn add_offer_headers(
+        &mut self,
+        step: &mut Step,
+        connection: ConnectionId,
+        tip: Hash,
+        first_height: u64,
+        headers: &[RawHeader],
+    ) -> bool {
+        let offers = self.peers.get_mut(&connection).map(|peer| &mut peer.offers);
+        let Some(offer) = offers.and_then(|it| it.iter_mut().find(|offer| offer.hash == tip))
+        else {
+            return true;
+        };
+        let Some(first_parent) = headers.first().map(RawHeader::get_parent_hash) else {
+            // A peer need not have a block that it did not offer.
+            let was_offered = offer.height.is_some();
+            self.peers.entry(connection).or_default().offers.retain(|offer| offer.hash != tip);
+            return !was_offered;
+        };
+        let (tree, hashes) =
+            (&step.mirror.tree, Vec::from_iter(headers.iter().map(RawHeader::compute_hash)));
+        if headers[1..].iter().zip(&hashes).any(|(child, hash)| child.get_parent_hash() != *hash) {
+            return false;
+        }
+        let known_count =
+            hashes.iter().rposition(|it| tree.find_block(it).is_some()).map_or(0, |it| it + 1);
+        let parent = tree.find_block(hashes[..known_count].last().unwrap_or(&first_parent));
+        let (base, end_height) = (tree.get_base(), first_height + hashes.len() as u64);
+        if parent.is_some_and(|parent| parent.height >= base.height) {
+            (offer.path, offer.next_height) =
+                (hashes[known_count..].to_vec().into(), Some(end_height));
+            return hashes.len() == usize::from(OFFER_HEADER_COUNT) || hashes.last() == Some(&tip);
+        }
+        if first_height > base.height + 1 || end_height <= base.height {
+            offer.next_height = Some(base.height + 1);
+            return true;
+        }
+        let tip = BlockId { height: offer.height.unwrap_or(end_height - 1), hash: tip };
+        step.relay.record_refused_fork(
+            step.context,
+            tree,
+            hashes[known_count.min(hashes.len() - 1)],
+            tip,
+        );
+        false
+    }
+
+    /// Starts the fetches that are due.
+    pub fn run_pass(&mut self, step: &mut Step) {
+        let now = step.context.now;
+        self.fetches.start_pass(now);
+        for (connection, _) in self.fetches.check_timeouts(step.context) {
+            self.refuse_offers(now, connection);
+        }
+        self.fetch_certified(step);
+        let tree = &step.mirror.tree;
+        let is_missing = |hash: &Hash| tree.find_block(hash).is_none();
+        let mut connections = Vec::new();
+        for (connection, peer) in &mut self.peers {
+            peer.offers.retain(|it| {
+                is_missing(&it.hash)
+                    && it.height.is_none_or(|height| height > tree.get_base().height)
+            });
+            connections.extend((!peer.offers.is_empty()).then_some(*connection));
+        }
+        if step.certified.admits_uncertified(step.context) {
+            connections.sort_by_key(|connection| self.fetches.get_last_start(now, *connection));
+            connections.into_iter().for_each(|connection| self.fetch_offer(step, connection));
+        }
+    }
+
+    fn fetch_certified(&mut self, Step { context, mirror, certified, .. }: &mut Step) {
+        let Some((need, checkpoint_height)) = certified.get_need(context, mirror) else { return };
+        if self.fetches.defers_hedge(context.now, Task::is_certified) {
+            return;
+        }
+        let connection =
+            self.fetches.select_peer(context, |it| it.certified_height >= checkpoint_height);
+        let Some(connection) = connection else { return };
+        self.fetches.start_fetch(context.now, connection);
+        match need {
+            Need::Bodies(hashes) => {
+                self.request_bodies(context, connection, hashes, true, Vec::new())
+            }
+            Need::Headers { tip, heights } => {
+                let (first_height, count) = (heights.start, heights.count() as u16);
+                let request = Request::Headers { tip, first_height, count };
+                self.send_request(context, connection, Task::CertifiedHeaders { tip }, request);
+            }
+        }
+        // Schedules the pass that hedges this fetch.
+        self.fetches.defers_hedge(context.now, Task::is_certified);
+    }
+
+    fn fetch_offer(
+        &mut self,
+        Step { context, mirror, candidates, .. }: &mut Step,
+        connection: ConnectionId,
+    ) {
+        let (now, tree) = (context.now, &mirror.tree);
+        let Some(offer) = self.peers.get_mut(&connection).and_then(|it| it.offers.front_mut())
+        else {
+            return;
+        };
+        while offer.path.pop_front_if(|hash| tree.find_block(hash).is_some()).is_some() {}
+        let subject = *offer.path.front().unwrap_or(&offer.hash);
+        if candidates.count_blocks(Source::Peer(connection)) > 0
+            || !self.fetches.has_reached(now, offer.ready_at)
+            || !self.fetches.is_available(now, connection)
+            || self.fetches.defers_hedge(now, |task| task.get_subject() == Some(subject))
+        {
+            return;
+        }
+        if !offer.has_waited && candidates.contains_block(&subject) {
+            (offer.has_waited, offer.ready_at) = (true, now + STATUS_DELAY);
+            return self.fetches.schedule_pass(offer.ready_at);
+        }
+        if !context.peers.charge_quota(now, connection, Quota::Announcements, Duration::ZERO) {
+            return;
+        }
+        self.fetches.start_fetch(now, connection);
+        if !offer.path.is_empty() {
+            let hashes = offer.path.iter().take(MAX_BLOCKS).copied().collect();
+            return self.request_bodies(context, connection, hashes, false, Vec::new());
+        }
+        let near_height =
+            offer.height.map(|it| it.min(tree.get_tip().height).saturating_sub(USUAL_FORK_DEPTH));
+        let (tip, first_height) = (
+            offer.hash,
+            offer.next_height.or(near_height).unwrap_or(0).max(tree.get_base().height + 1),
+        );
+        let request = Request::Headers { tip: Some(tip), first_height, count: OFFER_HEADER_COUNT };
+        self.send_request(context, connection, Task::Headers { tip, first_height }, request);
+    }
+
+    fn request_bodies(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        hashes: Vec<Hash>,
+        is_certified: bool,
+        received: Vec<u8>,
+    ) {
+        let request = Request::Blocks { hashes: hashes.clone(), offset: received.len() as u32 };
+        self.send_request(
+            context,
+            connection,
+            Task::Bodies { hashes, is_certified, received },
+            request,
+        );
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        task: Task,
+        request: Request,
+    ) {
+        let create_message = |id| BitcoinMessage::Request { id, request }.into();
+        self.fetches.send_request(context, connection, task, RETRANSMIT_DELAY, create_message);
+    }
+}
+
+/// Queues `blocks` for the enforcing node. Returns whether they are a prefix of `hashes` that it may take.
+fn add_bodies(
+    step: &mut Step,
+    source: Source,
+    hashes: &[Hash],
+    blocks: Vec<RawBlock>,
+    is_certified: bool,
+) -> bool {
+    let actual_hashes = blocks.iter().map(RawBlock::compute_hash);
+    if actual_hashes.ne(hashes.iter().take(blocks.len()).copied().map(Some)) {
+        return false;
+    }
+    let Some(header) = blocks.first().and_then(RawBlock::get_header) else { return false };
+    if is_certified {
+        step.certified.add_bodies(source, blocks);
+        return true;
+    }
+    let tree = &step.mirror.tree;
+    let is_connected =
+        tree.find_block(&hashes[0]).or(tree.find_parent(&header.get_parent_hash())).is_some();
+    if is_connected {
+        blocks.into_iter().for_each(|block| step.candidates.add_block(source, block));
+    }
+    is_connected
+}

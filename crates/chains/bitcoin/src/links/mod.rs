@@ -1,0 +1,12 @@
+//! What the backends of two nodes send each other, and how they relay, fetch and serve blocks.
+
+mod downloader;
+mod message;
+mod relay;
+mod server;
+
+pub(crate) use downloader::Downloader;
+pub use message::{BitcoinMessage, Request, Response};
+pub(crate) use message::{MAX_BLOCKS, MAX_HEADERS, MAX_MESSAGE_TRANSACTIONS};
+pub(crate) use relay::BlockRelay;
+pub(crate) use server::{answer_request, send_blocks};

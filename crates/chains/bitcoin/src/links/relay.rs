@@ -1,0 +1,86 @@
+//! Passes on the blocks that the enforcing node has stored, and records the forks that it was spared.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_gadget::Event;
+use pawl_peers::ConnectionId;
+use pawl_status::RefusedFork;
+
+use super::{BitcoinMessage, message::MAX_PUSHED_BLOCK_BYTES};
+use crate::{Context, RawBlock, Source, mirror::BlockTree};
+
+const MAX_REFUSED_FORKS: usize = 16;
+/// The number of each peer's newest blocks that are not sent back to it.
+const REMEMBERED_BLOCK_COUNT: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct BlockRelay {
+    peer_blocks: BTreeMap<ConnectionId, VecDeque<Hash>>,
+    /// Oldest first.
+    refused_forks: Vec<RefusedFork>,
+    /// The oldest seen block of the newest refused fork.
+    refused_root: Option<Hash>,
+}
+
+impl BlockRelay {
+    pub fn record_peer_block(&mut self, connection: ConnectionId, hash: Hash) {
+        let hashes = self.peer_blocks.entry(connection).or_default();
+        hashes.truncate(REMEMBERED_BLOCK_COUNT - 1);
+        hashes.push_front(hash);
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.peer_blocks.remove(&connection);
+    }
+
+    pub fn relay_block(&self, context: &mut Context, id: BlockId, block: RawBlock, source: Source) {
+        let message = match block.get_header().filter(|_| block.0.len() > MAX_PUSHED_BLOCK_BYTES) {
+            Some(header) => {
+                BitcoinMessage::Announce { block: id, parent_hash: header.get_parent_hash() }
+            }
+            None => BitcoinMessage::Block { height: id.height, block },
+        };
+        context.peers.relay(&message.into(), |connection, _| {
+            source != Source::Peer(connection)
+                && self.peer_blocks.get(&connection).is_none_or(|it| !it.contains(&id.hash))
+        });
+    }
+
+    pub fn get_refused_forks(&self) -> &[RefusedFork] {
+        &self.refused_forks
+    }
+
+    /// Records a chain from `root` to `tip` that conflicts with the base, if it is the longer one.
+    pub fn record_refused_fork(
+        &mut self,
+        context: &mut Context,
+        tree: &BlockTree,
+        root: Hash,
+        tip: BlockId,
+    ) {
+        let (own_tip_height, finalized_height) =
+            (tree.get_tip().height, tree.get_checkpoint().height);
+        if tip.height <= own_tip_height
+            || self.refused_forks.iter().any(|it| it.tip_hash == tip.hash)
+        {
+            return;
+        }
+        let fork = RefusedFork {
+            tip_hash: tip.hash,
+            tip_height: tip.height,
+            own_tip_height,
+            finalized_height,
+        };
+        // A fork that grows keeps one entry and one event.
+        if self.refused_root.replace(root) == Some(root) {
+            self.refused_forks.pop();
+        } else {
+            context.emit_event(Event::ForkRefused(fork.clone()));
+        }
+        if self.refused_forks.len() == MAX_REFUSED_FORKS {
+            self.refused_forks.remove(0);
+        }
+        self.refused_forks.push(fork);
+    }
+}

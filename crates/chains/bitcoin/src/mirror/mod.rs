@@ -1,0 +1,211 @@
+//! The local copy of the enforcing node's blocks, which answers the gadget without waiting for it.
+
+mod final_chain;
+mod tree;
+
+use std::{mem, sync::Arc};
+
+use final_chain::FinalChain;
+pub use final_chain::{BlockInfo, FinalBlockReader};
+use pawl_certificate::{BlockId, Hash};
+use pawl_gadget::RESPONSE_TARGET_BYTES;
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
+pub(crate) use tree::{BlockSummary, BlockTree, Validity};
+
+use crate::{BlockTransaction, RawBlock, ledger::summarize_block};
+
+const FIRST_BODY_KEY: &[u8] = b"bitcoin/first-body";
+const MAX_DELETIONS_PER_SLICE: u64 = 256;
+
+pub(crate) struct Mirror {
+    pub store: Arc<dyn Store>,
+    pub tree: BlockTree,
+    pub final_chain: FinalChain,
+    /// The height of the oldest final block whose body is stored.
+    first_body_height: u64,
+    /// The node has this final block and its ancestors on disk.
+    pub flushed_height: u64,
+    /// The size of the blocks that have become final since the last flush was requested.
+    pub finalized_bytes: usize,
+}
+
+impl Mirror {
+    pub fn open(store: Arc<dyn Store>, anchor: BlockId) -> StoreResult<Self> {
+        let first_body_height = store.load(Table::Metadata, FIRST_BODY_KEY)?;
+        let first_body_height = first_body_height.unwrap_or(anchor.height + 1);
+        Ok(Self {
+            tree: BlockTree::open(&*store, anchor)?,
+            final_chain: FinalChain::open(store.clone(), anchor)?,
+            first_body_height,
+            flushed_height: first_body_height - 1,
+            finalized_bytes: 0,
+            store,
+        })
+    }
+
+    /// Returns the hash of the final or pivot block at `height`.
+    pub fn get_chain_hash(&self, height: u64) -> StoreResult<Option<Hash>> {
+        match height < self.tree.get_checkpoint().height {
+            true => self.final_chain.get_hash(height),
+            false => Ok(self.tree.get_pivot_hash(height)),
+        }
+    }
+
+    /// Returns whether `block` is final or in the tree.
+    pub fn contains_block(&self, block: BlockId) -> StoreResult<bool> {
+        Ok(self.tree.find_block(&block.hash) == Some(block)
+            || self.get_chain_hash(block.height)? == Some(block.hash))
+    }
+
+    pub fn get_block(&self, hash: &Hash) -> StoreResult<Option<BlockInfo>> {
+        let Some(record) = self.tree.get_record(hash) else {
+            return self.final_chain.reader.get_by_hash(hash);
+        };
+        let (id, header) = (BlockId { height: record.height, hash: *hash }, record.header);
+        Ok(Some(BlockInfo {
+            id,
+            header,
+            checkpoint_height: None,
+            is_pivot: self.tree.is_pivot(id),
+        }))
+    }
+
+    /// Returns the body of an unfinalized block, or of a final one that the node may not have flushed.
+    pub fn get_body(&self, hash: &Hash) -> StoreResult<Option<RawBlock>> {
+        self.store.load(Table::MirrorBodies, &hash.0)
+    }
+
+    /// Returns the stored bodies of a prefix of `hashes`, until they fill one response.
+    pub fn list_bodies(&self, hashes: &[Hash]) -> StoreResult<Vec<RawBlock>> {
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        while byte_count < RESPONSE_TARGET_BYTES
+            && let Some(hash) = hashes.get(blocks.len())
+            && let Some(block) = self.get_body(hash)?
+        {
+            byte_count += block.0.len();
+            blocks.push(block);
+        }
+        Ok(blocks)
+    }
+
+    /// Returns the body of an unfinalized block.
+    pub fn load_body(&self, hash: &Hash) -> StoreResult<RawBlock> {
+        self.get_body(hash)?.ok_or_else(|| report_corrupt_body(hash, "it is missing"))
+    }
+
+    /// Returns the transactions of an unfinalized block.
+    pub fn load_transactions(&self, hash: &Hash) -> StoreResult<Vec<BlockTransaction>> {
+        self.load_body(hash)?
+            .decode_transactions()
+            .map_err(|error| report_corrupt_body(hash, error))
+    }
+
+    /// Stores a `block` that was read from the enforcing node, if rule B2 admits it and it is new.
+    /// Returns its id and the number of its transactions.
+    pub fn insert_block(&mut self, block: &RawBlock) -> StoreResult<Option<(BlockId, usize)>> {
+        let Some(header) = block.get_header() else { return Ok(None) };
+        let (hash, parent) =
+            (header.compute_hash(), self.tree.find_parent(&header.get_parent_hash()));
+        let Some(parent) = parent.filter(|_| self.tree.find_block(&hash).is_none()) else {
+            return Ok(None);
+        };
+        let transactions = block.decode_transactions().map_err(|error| {
+            StoreError::io(
+                format!("block {hash} of the enforcing node"),
+                format!("cannot decode it: {error}"),
+            )
+        })?;
+        let id = BlockId { height: parent.height + 1, hash };
+        self.tree.insert_block(id, header, summarize_block(self, parent, &transactions)?);
+        let mut batch = Batch::default();
+        batch.put(Table::MirrorBodies, &hash.0, block);
+        for transaction in &transactions {
+            let mut hashes = self.load_containing_hashes(&transaction.hash)?;
+            hashes.push(hash);
+            batch.put(Table::MirrorTransactions, &transaction.hash.0, &hashes);
+        }
+        self.tree.write_changes(&mut batch);
+        self.store.write(batch)?;
+        Ok(Some((id, transactions.len())))
+    }
+
+    fn load_containing_hashes(&self, transaction_hash: &Hash) -> StoreResult<Vec<Hash>> {
+        Ok(self.store.load(Table::MirrorTransactions, &transaction_hash.0)?.unwrap_or_default())
+    }
+
+    /// Returns the blocks of the tree that contain a transaction.
+    pub fn list_containing_blocks(&self, transaction_hash: &Hash) -> StoreResult<Vec<BlockId>> {
+        let hashes = self.load_containing_hashes(transaction_hash)?;
+        Ok(hashes.iter().filter_map(|hash| self.tree.find_block(hash)).collect())
+    }
+
+    /// Returns the unfinalized pivot block that contains a transaction.
+    pub fn find_mining_block(&self, transaction_hash: &Hash) -> StoreResult<Option<BlockId>> {
+        let blocks = self.list_containing_blocks(transaction_hash)?;
+        Ok(blocks.into_iter().find(|block| self.tree.is_pivot(*block)))
+    }
+
+    /// Makes the pivot block `pivot` and its ancestors final. They contain `transaction_hashes`.
+    pub fn finalize_blocks(
+        &mut self,
+        checkpoint_height: u64,
+        pivot: BlockId,
+        transaction_hashes: &[Hash],
+        batch: &mut Batch,
+    ) -> StoreResult<()> {
+        for (height, header) in self.tree.set_checkpoint(pivot, batch) {
+            self.final_chain.add_header(height, &header, checkpoint_height, batch);
+        }
+        for hash in transaction_hashes {
+            batch.delete(Table::MirrorTransactions, &hash.0);
+        }
+        Ok(())
+    }
+
+    /// Deletes the oldest block that has left the tree, and returns its transactions.
+    pub fn delete_dead_block(&mut self) -> StoreResult<Option<Vec<BlockTransaction>>> {
+        let mut batch = Batch::default();
+        let Some(BlockId { hash, .. }) = self.tree.pop_dead_block(&mut batch) else {
+            return self.store.write(batch).map(|()| None);
+        };
+        let transactions = self.load_transactions(&hash)?;
+        for transaction in &transactions {
+            let mut hashes = self.load_containing_hashes(&transaction.hash)?;
+            hashes.retain(|other| *other != hash);
+            match hashes.is_empty() {
+                true => batch.delete(Table::MirrorTransactions, &transaction.hash.0),
+                false => batch.put(Table::MirrorTransactions, &transaction.hash.0, &hashes),
+            }
+        }
+        batch.delete(Table::MirrorBodies, &hash.0);
+        self.store.write(batch).map(|()| Some(transactions))
+    }
+
+    pub fn has_flushed_bodies(&self) -> bool {
+        self.first_body_height <= self.flushed_height
+    }
+
+    /// Deletes some bodies that the node has on disk (rule B8).
+    pub fn delete_flushed_bodies(&mut self) -> StoreResult<()> {
+        let end = (self.flushed_height + 1).min(self.first_body_height + MAX_DELETIONS_PER_SLICE);
+        let mut batch = Batch::default();
+        for height in mem::replace(&mut self.first_body_height, end)..end {
+            batch.delete(
+                Table::MirrorBodies,
+                &self.final_chain.load_header(height)?.compute_hash().0,
+            );
+        }
+        batch.put(Table::Metadata, FIRST_BODY_KEY, &end);
+        self.store.write(batch)
+    }
+
+    pub fn write_changes(&mut self) -> StoreResult<()> {
+        let mut batch = Batch::default();
+        self.tree.write_changes(&mut batch);
+        if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
+    }
+}
+
+fn report_corrupt_body(hash: &Hash, reason: impl std::fmt::Display) -> StoreError {
+    StoreError::corrupt_row(Table::MirrorBodies, &hash.0, reason)
+}

@@ -1,0 +1,467 @@
+//! Keeps the enforcing node on the certified chain, and the mirror equal to it (rules B1 to B8).
+//!
+//! Each request follows from the node's newest tip and the mirror alone, so the same steps handle a
+//! new block, a certificate for a lighter branch, and a node that has lost or regained blocks.
+
+use std::{collections::VecDeque, time::Duration};
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_gadget::{Event, RESPONSE_TARGET_BYTES};
+use pawl_peers::Quota;
+use pawl_store::{Store, StoreResult};
+use tracing::{debug, info, warn};
+
+use super::{
+    Step,
+    locator::{Location, Locator},
+    probe::{ProbeStep, Prober},
+};
+use crate::{
+    Branch, Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, Source, SubmitResult,
+    links::MAX_BLOCKS, mirror::Mirror,
+};
+
+const ROLE: NodeRole = NodeRole::Enforcing;
+/// The time before a request that had no effect is repeated.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A dead branch whose tip is further below the checkpoint cannot outweigh it.
+const BRANCH_HEIGHT_MARGIN: u64 = 2016;
+/// What the node's time for a rejected block is charged as, besides its bytes.
+const REJECTION_COST: Duration = Duration::from_millis(20);
+/// What `submitblock` returns for a block that is marked invalid.
+const MARKED_INVALID: &str = "duplicate-invalid";
+/// The node is asked to flush after this much time or this many final bytes.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(3600);
+const MAX_UNFLUSHED_BYTES: usize = 256 << 20;
+
+/// Why blocks are submitted.
+enum Submission {
+    /// They are certified or required. One that was fetched has a source.
+    Certified(Vec<Option<Source>>),
+    /// The node may have lost them.
+    Restored,
+    Candidates(Source),
+}
+
+/// What is known of the node in one session.
+#[derive(Default)]
+struct SessionState {
+    locator: Locator,
+    /// The newest block of the active chain that the mirror has. `None` while that is being found.
+    common: Option<BlockId>,
+    submission: Option<Submission>,
+    /// Blocks that the node has stored and the mirror has yet to read, with their source.
+    imports: VecDeque<(Hash, Source)>,
+    /// The blocks of the tree that the node may lack. `None` until it has been located.
+    unrestored: Option<VecDeque<Hash>>,
+    /// Requests that precede all others.
+    queued_requests: VecDeque<NodeRequest>,
+    /// The checkpoint for which the node's dead branches have been marked invalid.
+    swept_checkpoint: Option<BlockId>,
+    /// The newest invalidated block of the active chain, and when that may be repeated.
+    invalidation: Option<(Hash, Duration)>,
+    /// No block is submitted or read again before this time, after a request without effect.
+    retry_at: Duration,
+    /// The newest final block that the outstanding flush covers.
+    flushing_height: u64,
+}
+
+pub(crate) struct Enforcer {
+    state: SessionState,
+    prober: Prober,
+    may_probe: bool,
+    flush_at: Duration,
+    response_count: u64,
+    last_step_at: Duration,
+}
+
+impl Enforcer {
+    pub fn open(store: &dyn Store, may_probe: bool, now: Duration) -> StoreResult<Self> {
+        let (state, prober) = (SessionState::default(), Prober::open(store)?);
+        Ok(Self {
+            state,
+            prober,
+            may_probe,
+            flush_at: now + FLUSH_INTERVAL,
+            response_count: 0,
+            last_step_at: now,
+        })
+    }
+
+    /// Forgets all that is known of the node, whose session has ended.
+    pub fn reset_session(&mut self, mirror: &mut Mirror) {
+        self.state = SessionState::default();
+        self.prober.abort_probe();
+        mirror.tree.set_clock_running(false);
+    }
+
+    pub fn handle_announcement(&mut self) {
+        self.state.locator.is_stale = true;
+    }
+
+    pub fn get_node_tip(&self) -> Option<BlockId> {
+        self.state.locator.get_tip()
+    }
+
+    pub fn count_responses(&self) -> u64 {
+        self.response_count
+    }
+
+    pub fn request_probe(&mut self, hash: Hash) {
+        if self.may_probe {
+            self.prober.queue_block(hash);
+        }
+    }
+
+    /// Returns when a step is due, apart from responses and ticks.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.prober.get_deadline(self.last_step_at)
+    }
+
+    /// Returns whether the final or pivot block at `height` is on the node's active chain, and no
+    /// outstanding request can change that (rule B6).
+    pub fn has_active_block(&self, mirror: &Mirror, height: u64) -> bool {
+        let tree = &mirror.tree;
+        let is_pivot =
+            |block: BlockId| block.height < tree.get_checkpoint().height || tree.is_pivot(block);
+        self.state.common.is_some_and(|common| common.height >= height && is_pivot(common))
+            && !self.prober.is_probing()
+            && matches!(self.state.submission, None | Some(Submission::Certified(_)))
+    }
+
+    /// Returns whether the node's tip is the mirror's and descends from the base.
+    pub fn is_synchronized(&self, mirror: &Mirror) -> bool {
+        let tip = mirror.tree.get_tip();
+        self.get_node_tip() == Some(tip)
+            && tip.height >= mirror.tree.get_base().height
+            && !self.prober.is_probing()
+    }
+
+    pub fn run_step(&mut self, step: &mut Step) -> StoreResult<()> {
+        self.last_step_at = step.context.now;
+        if let Some((request, response)) = step.sessions.take_response(ROLE, Lane::Chain) {
+            self.response_count += 1;
+            self.handle_response(step, request, response)?;
+            step.certified.update_base(step.context, step.mirror)?;
+        }
+        if step.sessions.is_idle(ROLE, Lane::Chain)
+            && let Some(request) = self.select_request(step)?
+        {
+            step.sessions.send_request(ROLE, Lane::Chain, request);
+        }
+        self.run_flush(step);
+        Ok(())
+    }
+
+    /// Rule B8.
+    fn run_flush(&mut self, Step { context, mirror, sessions, .. }: &mut Step) {
+        if sessions.take_response(ROLE, Lane::Flush).is_some() {
+            mirror.flushed_height = mirror.flushed_height.max(self.state.flushing_height);
+        }
+        let height = mirror.tree.get_checkpoint().height;
+        if (context.now >= self.flush_at || mirror.finalized_bytes >= MAX_UNFLUSHED_BYTES)
+            && sessions.is_idle(ROLE, Lane::Flush)
+            && self.is_synchronized(mirror)
+        {
+            mirror.finalized_bytes = 0;
+            (self.flush_at, self.state.flushing_height) = (context.now + FLUSH_INTERVAL, height);
+            sessions.send_request(ROLE, Lane::Flush, NodeRequest::Flush);
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        step: &mut Step,
+        request: NodeRequest,
+        response: NodeResponse,
+    ) -> StoreResult<()> {
+        let has_moved = self.state.locator.add_response(&request, &response);
+        if has_moved {
+            self.state.common = None;
+        }
+        match (request, response) {
+            (NodeRequest::SubmitBlocks(blocks), NodeResponse::Submitted { results, .. }) => {
+                self.handle_results(step, &blocks, &results, has_moved)?;
+            }
+            (NodeRequest::GetBlocks(hashes), NodeResponse::Blocks(blocks)) => {
+                self.import_blocks(step, &hashes, blocks)?;
+            }
+            (_, NodeResponse::Branches(branches)) => {
+                self.queue_dead_branches(step.mirror, &branches)?
+            }
+            (NodeRequest::ReconsiderBlock(hash), _) => self.prober.remove_mark(&hash),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_results(
+        &mut self,
+        Step { context, mirror, candidates, .. }: &mut Step,
+        blocks: &[RawBlock],
+        results: &[SubmitResult],
+        has_moved: bool,
+    ) -> StoreResult<()> {
+        let Some(submission) = self.state.submission.take() else { return Ok(()) };
+        let is_certified = matches!(submission, Submission::Certified(_));
+        let mut needs_delay = is_certified && !has_moved;
+        for (index, (block, result)) in blocks.iter().zip(results).enumerate() {
+            let Some(header) = block.get_header() else { continue };
+            let hash = header.compute_hash();
+            let source = match &submission {
+                Submission::Certified(sources) => sources[index],
+                Submission::Restored => None,
+                Submission::Candidates(source) => Some(*source),
+            };
+            let SubmitResult::Rejected(reason) = result else {
+                let has_parent = !self.state.imports.is_empty()
+                    || mirror.tree.find_parent(&header.get_parent_hash()).is_some();
+                if let Some(source) = source.filter(|_| has_parent) {
+                    self.state.imports.push_back((hash, source));
+                    needs_delay = false;
+                }
+                continue;
+            };
+            if is_certified {
+                warn!(%hash, reason, ?source, "the enforcing node rejected a certified block");
+                if reason == MARKED_INVALID {
+                    self.state.queued_requests.push_back(NodeRequest::ReconsiderBlock(hash));
+                }
+            } else {
+                debug!(%hash, reason, ?source, "the enforcing node rejected a block");
+            }
+            if let Some(source) = source {
+                candidates.record_rejection(source);
+                source.charge_quota(
+                    context,
+                    Quota::Announcements,
+                    REJECTION_COST * (blocks.len() - index) as u32,
+                );
+                break;
+            }
+        }
+        if needs_delay {
+            self.state.retry_at = context.now + RETRY_DELAY;
+        }
+        Ok(())
+    }
+
+    /// Rule B1. The mirror takes only bytes that it has read from the node.
+    fn import_blocks(
+        &mut self,
+        step: &mut Step,
+        hashes: &[Hash],
+        blocks: Vec<Option<RawBlock>>,
+    ) -> StoreResult<()> {
+        let is_submitted = !self.state.imports.is_empty();
+        let mut newest = None;
+        for (hash, block) in hashes.iter().zip(blocks.into_iter().chain(std::iter::repeat(None))) {
+            let source = self.state.imports.pop_front().map_or(Source::Node(ROLE), |it| it.1);
+            let Some(block) = block.filter(|block| block.compute_hash() == Some(*hash)) else {
+                warn!(%hash, "the enforcing node did not return a block that it has stored");
+                continue;
+            };
+            if let Some((id, transaction_count)) = step.mirror.insert_block(&block)? {
+                step.context.emit_event(Event::BlockReceived { hash: *hash, transaction_count });
+                newest = Some((id, block, source));
+            }
+        }
+        match newest {
+            Some((id, block, source)) if step.certified.admits_uncertified(step.context) => {
+                step.relay.relay_block(step.context, id, block, source);
+            }
+            None if !is_submitted => {
+                self.state.locator.reset();
+                self.state.retry_at = step.context.now + RETRY_DELAY;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Rule B5. The node must not switch to a branch that conflicts with a reported checkpoint.
+    fn queue_dead_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
+        let checkpoint = mirror.tree.get_checkpoint();
+        for Branch { root, .. } in branches {
+            let request = NodeRequest::InvalidateBlock(root.hash);
+            if root.height <= checkpoint.height
+                && mirror.get_chain_hash(root.height)?.is_some_and(|hash| hash != root.hash)
+                && branches.iter().any(|it| it.root == *root && !it.is_invalid)
+                && !self.state.queued_requests.contains(&request)
+            {
+                self.state.queued_requests.push_back(request);
+            }
+        }
+        self.state.swept_checkpoint = Some(checkpoint);
+        Ok(())
+    }
+
+    /// Returns the request that must precede the invalidation of an active block, if any.
+    fn request_sweep(&self, mirror: &Mirror) -> Option<NodeRequest> {
+        let checkpoint = mirror.tree.get_checkpoint();
+        let min_height = checkpoint.height.saturating_sub(BRANCH_HEIGHT_MARGIN);
+        (self.state.swept_checkpoint != Some(checkpoint))
+            .then_some(NodeRequest::ListBranches { min_height })
+    }
+
+    fn select_request(&mut self, step: &mut Step) -> StoreResult<Option<NodeRequest>> {
+        if let Some(request) = self.state.queued_requests.pop_front() {
+            return Ok(Some(request));
+        }
+        let batch_size = step.sessions.get_block_batch_size(ROLE);
+        if !self.state.imports.is_empty() {
+            let hashes = self.state.imports.iter().take(batch_size).map(|(hash, _)| *hash);
+            return Ok(Some(NodeRequest::GetBlocks(hashes.collect())));
+        }
+        step.candidates.finish_chain();
+        if let Some(tip) = self.get_node_tip().filter(|_| self.prober.is_probing()) {
+            if let Some(request) = self.request_sweep(step.mirror) {
+                return Ok(Some(request));
+            }
+            match self.prober.advance_probe(step, tip)? {
+                ProbeStep::Request(request) => return Ok(Some(request)),
+                ProbeStep::Waiting => return Ok(None),
+                ProbeStep::Finished => {}
+            }
+        }
+        let (common, is_tip) = match self.state.locator.find_location(step.mirror)? {
+            Location::Searching(request) => return Ok(Some(request)),
+            Location::Waiting => return Ok(self.request_stale_tip()),
+            Location::Found { common, is_tip } => (common, is_tip),
+        };
+        self.record_location(step.mirror, common, is_tip);
+        let (now, base) = (step.context.now, step.mirror.tree.get_base());
+        let admits_uncertified = step.certified.admits_uncertified(step.context);
+        let may_retry = now >= self.state.retry_at;
+        if !is_tip && common.height < base.height {
+            return Ok(self
+                .request_displacement(step, common)
+                .or_else(|| self.request_stale_tip()));
+        }
+        if !is_tip
+            && may_retry
+            && (admits_uncertified || Some(common.height) < step.certified.get_max_height())
+        {
+            return Ok(Some(self.state.locator.request_successors(common, batch_size)));
+        }
+        if let Some(request) = self.request_stale_tip() {
+            return Ok(Some(request));
+        }
+        if may_retry
+            && let Some(request) = self.submit_certified(step, common.height.min(base.height))?
+        {
+            return Ok(Some(request));
+        }
+        if !admits_uncertified || !is_tip || common.height < base.height {
+            return Ok(None);
+        }
+        if let Some(request) = self.restore_blocks(step.mirror)? {
+            return Ok(Some(request));
+        }
+        if self.prober.start_probe(now, &step.mirror.tree) {
+            step.mirror.tree.set_clock_running(false);
+            return self.select_request(step);
+        }
+        Ok(step.candidates.take_chain(&step.mirror.tree).map(|(source, blocks)| {
+            self.state.submission = Some(Submission::Candidates(source));
+            NodeRequest::SubmitBlocks(blocks)
+        }))
+    }
+
+    fn request_stale_tip(&mut self) -> Option<NodeRequest> {
+        self.state.locator.is_stale.then(|| self.state.locator.request_tip())
+    }
+
+    /// Rule B4. Makes the pivot chain follow the active chain, unless the node has only lost blocks.
+    fn record_location(&mut self, Mirror { tree, .. }: &mut Mirror, common: BlockId, is_tip: bool) {
+        self.state.common = Some(common);
+        let unrestored = self.state.unrestored.get_or_insert_with(|| {
+            info!(?common, is_tip, "located the enforcing node");
+            let is_active = |block: &BlockId| {
+                tree.is_pivot(common) && tree.is_pivot(*block) && block.height <= common.height
+            };
+            tree.iter_blocks(0).filter(|block| !is_active(block)).map(|block| block.hash).collect()
+        });
+        let is_restoring = is_tip && !unrestored.is_empty() && tree.is_pivot(common);
+        if common.height >= tree.get_checkpoint().height && !is_restoring {
+            tree.set_tip(common);
+        }
+        tree.set_clock_running(common == tree.get_tip());
+    }
+
+    /// Rule B5. The active chain conflicts with the base after `common`.
+    fn request_displacement(&mut self, step: &mut Step, common: BlockId) -> Option<NodeRequest> {
+        if let Some(request) = self.request_sweep(step.mirror) {
+            return Some(request);
+        }
+        let hash = self.state.locator.iter_successors(common).next()?;
+        let now = step.context.now;
+        if self.state.invalidation.is_some_and(|(last, retry_at)| last == hash && now < retry_at) {
+            return None;
+        }
+        info!(%hash, height = common.height + 1, "invalidating a block that conflicts with a certificate");
+        // The mark must survive a crash of the node.
+        (self.flush_at, self.state.invalidation) = (now, Some((hash, now + RETRY_DELAY)));
+        Some(NodeRequest::InvalidateBlock(hash))
+    }
+
+    /// Rule B7. Submits the certified blocks above `height`, and has the missing ones fetched.
+    fn submit_certified(
+        &mut self,
+        step: &mut Step,
+        height: u64,
+    ) -> StoreResult<Option<NodeRequest>> {
+        let (mut blocks, mut sources, mut missing_hashes, mut byte_count) =
+            (Vec::new(), Vec::new(), Vec::new(), 0);
+        for height in height + 1.. {
+            let hash = step.certified.get_hash(step.mirror, height)?;
+            let Some(hash) = hash.filter(|_| missing_hashes.len() < MAX_BLOCKS) else { break };
+            let fetched =
+                if missing_hashes.is_empty() { step.certified.take_body(&hash) } else { None };
+            let (source, block) = match fetched {
+                Some((source, block)) => (Some(source), block),
+                None => match step.mirror.get_body(&hash)? {
+                    None => {
+                        missing_hashes.push(hash);
+                        continue;
+                    }
+                    Some(_)
+                        if !missing_hashes.is_empty()
+                            || blocks.len() >= MAX_BLOCKS
+                            || byte_count >= RESPONSE_TARGET_BYTES =>
+                    {
+                        break;
+                    }
+                    Some(block) => (None, block),
+                },
+            };
+            byte_count += block.0.len();
+            blocks.push(block);
+            sources.push(source);
+        }
+        step.certified.set_needed_hashes(missing_hashes);
+        if blocks.is_empty() {
+            return Ok(None);
+        }
+        self.state.submission = Some(Submission::Certified(sources));
+        Ok(Some(NodeRequest::SubmitBlocks(blocks)))
+    }
+
+    /// Submits the next unfinalized blocks that the node may have lost.
+    fn restore_blocks(&mut self, mirror: &Mirror) -> StoreResult<Option<NodeRequest>> {
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        while blocks.len() < MAX_BLOCKS
+            && byte_count < RESPONSE_TARGET_BYTES
+            && let Some(hash) = self.state.unrestored.as_mut().and_then(VecDeque::pop_front)
+        {
+            if mirror.tree.get_record(&hash).is_some() {
+                blocks.push(mirror.load_body(&hash).inspect(|block| byte_count += block.0.len())?);
+            }
+        }
+        if blocks.is_empty() {
+            return Ok(None);
+        }
+        self.state.submission = Some(Submission::Restored);
+        Ok(Some(NodeRequest::SubmitBlocks(blocks)))
+    }
+}

@@ -1,0 +1,189 @@
+//! Copies the pivot chain to the border node, and the final chain to the final-only node (rule B11).
+
+use std::time::Duration;
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_store::StoreResult;
+use tracing::{error, warn};
+
+use super::{
+    BorderReader, HistoryReader, Recipient, Step,
+    locator::{Location, Locator},
+};
+use crate::{
+    Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, SubmitResult, links::MAX_BLOCKS,
+    mirror::Mirror,
+};
+
+/// The time before blocks that were rejected or could not be read are tried again.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Feeder {
+    role: NodeRole,
+    locator: Locator,
+    /// The newest block that the node has accepted. On a lighter branch, it is not on the active chain.
+    accepted: Option<BlockId>,
+    /// The height of the first block that is being read or submitted.
+    first_height: u64,
+    /// Blocks from the [`HistoryReader`].
+    read_blocks: Vec<RawBlock>,
+    retry_at: Duration,
+    /// Only the border node is read.
+    reader: Option<BorderReader>,
+}
+
+impl Feeder {
+    pub fn new(role: NodeRole) -> Self {
+        Self {
+            role,
+            locator: Locator::default(),
+            accepted: None,
+            first_height: 0,
+            read_blocks: Vec::new(),
+            retry_at: Duration::ZERO,
+            reader: (role == NodeRole::Border).then(BorderReader::default),
+        }
+    }
+
+    pub fn handle_announcement(&mut self) {
+        self.locator.is_stale = true;
+    }
+
+    pub fn get_node_tip(&self) -> Option<BlockId> {
+        self.locator.get_tip()
+    }
+
+    /// Takes the result of a [`HistoryReader::queue_read`].
+    pub fn add_read_blocks(&mut self, now: Duration, blocks: Vec<RawBlock>) {
+        if blocks.is_empty() {
+            self.retry_at = now + RETRY_DELAY;
+        }
+        self.read_blocks = blocks;
+    }
+
+    /// Stops reading from a border node whose block was rejected, for a while.
+    pub fn record_rejection(&mut self, now: Duration) {
+        self.reader.iter_mut().for_each(|reader| reader.delay_reads(now));
+    }
+
+    pub fn run_step(&mut self, step: &mut Step, history: &mut HistoryReader) -> StoreResult<()> {
+        if let Some((request, response)) = step.sessions.take_response(self.role, Lane::Chain) {
+            self.handle_response(step, request, response)?;
+        }
+        if step.sessions.is_idle(self.role, Lane::Chain)
+            && let Some(request) = self.select_request(step, history)?
+        {
+            step.sessions.send_request(self.role, Lane::Chain, request);
+        }
+        match &mut self.reader {
+            Some(reader) => reader.fetch_certified(step),
+            None => Ok(()),
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        step: &mut Step,
+        request: NodeRequest,
+        response: NodeResponse,
+    ) -> StoreResult<()> {
+        self.locator.add_response(&request, &response);
+        match (request, response, &mut self.reader) {
+            (NodeRequest::SubmitBlocks(blocks), NodeResponse::Submitted { results, .. }, _) => {
+                for (height, (block, result)) in
+                    (self.first_height..).zip(blocks.iter().zip(results))
+                {
+                    let id = BlockId { height, hash: block.compute_hash().unwrap_or_default() };
+                    if let SubmitResult::Rejected(reason) = result {
+                        warn!(role = ?self.role, block = ?id, reason, "a node rejected a block");
+                        (self.accepted, self.retry_at) = (None, step.context.now + RETRY_DELAY);
+                        break;
+                    }
+                    self.accepted = Some(id);
+                }
+            }
+            (NodeRequest::GetBlocks(hashes), NodeResponse::Blocks(blocks), Some(reader)) => {
+                reader.add_blocks(step, &hashes, blocks);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn select_request(
+        &mut self,
+        step: &mut Step,
+        history: &mut HistoryReader,
+    ) -> StoreResult<Option<NodeRequest>> {
+        let location = self.locator.find_location(step.mirror)?;
+        let (now, checkpoint) = (step.context.now, step.mirror.tree.get_checkpoint());
+        let mut request = None;
+        match location {
+            Location::Searching(request) => return Ok(Some(request)),
+            Location::Waiting => {}
+            Location::Found { common, is_tip } => {
+                let successor = self.locator.iter_successors(common).next();
+                match (&mut self.reader, successor) {
+                    (Some(reader), _) if !is_tip => {
+                        request = reader.select_request(step, &self.locator, common)
+                    }
+                    (None, Some(hash))
+                        if common.height < checkpoint.height && now >= self.retry_at =>
+                    {
+                        error!(%hash, "the final-only node has a block that conflicts with a certificate; it must have no other source of blocks");
+                        (self.accepted, self.retry_at) = (None, now + RETRY_DELAY);
+                        request = Some(NodeRequest::InvalidateBlock(hash));
+                    }
+                    _ => {}
+                }
+                if request.is_none() && now >= self.retry_at {
+                    request = self.submit_blocks(step.mirror, history, common)?;
+                }
+            }
+        }
+        Ok(request.or_else(|| self.locator.is_stale.then(|| self.locator.request_tip())))
+    }
+
+    /// Submits the next blocks after `common`, or has them read from the enforcing node.
+    fn submit_blocks(
+        &mut self,
+        mirror: &Mirror,
+        history: &mut HistoryReader,
+        common: BlockId,
+    ) -> StoreResult<Option<NodeRequest>> {
+        let tree = &mirror.tree;
+        let find_shared_height = |block: BlockId| -> StoreResult<_> {
+            Ok(match tree.find_block(&block.hash) {
+                Some(_) => Some(tree.list_side_path(block.hash).0.height),
+                None => mirror.contains_block(block)?.then_some(block.height),
+            })
+        };
+        let accepted_height = self.accepted.map(find_shared_height).transpose()?.flatten();
+        let first_height =
+            accepted_height.max(find_shared_height(common)?).unwrap_or(common.height) + 1;
+        let last =
+            if self.role == NodeRole::Border { tree.get_tip() } else { tree.get_checkpoint() };
+        let mut hashes: Vec<Hash> = Vec::new();
+        for height in (first_height..=last.height).take(MAX_BLOCKS) {
+            hashes.extend(mirror.get_chain_hash(height)?);
+        }
+        let mut blocks = std::mem::take(&mut self.read_blocks);
+        if blocks.iter().map(RawBlock::compute_hash).ne(hashes
+            .iter()
+            .take(blocks.len())
+            .copied()
+            .map(Some))
+            || blocks.is_empty()
+        {
+            blocks = mirror.list_bodies(&hashes)?;
+        }
+        if blocks.is_empty() {
+            if !hashes.is_empty() && !history.has_read(Recipient::Node(self.role)) {
+                history.queue_read(Recipient::Node(self.role), hashes);
+            }
+            return Ok(None);
+        }
+        self.first_height = first_height;
+        Ok(Some(NodeRequest::SubmitBlocks(blocks)))
+    }
+}

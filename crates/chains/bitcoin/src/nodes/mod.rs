@@ -1,0 +1,29 @@
+//! The state machines that talk to the enforcing, the border and the final-only node.
+
+mod border;
+mod enforcer;
+mod feeder;
+mod history;
+mod locator;
+mod probe;
+mod session;
+
+pub(crate) use border::BorderReader;
+pub(crate) use enforcer::Enforcer;
+pub(crate) use feeder::Feeder;
+pub(crate) use history::{HistoryReader, Recipient};
+pub(crate) use session::Sessions;
+
+use crate::{
+    Context, candidates::Candidates, certified::CertifiedBlocks, links::BlockRelay, mirror::Mirror,
+};
+
+/// What one step of a node's state machine reads and changes.
+pub(crate) struct Step<'a> {
+    pub context: &'a mut Context,
+    pub mirror: &'a mut Mirror,
+    pub sessions: &'a mut Sessions,
+    pub certified: &'a mut CertifiedBlocks,
+    pub candidates: &'a mut Candidates,
+    pub relay: &'a mut BlockRelay,
+}

@@ -1,0 +1,72 @@
+//! A queue of transactions with a bounded size.
+
+use std::collections::VecDeque;
+
+use pawl_certificate::Hash;
+
+use crate::{RawTransaction, links::MAX_MESSAGE_TRANSACTIONS};
+
+/// More than the largest transaction that nodes relay.
+const CAPACITY_BYTES: usize = 1 << 20;
+/// A batch takes no further transaction beyond this size.
+const BATCH_BYTES: usize = 128 << 10;
+/// The memory of an entry, besides the bytes of its transaction.
+const ENTRY_BYTES: usize = 80;
+
+#[derive(Clone)]
+pub(super) struct Queued {
+    pub digest: Hash,
+    pub transaction: RawTransaction,
+}
+
+impl Queued {
+    pub fn new(transaction: RawTransaction) -> Self {
+        Self { digest: transaction.compute_digest(), transaction }
+    }
+
+    fn count_bytes(&self) -> usize {
+        ENTRY_BYTES + self.transaction.0.len()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct TransactionQueue {
+    entries: VecDeque<Queued>,
+    byte_count: usize,
+}
+
+impl TransactionQueue {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn has_full_batch(&self) -> bool {
+        self.byte_count >= BATCH_BYTES
+    }
+
+    /// Drops `entry` if it exceeds the capacity.
+    pub fn push(&mut self, entry: Queued) {
+        if self.byte_count + entry.count_bytes() <= CAPACITY_BYTES {
+            self.byte_count += entry.count_bytes();
+            self.entries.push_back(entry);
+        }
+    }
+
+    /// Removes the oldest entries that fill one message.
+    pub fn take_batch(&mut self) -> Vec<Queued> {
+        let (mut batch, end_byte_count) = (Vec::new(), self.byte_count.saturating_sub(BATCH_BYTES));
+        while self.byte_count > end_byte_count && batch.len() < MAX_MESSAGE_TRANSACTIONS {
+            batch
+                .extend(self.entries.pop_front().inspect(|it| self.byte_count -= it.count_bytes()));
+        }
+        batch
+    }
+}
+
+/// Ignores the capacity.
+impl FromIterator<Queued> for TransactionQueue {
+    fn from_iter<I: IntoIterator<Item = Queued>>(entries: I) -> Self {
+        let entries = VecDeque::from_iter(entries);
+        Self { byte_count: entries.iter().map(Queued::count_bytes).sum(), entries }
+    }
+}
