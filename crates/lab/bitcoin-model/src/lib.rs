@@ -1,0 +1,11 @@
+//! A model of a Bitcoin-family node for the simulator. [`check_contract`] runs against both the
+//! model and real nodes, so that the backend relies on no behavior that only the model has.
+
+mod builder;
+mod contract;
+mod mempool;
+mod node;
+
+pub use builder::{BlockBuilder, create_open_script, create_payment};
+pub use contract::check_contract;
+pub use node::{ModelNode, TipChange};

@@ -1,0 +1,366 @@
+//! The block index, fork choice and requests of the model. Every block has the same work.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
+
+use bitcoin::{
+    Amount, Block, Transaction,
+    consensus::{deserialize, deserialize_partial},
+};
+use pawl_bitcoin::{
+    Branch, NodeReport, NodeRequest, NodeResponse, RawBlock, RawTransaction, SubmitResult, Template,
+};
+use pawl_certificate::{BlockId, Hash};
+
+use crate::{
+    BlockBuilder,
+    builder::has_model_work,
+    mempool::{Mempool, ModelTransaction, SpendSet},
+};
+
+const MAX_REWARD: Amount = Amount::from_int_btc(100);
+/// `invalidateblock` returns only the transactions of this many blocks to the mempool.
+const MAX_RETURNED_BLOCKS: usize = 10;
+
+/// One step of the active chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TipChange {
+    Connected(BlockId),
+    Disconnected(BlockId),
+}
+
+struct StoredBlock {
+    id: BlockId,
+    parent_hash: Hash,
+    /// Among blocks of equal height, the one with the least number wins.
+    sequence: usize,
+    raw: RawBlock,
+    transactions: Vec<ModelTransaction>,
+    has_valid_reward: bool,
+}
+
+/// What a node has on disk after a flush.
+#[derive(Clone, Default)]
+struct Index {
+    blocks: BTreeMap<Hash, Arc<StoredBlock>>,
+    /// Parents and children.
+    edges: BTreeSet<(Hash, Hash)>,
+    /// The blocks that are not marked invalid, best first.
+    candidates: BTreeSet<(Reverse<u64>, usize, Hash)>,
+}
+
+impl StoredBlock {
+    fn get_rank(&self) -> (Reverse<u64>, usize, Hash) {
+        (Reverse(self.id.height), self.sequence, self.id.hash)
+    }
+}
+
+impl Index {
+    fn iter_children(&self, hash: Hash) -> impl Iterator<Item = Hash> {
+        self.edges.range((hash, Hash::ZERO)..=(hash, Hash([0xff; 32]))).map(|(_, child)| *child)
+    }
+
+    fn is_invalid(&self, hash: &Hash) -> bool {
+        !self.candidates.contains(&self.blocks[hash].get_rank())
+    }
+
+    /// Sets the mark of the block `hash` and of its descendants.
+    fn set_invalid(&mut self, hash: Hash, is_invalid: bool) {
+        let mut hashes = vec![hash];
+        while let Some(hash) = hashes.pop() {
+            let rank = self.blocks[&hash].get_rank();
+            _ = if is_invalid {
+                self.candidates.remove(&rank)
+            } else {
+                self.candidates.insert(rank)
+            };
+            hashes.extend(self.iter_children(hash));
+        }
+    }
+}
+
+pub struct ModelNode {
+    index: Index,
+    flushed_index: Index,
+    active: Vec<Arc<StoredBlock>>,
+    spends: SpendSet,
+    mempool: Mempool,
+    tip_changes: Vec<TipChange>,
+    reports: Vec<NodeReport>,
+}
+
+impl Default for ModelNode {
+    /// Returns a node that has only block 0.
+    fn default() -> Self {
+        let (id, raw) = BlockBuilder::new(BlockId { height: 0, hash: Hash::ZERO }, 0).mine_block();
+        let id = BlockId { height: 0, ..id };
+        let genesis = StoredBlock {
+            id,
+            parent_hash: Hash::ZERO,
+            sequence: 0,
+            raw,
+            transactions: Vec::new(),
+            has_valid_reward: true,
+        };
+        let mut index = Index::default();
+        index.candidates.insert(genesis.get_rank());
+        index.blocks.insert(id.hash, Arc::new(genesis));
+        Self::open(index)
+    }
+}
+
+impl ModelNode {
+    fn open(index: Index) -> Self {
+        let genesis = index.blocks.values().find(|block| block.id.height == 0).cloned();
+        let mut node = Self {
+            flushed_index: index.clone(),
+            index,
+            active: Vec::from_iter(genesis),
+            spends: SpendSet::default(),
+            mempool: Mempool::default(),
+            tip_changes: Vec::new(),
+            reports: Vec::new(),
+        };
+        node.activate_best_chain(Vec::new());
+        (node.tip_changes, node.reports) = Default::default();
+        node
+    }
+
+    /// Returns the node as it starts after being killed: without its mempool, and without the blocks
+    /// and the invalid marks since its last flush.
+    pub fn restart_after_crash(&self) -> Self {
+        Self::open(self.flushed_index.clone())
+    }
+
+    /// Returns the node as it starts with `-reindex`: with all its blocks, and no invalid mark.
+    pub fn restart_with_reindex(&self) -> Self {
+        let candidates = self.index.blocks.values().map(|block| block.get_rank()).collect();
+        Self::open(Index { candidates, ..self.index.clone() })
+    }
+
+    pub fn get_tip(&self) -> BlockId {
+        self.active.last().expect("block 0 is never disconnected").id
+    }
+
+    pub fn get_active_hash(&self, height: u64) -> Option<Hash> {
+        self.active.get(height as usize).map(|block| block.id.hash)
+    }
+
+    /// Returns whether the node has stored the block `hash` and has not marked it invalid.
+    pub fn is_candidate(&self, hash: &Hash) -> bool {
+        self.index.blocks.contains_key(hash) && !self.index.is_invalid(hash)
+    }
+
+    pub fn count_blocks(&self) -> usize {
+        self.index.blocks.len()
+    }
+
+    /// Returns up to `limit` transactions of the mempool, oldest first.
+    pub fn list_transactions(&self, limit: usize) -> Vec<Transaction> {
+        let transactions = self.mempool.transactions.iter().take(limit);
+        transactions.map(|it| deserialize(&it.raw.0).expect("it was decoded before")).collect()
+    }
+
+    pub fn take_tip_changes(&mut self) -> Vec<TipChange> {
+        mem::take(&mut self.tip_changes)
+    }
+
+    /// Returns what the node has announced to its peers since the last call.
+    pub fn take_reports(&mut self) -> Vec<NodeReport> {
+        mem::take(&mut self.reports)
+    }
+
+    pub fn execute_request(&mut self, request: NodeRequest) -> NodeResponse {
+        match request {
+            NodeRequest::GetTip => NodeResponse::Tip(self.get_tip()),
+            NodeRequest::GetHeaders(heights) => {
+                let get_header = |height: u64| self.active.get(height as usize)?.raw.get_header();
+                NodeResponse::Headers(heights.into_iter().map(get_header).collect())
+            }
+            NodeRequest::GetBlocks(hashes) => {
+                let get_block = |hash| Some(self.index.blocks.get(hash)?.raw.clone());
+                NodeResponse::Blocks(hashes.iter().map(get_block).collect())
+            }
+            NodeRequest::SubmitBlocks(blocks) => {
+                let results = blocks.iter().map(|block| self.submit_block(block)).collect();
+                NodeResponse::Submitted { results, tip: self.get_tip() }
+            }
+            NodeRequest::InvalidateBlock(hash) => {
+                self.invalidate_block(hash);
+                NodeResponse::Tip(self.get_tip())
+            }
+            NodeRequest::ReconsiderBlock(hash) => {
+                self.reconsider_block(hash);
+                NodeResponse::Tip(self.get_tip())
+            }
+            NodeRequest::ListBranches { min_height } => {
+                NodeResponse::Branches(self.list_branches(min_height))
+            }
+            NodeRequest::GetTransactions(hashes) => {
+                let get_transaction = |hash| Some(self.mempool.get_transaction(hash)?.raw.clone());
+                NodeResponse::Transactions(hashes.iter().map(get_transaction).collect())
+            }
+            NodeRequest::SendTransactions(transactions) => NodeResponse::Sent(
+                transactions.iter().map(|it| self.send_transaction(it)).collect(),
+            ),
+            NodeRequest::GetTemplate => NodeResponse::Template(Some(Template {
+                parent_hash: self.get_tip().hash,
+                transactions: self.mempool.transactions.iter().map(|it| it.raw.clone()).collect(),
+            })),
+            NodeRequest::Flush => {
+                self.flushed_index = self.index.clone();
+                NodeResponse::Flushed
+            }
+        }
+    }
+
+    pub fn send_transaction(&mut self, raw: &RawTransaction) -> Option<Hash> {
+        let transaction = ModelTransaction::from(&deserialize::<Transaction>(&raw.0).ok()?);
+        let hash = transaction.hash;
+        if self.mempool.add_transaction(&self.spends, transaction) {
+            self.reports.push(NodeReport::TransactionsAnnounced(vec![hash]));
+        }
+        self.mempool.get_transaction(&hash).map(|_| hash)
+    }
+
+    pub fn submit_block(&mut self, raw: &RawBlock) -> SubmitResult {
+        match self.store_block(raw) {
+            Err(reason) => SubmitResult::Rejected(reason.into()),
+            Ok(hash) => match self.activate_best_chain(Vec::new()).contains(&hash) {
+                true => SubmitResult::Rejected("bad-block".into()),
+                false => SubmitResult::Stored,
+            },
+        }
+    }
+
+    fn store_block(&mut self, raw: &RawBlock) -> Result<Hash, &'static str> {
+        let (block, length) =
+            deserialize_partial::<Block>(&raw.0).map_err(|_| "Block decode failed")?;
+        let header = raw.get_header().expect("a decoded block has a header");
+        let (hash, parent_hash, index) =
+            (header.compute_hash(), header.get_parent_hash(), &mut self.index);
+        if index.blocks.contains_key(&hash) {
+            return if index.is_invalid(&hash) { Err("duplicate-invalid") } else { Ok(hash) };
+        }
+        has_model_work(&header).then_some(()).ok_or("high-hash")?;
+        block.check_merkle_root().then_some(()).ok_or("bad-txnmrklroot")?;
+        let parent = index.blocks.get(&parent_hash).ok_or("prev-blk-not-found")?;
+        (!index.is_invalid(&parent_hash)).then_some(()).ok_or("bad-prevblk")?;
+        let block = StoredBlock {
+            id: BlockId { height: parent.id.height + 1, hash },
+            parent_hash,
+            sequence: index.blocks.len(),
+            raw: if length == raw.0.len() { raw.clone() } else { RawBlock(raw.0[..length].into()) },
+            transactions: block.txdata.iter().map(ModelTransaction::from).collect(),
+            has_valid_reward: block.txdata[0].output.iter().map(|it| it.value).sum::<Amount>()
+                <= MAX_REWARD,
+        };
+        index.candidates.insert(block.get_rank());
+        index.edges.insert((parent_hash, hash));
+        index.blocks.insert(hash, Arc::new(block));
+        Ok(hash)
+    }
+
+    fn is_active(&self, block: BlockId) -> bool {
+        self.get_active_hash(block.height) == Some(block.hash)
+    }
+
+    fn invalidate_block(&mut self, hash: Hash) {
+        let Some(id) = self.index.blocks.get(&hash).map(|block| block.id) else { return };
+        let mut disconnected = Vec::new();
+        while self.is_active(id) {
+            disconnected.push(self.disconnect_tip());
+        }
+        disconnected.truncate(MAX_RETURNED_BLOCKS);
+        self.index.set_invalid(hash, true);
+        self.activate_best_chain(disconnected);
+    }
+
+    fn reconsider_block(&mut self, hash: Hash) {
+        let mut ancestor = self.index.blocks.get(&hash).cloned();
+        ancestor.iter().for_each(|_| self.index.set_invalid(hash, false));
+        while let Some(block) = ancestor.filter(|block| !self.is_active(block.id)) {
+            self.index.candidates.insert(block.get_rank());
+            ancestor = self.index.blocks.get(&block.parent_hash).cloned();
+        }
+        self.activate_best_chain(Vec::new());
+    }
+
+    /// Returns the blocks that lead from the active chain to the block `hash`, newest first.
+    fn list_side_path(&self, hash: &Hash) -> Vec<Arc<StoredBlock>> {
+        let ancestors = std::iter::successors(self.index.blocks.get(hash), |it| {
+            self.index.blocks.get(&it.parent_hash)
+        });
+        ancestors.take_while(|block| !self.is_active(block.id)).cloned().collect()
+    }
+
+    fn list_branches(&self, min_height: u64) -> Vec<Branch> {
+        let tips = self.index.blocks.values().map(|block| block.id);
+        let tips = tips.filter(|it| {
+            it.height >= min_height && self.index.iter_children(it.hash).next().is_none()
+        });
+        let create_branch = |tip: BlockId| {
+            let root = self.list_side_path(&tip.hash).last()?.id;
+            Some(Branch { root, tip, is_invalid: self.index.is_invalid(&tip.hash) })
+        };
+        tips.filter_map(create_branch).collect()
+    }
+
+    fn disconnect_tip(&mut self) -> Arc<StoredBlock> {
+        let block = self.active.pop().expect("block 0 is never disconnected");
+        block
+            .transactions
+            .iter()
+            .for_each(|transaction| self.spends.remove_transaction(transaction));
+        self.tip_changes.push(TipChange::Disconnected(block.id));
+        block
+    }
+
+    /// Returns whether the child `block` of the tip is valid.
+    fn connect_block(&mut self, block: &Arc<StoredBlock>) -> bool {
+        let empty = SpendSet::default();
+        let count = block
+            .transactions
+            .iter()
+            .take_while(|it| self.spends.add_transaction(&empty, it))
+            .count();
+        let is_valid = block.has_valid_reward && count == block.transactions.len();
+        if is_valid {
+            self.active.push(block.clone());
+            self.tip_changes.push(TipChange::Connected(block.id));
+        } else {
+            block.transactions[..count].iter().for_each(|it| self.spends.remove_transaction(it));
+        }
+        is_valid
+    }
+
+    /// Returns the blocks that were found to be invalid. `disconnected` is newest first.
+    fn activate_best_chain(&mut self, mut disconnected: Vec<Arc<StoredBlock>>) -> Vec<Hash> {
+        let (old_tip, mut invalid_hashes) = (self.get_tip(), Vec::new());
+        loop {
+            let (.., best_hash) = *self.index.candidates.first().expect("block 0 is valid");
+            let path = self.list_side_path(&best_hash);
+            let Some(root) = path.last() else { break };
+            while self.get_tip().height >= root.id.height {
+                disconnected.push(self.disconnect_tip());
+            }
+            if let Some(invalid) = path.iter().rev().find(|block| !self.connect_block(block)) {
+                self.index.set_invalid(invalid.id.hash, true);
+                invalid_hashes.push(invalid.id.hash);
+            }
+        }
+        if self.get_tip() != old_tip {
+            self.reports.push(NodeReport::BlockAnnounced);
+        }
+        if self.get_tip() != old_tip || !disconnected.is_empty() {
+            let returned =
+                disconnected.iter().rev().flat_map(|block| block.transactions.iter().cloned());
+            self.mempool.rebuild(&self.spends, returned);
+        }
+        invalid_hashes
+    }
+}
