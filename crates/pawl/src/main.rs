@@ -8,6 +8,7 @@ use pawl_node::{EXIT_FLUSH_TIMEOUT, STANDARD_ERROR};
 
 mod account;
 mod commands;
+mod genesis_review;
 mod parameter_assignment;
 
 /// Stake-certified finality for a proof-of-work chain.

@@ -47,7 +47,7 @@ pub struct Genesis {
     /// Unix time of the network's creation. Version 1 lacks this field and those below.
     #[serde(default)]
     pub time_ms: u64,
-    /// The block of an existing work chain from which finality starts.
+    /// Always `None`: only a chain that already exists has an anchor block.
     #[serde(default)]
     pub anchor: Option<BlockId>,
     /// Set if this chain continues a halted one.
@@ -129,7 +129,7 @@ impl Genesis {
             let reason = "time_ms and the parameters after minimum_stake require version 2";
             return Err(GenesisError::new("version", reason));
         }
-        if self.anchor.is_some() && self.version != 2 {
+        if self.anchor.is_some() {
             let reason = "the built-in chain starts at its genesis block, and has no anchor";
             return Err(GenesisError::new("anchor", reason));
         }

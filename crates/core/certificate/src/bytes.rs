@@ -85,6 +85,10 @@ define_hex_bytes!(
     /// A compressed BLS12-381 G2 point, not necessarily valid.
     Signature, 96
 );
+define_hex_bytes!(
+    /// A block header of the Bitcoin family, as it is hashed.
+    RawHeader, 80
+);
 
 /// A number of currency units. A decimal string in JSON, where numbers lose precision above 2^53.
 #[derive(

@@ -175,6 +175,21 @@ impl Committee {
         compute_quorum(self.get_total_seats())
     }
 
+    /// Returns how many of the available members can fail, largest first, before the rest are no quorum.
+    /// `None` if they are no quorum now.
+    pub fn count_tolerated_failures(
+        &self,
+        is_available: impl Fn(&Member) -> bool,
+    ) -> Option<usize> {
+        let available = self.record.members.iter().filter(|member| is_available(member));
+        let mut weights = Vec::from_iter(available.map(|member| member.seats));
+        weights.sort_unstable();
+        let mut spare_seats = weights.iter().sum::<Seats>().checked_sub(self.get_quorum())?;
+        let remove_member =
+            |seats: &Seats| spare_seats.checked_sub(*seats).map(|rest| spare_seats = rest);
+        Some(weights.iter().rev().map_while(remove_member).count())
+    }
+
     pub fn covers_height(&self, height: u64) -> bool {
         (self.record.first_height..=self.record.last_height).contains(&height)
     }

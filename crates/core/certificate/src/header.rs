@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
-use crate::{Hash, hash_value};
+use crate::{Hash, RawHeader, hash_value};
 
 /// Upper bound on a header's `references`.
 pub const MAX_REFERENCES: usize = 32;
@@ -45,6 +46,29 @@ pub struct Header {
     pub timestamp_ms: u64,
     /// Below 2^53 in blocks that this implementation mines, so that JSON carries it exactly.
     pub nonce: u64,
+}
+
+/// The header of a Bitcoin-family block, which does not state its height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct BitcoinHeader {
+    pub raw_header: RawHeader,
+}
+
+impl BitcoinHeader {
+    /// Returns the block hash in the byte order in which a node shows it.
+    pub fn compute_hash(&self) -> Hash {
+        reverse_hash(Sha256::digest(Sha256::digest(self.raw_header.0)).into())
+    }
+
+    pub fn get_parent_hash(&self) -> Hash {
+        reverse_hash(self.raw_header.0[4..36].try_into().expect("the range has 32 bytes"))
+    }
+}
+
+fn reverse_hash(mut bytes: [u8; 32]) -> Hash {
+    bytes.reverse();
+    Hash(bytes)
 }
 
 impl Header {

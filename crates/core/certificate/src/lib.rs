@@ -25,13 +25,13 @@ mod version;
 
 pub use announcement::Announcement;
 pub use bls::{Bls, POSSESSION_CIPHERSUITE, SIGNATURE_CIPHERSUITE, SignatureScheme, SignedMessage};
-pub use bytes::{Address, Amount, Hash, PublicKey, Signature, encode, hash_value};
+pub use bytes::{Address, Amount, Hash, PublicKey, RawHeader, Signature, encode, hash_value};
 pub use certificate::{Certificate, VerifiedCertificate};
 pub use checkpoint::{Checkpoint, Participation, StateRoot};
 pub use committee::{Committee, CommitteeRecord, MAX_SEATS, Member, Seats, compute_quorum};
 pub use defense::{DefenseParameters, DefenseWindow};
 pub use error::VerifyError;
-pub use header::{BlockId, Header, MAX_REFERENCES};
+pub use header::{BitcoinHeader, BlockId, Header, MAX_REFERENCES};
 pub use history::{HandoffProof, HistoryProof, compute_accumulator_leaf};
 pub use parameter_check::ParameterError;
 pub use parameters::{Parameters, SizeLimits, StakeParameters};

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
-use crate::{Address, Amount, Hash, MAX_SEATS, PublicKey, Signature, SignerSet};
+use crate::{Address, Amount, Hash, MAX_SEATS, PublicKey, RawHeader, Signature, SignerSet};
 
 macro_rules! define_schemas {
     ($($name:ident $schema:tt)*) => {$(
@@ -25,6 +25,7 @@ define_schemas! {
     Address { "type": "string", "pattern": "^0x[0-9a-fA-F]{64}$" }
     PublicKey { "type": "string", "pattern": "^0x[0-9a-fA-F]{96}$" }
     Signature { "type": "string", "pattern": "^0x[0-9a-fA-F]{192}$" }
+    RawHeader { "type": "string", "pattern": "^0x[0-9a-fA-F]{160}$" }
     Amount { "type": "string", "pattern": "^[0-9]{1,20}$" }
     SignerSet {
         "description": "Indexes into the committee record's `members`.",

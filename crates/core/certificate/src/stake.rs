@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amount, Checkpoint, Hash, PublicKey, Signature, SignatureScheme, VerifyError,
+    Address, Amount, Checkpoint, Hash, PublicKey, Seats, Signature, SignatureScheme, VerifyError,
     error::require_hash, hash_value,
 };
 
@@ -38,6 +38,19 @@ pub struct StakeTable {
 impl StakeTable {
     pub fn compute_hash(&self) -> Hash {
         hash_value("pawl/stake-table", self)
+    }
+
+    pub fn sum_amounts(&self) -> u128 {
+        self.entries.iter().map(|entry| u128::from(entry.amount.0)).sum()
+    }
+
+    pub fn contains_key(&self, key: &PublicKey) -> bool {
+        self.entries.binary_search_by_key(&key, |entry| &entry.public_key).is_ok()
+    }
+
+    /// Returns one seat's share of the stake, which a key needs to enter the next table. Rule C19.
+    pub fn compute_seat_share(&self, seat_count: Seats) -> Amount {
+        Amount((self.sum_amounts() / u128::from(seat_count)).try_into().unwrap_or(u64::MAX))
     }
 }
 

@@ -12,7 +12,9 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 use crate::accumulator::Accumulator;
 pub use crate::height_context::HeightContext;
 use crate::inclusion::{compute_window, load_window, save_window};
-use crate::sortition::{apportion_seats, draw_cohort, draw_seats, list_seat_keys};
+use crate::sortition::{
+    apportion_seats, draw_cohort, draw_seats, list_seat_keys, remove_small_new_keys,
+};
 
 /// Key of [`Progress`], which every checkpoint rewrites.
 const PROGRESS_KEY: &[u8] = b"election/v1/progress";
@@ -142,7 +144,7 @@ pub struct Election {
     /// Ends with `context.parent`.
     accumulator: Accumulator,
     upcoming_committee: Option<Arc<Committee>>,
-    /// The final stake at the start of the current term, until the draw has read it.
+    /// The final stake at the start of the current term, which the next term's draw reads.
     pending_stake: Option<StakeTable>,
 }
 
@@ -191,9 +193,7 @@ impl Election {
         let accumulator = Accumulator::open(&*store, context.parent.height, &context.parent_hash)?;
         let mut election =
             Self { store, context, accumulator, upcoming_committee, pending_stake: None };
-        if election.upcoming_committee.is_none() {
-            election.pending_stake = election.get_stake_table(next_term)?;
-        }
+        election.pending_stake = election.get_stake_table(next_term)?;
         election.update_successor();
         Ok(election)
     }
@@ -272,18 +272,22 @@ impl Election {
         }
         if height == seed_height {
             // Rule C4.
-            let stake = self.pending_stake.take().ok_or_else(|| report_missing("stake table"))?;
+            let stake = self.pending_stake.as_ref().ok_or_else(|| report_missing("stake table"))?;
             let context = &self.context;
             let current =
                 Announcement { version: context.get_version(), parameters: context.parameters };
             let rules = context.pending_announcement.unwrap_or(current);
-            let upcoming =
-                elect_next_committee(&context.committee, &rules, checkpoint.seed, &stake);
+            let upcoming = elect_next_committee(&context.committee, &rules, checkpoint.seed, stake);
             self.upcoming_committee = Some(Arc::new(upcoming));
             self.save_committees(batch);
         } else if height == last_height {
             // Rule C3.
-            let stake = stake_table.ok_or_else(|| report_missing("stake table"))?;
+            let mut stake = stake_table.ok_or_else(|| report_missing("stake table"))?;
+            if next_committee.get_record().version >= 3 {
+                let previous = self.pending_stake.as_ref();
+                let previous = previous.ok_or_else(|| report_missing("previous stake table"))?;
+                remove_small_new_keys(&mut stake, previous, self.context.parameters.seat_count);
+            }
             if self.context.get_due_announcement().is_some() {
                 batch.delete(Table::Metadata, ANNOUNCEMENT_KEY);
                 self.context.pending_announcement = None;
@@ -326,7 +330,7 @@ impl Election {
         self.context.state_root = state_root;
     }
 
-    /// Returns the stake that the next draw reads, until the middle of the term.
+    /// Returns the stake that the next term's draw reads.
     pub fn get_pending_stake(&self) -> Option<&StakeTable> {
         self.pending_stake.as_ref()
     }

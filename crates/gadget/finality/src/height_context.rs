@@ -61,10 +61,12 @@ impl HeightContext {
         }
     }
 
-    /// Rule I4. Returns the `defense` and `defense_end_ms` of a child of `parent` that has `required_block`.
+    /// Rule I4. Returns the `defense` and `defense_end_ms` of a child of `parent` that has
+    /// `required_block` and `time_ms`.
     pub fn compute_defense_fields(
         &self,
         required_block: Option<Hash>,
+        time_ms: u64,
     ) -> (Option<DefenseWindow>, u64) {
         let Self { parent, parameters, .. } = self;
         if self.get_version() < 3 {
@@ -80,7 +82,7 @@ impl HeightContext {
             true => parent.version < 3,
             false => required_block.is_some() && required_block != parent.required_block,
         };
-        let new_end_ms = self.get_parent_time_ms().saturating_add(parameters.defense_window_ms);
+        let new_end_ms = time_ms.saturating_add(parameters.defense_window_ms);
         (None, if starts_window { new_end_ms } else { parent.defense_end_ms })
     }
 
@@ -116,7 +118,7 @@ impl HeightContext {
         vrf_proof: Signature,
     ) -> Checkpoint {
         let (version, time_ms) = (self.get_version(), self.get_parent_time_ms());
-        let (defense, defense_end_ms) = self.compute_defense_fields(None);
+        let (defense, defense_end_ms) = self.compute_defense_fields(None, time_ms);
         Checkpoint {
             version,
             chain_id: self.parent.chain_id,

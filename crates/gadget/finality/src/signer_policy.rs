@@ -1,11 +1,16 @@
 //! The fields of a checkpoint that depend on a signer's wall clock and operator. Rules U1 to U4.
 
-use std::{cmp::Ordering, time::Duration};
+use std::{
+    cmp::Ordering,
+    fmt::Display,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use pawl_certificate::{Announcement, Checkpoint};
 
 use crate::election::HeightContext;
 
+/// How far a certified time may be ahead of a signer's clock.
 const MAX_TIME_LEAD_MS: u64 = 10 * 60 * 1000;
 const MAX_TIME_LAG_MS: u64 = 24 * 3600 * 1000;
 /// Later rounds propose no change, so one that lacks a quorum costs at most this many rounds per term.
@@ -19,10 +24,42 @@ pub struct SignerPolicy {
 }
 
 /// Why this signer does not prepare a checkpoint. Its proposer may be honest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum PolicyViolation {
+    #[error(
+        "the proposed certified time is {}, after {}, but this signer's wall clock reads {}",
+        format_time(*.time_ms), format_time(*.parent_time_ms), format_time(*.clock_ms)
+    )]
     Time { time_ms: u64, parent_time_ms: u64, clock_ms: u64 },
+    #[error(
+        "signer.approved_changes lacks the proposed change to version {version}, revision {revision}"
+    )]
     UnapprovedChange { version: u16, revision: u32 },
+}
+
+/// Refuses a genesis time that is ahead of `clock_ms`. Every checkpoint would repeat it, and trust and
+/// locks would count from it. Rule U1.
+pub fn check_genesis_time(time_ms: u64, clock_ms: u64) -> Result<(), FutureGenesis> {
+    match time_ms <= clock_ms + MAX_TIME_LEAD_MS {
+        true => Ok(()),
+        false => Err(FutureGenesis { time_ms, clock_ms }),
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the time of the genesis is {}, which is in the future: this machine's clock reads {}",
+    format_time(*.time_ms), format_time(*.clock_ms)
+)]
+pub struct FutureGenesis {
+    time_ms: u64,
+    clock_ms: u64,
+}
+
+/// Formats a Unix time in RFC 3339, which ends with the year 9999.
+pub fn format_time(time_ms: u64) -> impl Display {
+    const MAX_TIME_MS: u64 = 253_402_300_799_000;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS)))
 }
 
 impl SignerPolicy {

@@ -13,8 +13,8 @@ pub fn draw_seats(
     seat_count: Seats,
     stake_table: &StakeTable,
 ) -> Vec<PublicKey> {
-    // Rule C5. At most 2^32 amounts of 64 bits, times `seat_count`, fit 128 bits.
-    let total_stake = sum_stake(stake_table);
+    // Rules C5 and C18. At most 2^32 amounts of 64 bits, times `seat_count`, fit 128 bits.
+    let total_stake = stake_table.sum_amounts();
     if total_stake == 0 {
         return Vec::new();
     }
@@ -44,6 +44,19 @@ fn compute_size_class(amount: Amount) -> u64 {
     amount.0 >> cleared_bit_count << cleared_bit_count
 }
 
+/// Removes from `stake_table` the keys that `previous` lacks and that hold less than one seat's share of
+/// it. Many small keys would let a search among seeds multiply their seats. Rule C19.
+pub fn remove_small_new_keys(
+    stake_table: &mut StakeTable,
+    previous: &StakeTable,
+    seat_count: Seats,
+) {
+    let seat_share = previous.compute_seat_share(seat_count);
+    stake_table
+        .entries
+        .retain(|entry| entry.amount >= seat_share || previous.contains_key(&entry.public_key));
+}
+
 /// Draws `seat_count` independent seats, as version 1 does. Empty if `stake_table` holds no stake.
 pub fn draw_cohort(
     seed: &Hash,
@@ -66,10 +79,6 @@ pub fn draw_cohort(
         stake_table.entries[range_ends.partition_point(|&end| end <= ticket)].public_key
     };
     (0..seat_count).map(draw_seat).collect()
-}
-
-fn sum_stake(stake_table: &StakeTable) -> u128 {
-    stake_table.entries.iter().map(|entry| u128::from(entry.amount.0)).sum()
 }
 
 fn draw_ticket(seed: &Hash, term: u64, index: u32, total_stake: u128) -> u128 {
@@ -95,7 +104,7 @@ pub fn apportion_seats(
 ) -> Vec<PublicKey> {
     // Rule C2.
     let entries = &stake_table.entries;
-    let total_stake = sum_stake(stake_table);
+    let total_stake = stake_table.sum_amounts();
     if total_stake == 0 {
         return Vec::new();
     }

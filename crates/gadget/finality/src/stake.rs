@@ -117,7 +117,9 @@ pub fn start_term(
     };
     let entries = stakes.values().filter(|stake| stake.is_bonded()).filter_map(|stake| {
         let amount = stake.amount.0 - omitted_amounts.get(&stake.public_key).unwrap_or(&0);
-        (amount > 0).then_some(StakeEntry { public_key: stake.public_key, amount: Amount(amount) })
+        // A suspended key stays listed, so that it does not return as a new one (rule C19).
+        (amount > 0 || handoff.version >= 3)
+            .then_some(StakeEntry { public_key: stake.public_key, amount: Amount(amount) })
     });
     TermStart { releases, stake_table: StakeTable { entries: entries.collect() } }
 }

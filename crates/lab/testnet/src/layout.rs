@@ -31,6 +31,7 @@ pub const ACCOUNT_BALANCE: u64 = 1_000_000_000_000;
 pub const DEFAULT_STAKE: u64 = 1_000_000_000;
 pub const MAX_NODE_COUNT: usize = 100_000;
 pub const MAX_ACCOUNT_COUNT: u64 = 1_000_000;
+const DAY_SECONDS: u64 = 86_400;
 const BOOTSTRAP_ADDRESS_COUNT: usize = 4;
 pub const CONFIG_FILE: &str = "config.toml";
 const GENESIS_FILE: &str = "genesis.json";
@@ -51,6 +52,8 @@ pub struct NodeLayout {
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub seed: u64,
+    /// The genesis has the start of this time's day in UTC, so that a seed gives one network all day.
+    pub unix_time: Duration,
     pub parameters: Parameters,
     pub account_count: u64,
     /// Accounts that are funded in addition to the test accounts.
@@ -131,6 +134,7 @@ impl Layout {
         Genesis {
             name: format!("testnet-{}", self.seed),
             parameters: self.parameters,
+            time_ms: self.unix_time.as_secs() / DAY_SECONDS * DAY_SECONDS * 1000,
             accounts,
             stakes: signers.par_iter().filter(|(_, stake)| *stake > 0).map(create_stake).collect(),
             ..Genesis::default()

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, Hash, Header, Seats};
+use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, Hash, Seats};
 use pawl_finality::sortition::verify_draw;
 use rayon::prelude::*;
 
-use crate::{Evidence, Finding, Refusal, input::Sourced};
+use crate::{
+    Evidence, Finding, Refusal,
+    input::{ParentEdge, Sourced},
+};
 
 /// Verifies all of `evidence`, in any order, and returns what it proves.
 pub fn verify_evidence(trusted: &Committee, evidence: &Evidence) -> Result<Vec<Finding>, Refusal> {
@@ -144,8 +147,8 @@ impl<'a> Audit<'a> {
     /// Rule F14.
     fn verify_ancestry(&mut self) -> Result<(), Refusal> {
         let headers = self.evidence.headers.iter();
-        let mut unused: HashMap<Hash, &Sourced<Header>> =
-            headers.map(|entry| (entry.1.compute_hash(), entry)).collect();
+        let mut unused: HashMap<Hash, &Sourced<ParentEdge>> =
+            headers.map(|entry| (entry.1.hash, entry)).collect();
         let header_count = unused.len();
         if header_count == 0 {
             return Ok(());
@@ -155,7 +158,7 @@ impl<'a> Audit<'a> {
             let (mut hash, mut height) = (checkpoint.pivot_hash, checkpoint.pivot_height);
             while height > end_height
                 && let Some((_, header)) = unused.get(&hash).copied()
-                && header.height == height
+                && header.height.is_none_or(|stated| stated == height)
             {
                 unused.remove(&hash);
                 (hash, height) = (header.parent_hash, height - 1);
@@ -184,9 +187,8 @@ impl<'a> Audit<'a> {
         if let Some((hash, (source, header))) =
             unused.iter().min_by_key(|(hash, entry)| (entry.1.height, **hash))
         {
-            let height = header.height;
-            let reason =
-                format!("header {hash} at height {height} is not an ancestor of a certified pivot");
+            let height = header.height.map(|it| format!(" at height {it}")).unwrap_or_default();
+            let reason = format!("header {hash}{height} is not an ancestor of a certified pivot");
             return Err(Refusal::for_invalid(source, reason));
         }
         self.findings.push(Finding::Ancestry { header_count });

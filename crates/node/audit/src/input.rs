@@ -4,8 +4,8 @@ use std::{fs::File, io::Read, path::Path, sync::Arc};
 
 use pawl_api::{CheckpointEntry, ConflictEvidence};
 use pawl_certificate::{
-    Certificate, Committee, CommitteeRecord, DepositProof, Hash, Header, MAX_SEATS, SignerSet,
-    StakeTable,
+    BitcoinHeader, Certificate, Committee, CommitteeRecord, DepositProof, Hash, Header, MAX_SEATS,
+    SignerSet, StakeTable,
 };
 use serde::de::DeserializeOwned;
 
@@ -20,6 +20,14 @@ const MAX_SIGNERS_DEPTH: usize = 4;
 /// An object and the name of the file that held it.
 pub(crate) type Sourced<T> = (Arc<str>, T);
 
+/// What a header of either work chain proves.
+pub(crate) struct ParentEdge {
+    pub hash: Hash,
+    pub parent_hash: Hash,
+    /// `None` if the header does not state it.
+    pub height: Option<u64>,
+}
+
 /// Everything that is offered for verification. None of it is trusted.
 #[derive(Default)]
 pub struct Evidence {
@@ -28,7 +36,7 @@ pub struct Evidence {
     pub(crate) proofs: Vec<Sourced<DepositProof>>,
     pub(crate) entries: Vec<Sourced<CheckpointEntry>>,
     pub(crate) committees: Vec<Sourced<Committee>>,
-    pub(crate) headers: Vec<Sourced<Header>>,
+    pub(crate) headers: Vec<Sourced<ParentEdge>>,
     pub(crate) stake_tables: Vec<Sourced<StakeTable>>,
 }
 
@@ -138,9 +146,17 @@ impl Evidence {
             self.add_committee(source, parse_object(source, value)?)?;
         } else if has_field("entries") {
             self.stake_tables.push((source.clone(), parse_object(source, value)?));
-        } else if has_field("transactions_root") {
-            let header: Header = parse_object(source, value)?;
-            let hash = header.compute_hash();
+        } else if has_field("transactions_root") || has_field("raw_header") {
+            let header = if has_field("transactions_root") {
+                let header: Header = parse_object(source, value)?;
+                let Header { parent_hash, height, .. } = header;
+                ParentEdge { hash: header.compute_hash(), parent_hash, height: Some(height) }
+            } else {
+                let header: BitcoinHeader = parse_object(source, value)?;
+                let parent_hash = header.get_parent_hash();
+                ParentEdge { hash: header.compute_hash(), parent_hash, height: None }
+            };
+            let hash = header.hash;
             if let Some(field) = get_field("hash")
                 && let stated_hash = parse_object::<Hash>(source, field)?
                 && stated_hash != hash

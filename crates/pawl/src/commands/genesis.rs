@@ -15,7 +15,11 @@ use pawl_node::{read_genesis_file, signer_files::write_private_file};
 use unicode_normalization::UnicodeNormalization;
 
 use super::genesis_recover;
-use crate::account::RegistrationFile;
+use crate::{
+    account::RegistrationFile,
+    genesis_review::{check_genesis_time, check_stake_sizes, print_fault_tolerance},
+    parameter_assignment::assign_parameters,
+};
 
 const DAY_SECONDS: u64 = 86_400;
 
@@ -70,8 +74,8 @@ struct NewArguments {
     /// Seats in a committee
     #[arg(long, default_value_t = Parameters::default().seat_count)]
     seat_count: u32,
-    /// Terms for which a seat is held in protocol version 1. Must divide the seat count
-    #[arg(long, default_value_t = Parameters::default().cohort_count)]
+    /// Has no effect from protocol version 3. Must divide the seat count
+    #[arg(long, hide = true, default_value_t = Parameters::default().cohort_count)]
     cohort_count: u32,
     /// Checkpoints per term
     #[arg(long, default_value_t = Parameters::default().term_length)]
@@ -82,6 +86,9 @@ struct NewArguments {
     /// The least stake of a signing key
     #[arg(long, value_name = "AMOUNT", default_value_t = Parameters::default().minimum_stake)]
     minimum_stake: Amount,
+    /// Any other parameter, as the genesis file names it, such as block_interval=150s. Repeatable
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    assignments: Vec<String>,
 }
 
 fn parse_stake(text: &str) -> Result<(PathBuf, Amount), String> {
@@ -94,6 +101,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Command::New(arguments) => {
             let genesis = build_genesis(&arguments)?;
             genesis.validate()?;
+            check_genesis_time(genesis.time_ms).context("--time")?;
+            check_stake_sizes(&genesis.get_stake_table(), genesis.parameters.seat_count)?;
             let text = serde_json::to_string_pretty(&genesis)? + "\n";
             write_private_file(&arguments.output, text.as_bytes())?;
             fs::set_permissions(&arguments.output, fs::Permissions::from_mode(0o644))?;
@@ -106,18 +115,21 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let result =
                 genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
             result.with_context(|| genesis_file.display().to_string())?;
+            check_genesis_time(genesis.time_ms).context("time_ms")?;
             genesis
         }
     };
     let balance: u64 = genesis.accounts.iter().map(|account| account.balance.0).sum();
     let stake: u64 = genesis.stakes.iter().map(|stake| stake.amount.0).sum();
+    let chain_id = genesis.compute_chain_id();
+    print_fault_tolerance(&genesis.create_committee(chain_id));
     eprintln!(
         "Network {}: {balance} units in {} accounts, {stake} units in {} stakes. Chain id:",
         genesis.name,
         genesis.accounts.len(),
         genesis.stakes.len()
     );
-    println!("{}", genesis.compute_chain_id());
+    println!("{chain_id}");
     Ok(ExitCode::SUCCESS)
 }
 
@@ -146,6 +158,7 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
         minimum_stake: arguments.minimum_stake,
         ..Parameters::default()
     };
+    let parameters = assign_parameters(parameters, &arguments.assignments)?;
     let time = match arguments.time {
         Some(time) => time.duration_since(UNIX_EPOCH)?,
         None => Duration::from_secs(UNIX_EPOCH.elapsed()?.as_secs() / DAY_SECONDS * DAY_SECONDS),
@@ -164,8 +177,9 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
 
 /// Returns the accounts in ascending order of address.
 fn read_balances(path: &Path) -> Result<Vec<GenesisAccount>> {
+    let text = encoding_rs_io::DecodeReaderBytes::new(fs::File::open(path)?);
     let mut reader =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_path(path)?;
+        csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(text);
     let header = reader.headers()?.clone();
     let find_column = |name: &str| {
         let indexes: Vec<_> =

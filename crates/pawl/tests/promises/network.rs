@@ -76,6 +76,7 @@ impl Network {
         let ports = reserve_ports(port_count + 1).unwrap();
         let layout = Layout {
             seed: 1,
+            unix_time: std::time::UNIX_EPOCH.elapsed().unwrap(),
             parameters,
             account_count: 3,
             extra_accounts: Vec::new(),

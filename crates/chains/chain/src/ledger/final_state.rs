@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
 
-use pawl_certificate::{Address, PublicKey, StakeTable};
+use pawl_certificate::{Address, Announcement, PublicKey, StakeTable};
 use pawl_finality::{
     election::Handoff,
     receipt_tables::{index_transaction, write_receipts},
@@ -47,9 +47,9 @@ impl FinalState {
         seated_keys: &[PublicKey],
     ) -> StoreResult<Self> {
         let metadata = Metadata::open(&store, genesis, seated_keys)?;
-        let (version, parameters) = store
+        let Announcement { version, parameters } = store
             .load(Table::Metadata, PARAMETERS_KEY)?
-            .unwrap_or((genesis.version, genesis.parameters));
+            .unwrap_or(Announcement { version: genesis.version, parameters: genesis.parameters });
         let reader = FinalReader::new(store.clone());
         Ok(Self {
             stakes: reader.list_stakes()?.into_iter().map(|it| (it.public_key, it)).collect(),
@@ -65,7 +65,11 @@ impl FinalState {
     pub fn set_parameters(&mut self, version: u16, parameters: &Parameters) -> StoreResult<()> {
         (self.version, self.parameters) = (version, *parameters);
         let mut batch = Batch::default();
-        batch.put(Table::Metadata, PARAMETERS_KEY, &(version, parameters));
+        batch.put(
+            Table::Metadata,
+            PARAMETERS_KEY,
+            &Announcement { version, parameters: *parameters },
+        );
         self.store.write(batch)
     }
 

@@ -69,9 +69,10 @@ impl Proposer {
         let execution = chain.execute(&pivot.hash)?;
         let required_block =
             new_required_block.or(get_open_requirement(chain, parent, &pivot.hash)?);
-        let (defense, defense_end_ms) = view.context.compute_defense_fields(required_block);
         let checkpoint = view.context.create_checkpoint(pivot, execution, round, vrf_proof);
         let checkpoint = view.policy.complete_checkpoint(view.context, checkpoint, view.now);
+        let (defense, defense_end_ms) =
+            view.context.compute_defense_fields(required_block, checkpoint.time_ms);
         Ok(Some(Checkpoint {
             participation,
             required_block,

@@ -76,7 +76,7 @@ impl Validator {
             return Ok(Some(Verdict::Accepted));
         }
         if let Err(reason) = view.policy.check_checkpoint(view.context, checkpoint, view.now) {
-            warn!(height = view.height, round = rounds.round, ?reason, "rejected a proposal");
+            warn!(height = view.height, round = rounds.round, %reason, "rejected a proposal");
             return Ok(Some(Verdict::Rejected));
         }
         // Rule M3.
@@ -126,7 +126,8 @@ fn validate_checkpoint(
 ) -> StoreResult<Validity> {
     let (parent, pivot) = (&view.context.parent, checkpoint.get_pivot());
     let stated = (checkpoint.defense, checkpoint.defense_end_ms);
-    let expected = view.context.compute_defense_fields(checkpoint.required_block);
+    let expected =
+        view.context.compute_defense_fields(checkpoint.required_block, checkpoint.time_ms);
     if stated != expected {
         return Ok(Validity::Invalid(Rejection::WrongDefense { stated, expected }));
     }

@@ -6,7 +6,7 @@ use pawl_finality::{
     election::{Election, create_genesis_committee},
     signer_policy::SignerPolicy,
 };
-use pawl_store::{Batch, MemoryStore};
+use pawl_store::{Batch, MemoryStore, Store};
 
 use crate::fixture::{CHAIN_ID, PARAMETERS, create_table};
 
@@ -14,9 +14,13 @@ const DAY_MS: u64 = 86_400_000;
 const GENESIS_MS: u64 = 100 * DAY_MS;
 
 fn open_election(version: u16) -> Election {
+    open_stored_election(version, Arc::default())
+}
+
+fn open_stored_election(version: u16, store: Arc<MemoryStore>) -> Election {
     let table = create_table(&[1]);
     let committee = create_genesis_committee(CHAIN_ID, version, GENESIS_MS, &PARAMETERS, &table);
-    Election::open(Arc::<MemoryStore>::default(), PARAMETERS, committee.into(), &table).unwrap()
+    Election::open(store, PARAMETERS, committee.into(), &table).unwrap()
 }
 
 fn create_policy(clock_ms: u64, changes: &[Announcement]) -> SignerPolicy {
@@ -108,4 +112,54 @@ fn change_needs_approval_and_applies_at_the_next_term() {
         );
         assert_eq!(propose_checkpoint(&election, &approving, 0).announcement, None);
     }
+}
+
+#[test]
+fn version_2_changes_to_version_3_with_the_default_new_parameters() {
+    let mut election = open_election(2);
+    let parameters = Parameters { revision: 1, ..PARAMETERS };
+    let policy = create_policy(GENESIS_MS, &[Announcement { version: 3, parameters }]);
+    advance_heights(&mut election, &policy, 3);
+    assert_eq!(election.get_context().get_version(), 2);
+    advance_heights(&mut election, &policy, 1);
+    let context = election.get_context();
+    assert_eq!((context.get_version(), context.pending_announcement), (3, None));
+    assert_eq!(
+        context.parameters,
+        Parameters { revision: 1, term_length: 4, ..Parameters::DEFAULT }
+    );
+}
+
+#[test]
+fn no_signer_prepares_an_approved_change_that_would_halt_the_chain() {
+    let election = open_election(3);
+    let mut parameters = Parameters { revision: 1, ..election.get_context().parameters };
+    parameters.stake.trusting_period_ms = 30;
+    let change = Announcement { version: 3, parameters };
+    let policy = create_policy(GENESIS_MS, &[change]);
+    let checkpoint = propose_checkpoint(&election, &policy, 0);
+    assert_eq!(checkpoint.announcement, None);
+    let announcing = Checkpoint { announcement: Some(change.into()), ..checkpoint };
+    assert!(!is_accepted(&election, &policy, &announcing));
+}
+
+#[test]
+fn new_key_enters_the_stake_table_with_one_seats_share() {
+    let store = Arc::<MemoryStore>::default();
+    let mut election = open_stored_election(3, store.clone());
+    let policy = create_policy(GENESIS_MS, &[]);
+    let mut list_drawn_amounts = |amounts: &[u64]| {
+        for _ in 0..PARAMETERS.term_length {
+            let checkpoint = propose_checkpoint(&election, &policy, 0);
+            let mut batch = Batch::default();
+            election
+                .apply_checkpoint(&checkpoint, Some(create_table(amounts)), &mut batch)
+                .unwrap();
+            store.write(batch).unwrap();
+        }
+        Vec::from_iter(election.get_pending_stake().unwrap().entries.iter().map(|it| it.amount.0))
+    };
+    assert_eq!(list_drawn_amounts(&[2999, 1]), [2999, 1]);
+    assert_eq!(list_drawn_amounts(&[2999, 0, 9, 10]), [2999, 0, 10]);
+    assert_eq!(list_drawn_amounts(&[2999, 1, 11, 10]), [2999, 1, 11, 10]);
 }

@@ -116,7 +116,7 @@ impl MaliciousSigner {
         }
         let context = self.engine.get_election().get_context();
         (checkpoint.defense, checkpoint.defense_end_ms) =
-            context.compute_defense_fields(checkpoint.required_block);
+            context.compute_defense_fields(checkpoint.required_block, checkpoint.time_ms);
         let mut proposals = vec![self.sign_proposal(checkpoint, Some(original))];
         if behavior == Behavior::EquivocatingProposer {
             proposals.push(original.clone());

@@ -1,14 +1,10 @@
-//! Checks the draw, the cap on suspension and the lock time of version 2. Rules C5, C15 and C16.
+//! Checks the draw, the cap on suspension and the lock time of version 2. Rules C5, C15, C16 and C19.
 
 use std::collections::BTreeMap;
 
-use pawl_certificate::{PublicKey, StakeTable};
+use pawl_certificate::PublicKey;
 use pawl_chain::ledger::Stake;
 use pawl_engine::Engine;
-
-fn sum_table(table: &StakeTable) -> u128 {
-    table.entries.iter().map(|entry| u128::from(entry.amount.0)).sum()
-}
 
 #[derive(Default)]
 pub(super) struct StakeChecker {
@@ -31,7 +27,7 @@ impl StakeChecker {
             let member = record.members.iter().find(|it| it.public_key == entry.public_key);
             let seats = u128::from(member.map_or(0, |member| member.seats));
             let scaled_quota = u128::from(entry.amount.0) * record.seat_holders.len() as u128;
-            if scaled_quota.abs_diff(seats * sum_table(&table)) >= sum_table(&table) {
+            if scaled_quota.abs_diff(seats * table.sum_amounts()) >= table.sum_amounts() {
                 return Some(("SeatQuota", format!("{entry:?} has {seats} seats in term {term}")));
             }
         }
@@ -43,7 +39,18 @@ impl StakeChecker {
         };
         let total = sum_bonded(&|_| true);
         let earlier = sum_bonded(&|it| it.suspended_term.is_some_and(|first| first + 1 < term));
-        let omitted = total.saturating_sub(sum_table(&election.get_stake_table(term + 1).ok()??));
+        let next_table = election.get_stake_table(term + 1).ok()??;
+        let is_small_and_new = |key: &PublicKey, amount: u64| {
+            let seat_share = table.sum_amounts() / record.seat_holders.len() as u128;
+            record.version >= 3 && u128::from(amount) < seat_share && !table.contains_key(key)
+        };
+        if let Some(entry) =
+            next_table.entries.iter().find(|it| is_small_and_new(&it.public_key, it.amount.0))
+        {
+            return Some(("SmallKey", format!("{entry:?} entered the table of term {}", term + 1)));
+        }
+        let unlisted = sum_bonded(&|it| is_small_and_new(&it.public_key, it.amount.0));
+        let omitted = (total - unlisted).saturating_sub(next_table.sum_amounts());
         if omitted > earlier.max(total * u128::from(limits.max_suspended_percent) / 100) {
             return Some((
                 "SuspensionCap",

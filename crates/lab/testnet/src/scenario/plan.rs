@@ -133,6 +133,10 @@ impl Plan {
         let groups = scenario.groups.values();
         let network = Network::derive(Layout {
             seed,
+            unix_time: match settings.start_unix_ms {
+                0 => std::time::UNIX_EPOCH.elapsed()?,
+                start_unix_ms => Duration::from_millis(start_unix_ms),
+            },
             parameters: scenario.chain.to_parameters(),
             account_count: scenario.chain.account_count,
             extra_accounts,

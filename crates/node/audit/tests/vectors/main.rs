@@ -3,6 +3,7 @@
 //! `PAWL_UPDATE_VECTORS=1 cargo test -p pawl-audit --test vectors` rewrites the files.
 
 mod version_2;
+mod version_3;
 
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
@@ -231,6 +232,7 @@ fn generate_files() -> BTreeMap<String, String> {
     add_chain_cases(&mut vectors, &chain);
     add_record_cases(&mut vectors, &chain);
     version_2::add_cases(&mut vectors, &chain);
+    version_3::add_cases(&mut vectors);
     vectors.files.insert("index.json".into(), format!("{:#}\n", json!(vectors.index)));
     vectors.files
 }

@@ -90,6 +90,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let network = Network::derive(Layout {
         seed: arguments.seed.unwrap_or_else(pawl_testnet::layout::generate_seed),
+        unix_time: std::time::UNIX_EPOCH.elapsed()?,
         parameters: chain.to_parameters(),
         account_count: arguments.accounts,
         extra_accounts: Vec::new(),
