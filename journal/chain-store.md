@@ -48,7 +48,38 @@ an older, consistent store. So does a restore of all files together. The protoco
 
 With the comparison of block checksums removed, or that of the sync marker, the store's test fails within a second.
 
+### Sync records
+
+A review showed that window: with a stale `chain.synced` and one flipped bit, a node that had reported checkpoint 11 restarted at 1, silently.
+
+| Option | Cost | Leaves |
+|---|---|---|
+| Sync `chain.synced` too | A second `fdatasync` in every report of finality | Nothing, unless that file is also stale |
+| The synced position in each batch's record | 24 bytes a batch, and a new record header | All batches since the last sync, until another is written |
+| **A record of its own after each sync** | One `pwrite` of 49 bytes, and no sync | The last synced batches, if the power fails before that record is written back |
+
+A sync record verifies alone, under the store's secret seed, so recovery searches the bytes after the first invalid record for one. Old logs need no conversion.
+The marker stays, because only a second file shows that a log file was truncated or replaced. Every truncation is logged.
+
+### Crash tests
+
+With every sync removed, all 23 tests passed. A file system trait would not have helped: a sync removed from its real implementation stays invisible.
+The test program now defines `fsync` and `fdatasync` itself, so it sees the calls of the standard library and of SQLite, and needs no `LD_PRELOAD` or C compiler.
+Removing one sync at a time, it fails for 15 of the 17 in the store and the migration. The other two are the marker's sync at a clean stop, which no
+promise needs, and the directory sync of a restart, which needs a kill between the creation of a log file and its flush. In the guard it fails for the sync of each save; the six of its
+creation and opening repeat each other, or matter only after a failed sync.
+
+### Second processes and earlier releases
+
+The lock was on `chain.lock`, which operators delete. It is now also on the directory, and all files are opened relative to that descriptor: after `mv data data.old`, a second process
+locked a new directory, and the first wrote its next manifest there.
+
+A downgrade that loses nothing would need a writer for each old format, and ends anyway once a chain has a newer protocol version. So there is none, and it cannot be done by mistake:
+0.2.0 refuses the manifest's version, and 0.1.0, which started empty beside the store, refuses a `chain.sqlite` of one page with that version.
+
 ## Migration
+
+Copying through batches needed 1.75 times the database's size, for logs and merges. The rows now go in key order straight to one run, and a million accounts fit in 1.1 times.
 
 The copy gets valid checksums whatever it holds, so it is verified before it replaces the database: certificates by signature, blocks by hash, receipts by `receipts_root`,
 and each account's nonce, balance and stake by a randomly weighted sum over the genesis and all receipts. Nothing certifies a stake's flags, the newest stake tables or pivot times;

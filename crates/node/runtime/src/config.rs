@@ -1,6 +1,7 @@
 //! The node's TOML file. `docs/configuration.md` is its reference.
 
 use std::{
+    env,
     net::{Ipv4Addr, SocketAddr},
     path::{self, Component, Path, PathBuf},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -170,6 +171,20 @@ fn resolve_path(path: &Path) -> PathBuf {
     })
 }
 
+/// Resolves the `path` of the setting `field`. A first component that looks like shell syntax is
+/// literal only if it exists, so that the node never creates a directory named `~` or `$HOME`.
+fn resolve_setting(base_directory: &Path, field: &str, path: &Path) -> Result<PathBuf> {
+    let first = path.iter().next().unwrap_or_default().to_string_lossy();
+    if !first.starts_with(['~', '$']) || base_directory.join(&*first).exists() {
+        return Ok(resolve_path(&base_directory.join(path)));
+    }
+    let expanded = env::home_dir().zip(path.strip_prefix("~").ok());
+    let (home_directory, rest) = expanded.with_context(|| {
+        format!("{field}: cannot expand {first:?}; write an absolute or relative path")
+    })?;
+    Ok(resolve_path(&home_directory.join(rest)))
+}
+
 impl NodeConfig {
     /// Returns the configuration of a node with no role and default settings.
     pub fn new(genesis_file: impl Into<PathBuf>, data_directory: impl Into<PathBuf>) -> Self {
@@ -224,7 +239,12 @@ impl NodeConfig {
 
     /// Parses and validates `text`, and leaves its paths unresolved.
     pub fn parse_toml(text: &str) -> Result<Self> {
-        let table: toml::Table = text.parse()?;
+        // The parser's own error quotes the line, which is a secret if this is the wrong file.
+        let table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
+            let preceding_bytes = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line_number = 1 + preceding_bytes.filter(|byte| *byte == b'\n').count();
+            anyhow!("line {line_number} is not valid TOML: {}", error.message())
+        })?;
         // Checked first, because another version may have other fields.
         let version = table.get("version").and_then(toml::Value::as_integer);
         ensure!(version == Some(CONFIG_VERSION.into()), "version must be {CONFIG_VERSION}");
@@ -292,7 +312,8 @@ impl NodeConfig {
     /// Makes paths absolute, and checks that deleting `data_directory` loses nothing irreplaceable.
     fn resolve_paths(&mut self, config_path: &Path) -> Result<()> {
         let base_directory = config_path.parent().context("the path has no parent directory")?;
-        self.data_directory = resolve_path(&base_directory.join(&self.data_directory));
+        self.data_directory =
+            resolve_setting(base_directory, "data_directory", &self.data_directory)?;
         let mut config_path = config_path.to_owned();
         let mut paths =
             vec![("the config file", &mut config_path), ("genesis_file", &mut self.genesis_file)];
@@ -308,7 +329,7 @@ impl NodeConfig {
             paths.extend(signer.password_file.as_mut().map(|path| ("signer.password_file", path)));
         }
         for (field, path) in paths {
-            *path = resolve_path(&base_directory.join(&*path));
+            *path = resolve_setting(base_directory, field, path)?;
             ensure!(
                 !path.starts_with(&self.data_directory),
                 "{field} must be outside data_directory {}",

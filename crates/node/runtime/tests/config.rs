@@ -93,6 +93,7 @@ fn error_names_the_field() {
     let replacements = [
         ("version = 1", "version = 2\nfuture = 1", "version must be 1"),
         ("version = 1", "", "version must be 1"),
+        ("'data'", "'$HOME/data'", "data_directory: cannot expand \"$HOME\""),
         ("'data'", "'.'", "the config file must be outside data_directory"),
         ("'genesis.json'", "'data/genesis.json'", "genesis_file must be outside"),
     ];
@@ -105,4 +106,10 @@ fn error_names_the_field() {
         let error = load_text(directory.path(), &text).expect_err(&text);
         assert!(error.contains(expected) && error.contains("node.toml"), "{text}\n{error}");
     }
+}
+
+#[test]
+fn error_does_not_quote_a_file_that_is_no_config() {
+    let error = load_text(tempdir().unwrap().path(), "my secret password\n").unwrap_err();
+    assert!(error.contains("line 1") && !error.contains("secret"), "{error}");
 }

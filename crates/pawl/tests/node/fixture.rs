@@ -124,8 +124,12 @@ impl Fixture {
     }
 
     fn spawn_pawl(&self, arguments: &str) -> Process {
+        self.spawn_command(&mut self.create_command(arguments))
+    }
+
+    fn spawn_command(&self, command: &mut Command) -> Process {
         let (log, log_path) = tempfile::NamedTempFile::new_in(&self.0).unwrap().keep().unwrap();
-        Process::spawn(&mut self.create_command(arguments), log, log_path)
+        Process::spawn(command, log, log_path)
     }
 
     /// Starts `pawl` with `output` as its standard output and standard error.
@@ -140,7 +144,19 @@ impl Fixture {
 
     /// Returns the process as an error if it exits instead of starting.
     pub fn try_start_node(&self) -> Result<Node<'_>, Process> {
-        let mut process = self.spawn_pawl("node --config node.toml");
+        self.wait_for_start(self.spawn_pawl("node --config node.toml"))
+    }
+
+    /// Starts the node as the last arguments of the shell command `prefix`.
+    pub fn start_wrapped_node(&self, prefix: &str) -> Node<'_> {
+        let script = format!("{prefix} \"$0\" node --config node.toml");
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_pawl")]).current_dir(&self.0);
+        let result = self.wait_for_start(self.spawn_command(&mut command));
+        result.unwrap_or_else(|_process| panic!("the node exited"))
+    }
+
+    fn wait_for_start(&self, mut process: Process) -> Result<Node<'_>, Process> {
         let Some(line) = process.try_wait_for_log("node started") else { return Err(process) };
         let rpc_url = line["rpc_url"].as_str().unwrap().to_owned();
         let peer_address = line["listen_address"].as_str().unwrap().parse().unwrap();
