@@ -9,7 +9,8 @@
 //! | `rate` | The miner's blocks/s, in place of its share | |
 //! | `seeds`, `seconds`, `delay` | | 2, 1800, 180 |
 //! | `grace` | `inclusion_grace` in seconds | A sixth of the delay |
-//! | `window` | The defense window, in seconds | 86400 |
+//! | `lag` | The one-way delay of the only honest miner, in seconds | |
+//! | `network` | 1 delays blocks between two halves of the signers, as under `balance` | 0 |
 
 use std::{collections::HashMap, env, error::Error, process::ExitCode, time::Duration};
 
@@ -28,7 +29,8 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     let seed_count = take_number("seeds")?.unwrap_or(2.0) as u64;
     let duration = Duration::from_secs_f64(take_number("seconds")?.unwrap_or(1800.0));
     let delay = Duration::from_secs_f64(take_number("delay")?.unwrap_or(180.0));
-    let (grace_s, window_s) = (take_number("grace")?, take_number("window")?);
+    let (grace_s, lag_s) = (take_number("grace")?, take_number("lag")?);
+    let is_network_split = take_number("network")? == Some(1.0);
     if let Some(name) = arguments.keys().next() {
         return Err(format!("unknown argument {name}").into());
     }
@@ -54,8 +56,11 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             let (miner, parameters) = (config.nodes.len() - 1, &mut config.parameters);
             block_rate.inspect(|rate| config.nodes[miner].block_rate = *rate);
             grace_s.inspect(|grace_s| parameters.inclusion_grace_ms = (grace_s * 1000.0) as u64);
-            window_s.inspect(|it| parameters.defense_window_ms = *it as u64 * 1000);
-            attack.run_config(config)
+            match lag_s.map(Duration::from_secs_f64) {
+                Some(lag) => attack.run_with_lagging_miner(config, lag),
+                None if is_network_split => attack.run_with_split_network(config),
+                None => attack.run_config(config),
+            }
         };
         (0..seed_count).into_par_iter().map(run_seed).collect()
     };

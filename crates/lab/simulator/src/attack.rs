@@ -1,6 +1,6 @@
 //! Measures the deposits' wait under a majority miner.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, mem, time::Duration};
 
 use pawl_adversary::{
     Activity, Behavior, MinerConfig, Release, SignerConfig, Strategy, get_favored_group,
@@ -36,6 +36,16 @@ fn create_balance_filter(miner: usize) -> FrameFilter {
             _ => false,
         };
         Some(if is_delayed && receiver != miner { CROSS_GROUP_DELAY } else { Duration::ZERO })
+    })
+}
+
+/// Returns a network that delays everything to and from the node `miner` by `lag`, except the messages
+/// that open its links. Their timeouts allow a round trip of 35 s only.
+fn create_lag_filter(miner: usize, lag: Duration) -> FrameFilter {
+    Box::new(move |_, sender, receiver, message| {
+        let is_exempt =
+            matches!(message, Message::Link(it) if !matches!(it, LinkMessage::Status(_)));
+        Some(lag * u32::from((sender == miner || receiver == miner) && !is_exempt))
     })
 }
 
@@ -104,16 +114,37 @@ impl Attack {
 
     /// Runs a variant of [`Self::create_config`].
     pub fn run_config(&self, config: Config) -> Outcome {
-        let is_balancing = self.is_balancing();
-        let filter = is_balancing.then(|| create_balance_filter(config.nodes.len() - 1));
-        let mut simulation = Simulation::new(config);
-        simulation.set_frame_filter(filter);
-        simulation.run_for(self.duration);
-        if is_balancing {
-            // `finish` removes the filter.
-            simulation.apply_action(Action::SetDepositRate { deposits_per_second: 0.0 });
-            simulation.run_for(BALANCE_DRAIN_DELAYS * self.delay);
+        if self.is_balancing() {
+            return self.run_with_split_network(config);
         }
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(self.duration);
+        simulation.finish()
+    }
+
+    /// As [`Self::run_config`], on the network that a balancing miner needs.
+    pub fn run_with_split_network(&self, config: Config) -> Outcome {
+        let filter = create_balance_filter(config.nodes.len() - 1);
+        let mut simulation = Simulation::new(config);
+        simulation.set_frame_filter(Some(filter));
+        simulation.run_for(self.duration);
+        // `finish` removes the filter.
+        simulation.apply_action(Action::SetDepositRate { deposits_per_second: 0.0 });
+        simulation.run_for(BALANCE_DRAIN_DELAYS * self.delay);
+        simulation.finish()
+    }
+
+    /// As [`Self::run_config`], with all honest hash power in one further node, whose one-way delay is
+    /// `lag`. That lasts until every deposit is credited, or for `heal_timeout` after the last one.
+    pub fn run_with_lagging_miner(&self, mut config: Config, lag: Duration) -> Outcome {
+        let honest_nodes = config.nodes.iter_mut().filter(|node| node.role == Role::Honest);
+        let block_rate = honest_nodes.map(|node| mem::take(&mut node.block_rate)).sum();
+        config.nodes.push(NodeConfig { block_rate, ..NodeConfig::create_observer() });
+        let (filter, timeout) = (create_lag_filter(config.nodes.len() - 1, lag), config.heal_timeout);
+        let mut simulation = Simulation::new(config);
+        simulation.set_frame_filter(Some(filter));
+        simulation.run_for(self.duration);
+        simulation.wait_for_credits(timeout);
         simulation.finish()
     }
 }

@@ -76,6 +76,10 @@ pub enum Strategy {
     StagedReorg,
     /// As `StagedReorg`, and offers a new block with the deposits on the chain that it displaced first.
     StagedDecoy,
+    /// Displaces the deposits three times per grace, and repeats them in a block that it displaces next.
+    RollingReorg,
+    /// Alternates between two subtrees of leaves three times per grace, so that its chain does not grow.
+    ShallowFlip,
     /// Withholds a lead, and releases just enough of it to displace each honest block on arrival.
     Preempt,
     /// As `Preempt`, with slightly late own transfers in each block. The test account `account` funds them.
@@ -115,6 +119,8 @@ impl Strategy {
             ("staged_reorg", Self::StagedReorg),
             ("staged_decoy", Self::StagedDecoy),
             ("preempt", Self::Preempt),
+            ("rolling_reorg", Self::RollingReorg),
+            ("shallow_flip", Self::ShallowFlip),
         ]
     }
 

@@ -23,8 +23,10 @@ mod private_fork;
 mod rebalance;
 mod release;
 mod restart;
+mod rolling_reorg;
 mod selective;
 mod server;
+mod shallow_flip;
 mod staged_reorg;
 mod stall;
 
@@ -98,6 +100,8 @@ fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
         Strategy::Orphan => Box::new(orphan::Orphan),
         Strategy::StagedReorg => Box::new(staged_reorg::StagedReorg::new(false)),
         Strategy::StagedDecoy => Box::new(staged_reorg::StagedReorg::new(true)),
+        Strategy::RollingReorg => Box::<rolling_reorg::RollingReorg>::default(),
+        Strategy::ShallowFlip => Box::<shallow_flip::ShallowFlip>::default(),
         Strategy::Preempt => Box::new(preempt::Preempt::new(None)),
         Strategy::Dilute { account } => Box::new(preempt::Preempt::new(Some(account))),
         Strategy::AgedSpends { account } => Box::new(aged_spends::AgedSpends::new(account)),

@@ -1,5 +1,7 @@
 //! The healed phase that ends a run.
 
+use std::time::Duration;
+
 use pawl_api::SignerState;
 use pawl_chain::{Action as ChainAction, ledger::StateView};
 use pawl_history::Event;
@@ -41,6 +43,19 @@ impl Simulation {
         let consumer_count = self.consumers.len() as u32;
         self.recorder.record_event(self.now, Event::Ended { live_nodes, consumer_count });
         self.create_outcome()
+    }
+
+    /// Stops the deposits, and runs until all are credited, without ending a fault. It is a failure of the
+    /// run if that takes longer than `timeout`.
+    pub fn wait_for_credits(&mut self, timeout: Duration) {
+        self.set_deposit_rate(0.0);
+        let mut credited_count = 0;
+        if !self.wait_until(timeout, |it| it.is_everything_credited(&mut credited_count)) {
+            let request_count = self.clients.requests.len();
+            self.outcome.errors.push(format!(
+                "Stall: request {credited_count} of {request_count} is not credited after {timeout:?}"
+            ));
+        }
     }
 
     /// Judges the run so far, without a healed phase. P6 is then reported as violated.
