@@ -15,7 +15,9 @@ use pawl_certificate::*;
 use pawl_chain::inclusion::InclusionView;
 use pawl_chain::{dag::Dag, ledger::*, mempool::*, verifier::*, *};
 use pawl_disk::DiskStore;
-use pawl_finality::inclusion::{DefenseContext, InclusionChain, InclusionMonitor, InclusionSource};
+use pawl_finality::inclusion::{
+    DefenseContext, InclusionChain, InclusionMonitor, InclusionSource, SignerCondition,
+};
 use pawl_store::{Batch, Store, StoreResult};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -63,7 +65,7 @@ impl InclusionSource for Bench {
     }
 
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
-        InclusionView::open(&self.dag, &mut self.ledger, &mut self.mempool).map(Some)
+        InclusionView::open(&self.dag, &mut self.ledger, &mut self.mempool)
     }
 }
 
@@ -219,7 +221,11 @@ impl Bench {
         let (parameters, base_hash) = (self.genesis.parameters, self.dag.get_checkpoint().hash);
         let context = DefenseContext { parameters, is_defending: false, base_hash };
         let mut monitor = std::mem::take(&mut self.monitor);
-        monitor.advance_time(self, context, Duration::from_millis(500 * height), || true).unwrap();
+        monitor
+            .advance_time(self, context, Duration::from_millis(500 * height), || {
+                SignerCondition::Ready
+            })
+            .unwrap();
         self.monitor = monitor;
     }
 

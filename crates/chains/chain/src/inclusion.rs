@@ -21,20 +21,28 @@ pub struct InclusionView<'a> {
 }
 
 impl<'a> InclusionView<'a> {
-    /// Brings the latest state of `ledger` and `mempool` to the tip of `dag`.
+    /// Brings the latest state of `ledger` to the tip of `dag`, and does one slice of the update of
+    /// `mempool`. Returns `None` if more slices remain.
     pub fn open(
         dag: &'a Dag,
         ledger: &'a mut Ledger,
         mempool: &'a mut Mempool,
-    ) -> StoreResult<Box<dyn InclusionChain + 'a>> {
-        mempool.update(dag, ledger)?;
-        Ok(Box::new(Self { dag, ledger, mempool, branch: BranchState::default() }))
+    ) -> StoreResult<Option<Box<dyn InclusionChain + 'a>>> {
+        mempool.update_slice(dag, ledger)?;
+        if mempool.is_recovering() {
+            return Ok(None);
+        }
+        Ok(Some(Box::new(Self { dag, ledger, mempool, branch: BranchState::default() })))
     }
 }
 
 impl InclusionChain for InclusionView<'_> {
     fn get_pivot_chain(&self) -> &dyn PivotChain {
         self.dag
+    }
+
+    fn get_block_capacity(&self) -> usize {
+        BranchState::get_body_capacity(self.dag)
     }
 
     fn get_block_height(&self, hash: &Hash) -> StoreResult<Option<u64>> {

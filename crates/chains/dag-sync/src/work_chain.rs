@@ -76,6 +76,6 @@ impl InclusionSource for DagBackend {
             return Ok(None);
         }
         let Mirror { dag, ledger, mempool, .. } = &mut self.mirror;
-        InclusionView::open(dag, ledger, mempool).map(Some)
+        InclusionView::open(dag, ledger, mempool)
     }
 }

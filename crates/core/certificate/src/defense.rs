@@ -23,8 +23,11 @@ pub struct DefenseWindow {
 pub struct DefenseParameters {
     /// One transaction that is this late is evidence, after `lateness_block_count` blocks.
     pub lateness_percent: u32,
+    /// Zero from version 3, in which it follows from [`crate::Parameters::block_interval_ms`].
+    #[serde(default, skip_serializing_if = "is_default")]
     pub lateness_block_count: u32,
-    /// An exclusion or a smaller lateness counts only after this many blocks.
+    /// An exclusion or a smaller lateness counts only after this many blocks. Zero from version 3, too.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub min_block_count: u32,
     /// Smaller latenesses are evidence once they have lasted for this many delays.
     pub late_delay_count: u32,
@@ -36,8 +39,14 @@ pub struct DefenseParameters {
 }
 
 impl DefenseParameters {
-    pub const DEFAULT: Self =
-        Self { initial_window_heights: 0, max_window_heights: 0, ..Self::VERSION_1 };
+    pub const DEFAULT: Self = Self {
+        lateness_percent: 75,
+        lateness_block_count: 0,
+        min_block_count: 0,
+        late_delay_count: 4,
+        initial_window_heights: 0,
+        max_window_heights: 0,
+    };
 
     /// The values of a chain whose genesis has none.
     pub const VERSION_1: Self = Self {

@@ -156,16 +156,11 @@ impl Parameters {
     }
 
     /// Returns these parameters as a chain of `version` has them: without the fields that it lacks,
-    /// and with the default of those that it adds.
+    /// and with the default of those that it adds. `defense` gets the default of `version`, if that differs.
     pub fn to_version(self, version: u16) -> Self {
         let Self { revision, limits, stake, .. } = Self::DEFAULT;
-        let window = if version < 3 { DefenseParameters::VERSION_1 } else { Self::DEFAULT.defense };
         let with_fields_of = |source: Self| Self {
-            defense: DefenseParameters {
-                initial_window_heights: window.initial_window_heights,
-                max_window_heights: window.max_window_heights,
-                ..self.defense
-            },
+            defense: source.defense,
             block_interval_ms: source.block_interval_ms,
             defense_window_ms: source.defense_window_ms,
             reference_depth: source.reference_depth,
@@ -173,9 +168,7 @@ impl Parameters {
             ..self
         };
         match (version, self.is_within_version(2)) {
-            (..=1, _) => {
-                Self { revision, limits, stake, defense: window, ..with_fields_of(Self::VERSION_1) }
-            }
+            (..=1, _) => Self { revision, limits, stake, ..with_fields_of(Self::VERSION_1) },
             (2, false) => with_fields_of(Self::VERSION_1),
             (3.., true) => with_fields_of(Self::DEFAULT),
             _ => self,

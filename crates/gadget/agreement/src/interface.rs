@@ -139,4 +139,6 @@ pub struct VoterTiming {
     pub median_round_duration: Option<Duration>,
     pub slow_round_threshold: Option<Duration>,
     pub is_last_round_slow: bool,
+    /// The number of transactions and blocks that the inclusion rules have visited in the voter's steps.
+    pub inclusion_work_count: u64,
 }

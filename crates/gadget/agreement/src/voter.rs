@@ -3,7 +3,10 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pawl_certificate::{PublicKey, Signature, SignatureScheme};
-use pawl_finality::{inclusion::InclusionMonitor, signer_policy::SignerPolicy};
+use pawl_finality::{
+    inclusion::{InclusionMonitor, SignerCondition},
+    signer_policy::SignerPolicy,
+};
 use pawl_signer::{GuardRecord, GuardState, SignResponse};
 use pawl_store::{StoreError, StoreResult};
 use tracing::debug;
@@ -186,6 +189,7 @@ impl Voter {
             median_round_duration: self.source.latency.rounds.get_median(),
             slow_round_threshold: self.source.latency.rounds.compute_threshold(),
             is_last_round_slow: self.source.latency.is_last_round_slow(),
+            inclusion_work_count: self.inclusion.get_work_count(),
         }
     }
 
@@ -244,8 +248,14 @@ impl Voter {
         }
         let update_time =
             self.inclusion.advance_time(environment.chain, view.context.into(), now, || {
-                // Rule I2. A non-member keeps no links to a quorum, but needs evidence once it is elected.
-                view.own_index.is_none() || view.can_reach_quorum()
+                if view.certificates.get_newest().height >= view.height {
+                    SignerCondition::CatchingUp
+                } else if view.own_index.is_none() || view.can_reach_quorum() {
+                    // Rule I2. A non-member keeps no links to a quorum, but needs evidence once it is elected.
+                    SignerCondition::Ready
+                } else {
+                    SignerCondition::WithoutQuorum
+                }
             })?;
         loop {
             inbox.extend(self.outbox.loopback.drain(..).map(|message| (own_key, message)));

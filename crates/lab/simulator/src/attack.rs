@@ -140,7 +140,8 @@ impl Attack {
         let honest_nodes = config.nodes.iter_mut().filter(|node| node.role == Role::Honest);
         let block_rate = honest_nodes.map(|node| mem::take(&mut node.block_rate)).sum();
         config.nodes.push(NodeConfig { block_rate, ..NodeConfig::create_observer() });
-        let (filter, timeout) = (create_lag_filter(config.nodes.len() - 1, lag), config.heal_timeout);
+        let (filter, timeout) =
+            (create_lag_filter(config.nodes.len() - 1, lag), config.heal_timeout);
         let mut simulation = Simulation::new(config);
         simulation.set_frame_filter(Some(filter));
         simulation.run_for(self.duration);

@@ -21,6 +21,8 @@ const FRAME_BYTE: Duration = Duration::from_nanos(10);
 pub(crate) const SUBMISSION: Duration = Duration::from_micros(8);
 /// A new transaction's admission, selection and execution. Its `Verification` states its own cost.
 pub(crate) const TRANSACTION: Duration = Duration::from_micros(10);
+/// One transaction or block that the inclusion rules visit in a step, with its share of the mempool's scan.
+pub(crate) const INCLUSION_ITEM: Duration = Duration::from_nanos(400);
 pub(crate) const STORE_READ: Duration = Duration::from_micros(2);
 pub(crate) const STORE_WRITE: Duration = Duration::from_micros(5);
 pub(crate) const STORE_BYTE: Duration = Duration::from_nanos(4);

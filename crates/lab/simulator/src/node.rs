@@ -91,6 +91,8 @@ pub(crate) struct Node {
     pub submissions: BTreeMap<SubmissionId, Vec<usize>>,
     /// The transactions whose verification has been charged.
     pub charged_transactions: HashSet<Hash>,
+    /// The work of the inclusion rules that has been charged to the running process.
+    pub charged_inclusion_work_count: u64,
     /// The time of the one turn event that is not obsolete.
     pub turn_at: Option<Duration>,
     /// The time of the one timer event that is not obsolete.
@@ -137,6 +139,14 @@ impl Node {
         let hashes = transactions.iter().map(Transaction::get_hash);
         let new_count = hashes.filter(|&hash| self.charged_transactions.insert(hash)).count();
         self.meter.add_cost(cost::TRANSACTION, new_count);
+    }
+
+    /// Charges the work that the inclusion rules have done since the last call.
+    pub fn charge_inclusion_work(&mut self) {
+        let timing = self.get_engine().and_then(|engine| engine.get_voter_timing());
+        let work_count = timing.map_or(0, |timing| timing.inclusion_work_count);
+        let previous = std::mem::replace(&mut self.charged_inclusion_work_count, work_count);
+        self.meter.add_cost(cost::INCLUSION_ITEM, work_count.saturating_sub(previous) as usize);
     }
 
     /// Extends the current turn by the uncharged CPU time and syncs, and returns its end.

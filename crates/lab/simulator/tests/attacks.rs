@@ -41,10 +41,10 @@ fn every_deposit_becomes_final_under_each_censoring_miner() {
     // It delays nothing, and `defense.rs` tests what it gains.
     strategies.retain(|(_, strategy)| *strategy != Strategy::Orphan);
     strategies.push(("short forks", Strategy::create_repeated_fork(Duration::from_secs(5))));
-    let mut limits = Vec::from_iter(strategies.iter().map(|each| (each, [40, 180], 100.0)));
+    let mut limits = Vec::from_iter(strategies.iter().map(|each| (each, [40, 240], 100.0)));
     assert_eq!(strategies[0].1, Strategy::Censor);
     limits[0].2 = 20.0;
-    limits.push((&strategies[0], [180, 300], 60.0));
+    limits.push((&strategies[0], [180, 1080], 60.0));
     let cases = Vec::from_iter(limits.into_iter().flat_map(|each| [(each, false), (each, true)]));
     cases.into_par_iter().for_each(
         |(((name, strategy), seconds, max_wait), has_malicious_seats)| {

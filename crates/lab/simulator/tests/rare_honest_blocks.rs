@@ -3,6 +3,7 @@
 use std::{collections::HashSet, sync::mpsc, time::Duration};
 
 use pawl_adversary::{MinerConfig, Strategy};
+use pawl_certificate::PROTOCOL_VERSION;
 use pawl_engine::{DagMessage, Message};
 use pawl_sim::{Action, Config, NodeConfig, Simulation};
 use rayon::prelude::*;
@@ -34,8 +35,7 @@ fn count_insufficient_blocks(
         .nodes
         .push(NodeConfig::create_malicious_miner(MinerConfig::new(strategy), malicious_rate));
     config.traffic.deposits_per_second = 4.0 * honest_rate;
-    // The default of rule I3 is for 360 blocks per delay, and these chains have 1 to 10.
-    config.parameters.defense.min_block_count = 2;
+    config.parameters.block_interval_ms = (1000.0 / (honest_rate + malicious_rate)) as u64;
     if version == 1 {
         (config.genesis_version, config.parameters) = (1, config.parameters.to_version(1));
     }
@@ -72,33 +72,28 @@ fn count_insufficient_blocks(
     outcome.report.excess_waits.iter().map(count_blocks).max().unwrap_or(0)
 }
 
-fn assert_inclusion_is_bounded(strategy: Strategy, hash_share: f64, delay: Duration) {
-    let block_count = count_insufficient_blocks(strategy.clone(), hash_share, delay, 2);
+fn assert_inclusion_is_bounded(strategy: Strategy, hash_share: f64, delay: Duration, version: u16) {
+    let block_count = count_insufficient_blocks(strategy.clone(), hash_share, delay, version);
     assert!(block_count < MAX_HONEST_BLOCKS, "{strategy:?} censored {block_count} honest blocks");
 }
 
 #[test]
 fn deposit_is_final_after_three_honest_blocks_under_each_miner_with_90_percent() {
     Strategy::list_censoring().into_par_iter().for_each(|(_, strategy)| {
-        assert_inclusion_is_bounded(strategy, 0.9, Duration::from_millis(1600));
+        assert_inclusion_is_bounded(strategy, 0.9, Duration::from_millis(1600), PROTOCOL_VERSION);
     });
 }
 
 #[test]
 fn deposit_is_final_after_three_honest_blocks_under_a_miner_with_99_percent() {
     [Strategy::Censor, Strategy::Withhold].into_par_iter().for_each(|strategy| {
-        assert_inclusion_is_bounded(strategy, 0.99, Duration::from_secs(6));
+        assert_inclusion_is_bounded(strategy, 0.99, Duration::from_secs(6), PROTOCOL_VERSION);
     });
 }
 
-/// Version 1 always has the default thresholds of rule I3, whose 128 blocks include 13 honest ones.
 #[test]
 fn deposit_is_final_on_version_1_under_each_miner_with_90_percent() {
-    Strategy::list_censoring().into_par_iter().for_each(|(name, strategy)| {
-        let block_count = count_insufficient_blocks(strategy, 0.9, Duration::from_millis(1600), 1);
-        assert!(
-            block_count < MAX_HONEST_BLOCKS + 13,
-            "{name} censored {block_count} honest blocks"
-        );
+    Strategy::list_censoring().into_par_iter().for_each(|(_, strategy)| {
+        assert_inclusion_is_bounded(strategy, 0.9, Duration::from_millis(1600), 1);
     });
 }

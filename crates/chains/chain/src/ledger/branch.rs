@@ -14,6 +14,8 @@ use crate::{Parameters, dag::Dag};
 
 /// The size of a transfer with the longest memo.
 const MAX_TRANSFER_BYTES: usize = 151 + 128;
+/// A side block counts as empty if more blocks and transactions must be executed before it.
+const MAX_ANCESTOR_COST: usize = 1 << 16;
 
 /// The state after the pivot block at `height`.
 struct PivotState<'a> {
@@ -56,6 +58,11 @@ pub(crate) struct BranchState {
 }
 
 impl BranchState {
+    /// Returns the number of transfers that fit in a body, whatever their memos.
+    pub fn get_body_capacity(dag: &Dag) -> usize {
+        dag.get_parameters().limits.max_block_transaction_bytes as usize / MAX_TRANSFER_BYTES
+    }
+
     /// Moves to the live side block `hash`, and returns what its epoch consumes. It executes the
     /// ancestors too, down to the pivot chain or to the previous block. The latest state of `ledger`
     /// is at the tip of `dag`.
@@ -65,8 +72,7 @@ impl BranchState {
         ledger: &Ledger,
         hash: &Hash,
     ) -> StoreResult<Consumption> {
-        let body_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize;
-        let half_body_count = body_bytes / 2 / MAX_TRANSFER_BYTES;
+        let half_body_count = Self::get_body_capacity(dag) / 2;
         let mut consumption = Consumption { capacity: half_body_count, ..Default::default() };
         let (block_count, transaction_count) = dag.measure_epoch(hash)?;
         consumption.cost = block_count;
@@ -74,11 +80,20 @@ impl BranchState {
             return Ok(consumption);
         }
         let (mut path, mut ancestor) = (Vec::new(), *hash);
+        let mut ancestor_cost = 0;
         while Some(ancestor) != self.tip {
             let summary = require_stored(dag.get_summary(&ancestor)?, "block", ancestor)?;
             if summary.is_pivot {
                 *self = Self { fork_height: summary.header.height, ..Self::default() };
                 break;
+            }
+            if !path.is_empty() {
+                let (block_count, transaction_count) = dag.measure_epoch(&ancestor)?;
+                ancestor_cost += block_count + transaction_count;
+            }
+            if ancestor_cost > MAX_ANCESTOR_COST {
+                consumption.cost += path.len();
+                return Ok(consumption);
             }
             path.push(ancestor);
             ancestor = summary.header.parent_hash;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_certificate::Hash;
 use pawl_chain::{Parameters, Transaction, TransactionBody, inclusion::InclusionView};
 use pawl_finality::inclusion::{
-    DefenseContext, InclusionChain, InclusionMonitor, InclusionSource, Objection,
+    DefenseContext, InclusionChain, InclusionMonitor, InclusionSource, Objection, SignerCondition,
 };
 use pawl_store::StoreResult;
 use proptest::{collection::vec, prelude::*};
@@ -14,13 +14,20 @@ use crate::node::{BALANCE, Limits, Node};
 
 const STEP: Duration = Duration::from_millis(500);
 
-impl InclusionSource for Node {
+/// A node, and whether it is saturated.
+struct Source<'a>(&'a mut Node, bool);
+
+impl InclusionSource for Source<'_> {
     fn count_stored_blocks(&self) -> u64 {
-        self.dag.get_next_arrival_index()
+        self.0.dag.get_next_arrival_index()
+    }
+
+    fn is_saturated(&self) -> bool {
+        self.1
     }
 
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
-        InclusionView::open(&self.dag, &mut self.ledger, &mut self.mempool).map(Some)
+        InclusionView::open(&self.0.dag, &mut self.0.ledger, &mut self.0.mempool)
     }
 }
 
@@ -29,7 +36,8 @@ struct Signer {
     monitor: InclusionMonitor,
     context: DefenseContext,
     now: Duration,
-    can_reach_quorum: bool,
+    condition: SignerCondition,
+    is_saturated: bool,
 }
 
 impl Signer {
@@ -38,7 +46,14 @@ impl Signer {
         let (parameters, base_hash) = (Parameters::default(), node.chain_id);
         let context = DefenseContext { parameters, is_defending, base_hash };
         let (monitor, now) = Default::default();
-        let mut signer = Self { node, monitor, context, now, can_reach_quorum: true };
+        let mut signer = Self {
+            node,
+            monitor,
+            context,
+            now,
+            condition: SignerCondition::Ready,
+            is_saturated: false,
+        };
         signer.mine_empty_blocks(1);
         signer
     }
@@ -47,11 +62,17 @@ impl Signer {
     fn mine_empty_blocks(&mut self, seconds: u32) {
         for _ in 0..2 * seconds {
             self.extend_tip(&[]);
-            self.now += STEP;
-            self.node.dag.advance_clock(self.now).unwrap();
-            self.monitor
-                .advance_time(&mut self.node, self.context, self.now, || self.can_reach_quorum)
-                .unwrap();
+            self.advance_clock();
+        }
+    }
+
+    fn advance_clock(&mut self) {
+        self.now += STEP;
+        self.node.dag.advance_clock(self.now).unwrap();
+        let source = &mut Source(&mut self.node, self.is_saturated);
+        // The second reading shows the monitor that its update has ended.
+        for now in [self.now, self.now + Duration::from_nanos(1)] {
+            self.monitor.advance_time(source, self.context, now, || self.condition).unwrap();
         }
     }
 
@@ -81,7 +102,8 @@ impl Signer {
 
     fn check_block(&mut self, hash: Hash, round_change_count: u32) -> Result<(), Objection> {
         let context = (self.context, self.now);
-        self.monitor.check_block(&mut self.node, context, hash, round_change_count).unwrap()
+        let source = &mut Source(&mut self.node, self.is_saturated);
+        self.monitor.check_block(source, context, hash, round_change_count).unwrap()
     }
 
     fn has_evidence(&mut self) -> bool {
@@ -111,11 +133,143 @@ fn age_does_not_run_without_a_quorum_or_for_a_transaction_that_no_block_names() 
         signer.node.submit(&transfer).unwrap();
         if is_mined {
             signer.add_side_block(2, &[transfer]);
-            signer.can_reach_quorum = false;
+            signer.condition = SignerCondition::WithoutQuorum;
         }
         signer.mine_empty_blocks(200);
         assert!(!signer.has_evidence(), "is_mined = {is_mined}");
     }
+}
+
+#[test]
+fn age_does_not_run_while_the_signer_catches_up() {
+    let mut signer = Signer::new(false);
+    signer.add_side_block(2, &signer.create_transfers(1, 1));
+    signer.mine_empty_blocks(2);
+    signer.condition = SignerCondition::CatchingUp;
+    signer.mine_empty_blocks(200);
+    signer.condition = SignerCondition::Ready;
+    signer.mine_empty_blocks(10);
+    assert!(!signer.has_evidence());
+}
+
+#[test]
+fn saturation_excuses_a_minute_of_lateness_and_no_more() {
+    let mut signer = Signer::new(false);
+    signer.is_saturated = true;
+    signer.add_side_block(2, &signer.create_transfers(1, 1));
+    signer.mine_empty_blocks(80);
+    assert!(!signer.has_evidence());
+    signer.mine_empty_blocks(13);
+    assert!(signer.monitor.get_selected_block().is_some());
+}
+
+#[test]
+fn lateness_behind_full_pivot_blocks_is_excused() {
+    for (transfer_count, is_excused) in [(50, false), (60, true)] {
+        let mut signer = Signer::new(false);
+        // A body then holds 58 transfers with the longest memo.
+        signer.context.parameters.limits.max_block_transaction_bytes = 1 << 14;
+        signer.node.dag.set_parameters(&signer.context.parameters);
+        signer.add_side_block(2, &signer.create_transfers(1, 1));
+        for body in signer.create_transfers(2, 80 * transfer_count).chunks(transfer_count as usize)
+        {
+            signer.extend_tip(body);
+            signer.advance_clock();
+        }
+        assert_eq!(signer.has_evidence(), !is_excused);
+    }
+}
+
+/// In each cycle a side block names a transfer, which then loses its funding.
+#[test]
+fn transaction_that_could_not_take_effect_returns_without_its_age() {
+    let mut signer = Signer::new(false);
+    let spend = signer.node.sign_transfer(1, 0, 2, BALANCE + 1);
+    for nonce in 0..8 {
+        signer.extend_tip(&[signer.node.sign_transfer(2, nonce, 1, 1)]);
+        signer.add_side_block(1, std::slice::from_ref(&spend));
+        signer.node.observe_body(std::slice::from_ref(&spend));
+        signer.mine_empty_blocks(6);
+        let replacement = [signer.node.sign_transfer(2, nonce, 3, 1)];
+        let height = signer.node.dag.get_tip().height - 14;
+        let parent = signer.node.dag.get_pivot_hash(height).unwrap().unwrap();
+        let first = signer.node.extend(parent, 1, &replacement);
+        signer.node.extend(first, 20, &[]);
+        signer.mine_empty_blocks(2);
+    }
+    assert!(!signer.has_evidence());
+}
+
+#[test]
+fn overdue_finality_is_evidence_only_beside_a_fork_of_similar_weight() {
+    for (fork_length, expected) in [(100, false), (300, true)] {
+        let mut signer = Signer::new(false);
+        signer.extend_tip(&signer.create_transfers(1, 1));
+        signer.mine_empty_blocks(175);
+        signer.node.extend(signer.node.chain_id, fork_length, &[]);
+        signer.mine_empty_blocks(40);
+        assert_eq!(signer.has_evidence(), expected, "fork_length = {fork_length}");
+    }
+}
+
+#[test]
+fn block_counts_of_the_evidence_follow_the_block_interval() {
+    for (block_interval_ms, expected_count) in [(500, 16), (30_000, 6), (180_000, 2)] {
+        let mut signer = Signer::new(false);
+        signer.context.parameters.block_interval_ms = block_interval_ms;
+        signer.add_side_block(2, &signer.create_transfers(1, 1));
+        let mut block_count = 0;
+        (0..80).for_each(|_| signer.advance_clock());
+        while signer.monitor.get_selected_block().is_none() {
+            signer.extend_tip(&[]);
+            (0..2).for_each(|_| signer.advance_clock());
+            block_count += 1;
+        }
+        assert_eq!(block_count, expected_count);
+    }
+}
+
+#[test]
+fn base_waits_for_a_block_of_a_lagging_miner() {
+    let mut signer = Signer::new(true);
+    let transfers = signer.create_transfers(1, 1);
+    signer.add_side_block(1, &[]);
+    signer.node.observe_body(&transfers);
+    let parent = signer.node.dag.get_tip();
+    signer.mine_empty_blocks(60);
+    let selected = signer.monitor.get_selected_block().unwrap();
+    let height = signer.node.dag.get_summary(&selected).unwrap().unwrap().header.height;
+    assert!(height <= parent.height + 8, "the selected block is at height {height}");
+    let newer = signer.node.dag.get_pivot_hash(parent.height + 20).unwrap().unwrap();
+    assert_eq!(signer.check_block(newer, 0), Err(Objection::Premature));
+
+    let honest = signer.node.extend(selected, 1, &transfers);
+    signer.mine_empty_blocks(1);
+    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(signer.check_block(honest, 0), Ok(()));
+}
+
+#[test]
+fn round_changes_let_only_a_fork_of_similar_weight_displace_an_old_block() {
+    for (fork_length, expected) in [(1, Err(Objection::DeepFork)), (70, Ok(()))] {
+        let mut signer = Signer::new(true);
+        signer.mine_empty_blocks(60);
+        let fork = signer.node.extend(signer.node.chain_id, fork_length, &[]);
+        assert_eq!(signer.check_block(fork, 8), expected);
+    }
+}
+
+#[test]
+fn view_recovers_displaced_transactions_in_slices() {
+    let mut signer = Signer::new(false);
+    for body in signer.create_transfers(1, 12_000).chunks(3000) {
+        signer.extend_tip(body);
+    }
+    signer.mine_empty_blocks(1);
+    (0..8).fold(signer.node.chain_id, |parent, _| signer.node.insert_block(parent, &[], &[]));
+    let source = &mut Source(&mut signer.node, false);
+    let attempt_count = (1..).find(|_| source.open_inclusion_chain().unwrap().is_some());
+    assert_eq!(attempt_count, Some(4));
 }
 
 #[test]
@@ -141,7 +295,7 @@ fn overload_is_no_evidence_and_the_tracker_stays_bounded() {
         signer.extend_tip(body);
         assert!((6000..=32_768).contains(&signer.monitor.count_tracked()));
     }
-    signer.mine_empty_blocks(50);
+    signer.mine_empty_blocks(120);
     assert!(!signer.has_evidence());
     // The sample still shows the depth of a reorg.
     signer.replace_chain(&transfers[..10_000]);
@@ -199,7 +353,8 @@ fn decoy_and_block_that_skips_are_neither_selected_nor_accepted() {
     assert_eq!(signer.monitor.get_selected_block(), Some(honest));
     assert_eq!(signer.check_block(honest, 0), Ok(()));
     let tip = signer.node.dag.get_tip().hash;
-    assert_eq!(signer.check_block(tip, 0), Err(Objection::BetterBlock));
+    assert_eq!(signer.check_block(tip, 0), Err(Objection::Premature));
+    assert_eq!(signer.check_block(decoy, 0), Err(Objection::BetterBlock));
     assert_eq!(signer.check_block(tip, 3), Ok(()));
 }
 

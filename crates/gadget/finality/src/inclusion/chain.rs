@@ -39,13 +39,24 @@ pub trait InclusionSource {
     /// Returns a counter that grows by one with each stored block.
     fn count_stored_blocks(&self) -> u64;
 
+    /// Returns whether this node is late in processing blocks, by its own measurement.
+    fn is_saturated(&self) -> bool {
+        false
+    }
+
     /// Returns the view at the current tip, or `None` while the chain cannot tell what its blocks consume.
+    /// The work of one call is bounded, and the caller tries again.
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>>;
 }
 
 /// The live blocks of a chain and the transactions in them.
 pub trait InclusionChain {
     fn get_pivot_chain(&self) -> &dyn PivotChain;
+
+    /// Returns the number of resources from which a block may have had no room for another.
+    fn get_block_capacity(&self) -> usize {
+        usize::MAX
+    }
 
     /// Returns `None` for a block that is not stored.
     fn get_block_height(&self, hash: &Hash) -> StoreResult<Option<u64>>;

@@ -10,7 +10,7 @@ use super::{
 
 /// Weighs each transaction by the milliseconds by which its lateness exceeds `threshold`.
 fn weigh_lateness(tree: &BlockTree, threshold: Duration) -> Coverage {
-    tree.compute_coverage(|it| it.get_weight().saturating_sub(threshold).as_millis() as u64)
+    tree.compute_coverage(|it| it.lateness.duration.saturating_sub(threshold).as_millis() as u64)
 }
 
 /// The coverage of the transactions whose lateness exceeds a threshold.
@@ -21,7 +21,7 @@ struct LateCoverage {
 
 impl LateCoverage {
     fn new(tree: &BlockTree, threshold: Duration) -> Self {
-        let counts = tree.compute_coverage(|entry| u64::from(entry.get_weight() > threshold));
+        let counts = tree.compute_coverage(|entry| u64::from(entry.lateness.duration > threshold));
         Self { weights: weigh_lateness(tree, threshold), counts }
     }
 
@@ -42,22 +42,42 @@ fn find_displaced_chains(tree: &BlockTree, thresholds: &Thresholds) -> Vec<bool>
     is_displaced
 }
 
+/// Returns, for each node, whether it leaves out the latest transactions and is newer than they are,
+/// each by more than `slack`. An honest block that consumes them may still be in transit.
+fn find_premature_blocks(tree: &BlockTree, thresholds: &Thresholds, slack: Duration) -> Vec<bool> {
+    let min_lateness = tree.max_lateness.saturating_sub(slack);
+    // The limit keeps a transaction that no miner can include from stopping defense.
+    let min_age = min_lateness.min(thresholds.delay / 2);
+    let pairs = tree.nodes.iter().zip(tree.compute_lateness_maxima());
+    pairs.map(|(node, lateness)| lateness < min_lateness && node.block.age < min_age).collect()
+}
+
+/// Returns `H`, the lateness above which a transaction is overdue. Even a miner that lags has those.
+fn compute_overdue_threshold(tree: &BlockTree, thresholds: &Thresholds) -> Duration {
+    thresholds.get_late_threshold().max(tree.max_lateness / 2)
+}
+
 /// Rule I6. Returns the index of the block to require. That may be the root.
 pub(super) fn select_block(tree: &BlockTree, thresholds: &Thresholds) -> usize {
-    let late = LateCoverage::new(tree, thresholds.get_late_threshold());
-    let (weights, tip_index) = (&late.weights.by_node, tree.tip_index);
+    let overdue = LateCoverage::new(tree, compute_overdue_threshold(tree, thresholds));
+    let late_weights = weigh_lateness(tree, thresholds.get_late_threshold()).by_node;
+    let get_score = |index: usize| (overdue.weights.by_node[index], late_weights[index]);
+    let is_premature = find_premature_blocks(tree, thresholds, thresholds.margin);
+    let find_best = |is_candidate: &dyn Fn(usize) -> bool| {
+        (0..tree.nodes.len())
+            .filter(|&it| {
+                is_candidate(it) && !is_premature[it] && overdue.is_sufficient(tree, it, 3)
+            })
+            .max_by_key(|&index| (get_score(index), Reverse(index)))
+    };
     // A displaced chain keeps its pivot time, so restoring it spares its transactions a further delay.
     let is_displaced = find_displaced_chains(tree, thresholds);
     let restorable = tree.compute_coverage(|it| thresholds.allows_restoration(it).into()).by_node;
-    let find_best = |is_candidate: &dyn Fn(usize) -> bool| {
-        (0..tree.nodes.len())
-            .filter(|&index| is_candidate(index) && late.is_sufficient(tree, index, 3))
-            .max_by_key(|&index| (weights[index], Reverse(index)))
-    };
     if let Some(index) = find_best(&|index| is_displaced[index] && restorable[index] > 0) {
         return index;
     }
-    let is_gain = |index: usize| !is_displaced[index] && weights[index] > weights[tip_index];
+    let tip_index = tree.tip_index;
+    let is_gain = |index: usize| !is_displaced[index] && get_score(index) > get_score(tip_index);
     let best_index = find_best(&|index| index <= tip_index || is_gain(index)).unwrap_or(0);
     if best_index > tip_index {
         return best_index;
@@ -68,7 +88,9 @@ pub(super) fn select_block(tree: &BlockTree, thresholds: &Thresholds) -> usize {
     let is_stable = |&index: &usize| {
         let is_empty = counts[index] == counts[index.saturating_sub(1)];
         let min_time = if is_empty { thresholds.margin * 3 / 2 } else { thresholds.margin / 4 };
-        tree.nodes[index].block.pivot_time >= min_time && 8 * maxima[index] >= 7 * maxima[0]
+        tree.nodes[index].block.pivot_time >= min_time
+            && !is_premature[index]
+            && 8 * maxima[index] >= 7 * maxima[0]
     };
     (best_index..=tip_index).rfind(is_stable).unwrap_or(best_index)
 }
@@ -80,9 +102,11 @@ pub enum Objection {
     NoEvidence,
     /// It forks below a block that has been on the pivot chain for too long.
     DeepFork,
+    /// It leaves out the latest transactions, and an honest block with them may still be in transit.
+    Premature,
     /// It rules out a block that covers much more lateness than it and its descendants.
     BetterBlock,
-    /// It is off the pivot chain and covers less than half of the late transactions' weight.
+    /// It is off the pivot chain and covers less than half of the overdue transactions' weight.
     LowCoverage,
     /// It covers no more lateness than the pivot blocks that it displaces, which are older or consume more.
     NoGain,
@@ -95,12 +119,21 @@ pub(super) fn check_block(
     thresholds: &Thresholds,
     tolerance: Duration,
 ) -> Result<(), Objection> {
-    let (late, is_displaced) =
-        (LateCoverage::new(tree, tolerance), find_displaced_chains(tree, thresholds));
+    if find_premature_blocks(tree, thresholds, 2 * thresholds.margin + tolerance)[index] {
+        return Err(Objection::Premature);
+    }
+    let overdue_threshold = compute_overdue_threshold(tree, thresholds);
+    let late = LateCoverage::new(
+        tree,
+        (tree.max_lateness / 2).saturating_sub(thresholds.get_late_threshold()) + tolerance,
+    );
+    let is_displaced = find_displaced_chains(tree, thresholds);
+    let is_premature = find_premature_blocks(tree, thresholds, thresholds.margin / 2);
     // Only a block that the proposer has received and could select is an alternative.
     let is_alternative = |&other: &usize| {
         tree.nodes[other].block.age >= thresholds.margin / 4 + tolerance
             && !is_displaced[other]
+            && !is_premature[other]
             && late.is_sufficient(tree, other, 3)
     };
     let weights = (0..tree.nodes.len()).filter(is_alternative).map(|it| late.weights.by_node[it]);
@@ -110,20 +143,23 @@ pub(super) fn check_block(
     if index <= tree.tip_index {
         return Ok(());
     }
-    let late_threshold = thresholds.get_late_threshold();
-    if !LateCoverage::new(tree, late_threshold + tolerance).is_sufficient(tree, index, 2) {
+    if !LateCoverage::new(tree, overdue_threshold + tolerance).is_sufficient(tree, index, 2) {
         return Err(Objection::LowCoverage);
     }
-    let gains = weigh_lateness(tree, late_threshold * 3 / 4).by_node;
-    if gains[index] > gains[tree.tip_index] {
+    let is_gain = |threshold: Duration| {
+        let weights = weigh_lateness(tree, threshold * 3 / 4).by_node;
+        weights[index] > weights[tree.tip_index]
+    };
+    if is_gain(overdue_threshold) || is_gain(thresholds.get_late_threshold()) {
         return Ok(());
     }
     let weigh_age = |it: &Entry| it.age.duration.saturating_sub(tolerance / 4).as_millis() as u64;
     let ages = tree.compute_coverage(weigh_age).by_node;
     let side_root = tree.find_side_root(index);
-    let displaced_time = tree.nodes.get(side_root.parent_index + 1).map(|it| it.block.pivot_time);
     let max_displaced_time = side_root.block.pivot_time + thresholds.margin / 2 + tolerance;
-    if 4 * ages[index] < 3 * ages[tree.tip_index] || displaced_time > Some(max_displaced_time) {
+    if 4 * ages[index] < 3 * ages[tree.tip_index]
+        || tree.get_displaced_time(side_root) > max_displaced_time
+    {
         return Err(Objection::NoGain);
     }
     Ok(())

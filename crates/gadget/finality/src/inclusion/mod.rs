@@ -3,6 +3,8 @@
 mod chain;
 mod choice;
 mod evidence;
+mod fork;
+mod schedule;
 mod thresholds;
 mod tracker;
 mod tree;
@@ -19,8 +21,9 @@ pub(crate) use window::{compute_window, is_defending, load_window, save_window};
 
 use self::{
     evidence::Evidence,
+    schedule::UpdateSchedule,
     thresholds::{PROPOSER_DEPTH, SIGNER_DEPTH, Thresholds},
-    tracker::{Interval, Tracker},
+    tracker::{Interval, Observation, Tracker},
     tree::{BlockTree, ConsumptionCache},
 };
 use crate::election::HeightContext;
@@ -50,13 +53,23 @@ impl From<&HeightContext> for DefenseContext {
     }
 }
 
+/// Whether a signer's view of the chain can be evidence. Rule I2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignerCondition {
+    /// It holds certificates that it has not executed.
+    CatchingUp,
+    /// It has a seat, and no links to a quorum.
+    WithoutQuorum,
+    Ready,
+}
+
 /// The inputs of the last update.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Snapshot {
     time: Duration,
     context: DefenseContext,
     stored_block_count: u64,
-    can_reach_quorum: bool,
+    condition: SignerCondition,
 }
 
 /// Tracks transactions, collects evidence, and selects and checks required blocks.
@@ -66,8 +79,10 @@ pub struct InclusionMonitor {
     evidence: Evidence,
     cache: ConsumptionCache,
     snapshot: Option<Snapshot>,
-    next_update_time: Duration,
-    last_block_time: Duration,
+    /// The number of stored blocks at the last update, also if the chain had no view.
+    attempted_block_count: Option<u64>,
+    schedule: UpdateSchedule,
+    total_work_count: u64,
     selected_block: Option<Hash>,
     /// The block and the round change count of the last check since the last update, and its result.
     last_check: Option<((Hash, u32), Result<(), Objection>)>,
@@ -81,25 +96,29 @@ impl InclusionMonitor {
         chain: &mut dyn InclusionSource,
         context: DefenseContext,
         now: Duration,
-        can_reach_quorum: impl FnOnce() -> bool,
+        get_condition: impl FnOnce() -> SignerCondition,
     ) -> StoreResult<Option<Duration>> {
         let stored_block_count = chain.count_stored_blocks();
+        let is_due = self.schedule.poll_update(now);
         let is_active = self.is_alert(&context) || self.tracker.count_entries() > 0;
-        if !is_active && self.snapshot.is_some_and(|it| it.stored_block_count == stored_block_count)
-        {
+        if !is_active && self.attempted_block_count == Some(stored_block_count) {
             self.selected_block = None;
             return Ok(None);
         }
         let is_outdated = (self.is_alert(&context) || self.selected_block.is_some())
             && self.snapshot.is_none_or(|it| it.context != context);
-        if now >= self.next_update_time || is_outdated {
-            let can_reach_quorum = can_reach_quorum();
+        if is_due || is_outdated {
+            let condition = get_condition();
+            if condition == SignerCondition::CatchingUp {
+                self.selected_block = None;
+                return Ok(None);
+            }
             self.update_state(
                 chain,
-                Snapshot { time: now, context, stored_block_count, can_reach_quorum },
+                Snapshot { time: now, context, stored_block_count, condition },
             )?;
         }
-        Ok(Some(self.next_update_time))
+        Ok(Some(self.schedule.get_deadline()))
     }
 
     /// Rule I6. Returns the strict descendant of the base that a proposal should require.
@@ -112,6 +131,11 @@ impl InclusionMonitor {
         self.tracker.count_entries()
     }
 
+    /// Returns the number of transactions and blocks that all updates and checks have visited.
+    pub fn get_work_count(&self) -> u64 {
+        self.total_work_count
+    }
+
     /// Rule I7. Checks `required`, a live strict descendant of the base, at a height that has had
     /// `round_change_count` round changes. A repeated call takes constant time until the next update.
     pub fn check_block(
@@ -122,18 +146,18 @@ impl InclusionMonitor {
         round_change_count: u32,
     ) -> StoreResult<Result<(), Objection>> {
         let key = (required, round_change_count);
-        let Some(snapshot) = self.snapshot else { return Ok(Err(Objection::NoEvidence)) };
-        if let Some((_, result)) =
-            self.last_check.filter(|it| it.0 == key && snapshot.context == context)
-        {
+        let Some(previous) = self.snapshot else { return Ok(Err(Objection::NoEvidence)) };
+        if let Some((_, result)) = self.last_check.filter(|it| it.0 == key) {
             return Ok(result);
         }
         let stored_block_count = chain.count_stored_blocks();
-        let snapshot = Snapshot { time: now, context, stored_block_count, ..snapshot };
-        let base_height = self.update_state(chain, snapshot)?;
-        let result = match base_height.filter(|_| self.is_alert(&context)) {
-            Some(base_height) => self.check_coverage(chain, &context, base_height, key)?,
-            None => Err(Objection::NoEvidence),
+        let snapshot = Snapshot { time: now, context, stored_block_count, ..previous };
+        if snapshot != previous {
+            self.update_state(chain, snapshot)?;
+        }
+        let result = match self.snapshot == Some(snapshot) && self.is_alert(&context) {
+            true => self.check_coverage(chain, (&context, now), key)?,
+            false => Err(Objection::NoEvidence),
         };
         if let Err(objection) = result {
             debug!(%required, round_change_count, ?objection, "deferred a required block");
@@ -146,24 +170,35 @@ impl InclusionMonitor {
         context.is_defending || self.evidence.get_level() >= SIGNER_EVIDENCE_LEVEL
     }
 
-    /// Returns the height of the base, unless that block is missing.
+    fn record_work(&mut self, context: &DefenseContext, now: Duration, work_count: usize) {
+        let update_count = if self.is_alert(context) { ALERT_UPDATES } else { IDLE_UPDATES };
+        let interval = Thresholds::new(&context.parameters).margin / update_count;
+        self.schedule.record_update(now, interval, work_count);
+        self.total_work_count += work_count as u64;
+    }
+
+    /// Replaces the snapshot, unless the chain has no view or lacks the base.
     fn update_state(
         &mut self,
         chain: &mut dyn InclusionSource,
         snapshot: Snapshot,
-    ) -> StoreResult<Option<u64>> {
+    ) -> StoreResult<()> {
         let Snapshot { time: now, context, .. } = snapshot;
-        let thresholds = Thresholds::new(&context.parameters);
-        let elapsed = self.measure_interval(snapshot, &thresholds);
-        let update_count = if self.is_alert(&context) { ALERT_UPDATES } else { IDLE_UPDATES };
-        self.next_update_time = now + thresholds.margin / update_count;
+        let (thresholds, is_saturated) =
+            (Thresholds::new(&context.parameters), chain.is_saturated());
         (self.selected_block, self.last_check) = (None, None);
-
-        let Some(mut chain) = chain.open_inclusion_chain()? else { return Ok(None) };
-        let Some(base_height) = chain.get_block_height(&context.base_hash)? else {
-            return Ok(None);
+        self.attempted_block_count = Some(snapshot.stored_block_count);
+        let Some((mut chain, base)) = open_chain(chain, &context)? else {
+            self.schedule.record_failure(now, thresholds.margin / IDLE_UPDATES);
+            return Ok(());
         };
-        self.tracker.update_entries(&*chain, &thresholds, (now, elapsed), base_height)?;
+        let elapsed = self.measure_interval(snapshot, &thresholds);
+        // Signers on two forks certify neither, however much pivot time each fork has.
+        let is_contested = fork::is_base_contested(&*chain, base)?;
+        let max_pivot_time = if is_contested { thresholds.delay } else { Duration::MAX };
+        let observation =
+            Observation { now, elapsed, base_height: base.1, max_pivot_time, is_saturated };
+        let mut work_count = self.tracker.update_entries(&*chain, &thresholds, &observation)?;
         let previous_level = self.evidence.get_level();
         match context.is_defending {
             true => self.evidence = Evidence::default(),
@@ -174,71 +209,82 @@ impl InclusionMonitor {
             warn!("mined transactions are kept from finality; proposing to start defense");
         }
         if context.is_defending || has_evidence {
-            let (base, depth) =
-                ((context.base_hash, base_height), thresholds.margin * PROPOSER_DEPTH);
+            let depth = thresholds.margin * PROPOSER_DEPTH;
             let mut tree = BlockTree::from_pivot_chain(&*chain, &self.tracker, base, depth)?;
             if tree.needs_side_blocks(&thresholds) {
-                tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
+                work_count += tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
             }
+            work_count += tree.count_items();
             let hash = tree.nodes[choice::select_block(&tree, &thresholds)].block.hash;
             self.selected_block = (hash != context.base_hash).then_some(hash);
         } else {
             self.cache = ConsumptionCache::default();
         }
-        Ok(Some(base_height))
+        self.record_work(&context, now, work_count);
+        Ok(())
     }
 
     /// Rule I2. Replaces the snapshot, and returns what the time since the last one adds to an age.
     fn measure_interval(&mut self, snapshot: Snapshot, thresholds: &Thresholds) -> Interval {
         let previous = self.snapshot.replace(snapshot).unwrap_or(snapshot);
         let block_count = snapshot.stored_block_count - previous.stored_block_count;
-        if block_count > 0 {
-            self.last_block_time = snapshot.time;
-        }
-        // A longer interval means that this process was suspended.
-        let duration = (snapshot.time - previous.time).min(thresholds.margin);
-        if !(previous.can_reach_quorum && snapshot.can_reach_quorum) {
+        // A longer interval means that this signer was suspended, saturated or catching up.
+        let elapsed = Interval { duration: snapshot.time - previous.time, block_count }
+            .truncate(thresholds.margin);
+        if [previous.condition, snapshot.condition].contains(&SignerCondition::WithoutQuorum) {
             // This takes back the time that links need to time out in a partition.
-            self.tracker.reduce_ages(duration);
+            self.tracker.reduce_ages(elapsed.duration);
             return Interval::default();
         }
-        let is_mining = snapshot.time <= self.last_block_time + thresholds.grace;
-        if is_mining { Interval { duration, block_count } } else { Interval::default() }
+        elapsed
     }
 
     fn check_coverage(
         &mut self,
         chain: &mut dyn InclusionSource,
-        context: &DefenseContext,
-        base_height: u64,
+        (context, now): (&DefenseContext, Duration),
         (required, round_change_count): (Hash, u32),
     ) -> StoreResult<Result<(), Objection>> {
         let thresholds = Thresholds::new(&context.parameters);
         let tolerance = thresholds.compute_tolerance(round_change_count);
-        let Some(mut chain) = chain.open_inclusion_chain()? else {
+        let Some((mut chain, base)) = open_chain(chain, context)? else {
             return Ok(Err(Objection::NoEvidence));
         };
         let height = chain.get_block_height(&required)?.expect("a live block is stored");
         let pivot_chain = chain.get_pivot_chain();
         let is_pivot = height <= pivot_chain.get_height_range().1
             && pivot_chain.get_timed_block(height)?.0.hash == required;
-        let depth = if is_pivot {
-            thresholds.margin * PROPOSER_DEPTH
-        } else {
-            thresholds.margin * SIGNER_DEPTH + tolerance
-        };
-        let base = (context.base_hash, base_height);
+        let side_depth = thresholds.margin * SIGNER_DEPTH;
+        let depth =
+            if is_pivot { thresholds.margin * PROPOSER_DEPTH } else { side_depth + tolerance };
         let mut tree = BlockTree::from_pivot_chain(&*chain, &self.tracker, base, depth)?;
-        let find_index =
-            |tree: &BlockTree| tree.nodes.iter().position(|it| it.block.hash == required);
         if height <= tree.root_height {
             return Ok(if is_pivot { Ok(()) } else { Err(Objection::DeepFork) });
         }
-        if tree.needs_side_blocks(&thresholds) || find_index(&tree).is_none() {
-            tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
+        let mut work_count = 0;
+        if tree.needs_side_blocks(&thresholds) || !is_pivot {
+            work_count = tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
         }
-        Ok(find_index(&tree)
-            .ok_or(Objection::DeepFork)
-            .and_then(|index| choice::check_block(&tree, index, &thresholds, tolerance)))
+        work_count += tree.count_items();
+        let result = match tree.nodes.iter().position(|it| it.block.hash == required) {
+            Some(index) if is_pivot || !fork::is_too_deep(&*chain, &tree, index, side_depth)? => {
+                choice::check_block(&tree, index, &thresholds, tolerance)
+            }
+            _ => Err(Objection::DeepFork),
+        };
+        self.record_work(context, now, work_count);
+        Ok(result)
     }
+}
+
+/// The view of a chain, with the hash and the height of the base.
+type OpenChain<'a> = (Box<dyn InclusionChain + 'a>, (Hash, u64));
+
+fn open_chain<'a>(
+    source: &'a mut dyn InclusionSource,
+    context: &DefenseContext,
+) -> StoreResult<Option<OpenChain<'a>>> {
+    let Some(chain) = source.open_inclusion_chain()? else { return Ok(None) };
+    let base_height = chain.get_block_height(&context.base_hash)?;
+    Ok(base_height.map(|height| (chain, (context.base_hash, height))))
 }

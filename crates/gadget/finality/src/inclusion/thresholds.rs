@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use pawl_certificate::{DefenseParameters, Parameters};
 
-use super::tracker::Entry;
+use super::tracker::{Entry, Interval};
 
-/// The greatest pivot time, in margins, that a proposer displaces and that a signer lets it displace.
+/// The greatest pivot time, in margins, that a proposer displaces and that a signer lets it displace,
+/// beyond the lateness of the transactions concerned.
 pub(super) const PROPOSER_DEPTH: u32 = 5;
 pub(super) const SIGNER_DEPTH: u32 = 8;
 const MIN_MARGIN: Duration = Duration::from_secs(1);
+/// Within this range, the block counts of the evidence are proportional to the blocks per delay.
+const MIN_BLOCKS_PER_DELAY: u64 = 2;
+const MAX_BLOCKS_PER_DELAY: u64 = 16;
 /// The tolerance stops doubling after this many round changes.
 const MAX_DOUBLINGS: u32 = 24;
 
@@ -21,14 +25,37 @@ pub(super) struct Thresholds {
     pub grace: Duration,
     /// `M`: the time in which honest nodes are expected to see the same blocks.
     pub margin: Duration,
-    pub defense: DefenseParameters,
+    /// The three thresholds of rule I3.
+    pub repeated_lateness: Interval,
+    pub single_lateness: Interval,
+    pub max_late_time: Duration,
 }
 
 impl Thresholds {
     pub fn new(parameters: &Parameters) -> Self {
         let grace = parameters.get_inclusion_grace().max(MIN_MARGIN);
         let (delay, margin) = (parameters.get_confirmation_delay(), (grace / 15).max(MIN_MARGIN));
-        Self { delay, grace, margin, defense: parameters.defense }
+        let defense = parameters.defense;
+        // Version 3 has no block counts of its own.
+        let counts =
+            if defense.min_block_count == 0 { DefenseParameters::VERSION_1 } else { defense };
+        let blocks_per_delay = delay.div_duration_f64(parameters.get_block_interval()) as u64;
+        let scale = blocks_per_delay.clamp(MIN_BLOCKS_PER_DELAY, MAX_BLOCKS_PER_DELAY);
+        let scale_count = |count: u32| (u64::from(count) * scale).div_ceil(MAX_BLOCKS_PER_DELAY);
+        Self {
+            delay,
+            grace,
+            margin,
+            repeated_lateness: Interval {
+                duration: grace,
+                block_count: scale_count(counts.min_block_count),
+            },
+            single_lateness: Interval {
+                duration: (delay * defense.lateness_percent / 100).max(margin),
+                block_count: scale_count(counts.lateness_block_count),
+            },
+            max_late_time: delay.max(margin) * defense.late_delay_count,
+        }
     }
 
     /// Returns the lateness above which a transaction is late. It is a fraction of a short delay, so
@@ -39,7 +66,7 @@ impl Thresholds {
 
     /// Returns whether `entry` was late before its deepest reorg, or still is long after it.
     pub fn allows_restoration(&self, entry: &Entry) -> bool {
-        entry.get_repeated_lateness() > self.grace * 3 / 4
+        entry.get_repeated_lateness().duration > self.grace * 3 / 4
     }
 
     /// Returns `T` of rule I7, which is zero in the first round and exceeds any lag eventually.

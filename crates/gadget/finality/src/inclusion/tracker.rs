@@ -4,6 +4,7 @@ use std::{
     cmp::Reverse,
     collections::VecDeque,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    mem,
     time::Duration,
 };
 
@@ -21,7 +22,9 @@ const PAUSE_ENTRY_COUNT: usize = 256;
 /// Upper bound on the pivot blocks that are followed: 900 KiB.
 const MAX_FOLLOWED_BLOCKS: u64 = 1 << 14;
 /// An update reads no further pivot block once it has read this many resources.
-const MAX_READ_RESOURCES: usize = 1 << 17;
+const MAX_READ_RESOURCES: usize = 1 << 15;
+/// Upper bound on the excused time of one entry, so that a censor cannot hide behind a flood.
+const MAX_EXCUSED_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Position {
@@ -29,7 +32,7 @@ pub(super) enum Position {
     Excluded(Duration),
     /// Consumed by this pivot block.
     Consumed(BlockId),
-    /// Neither, since this time. The age is suspended.
+    /// Missing, since this time, from updates that could not read every transaction. The age is suspended.
     Suspended(Duration),
 }
 
@@ -37,14 +40,14 @@ pub(super) enum Position {
 pub(super) struct Entry {
     pub position: Position,
     pub age: Interval,
-    /// `age` less `pivot_time`.
-    pub lateness: Duration,
+    /// `age` less `pivot_time`, with the blocks that had been stored when it last increased.
+    pub lateness: Interval,
     /// The greatest increase of `lateness` in one update, which is the cost of the deepest reorg.
-    pub max_increase: Duration,
-    /// The value of `age.duration` when the entry was last suspended.
-    suspended_age: Duration,
+    max_increase: Interval,
+    /// The part of `lateness` that arose under overload, and is no evidence.
+    pub excused_time: Duration,
     /// That of the consuming block, or zero.
-    pub pivot_time: Duration,
+    pivot_time: Duration,
     /// Decides which entries a full tracker keeps. A sender cannot predict it.
     priority: u32,
 }
@@ -61,17 +64,56 @@ impl Interval {
         self.duration += other.duration;
         self.block_count += other.block_count;
     }
+
+    /// Returns at most `max_duration` of the interval, with the same fraction of its blocks.
+    pub fn truncate(self, max_duration: Duration) -> Self {
+        if self.duration <= max_duration {
+            return self;
+        }
+        let block_count = self.block_count as f64 * max_duration.div_duration_f64(self.duration);
+        Self { duration: max_duration, block_count: block_count as u64 }
+    }
+
+    fn saturating_sub(self, other: Self) -> Self {
+        Self {
+            duration: self.duration.saturating_sub(other.duration),
+            block_count: self.block_count.saturating_sub(other.block_count),
+        }
+    }
+}
+
+/// The circumstances of one update.
+#[derive(Clone, Copy)]
+pub(super) struct Observation {
+    pub now: Duration,
+    /// What the time since the last update adds to an age.
+    pub elapsed: Interval,
+    pub base_height: u64,
+    /// Upper bound on the pivot time that counts against an age.
+    pub max_pivot_time: Duration,
+    pub is_saturated: bool,
 }
 
 impl Entry {
-    /// Returns the lateness since the last suspension, during which no honest miner could include it.
-    pub fn get_weight(&self) -> Duration {
-        self.lateness.saturating_sub(self.suspended_age)
+    /// Returns the lateness that one reorg does not explain.
+    pub fn get_repeated_lateness(&self) -> Interval {
+        self.lateness.saturating_sub(self.max_increase)
     }
 
-    /// Returns the lateness that one reorg does not explain.
-    pub fn get_repeated_lateness(&self) -> Duration {
-        self.lateness.saturating_sub(self.max_increase)
+    fn update_lateness(&mut self, observation: &Observation, is_overloaded: bool) {
+        let pivot_time = self.pivot_time.min(observation.max_pivot_time);
+        let duration = self.age.duration.saturating_sub(pivot_time);
+        // A smaller increase is the difference between two readings of the clock.
+        let is_increasing = duration > self.lateness.duration + observation.elapsed.duration / 2;
+        let max_count = if is_increasing { u64::MAX } else { self.lateness.block_count };
+        let lateness = Interval { duration, block_count: self.age.block_count.min(max_count) };
+        let increase = lateness.saturating_sub(mem::replace(&mut self.lateness, lateness));
+        if increase.duration > self.max_increase.duration {
+            self.max_increase = increase;
+        }
+        if is_overloaded {
+            self.excused_time = (self.excused_time + increase.duration).min(MAX_EXCUSED_TIME);
+        }
     }
 
     pub fn is_excluded(&self) -> bool {
@@ -88,6 +130,8 @@ pub(super) struct Tracker {
     entries: IndexMap<Resource, Entry>,
     /// The newest pivot blocks above the base as of the last update, with their pivot times.
     pivot_blocks: VecDeque<(BlockId, Duration)>,
+    /// Whether the newest pivot block that was read had no room for another transaction.
+    is_tip_full: bool,
 }
 
 impl Tracker {
@@ -110,54 +154,61 @@ impl Tracker {
 
     /// Subtracts `duration` from the ages, and the same fraction of their blocks.
     pub fn reduce_ages(&mut self, duration: Duration) {
-        for Entry { age, .. } in self.entries.values_mut().filter(|it| !it.age.duration.is_zero()) {
-            let remainder = age.duration.saturating_sub(duration);
-            let block_count = age.block_count as f64 * remainder.div_duration_f64(age.duration);
-            *age = Interval { duration: remainder, block_count: block_count as u64 };
+        for Entry { age, .. } in self.entries.values_mut() {
+            *age = age.truncate(age.duration.saturating_sub(duration));
         }
     }
 
-    /// Adds `elapsed` to the ages, and follows the pivot chain above `base_height` and the template.
+    /// Advances the ages, and follows the pivot chain above the base and the template. Returns the number
+    /// of entries and resources that it visited.
     pub fn update_entries(
         &mut self,
         chain: &dyn InclusionChain,
         thresholds: &Thresholds,
-        (now, elapsed): (Duration, Interval),
-        base_height: u64,
-    ) -> StoreResult<()> {
+        observation: &Observation,
+    ) -> StoreResult<usize> {
+        let (now, capacity) = (observation.now, chain.get_block_capacity());
         for entry in self.entries.values_mut().filter(|entry| !entry.is_suspended()) {
-            entry.age.extend(elapsed);
+            entry.age.extend(observation.elapsed);
         }
-        let first_new_index = self.follow_pivot_chain(chain, base_height)?;
+        let first_new_index = self.follow_pivot_chain(chain, observation.base_height)?;
         let mut read_count = 0;
         for index in (first_new_index..self.pivot_blocks.len()).rev() {
             let (block, pivot_time) = self.pivot_blocks[index];
-            for resource in chain.list_pivot_resources(block.height)? {
+            let resources = chain.list_pivot_resources(block.height)?;
+            if index + 1 == self.pivot_blocks.len() {
+                self.is_tip_full = resources.len() >= capacity;
+            }
+            read_count += resources.len();
+            for resource in resources {
                 self.insert_entry(resource, now, pivot_time.min(thresholds.delay)).position =
                     Position::Consumed(block);
-                read_count += 1;
             }
             if read_count >= MAX_READ_RESOURCES {
                 break;
             }
         }
-        for resource in chain.list_excluded_resources()? {
+        let excluded = chain.list_excluded_resources()?;
+        let work_count = self.entries.len() + read_count + excluded.len();
+        // An entry that a complete update misses cannot take effect, and starts again if it returns.
+        let is_complete = read_count < MAX_READ_RESOURCES && excluded.len() < capacity / 2;
+        for resource in excluded {
             self.insert_entry(resource, now, Duration::ZERO).position = Position::Excluded(now);
         }
         let max_suspension = 2 * (thresholds.delay + thresholds.grace);
-        self.refresh_positions(now, base_height, max_suspension);
+        self.refresh_positions(observation, max_suspension * u32::from(!is_complete));
         self.drop_paused_entries(max_suspension);
         self.evict_entries();
-        Ok(())
+        Ok(work_count)
     }
 
     fn insert_entry(&mut self, resource: Resource, now: Duration, age: Duration) -> &mut Entry {
         self.entries.entry(resource).or_insert_with(|| Entry {
             position: Position::Suspended(now),
             age: Interval { duration: age, block_count: 0 },
-            lateness: Duration::ZERO,
-            max_increase: Duration::ZERO,
-            suspended_age: Duration::ZERO,
+            lateness: Interval::default(),
+            max_increase: Interval::default(),
+            excused_time: Duration::ZERO,
             pivot_time: Duration::ZERO,
             priority: BuildHasherDefault::<DefaultHasher>::new().hash_one((resource, now)) as u32,
         })
@@ -204,9 +255,11 @@ impl Tracker {
         Ok(())
     }
 
-    /// Drops the entries that are consumed up to `base_height` or suspended for `max_suspension`,
+    /// Drops the entries that are consumed up to the base or suspended for `max_suspension`,
     /// and suspends those whose position is outdated.
-    fn refresh_positions(&mut self, now: Duration, base_height: u64, max_suspension: Duration) {
+    fn refresh_positions(&mut self, observation: &Observation, max_suspension: Duration) {
+        let Observation { now, base_height, .. } = *observation;
+        let is_overloaded = observation.is_saturated || self.is_tip_full;
         let blocks = &self.pivot_blocks;
         let find_pivot_time = |block: BlockId| {
             let offset = block.height.checked_sub(blocks.front()?.0.height)?;
@@ -220,13 +273,11 @@ impl Tracker {
                 Position::Excluded(time) => (time == now).then_some(Duration::ZERO),
             };
             entry.pivot_time = pivot_time.unwrap_or_default();
-            let lateness = entry.age.duration.saturating_sub(entry.pivot_time);
-            entry.max_increase = entry.max_increase.max(lateness.saturating_sub(entry.lateness));
-            entry.lateness = lateness;
             if pivot_time.is_none() {
                 entry.position = Position::Suspended(now);
-                entry.suspended_age = entry.age.duration;
+                return !max_suspension.is_zero();
             }
+            entry.update_lateness(observation, is_overloaded);
             true
         });
     }
@@ -259,7 +310,7 @@ impl Tracker {
     /// uniform sample of as many.
     fn evict_entries(&mut self) {
         if self.entries.len() > MAX_ENTRIES {
-            let get_rank = |entry: &Entry| (entry.lateness, entry.priority);
+            let get_rank = |entry: &Entry| (entry.lateness.duration, entry.priority);
             let mut ranks = Vec::from_iter(self.entries.values().map(get_rank));
             let kept_count = MAX_ENTRIES / 4;
             let min_rank = *ranks.select_nth_unstable_by_key(kept_count, |it| Reverse(*it)).1;

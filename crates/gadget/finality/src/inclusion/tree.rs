@@ -14,7 +14,7 @@ use super::{
 /// Upper bound on the pivot blocks of a tree, and on its side blocks.
 const MAX_BLOCKS: usize = 8192;
 /// Building a tree executes no further block once it has executed this many transactions.
-const MAX_EXECUTION_COST: usize = 1 << 16;
+const MAX_EXECUTION_COST: usize = 1 << 14;
 /// The same once this many resources are cached: 20 MiB, plus one block's.
 const MAX_CACHED_RESOURCES: usize = 1 << 19;
 
@@ -35,50 +35,57 @@ pub(super) struct BlockTree<'a> {
     pub nodes: Vec<TreeNode<'a>>,
     pub root_height: u64,
     pub tip_index: usize,
+    /// The greatest lateness that the root has not consumed.
+    pub max_lateness: Duration,
     excluded_entries: Vec<&'a Entry>,
 }
 
 impl<'a> BlockTree<'a> {
     /// Returns the pivot chain from the newest block, at `base_height` or above, whose pivot time
-    /// exceeds `max_displaced_time`.
+    /// exceeds, by `max_displaced_time`, every lateness that it has not consumed.
     pub fn from_pivot_chain(
         chain: &dyn InclusionChain,
         tracker: &'a Tracker,
         (base_hash, base_height): (Hash, u64),
         max_displaced_time: Duration,
     ) -> StoreResult<Self> {
-        let pivot_chain = chain.get_pivot_chain();
-        let (mut blocks, mut root_height) = (Vec::new(), pivot_chain.get_height_range().1);
-        loop {
-            if root_height <= base_height {
-                blocks.push((base_hash, Duration::MAX));
-                break;
-            }
-            let (block, pivot_time) = pivot_chain.get_timed_block(root_height)?;
-            blocks.push((block.hash, pivot_time));
-            if pivot_time > max_displaced_time || blocks.len() == MAX_BLOCKS {
-                break;
-            }
-            root_height -= 1;
-        }
-        let create_node = |(index, (hash, pivot_time)): (usize, _)| TreeNode {
-            block: ChildBlock { hash, age: pivot_time, pivot_time },
-            parent_index: index.saturating_sub(1),
-            capacity: usize::MAX,
-            entries: Vec::new(),
-        };
-        let mut nodes = Vec::from_iter(blocks.into_iter().rev().enumerate().map(create_node));
-        let mut excluded_entries = Vec::new();
+        let (mut excluded_entries, mut consumed_entries) =
+            (Vec::new(), HashMap::<_, Vec<_>>::new());
         for entry in tracker.iter_active() {
             match entry.position {
-                Position::Consumed(block) if block.height > root_height => {
-                    nodes[(block.height - root_height) as usize].entries.push(entry);
-                }
-                Position::Excluded(_) => excluded_entries.push(entry),
-                _ => {}
+                Position::Consumed(block) => consumed_entries.entry(block.height).or_default(),
+                _ => &mut excluded_entries,
             }
+            .push(entry);
         }
-        Ok(Self { tip_index: nodes.len() - 1, nodes, root_height, excluded_entries })
+        let pivot_chain = chain.get_pivot_chain();
+        let (mut nodes, mut root_height) = (Vec::new(), pivot_chain.get_height_range().1);
+        let create_node = |hash, pivot_time, entries| TreeNode {
+            block: ChildBlock { hash, age: pivot_time, pivot_time },
+            parent_index: 0,
+            capacity: usize::MAX,
+            entries,
+        };
+        let mut max_lateness = find_max_lateness(&excluded_entries);
+        let root = loop {
+            if root_height <= base_height {
+                break create_node(base_hash, Duration::MAX, Vec::new());
+            }
+            let (block, pivot_time) = pivot_chain.get_timed_block(root_height)?;
+            if pivot_time > max_displaced_time + max_lateness || nodes.len() + 1 == MAX_BLOCKS {
+                break create_node(block.hash, pivot_time, Vec::new());
+            }
+            let entries = consumed_entries.remove(&root_height).unwrap_or_default();
+            max_lateness = max_lateness.max(find_max_lateness(&entries));
+            nodes.push(create_node(block.hash, pivot_time, entries));
+            root_height -= 1;
+        };
+        nodes.push(root);
+        nodes.reverse();
+        for (index, node) in nodes.iter_mut().enumerate() {
+            node.parent_index = index.saturating_sub(1);
+        }
+        Ok(Self { tip_index: nodes.len() - 1, nodes, root_height, max_lateness, excluded_entries })
     }
 
     /// Returns whether a side block can be better than the tip.
@@ -89,13 +96,13 @@ impl<'a> BlockTree<'a> {
     }
 
     /// Adds the side branches, from the tip down. A block beyond the limit on execution is left out
-    /// with its descendants, and a later call continues there.
+    /// with its descendants, and a later call continues there. Returns the number of executed transactions.
     pub fn add_side_blocks(
         &mut self,
         chain: &mut dyn InclusionChain,
         tracker: &'a Tracker,
         cache: &mut ConsumptionCache,
-    ) -> StoreResult<()> {
+    ) -> StoreResult<usize> {
         let mut previous_cache = std::mem::take(cache);
         let (mut cost, mut resource_count, mut free_count) = (0, 0, MAX_BLOCKS);
         let mut stack = Vec::from_iter((0..=self.tip_index).map(|index| (index, None)));
@@ -126,7 +133,23 @@ impl<'a> BlockTree<'a> {
             free_count -= children.len();
             stack.extend(children.into_iter().rev().map(|child| (index, Some(child))));
         }
-        Ok(())
+        Ok(cost)
+    }
+
+    /// Returns the number of blocks and of their entries.
+    pub fn count_items(&self) -> usize {
+        self.nodes.iter().map(|node| 1 + node.entries.len()).sum::<usize>()
+            + self.excluded_entries.len()
+    }
+
+    /// Returns, for each node, the greatest lateness that it or an ancestor consumes.
+    pub fn compute_lateness_maxima(&self) -> Vec<Duration> {
+        let mut maxima: Vec<Duration> = Vec::with_capacity(self.nodes.len());
+        for node in &self.nodes {
+            let inherited = maxima.get(node.parent_index).copied().unwrap_or_default();
+            maxima.push(inherited.max(find_max_lateness(&node.entries)));
+        }
+        maxima
     }
 
     /// Returns, for each node, the sum of `weigh` over what it and its ancestors consume.
@@ -155,6 +178,16 @@ impl<'a> BlockTree<'a> {
         }
         &self.nodes[index]
     }
+
+    /// Returns the pivot time of the pivot block that is a sibling of `side_root`.
+    pub fn get_displaced_time(&self, side_root: &TreeNode) -> Duration {
+        let sibling = self.nodes[..=self.tip_index].get(side_root.parent_index + 1);
+        sibling.map_or(Duration::ZERO, |node| node.block.pivot_time)
+    }
+}
+
+fn find_max_lateness(entries: &[&Entry]) -> Duration {
+    entries.iter().map(|entry| entry.lateness.duration).max().unwrap_or_default()
 }
 
 pub(super) struct Coverage {

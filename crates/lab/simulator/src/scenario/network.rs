@@ -60,12 +60,10 @@ impl Generator {
             stake: pawl_certificate::StakeParameters { lock_time_ms: 60_000, ..Default::default() },
             // The seed selects this without a draw. Short windows end, and restart, within a run.
             defense_window_ms: [10_000, 60_000, 86_400_000][self.config.seed as usize / 3 % 3],
+            block_interval_ms: (1000.0 / self.block_rate) as u64,
             is_test_network: true,
             ..Default::default()
         };
-        let defense = &mut self.config.parameters.defense;
-        (defense.min_block_count, defense.lateness_block_count) =
-            [(16, 128), (2, 4)][self.config.seed as usize % 2];
         self.config.voter.checkpoint_interval =
             Duration::from_millis(self.draw_item(&[250, 1000, 1000, 2000]));
         // 99 of 300.

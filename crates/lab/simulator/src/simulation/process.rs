@@ -199,6 +199,7 @@ impl Simulation {
             return false;
         }
         let machine = &mut self.nodes[node];
+        machine.charge_inclusion_work();
         let send_time = machine.finish_turn(self.now);
         let final_height = machine.final_height;
         self.collect_adversary_reports(node);
@@ -209,7 +210,12 @@ impl Simulation {
         {
             self.print_trace(node, &output);
             match output {
-                Output::Send { connection, messages } => {
+                Output::Send { connection, mut messages } => {
+                    if let Some(rewriter) = &mut self.network.rewriter
+                        && !self.nodes[node].is_honest
+                    {
+                        messages.iter_mut().for_each(rewriter);
+                    }
                     self.nodes[node].meter.add_frame(&messages);
                     self.send_frame(send_time, connection, messages)
                 }

@@ -60,6 +60,7 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
         submissions: Default::default(),
         paused_until: None,
         inputs: Default::default(),
+        charged_inclusion_work_count: 0,
         charged_transactions: Default::default(),
         turn_at: None,
         timer_at: None,
@@ -84,6 +85,12 @@ fn create_genesis(config: &Config, nodes: &[Node], accounts: &[AccountKey]) -> G
     Genesis {
         version: config.genesis_version,
         name: format!("simulation {}", config.seed),
+        // After a round change the first checkpoint repeats this time, and its window starts at it (rule I4).
+        time_ms: if config.genesis_version < 3 {
+            0
+        } else {
+            super::changes::START_TIME.as_millis() as u64
+        },
         parameters: config.parameters,
         accounts: accounts.iter().map(fund_account).collect(),
         stakes: nodes.iter().enumerate().filter_map(create_stake).collect(),

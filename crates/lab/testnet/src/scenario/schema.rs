@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
 
-use pawl_certificate::DefenseParameters;
 use pawl_certificate::PROTOCOL_VERSION;
 use pawl_chain::Parameters;
 use serde::{Deserialize, Serialize};
@@ -64,8 +63,6 @@ pub struct Chain {
     pub evidence_terms: u64,
     #[serde(with = "humantime_serde")]
     pub lock_time: Duration,
-    /// As in `DefenseParameters`.
-    pub lateness_block_count: u32,
     pub account_count: u64,
 }
 
@@ -84,7 +81,6 @@ impl Default for Chain {
             term_length: defaults.term_length,
             evidence_terms: defaults.evidence_terms,
             lock_time: Duration::from_millis(defaults.stake.lock_time_ms),
-            lateness_block_count: defaults.defense.lateness_block_count,
             account_count: 10_000,
         }
     }
@@ -106,10 +102,6 @@ impl Chain {
             stake: pawl_certificate::StakeParameters {
                 lock_time_ms: to_ms(self.lock_time),
                 ..Default::default()
-            },
-            defense: DefenseParameters {
-                lateness_block_count: self.lateness_block_count,
-                ..DefenseParameters::DEFAULT
             },
             ..Parameters::default()
         };

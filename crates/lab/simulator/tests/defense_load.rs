@@ -1,0 +1,48 @@
+//! Load and lag are no evidence of censorship, and the inclusion rules do not starve the voter (I1, I2).
+
+use std::time::Duration;
+
+use pawl_adversary::{MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy};
+use pawl_engine::Message;
+use pawl_sim::{Action, Config, Hardware, NodeConfig, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// One update of a signer's monitor takes longer than the interval between updates.
+#[test]
+fn finality_continues_after_a_reorg_that_displaces_many_transfers_on_slow_signers() {
+    let delay = 30 * SECOND;
+    let mut config = Config::with_equal_signers(4, delay);
+    config.nodes.iter_mut().for_each(|node| node.block_rate *= 0.25);
+    let fork =
+        PrivateForkConfig { release: ReleaseTrigger::After(27 * SECOND), ..Default::default() };
+    let miner = MinerConfig { start: SECOND, ..MinerConfig::new(Strategy::PrivateFork(fork)) };
+    config.nodes.push(NodeConfig::create_malicious_miner(miner, 1.5));
+    config.hardware = Hardware { cpu_share: 0.02, ..Hardware::UNLIMITED };
+    (config.traffic.account_count, config.traffic.deposits_per_second) = (1000, 150.0);
+    let mut simulation = Simulation::new(config);
+    simulation.schedule_action(27 * SECOND, Action::SetDepositRate { deposits_per_second: 1.0 });
+    simulation.run_for(4 * delay);
+    let outcome = simulation.finish();
+    assert_eq!(outcome.list_failures(), Vec::<String>::new());
+    assert!(outcome.iter_releases().any(|release| release.displaced_depth >= 8));
+    let wait = outcome.report.compute_excess_wait(..).max;
+    assert!(wait <= 45.0, "{wait} s");
+}
+
+#[test]
+fn vote_lag_of_two_delays_starts_no_defense() {
+    let delay = 10 * SECOND;
+    let mut config = Config::with_equal_signers(4, delay);
+    config.nodes.iter_mut().for_each(|node| node.block_rate *= 5.0);
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(2 * delay);
+    simulation.set_frame_filter(Some(Box::new(move |_, _, _, message| {
+        Some(delay / 2 * u32::from(matches!(message, Message::Voter(_))))
+    })));
+    simulation.run_for(10 * delay);
+    let outcome = simulation.finish();
+    assert_eq!(outcome.list_failures(), Vec::<String>::new());
+    assert!(outcome.report.compute_excess_wait(..).max > 2.0 * delay.as_secs_f64());
+    assert_eq!(outcome.defense_start, None);
+}
