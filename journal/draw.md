@@ -23,7 +23,16 @@ The first plan was only to omit small keys. Working through a Zipf table showed 
 
 **C18.** `sortition_figures VERSION 100000 20 25 30` tries four sizes of malicious keys on each table, and ignores C19. The table has the most seats in 100,000 draws, and in parentheses the draws with 100 or more.
 
-TABLE
+| Stake | Honest keys | Version 2 | Version 3 |
+|---|---|---|---|
+| 20% | 100, Zipf | 80 (0) | 72 (0) |
+| 20% | 1000, Zipf | 87 (0) | 83 (0) |
+| 20% | 300, equal | 95 (0) | 72 (0) |
+| 20% | 1000, equal | 87 (0) | 87 (0) |
+| 25% | 100, Zipf | 92 (0) | 87 (0) |
+| 25% | 1000, Zipf | 106 (4) | 102 (1) |
+| 25% | 300, equal | 112 (100) | 90 (0) |
+| 25% | 1000, equal | 107 (34) | 105 (17) |
 
 An attacker gains only where it can hide among honest keys of its own size, so the tables with large or few honest keys improve most.
 Classes of a whole octave would let keys of 0.4 seats hide among keys of 0.8; a quarter of an octave does not. The classes are shuffled too: in a fixed order, an attacker
