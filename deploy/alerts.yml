@@ -63,3 +63,32 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refused a fork from below its checkpoint. Nothing final changed."
+
+  # For `pawl deposits --metrics-address`, scraped under the job name "pawl-deposits".
+  - name: pawl-deposits
+    rules:
+      - alert: PawlDepositsDown
+        expr: up{job="pawl-deposits"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} credits nothing. After exit status 1, its last log line says what to do."
+
+      - alert: PawlDepositsStalled
+        expr: pawl_deposits_checkpoint_age_seconds > 120
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has credited no checkpoint for two minutes. Its log names the database or the nodes."
+
+      - alert: PawlDepositsBehind
+        expr: pawl_deposits_lag_checkpoints > 30
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is behind its nodes. Check the load of the database."
+
+      - alert: PawlDepositsMissingRows
+        expr: pawl_deposits_missing_rows > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The database of {{ $labels.instance }} lacks credits until its rescan ends."

@@ -64,6 +64,10 @@ fn redact_url_arguments(mut message: String) -> String {
     message
 }
 
+fn report_error(error: &anyhow::Error) {
+    STANDARD_ERROR.write_line(redact_url_arguments(format!("error: {error:#}")));
+}
+
 fn main() -> ExitCode {
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
@@ -91,7 +95,7 @@ fn main() -> ExitCode {
         Command::Simulate(arguments) => commands::simulate::run(arguments),
     };
     let exit_code = result.unwrap_or_else(|error| {
-        STANDARD_ERROR.write_line(redact_url_arguments(format!("error: {error:#}")));
+        report_error(&error);
         ExitCode::FAILURE
     });
     STANDARD_ERROR.flush_lines(EXIT_FLUSH_TIMEOUT);

@@ -106,6 +106,7 @@ impl Genesis {
         Some(RecoveryLink {
             point: self.recovery.as_ref()?.point,
             genesis_hash: self.compute_hash(),
+            tree: self.recovery.as_ref()?.tree,
         })
     }
 

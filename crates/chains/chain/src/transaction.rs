@@ -156,7 +156,7 @@ pub enum TransactionError {
     #[error("invalid transaction: {0}")]
     Invalid(String),
     /// Cannot take effect in this node's state: nonce already used, balance too low, and so on.
-    #[error("transaction cannot take effect: {0}")]
+    #[error("transaction is not accepted in the present state: {0}")]
     Inapplicable(String),
     #[error("the mempool is full; retry later")]
     MempoolFull,

@@ -38,6 +38,8 @@ pub enum VerifyError {
          requested with trusted_term {term}"
     )]
     NotInHistory { height: u64, term: u64 },
+    #[error("the recovery proof does not show that the trusted chain has kept the checkpoint")]
+    NotRecovered,
     #[error("there are {actual} receipts, but receipt_count is {expected}")]
     WrongReceiptCount { actual: usize, expected: u32 },
     #[error("the checkpoints must differ and have the same chain_id and height")]

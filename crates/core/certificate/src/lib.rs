@@ -36,7 +36,7 @@ pub use history::{HandoffProof, HistoryProof, compute_accumulator_leaf};
 pub use parameter_check::ParameterError;
 pub use parameters::{Parameters, SizeLimits, StakeParameters};
 pub use receipt::{DepositProof, MAX_MEMO_BYTES, Receipt, compute_receipts_root};
-pub use recovery::{RecoveryLink, RecoveryPoint};
+pub use recovery::{RecoveredTree, RecoveryLink, RecoveryPoint, RecoveryProof};
 pub use signer_set::{MemberIndex, SignerSet};
 pub use stake::{
     DoubleSignEvidence, StakeEntry, StakeRegistration, StakeTable, StakeUpdate, StakeUpdateKind,

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amount, Certificate, Committee, HandoffProof, Hash, HistoryProof, SignatureScheme,
-    VerifyError, hash_value, merkle, version::is_default,
+    Address, Amount, Certificate, Committee, HandoffProof, Hash, HistoryProof, RecoveryProof,
+    SignatureScheme, VerifyError, hash_value, merkle, version::is_default,
 };
 
 /// Upper bound on the UTF-8 length of a memo.
@@ -80,6 +80,9 @@ pub struct DepositProof {
     /// Leads to `certificate` from the trusted record of a later term.
     #[serde(default, skip_serializing_if = "is_default")]
     pub history: Option<Box<HistoryProof>>,
+    /// Leads to `certificate`, of a halted chain, from any record of its recovered successor.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recovery: Option<Box<RecoveryProof>>,
 }
 
 impl DepositProof {
@@ -94,6 +97,7 @@ impl DepositProof {
             certificate,
             handoffs: Vec::new(),
             history: None,
+            recovery: None,
         })
     }
 
@@ -104,15 +108,28 @@ impl DepositProof {
         committee: &Committee,
     ) -> Result<(), VerifyError> {
         self.verify_path()?;
-        if let Some(history) = &self.history {
-            history.verify(scheme, committee, &self.certificate)?;
-        }
+        self.verify_past(scheme, committee)?;
         let mut committee = committee.clone();
         for handoff in &self.handoffs {
             committee = handoff.verify(scheme, &committee)?;
         }
-        if self.history.is_none() {
+        if self.history.is_none() && self.recovery.is_none() {
             self.certificate.clone().verify(scheme, &committee)?;
+        }
+        Ok(())
+    }
+
+    /// Rules F20 and V9. Checks `history` and `recovery`, either of which proves `certificate`.
+    pub fn verify_past(
+        &self,
+        scheme: &dyn SignatureScheme,
+        trusted: &Committee,
+    ) -> Result<(), VerifyError> {
+        if let Some(history) = &self.history {
+            history.verify(scheme, trusted, &self.certificate)?;
+        }
+        if let Some(recovery) = &self.recovery {
+            recovery.verify(trusted.get_record().chain_id, &self.certificate)?;
         }
         Ok(())
     }

@@ -100,4 +100,8 @@ define_tables! {
     StakeOutputs,
     /// Hash to evidence or a resumption that a checkpoint names.
     StakeActions,
+
+    // RPC.
+    /// The checkpoints and transactions of the halted chains that a recovered chain continues.
+    RecoveredHistory,
 }

@@ -295,7 +295,10 @@ impl Submitter {
             let &TransactionBody { sender, nonce, .. } = attempt.submission.transaction.get_body();
             return self.backoff.defer_item(sender, nonce, attempt, now + delay);
         }
-        attempt.inapplicable_count += u32::from(error.has_code(ErrorCode::InapplicableTransaction));
+        attempt.inapplicable_count += u32::from(
+            error.has_code(ErrorCode::InapplicableTransaction)
+                || error.has_code(ErrorCode::DeclinedTransaction),
+        );
         if error.has_code(ErrorCode::InvalidTransaction)
             || attempt.inapplicable_count >= MAX_INAPPLICABLE_COUNT
         {

@@ -63,6 +63,9 @@ pub struct TransactionInfo {
     pub checkpoint_height: Option<u64>,
     /// While `pending` or `mined`: the newest checkpoint, as of which it is not final.
     pub unfinalized_at_height: Option<u64>,
+    /// If it was final before a recovery: the halted chain, to which `checkpoint_height` refers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub halted_chain_id: Option<Hash>,
 }
 
 /// A transfer that is not final and must not be credited. Its fields differ from a deposit's on purpose.

@@ -26,10 +26,15 @@ pub enum ErrorCode {
     ScanIncomplete = 1006,
     /// The transaction is invalid in every state.
     InvalidTransaction = 1010,
-    /// The transaction cannot take effect in this node's state.
+    /// The transaction can never take effect, because another final one has its nonce.
     InapplicableTransaction = 1011,
     /// The node is overloaded. Send the transaction again after `data.retry_after_ms`.
     MempoolFull = 1012,
+    /// The node has not stored the transaction, for a reason that can change, such as a pending one
+    /// with its nonce or a low balance. It may still take effect through another node, or later.
+    DeclinedTransaction = 1013,
+    /// The node lacks the history from before a recovery, which may contain the transaction.
+    MissingRecoveryHistory = 1014,
 }
 
 /// A JSON-RPC error object.
@@ -45,7 +50,7 @@ pub struct RpcError {
 /// The `data` of an error.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ErrorData {
-    /// With codes 1001 to 1005 and 1011: the newest checkpoint that the node reports final.
+    /// With codes 1001 to 1005, 1011, 1013 and 1014: the newest checkpoint that the node reports final.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint_height: Option<u64>,
     /// With code 1006.

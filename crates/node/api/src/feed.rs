@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Certificate, Checkpoint, CommitteeRecord, Hash, Receipt, RecoveryLink, encode,
+    Certificate, Checkpoint, CommitteeRecord, Hash, Receipt, RecoveredTree, RecoveryLink, encode,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -138,12 +138,51 @@ pub struct ConflictEvidence {
     pub committee: CommitteeRecord,
 }
 
+/// A checkpoint of a halted chain, with every transaction that it finalized.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveredEntry {
+    pub checkpoint: Checkpoint,
+    pub receipts: Vec<Receipt>,
+    /// Its transactions without a receipt, such as locks of stake, in ascending order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub transaction_hashes: Vec<Hash>,
+}
+
+impl RecoveredEntry {
+    /// Rule V4.
+    pub fn compute_leaf(&self) -> Hash {
+        let transactions_hash = RecoveredTree::hash_transactions(&self.transaction_hashes);
+        RecoveredTree::compute_leaf(self.checkpoint.compute_hash(), transactions_hash)
+    }
+}
+
 /// One line of the history file of `pawl genesis recover`. Rule V7.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum RecoveryLine {
-    /// One for each height from 1 to the recovery point.
-    Entry { checkpoint: Box<Checkpoint>, receipts: Vec<Receipt> },
-    /// The last line.
+    /// One for each height from 1 to a halted chain's recovery point.
+    Entry(Box<RecoveredEntry>),
+    /// Follows the entries of its chain.
     Link(RecoveryLink),
+}
+
+/// The halted chains that a recovered chain continues.
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    JsonSchema,
+)]
+pub struct RecoveryInfo {
+    /// Oldest first. Empty if the chain continues none; only the last one without `has_history`.
+    pub links: Vec<RecoveryLink>,
+    /// Whether the node has their history, and so knows which of their transactions took effect.
+    pub has_history: bool,
 }

@@ -109,6 +109,9 @@ define_methods! {
     /// Returns the conflicting certificates that the node has seen, or null.
     "pawl_getConflict" GetConflict {} -> Option<ConflictEvidence>;
 
+    /// Returns the halted chains that this chain continues.
+    "pawl_getRecovery" GetRecovery {} -> RecoveryInfo;
+
     /// Returns the final transfers after a cursor, in ledger order.
     "pawl_getDeposits" GetDeposits {
         /// Null starts at genesis.

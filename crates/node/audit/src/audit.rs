@@ -227,7 +227,7 @@ impl<'a> Audit<'a> {
         Ok(())
     }
 
-    /// Rules F11, F13 and F20. The certificates without a history proof have been verified.
+    /// Rules F11, F13, F20 and V9. The certificates without a history or recovery proof have been verified.
     fn verify_receipts(&mut self) -> Result<(), Refusal> {
         for (source, entry) in &self.evidence.entries {
             let checkpoint = &entry.certificate.checkpoint;
@@ -240,15 +240,17 @@ impl<'a> Audit<'a> {
         let (scheme, trusted) = (Bls::default(), self.committees[0]);
         for (source, proof) in &self.evidence.proofs {
             let (height, receipt) = (proof.certificate.checkpoint.height, proof.receipt.clone());
-            let mut histories = proof.history.iter();
-            let result =
-                histories.try_for_each(|it| it.verify(&scheme, trusted, &proof.certificate));
-            result.and_then(|()| proof.verify_path()).map_err(|error| {
-                Refusal::for_invalid(
-                    source,
-                    format!("deposit {}: {error}", receipt.transaction_hash),
-                )
-            })?;
+            proof.verify_past(&scheme, trusted).and_then(|()| proof.verify_path()).map_err(
+                |error| {
+                    Refusal::for_invalid(
+                        source,
+                        format!("deposit {}: {error}", receipt.transaction_hash),
+                    )
+                },
+            )?;
+            let chain_id = proof.certificate.checkpoint.chain_id;
+            self.findings
+                .extend(proof.recovery.is_some().then_some(Finding::Recovery { chain_id, height }));
             self.findings.push(Finding::Deposit { height, receipt });
         }
         Ok(())

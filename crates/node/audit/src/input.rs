@@ -2,6 +2,7 @@
 
 use std::{fs::File, io::Read, path::Path, sync::Arc};
 
+use encoding_rs_io::DecodeReaderBytes;
 use pawl_api::{CheckpointEntry, ConflictEvidence};
 use pawl_certificate::{
     BitcoinHeader, Certificate, Committee, CommitteeRecord, DepositProof, Hash, Header, MAX_SEATS,
@@ -31,7 +32,7 @@ pub(crate) struct ParentEdge {
 /// Everything that is offered for verification. None of it is trusted.
 #[derive(Default)]
 pub struct Evidence {
-    /// Includes those within proofs, entries and conflicts, except the subjects of history proofs.
+    /// Includes those within proofs, entries and conflicts, except the subjects of history and recovery proofs.
     pub(crate) certificates: Vec<Sourced<Certificate>>,
     pub(crate) proofs: Vec<Sourced<DepositProof>>,
     pub(crate) entries: Vec<Sourced<CheckpointEntry>>,
@@ -63,8 +64,8 @@ impl Evidence {
         let mut byte_count = file.metadata().map_err(refuse)?.len();
         if byte_count <= MAX_FILE_BYTES {
             text.reserve_exact(byte_count as usize);
-            byte_count =
-                file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text).map_err(refuse)? as u64;
+            let mut reader = DecodeReaderBytes::new(file).take(MAX_FILE_BYTES + 1);
+            byte_count = reader.read_to_string(&mut text).map_err(refuse)? as u64;
         }
         if byte_count > MAX_FILE_BYTES {
             let reason = format!("the file exceeds {MAX_FILE_BYTES} bytes; split it");
@@ -128,7 +129,7 @@ impl Evidence {
             }
             let certificate = match &proof.history {
                 Some(history) => history.certificate.clone(),
-                None => Some(proof.certificate.clone()),
+                None => proof.recovery.is_none().then(|| proof.certificate.clone()),
             };
             self.certificates.extend(certificate.map(|certificate| (source.clone(), certificate)));
             self.proofs.push((source.clone(), proof));

@@ -60,6 +60,11 @@ pub enum Finding {
         height: u64,
         count: usize,
     },
+    /// A checkpoint of the halted chain `chain_id`.
+    Recovery {
+        chain_id: Hash,
+        height: u64,
+    },
     Deposit {
         height: u64,
         receipt: Receipt,
@@ -94,6 +99,12 @@ impl fmt::Display for Finding {
             }
             Self::Receipts { height, count } => {
                 write!(formatter, "the receipts of checkpoint {height} are complete: {count}")
+            }
+            Self::Recovery { chain_id, height } => {
+                write!(
+                    formatter,
+                    "a recovery has kept checkpoint {height} of the halted chain {chain_id}"
+                )
             }
             Self::Deposit { height, receipt } => {
                 let Receipt { transaction_hash, sender, recipient, amount, memo, .. } = receipt;

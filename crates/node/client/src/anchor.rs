@@ -1,11 +1,44 @@
 //! Authenticates old checkpoints by the accumulator of a later trusted position. Rule F21.
 
-use std::sync::OnceLock;
+use std::{sync::OnceLock, time::Duration};
 
 use pawl_api::{CheckpointEntry, limits::MAX_PAGE_CHECKPOINTS, methods::GetHistoryProof};
 use pawl_certificate::{Bls, Committee};
 
-use crate::{Client, StreamCursor};
+use tokio::{task::JoinSet, time::sleep};
+
+use crate::{Client, SecretUrl, StreamCursor};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the position before the checkpoint at `height`, which precedes the term that starts at the
+/// trusted `anchor`. Waits, without a time limit, until one of `clients` proves it.
+pub async fn fetch_earlier_cursor(
+    clients: &[Client],
+    anchor: StreamCursor,
+    height: u64,
+) -> StreamCursor {
+    let mut requests = JoinSet::new();
+    for client in clients {
+        let client = client.clone();
+        requests.spawn(async move {
+            let (anchor, mut last_reason) = (Anchor::new(anchor), String::new());
+            loop {
+                let reason = match anchor.fetch_cursor(&client, height).await {
+                    Ok(cursor) => return cursor,
+                    Err(error) => error.to_string(),
+                };
+                if reason != last_reason {
+                    let url = SecretUrl::new(client.get_url());
+                    tracing::warn!(%url, height, reason, "a node has not proven the first checkpoint to read");
+                    last_reason = reason;
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        });
+    }
+    requests.join_next().await.expect("clients is not empty").expect("a request does not panic")
+}
 
 pub(crate) struct Anchor {
     pub cursor: StreamCursor,
@@ -42,6 +75,23 @@ impl Anchor {
         let (height, trusted_term) = (certificate.checkpoint.height, trusted.get_record().term);
         let proof = client.call(GetHistoryProof { height, trusted_term }).await?;
         Ok(proof.verify(scheme, trusted, certificate)?)
+    }
+
+    async fn fetch_cursor(&self, client: &Client, height: u64) -> anyhow::Result<StreamCursor> {
+        let certificate = client.get_certificate(height).await?;
+        let checkpoint = certificate.checkpoint.clone();
+        anyhow::ensure!(checkpoint.height == height, "it sent checkpoint {}", checkpoint.height);
+        let mut entries = vec![CheckpointEntry { certificate, receipts: Vec::new() }];
+        self.authenticate_entries(client, &Bls::default(), &mut entries).await?;
+        Ok(StreamCursor {
+            chain_id: self.cursor.chain_id,
+            checkpoint_height: height - 1,
+            checkpoint_hash: Some(checkpoint.parent_hash),
+            committee_hash: checkpoint.committee_hash,
+            trust: None,
+            // The anchor's history is accepted with the delays that it had.
+            min_confirmation_delay_ms: self.cursor.min_confirmation_delay_ms.map(|_| 0),
+        })
     }
 
     async fn fetch_committee(&self, client: &Client) -> anyhow::Result<&Committee> {

@@ -20,6 +20,10 @@ pub struct StreamCursor {
     /// `None` in protocol version 1, which has no certified time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trust: Option<CursorTrust>,
+    /// The stream ends at a term with a shorter confirmation delay. If it is `None`, as in protocol
+    /// version 1, the next record with parameters sets it. Rule F22.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_confirmation_delay_ms: Option<u64>,
 }
 
 /// For how long the keys of a cursor's committee, and of earlier ones, are trusted. Rule F21.
@@ -53,6 +57,7 @@ impl StreamCursor {
             checkpoint_hash: (record.term == 0).then(|| genesis.compute_hash()),
             committee_hash,
             trust: None,
+            min_confirmation_delay_ms: record.parameters.map(|it| it.confirmation_delay_ms),
         }
         .apply_record(record, 0)
     }
@@ -66,6 +71,7 @@ impl StreamCursor {
             committee_hash: checkpoint.next_committee_hash,
             trust: (checkpoint.version > 1)
                 .then(|| CursorTrust::new(checkpoint.time_ms, &Parameters::DEFAULT)),
+            min_confirmation_delay_ms: None,
         }
     }
 
@@ -97,10 +103,22 @@ impl StreamCursor {
         }
     }
 
+    /// Replaces the least confirmation delay that a stream accepts. Nothing else lowers it.
+    #[must_use]
+    pub fn apply_min_confirmation_delay(self, delay: Duration) -> Self {
+        let delay_ms = delay.as_millis().try_into().unwrap_or(u64::MAX);
+        Self { min_confirmation_delay_ms: Some(delay_ms), ..self }
+    }
+
     /// Fails if this position is older than the trusting period, by the system clock.
     pub fn check_age(&self) -> Result<(), StreamError> {
+        self.check_age_at(get_unix_time_ms())
+    }
+
+    /// Fails if this position was older than the trusting period at `unix_time_ms`.
+    pub fn check_age_at(&self, unix_time_ms: u64) -> Result<(), StreamError> {
         let Some(trust) = self.trust.filter(|trust| trust.time_ms > 0) else { return Ok(()) };
-        let age = Duration::from_millis(get_unix_time_ms().saturating_sub(trust.time_ms));
+        let age = Duration::from_millis(unix_time_ms.saturating_sub(trust.time_ms));
         let trusting_period = Duration::from_millis(trust.trusting_period_ms);
         if age <= trusting_period {
             return Ok(());

@@ -3,12 +3,14 @@
 use std::{
     collections::HashSet,
     fs::File,
-    io::{self, BufReader},
+    io::{self, BufRead, BufReader},
+    mem,
     path::{Path, PathBuf},
 };
 
-use pawl_api::{Deposit, RecoveryLine};
-use pawl_certificate::{Checkpoint, Hash, Receipt, RecoveryPoint, VerifyError};
+use encoding_rs_io::DecodeReaderBytes;
+use pawl_api::{Deposit, RecoveredEntry, RecoveryLine};
+use pawl_certificate::{Hash, RecoveredTree, RecoveryLink, RecoveryPoint, VerifyError};
 
 use crate::StreamCursor;
 
@@ -24,6 +26,8 @@ pub enum RecoveryError {
     InvalidEntry(u64),
     #[error("the history does not end with the link to chain {0}")]
     WrongSuccessor(Hash),
+    #[error("the entries are not those that the chain id commits to")]
+    WrongTree,
     #[error("the cursor is for chain {actual}, but the history is of chain {expected}")]
     WrongChain { actual: Hash, expected: Hash },
     /// Deposits that the stream has delivered may be missing from the new chain.
@@ -31,131 +35,194 @@ pub enum RecoveryError {
     CursorNotOnHistory(u64),
 }
 
-/// The history file of `pawl genesis recover`, verified against the new chain's id alone.
-pub struct RecoveryHistory {
-    path: PathBuf,
-    point: RecoveryPoint,
+/// The history of one halted chain.
+struct Segment {
+    link: RecoveryLink,
+    /// The position of its first entry among those of the file.
+    first_index: usize,
     /// For each height from 0, the hash of the checkpoint and of the next one's committee.
     hashes: Vec<(Hash, Hash)>,
 }
 
-fn read_lines(
-    path: &Path,
-) -> io::Result<impl Iterator<Item = serde_json::Result<RecoveryLine>> + use<>> {
-    Ok(serde_json::Deserializer::from_reader(BufReader::new(File::open(path)?)).into_iter())
+/// The history file of `pawl genesis recover`, verified against the new chain's id alone.
+pub struct RecoveryHistory {
+    path: PathBuf,
+    /// Oldest first, and not empty.
+    segments: Vec<Segment>,
+    /// One for each entry.
+    leaves: Vec<Hash>,
+}
+
+fn read_lines(path: &Path) -> io::Result<impl Iterator<Item = io::Result<String>> + use<>> {
+    let lines = BufReader::new(DecodeReaderBytes::new(File::open(path)?)).lines();
+    Ok(lines.filter(|line| !line.as_ref().is_ok_and(|line| line.trim().is_empty())))
+}
+
+fn parse_line(line: io::Result<String>) -> Result<RecoveryLine, RecoveryError> {
+    Ok(serde_json::from_str(line?.trim_start_matches('\u{feff}'))?)
 }
 
 impl RecoveryHistory {
     /// Verifies that the file at `path` holds the history that the trusted `new_chain_id` continues.
     pub fn open(path: &Path, new_chain_id: Hash) -> Result<Self, RecoveryError> {
-        let mut hashes = Vec::new();
+        let mut history = Self { path: path.to_owned(), segments: Vec::new(), leaves: Vec::new() };
+        let (mut hashes, mut has_transaction_hashes) = (Vec::new(), false);
         for line in read_lines(path)? {
-            match line? {
-                RecoveryLine::Entry { checkpoint, .. } => {
+            match parse_line(line)? {
+                RecoveryLine::Entry(entry) => {
+                    let checkpoint = &entry.checkpoint;
+                    let parent = (checkpoint.parent_hash, checkpoint.committee_hash);
                     if hashes.is_empty() {
-                        hashes.push((checkpoint.parent_hash, checkpoint.committee_hash));
+                        hashes.push(parent);
                     }
-                    if hashes.last() != Some(&(checkpoint.parent_hash, checkpoint.committee_hash)) {
+                    if hashes.last() != Some(&parent) {
                         return Err(RecoveryError::InvalidEntry(hashes.len() as u64));
                     }
                     hashes.push((checkpoint.compute_hash(), checkpoint.next_committee_hash));
+                    has_transaction_hashes |= !entry.transaction_hashes.is_empty();
+                    history.leaves.push(entry.compute_leaf());
                 }
-                RecoveryLine::Link(link) if link.compute_chain_id() == new_chain_id => {
-                    let RecoveryPoint { checkpoint_height, checkpoint_hash, .. } = link.point;
-                    if hashes.is_empty() {
-                        hashes.push((checkpoint_hash, Hash::ZERO));
+                RecoveryLine::Link(link) => {
+                    history.append_segment(link, mem::take(&mut hashes))?;
+                    if link.compute_chain_id() != new_chain_id {
+                        continue;
                     }
-                    let last_index = hashes.len() - 1;
-                    if (last_index as u64, hashes[last_index].0)
-                        != (checkpoint_height, checkpoint_hash)
-                    {
-                        return Err(RecoveryError::InvalidEntry(checkpoint_height));
-                    }
-                    return Ok(Self { path: path.to_owned(), point: link.point, hashes });
+                    let is_complete = match link.tree {
+                        Some(tree) => tree == RecoveredTree::new(history.leaves.clone()),
+                        None => !has_transaction_hashes,
+                    };
+                    return is_complete.then_some(history).ok_or(RecoveryError::WrongTree);
                 }
-                RecoveryLine::Link(_) => break,
             }
         }
         Err(RecoveryError::WrongSuccessor(new_chain_id))
     }
 
+    fn append_segment(
+        &mut self,
+        link: RecoveryLink,
+        mut hashes: Vec<(Hash, Hash)>,
+    ) -> Result<(), RecoveryError> {
+        let RecoveryPoint { chain_id, checkpoint_height, checkpoint_hash } = link.point;
+        if self.segments.last().is_some_and(|last| last.link.compute_chain_id() != chain_id) {
+            return Err(RecoveryError::WrongSuccessor(chain_id));
+        }
+        if hashes.is_empty() {
+            hashes.push((checkpoint_hash, Hash::ZERO));
+        }
+        let entry_count = hashes.len() - 1;
+        if (entry_count as u64, hashes[entry_count].0) != (checkpoint_height, checkpoint_hash) {
+            return Err(RecoveryError::InvalidEntry(checkpoint_height));
+        }
+        self.segments.push(Segment { link, first_index: self.leaves.len() - entry_count, hashes });
+        Ok(())
+    }
+
+    /// Returns the point of the newest recovery.
     pub fn get_point(&self) -> RecoveryPoint {
-        self.point
+        self.segments.last().expect("a history has a link").link.point
+    }
+
+    /// Returns the link of each recovery, oldest first.
+    pub fn list_links(&self) -> Vec<RecoveryLink> {
+        self.segments.iter().map(|segment| segment.link).collect()
+    }
+
+    /// Returns the leaves of the newest link's tree.
+    pub fn get_leaves(&self) -> &[Hash] {
+        &self.leaves
+    }
+
+    fn find_segment(&self, chain_id: Hash) -> Result<&Segment, RecoveryError> {
+        let segment = self.segments.iter().find(|segment| segment.link.point.chain_id == chain_id);
+        segment.ok_or(RecoveryError::WrongChain {
+            actual: chain_id,
+            expected: self.get_point().chain_id,
+        })
     }
 
     /// Fails unless every checkpoint up to `cursor` is part of this history.
     pub fn check_cursor(&self, cursor: &StreamCursor) -> Result<(), RecoveryError> {
-        let (actual, expected) = (cursor.chain_id, self.point.chain_id);
-        if actual != expected {
-            return Err(RecoveryError::WrongChain { actual, expected });
-        }
         let is_match = |(hash, committee_hash): &(Hash, Hash)| {
             cursor
                 .checkpoint_hash
                 .map_or(cursor.committee_hash == *committee_hash, |it| it == *hash)
         };
-        let is_on_history =
-            self.hashes.get(cursor.checkpoint_height as usize).is_some_and(is_match);
-        is_on_history
+        let hashes = &self.find_segment(cursor.chain_id)?.hashes;
+        (hashes.get(cursor.checkpoint_height as usize).is_some_and(is_match))
             .then_some(())
             .ok_or(RecoveryError::CursorNotOnHistory(cursor.checkpoint_height))
     }
 
-    /// Yields the deposits of each checkpoint between `cursor` and the recovery point. After them, the
-    /// stream continues from the new chain's record of term 0.
+    /// Yields the deposits of each checkpoint between `cursor` and the newest recovery point. After
+    /// them, the stream continues from the new chain's record of term 0.
     pub fn read_deposits_after(
         &self,
         cursor: &StreamCursor,
     ) -> Result<impl Iterator<Item = Result<Vec<Deposit>, RecoveryError>> + use<'_>, RecoveryError>
     {
         self.check_cursor(cursor)?;
-        self.read_deposits(cursor.checkpoint_height + 1)
+        self.read_deposits_from(cursor.chain_id, cursor.checkpoint_height + 1)
     }
 
-    /// Yields the deposits of each checkpoint from `first_height`, which is at least 1.
+    /// Yields the deposits of each checkpoint of the newest halted chain from `first_height`.
     pub fn read_deposits(
         &self,
         first_height: u64,
     ) -> Result<impl Iterator<Item = Result<Vec<Deposit>, RecoveryError>> + use<'_>, RecoveryError>
     {
-        let mut lines = read_lines(&self.path)?.skip(first_height.saturating_sub(1) as usize);
-        Ok((first_height..=self.point.checkpoint_height).map(move |height| {
+        self.read_deposits_from(self.get_point().chain_id, first_height)
+    }
+
+    /// Yields the deposits of each checkpoint of `chain_id` from `first_height`, and of each later halted chain.
+    pub fn read_deposits_from(
+        &self,
+        chain_id: Hash,
+        first_height: u64,
+    ) -> Result<impl Iterator<Item = Result<Vec<Deposit>, RecoveryError>> + use<'_>, RecoveryError>
+    {
+        let Segment { link, first_index, .. } = self.find_segment(chain_id)?;
+        let skipped_count = first_height.saturating_sub(1).min(link.point.checkpoint_height);
+        let list_deposits = |RecoveredEntry { checkpoint, receipts, .. }| {
+            (0..).zip(receipts).map(|(index, it)| Deposit::new(&checkpoint, index, it)).collect()
+        };
+        let entries = self.read_entries(first_index + skipped_count as usize)?;
+        Ok(entries.map(move |entry| entry.map(list_deposits)))
+    }
+
+    /// Yields the verified entries from the position `first_index` among those of the file.
+    pub fn read_entries(
+        &self,
+        first_index: usize,
+    ) -> Result<impl Iterator<Item = Result<RecoveredEntry, RecoveryError>> + use<'_>, RecoveryError>
+    {
+        let is_skipped = |it: &&Segment| it.first_index + it.hashes.len() - 1 <= first_index;
+        let link_count = self.segments.iter().filter(is_skipped).count();
+        let lines = read_lines(&self.path)?.skip(first_index + link_count).map(parse_line);
+        let mut lines = lines.filter(|line| !matches!(line, Ok(RecoveryLine::Link(_))));
+        Ok(self.leaves.iter().skip(first_index).map(move |leaf| {
             match lines.next().transpose()? {
-                Some(RecoveryLine::Entry { checkpoint, receipts }) => {
-                    self.verify_entry(height, &checkpoint, receipts)
+                Some(RecoveryLine::Entry(entry)) if entry.compute_leaf() == *leaf => {
+                    entry.checkpoint.verify_receipts(&entry.receipts)?;
+                    Ok(*entry)
                 }
-                _ => Err(RecoveryError::InvalidEntry(height)),
+                _ => Err(io::Error::other("the file has changed since it was opened").into()),
             }
         }))
     }
 
-    /// Returns those of `transaction_hashes` that have no receipt in this history.
+    /// Returns those of `transaction_hashes` that did not take effect in this history.
     pub fn find_lost_transactions(
         &self,
         mut transaction_hashes: HashSet<Hash>,
     ) -> Result<HashSet<Hash>, RecoveryError> {
-        for deposits in self.read_deposits(1)? {
-            for deposit in deposits? {
-                transaction_hashes.remove(&deposit.receipt.transaction_hash);
+        for entry in self.read_entries(0)? {
+            let entry = entry?;
+            let receipt_hashes = entry.receipts.iter().map(|receipt| &receipt.transaction_hash);
+            for hash in receipt_hashes.chain(&entry.transaction_hashes) {
+                transaction_hashes.remove(hash);
             }
         }
         Ok(transaction_hashes)
-    }
-
-    fn verify_entry(
-        &self,
-        checkpoint_height: u64,
-        checkpoint: &Checkpoint,
-        receipts: Vec<Receipt>,
-    ) -> Result<Vec<Deposit>, RecoveryError> {
-        // The file may have changed since it was opened.
-        if checkpoint.compute_hash() != self.hashes[checkpoint_height as usize].0 {
-            return Err(RecoveryError::InvalidEntry(checkpoint_height));
-        }
-        checkpoint.verify_receipts(&receipts)?;
-        Ok((0..)
-            .zip(receipts)
-            .map(|(index, receipt)| Deposit::new(checkpoint, index, receipt))
-            .collect())
     }
 }

@@ -89,7 +89,7 @@ pub struct TrustPolicy {
     /// A recent trusted position. Up to it the stream accepts only its history, so the cursor may
     /// have any age. It is ignored if it precedes the cursor or has no time.
     pub anchor: Option<StreamCursor>,
-    /// The stream ends at a term with a shorter confirmation delay, unless that precedes `anchor`.
+    /// Raises the cursor's least confirmation delay, from the term of `anchor` on.
     pub min_confirmation_delay: Duration,
 }
 
@@ -293,17 +293,26 @@ impl DepositStream {
     /// Rules F21 and F22, before the delivery of a checkpoint that `committee` has signed.
     fn check_committee(&self, committee: &Committee) -> Result<(), StreamError> {
         let (trusted, record) = (self.get_trusted_cursor(), committee.get_record());
-        if trusted.committee_hash != committee.get_hash() {
-            return trusted.check_age();
+        if trusted.committee_hash == committee.get_hash() {
+            trusted.apply_record(record, 0).check_age()?;
+        } else {
+            trusted.check_age()?;
         }
-        trusted.apply_record(record, 0).check_age()?;
-        let (term, minimum) = (record.term, self.min_confirmation_delay);
-        match record.parameters.map(|parameters| parameters.get_confirmation_delay()) {
-            Some(actual) if actual < minimum => {
-                Err(StreamError::DelayTooShort { term, actual, minimum })
+        let actual = record.parameters.map(|parameters| parameters.get_confirmation_delay());
+        match actual.zip(self.compute_min_delay(committee)) {
+            Some((actual, minimum)) if actual < minimum => {
+                Err(StreamError::DelayTooShort { term: record.term, actual, minimum })
             }
             _ => Ok(()),
         }
+    }
+
+    /// Rule F22. Returns the least delay that is accepted from the term of `committee` on.
+    fn compute_min_delay(&self, committee: &Committee) -> Option<Duration> {
+        let delay = committee.get_record().parameters.map(|it| it.get_confirmation_delay());
+        let minimum = self.cursor.min_confirmation_delay_ms.map(Duration::from_millis).or(delay)?;
+        let precedes_anchor = self.get_trusted_cursor().committee_hash != committee.get_hash();
+        Some(if precedes_anchor { minimum } else { minimum.max(self.min_confirmation_delay) })
     }
 
     /// Rule F16. The certificate has been verified under `committee`.
@@ -332,6 +341,8 @@ impl DepositStream {
             if trusted.committee_hash == committee.get_hash() { trusted.get_time_ms() } else { 0 };
         let cursor =
             StreamCursor::from_checkpoint(checkpoint).apply_record(committee.get_record(), time_ms);
+        let min_delay = self.compute_min_delay(&committee);
+        let cursor = min_delay.map_or(cursor, |delay| cursor.apply_min_confirmation_delay(delay));
         Ok(VerifiedCheckpoint { certificate, committee, receipts, cursor })
     }
 

@@ -43,7 +43,8 @@ pub(crate) fn format_index_statements(table: &str) -> String {
 
 /// A connection that runs one transaction at a time. Dropping it rolls that transaction back.
 pub(crate) trait Database {
-    /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive one.
+    /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive
+    /// one. Otherwise it reads one snapshot.
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()>;
 
     /// Lets the current transaction be idle for any time.

@@ -2,9 +2,15 @@
 
 mod address_file;
 mod database;
+mod failure;
+mod metrics;
+mod metrics_server;
+mod nodes;
 mod postgres;
 mod postgres_connection;
 mod recovery;
+mod repair;
+mod row_audit;
 mod service;
 mod sqlite;
 mod startup;
@@ -14,5 +20,6 @@ mod watch_list;
 mod watchdog;
 mod worker;
 
+pub use failure::is_temporary_failure;
 pub use recovery::RecoveryConfig;
 pub use service::{RescanRequest, ServiceConfig, run_service};

@@ -22,8 +22,7 @@ use crate::{
 
 /// The timeouts release the lock of an instance that is suspended or disconnected within a
 /// transaction, and end the wait of one that has exited.
-const BEGIN: &str = "
-    BEGIN ISOLATION LEVEL READ COMMITTED;
+const SET_TRANSACTION_OPTIONS: &str = "
     SET LOCAL idle_in_transaction_session_timeout = '30s';
     SET LOCAL lock_timeout = '60s';
     SELECT set_config('synchronous_commit', 'on', true)
@@ -168,8 +167,11 @@ fn collect_column<'a, T>(rows: &[&'a Deposit], get_field: impl Fn(&'a Deposit) -
 
 impl Database for PostgresDatabase {
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
-        self.client
-            .batch_execute(&[BEGIN, if is_exclusive { ACQUIRE_LOCK } else { "" }].concat())?;
+        let (level, lock) =
+            if is_exclusive { ("READ COMMITTED", ACQUIRE_LOCK) } else { ("REPEATABLE READ", "") };
+        self.client.batch_execute(&format!(
+            "BEGIN ISOLATION LEVEL {level}; {SET_TRANSACTION_OPTIONS} {lock}"
+        ))?;
         self.set_search_path()
     }
 

@@ -20,6 +20,8 @@ use rustls::{
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use crate::failure::{TemporaryFailure, is_temporary_failure};
+
 const DEFAULT_PORT: u16 = 5432;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A primary that loses power sends no reset. TCP's defaults notice that after 15 minutes to 2 hours.
@@ -29,11 +31,11 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Returns a connection to the first server of `url` that accepts writes.
 pub(crate) fn connect_client(url: &str) -> Result<Client> {
     let ConnectionSettings { common, servers, root_file } = parse_url(url)?;
-    let mut failures = Vec::new();
+    let (mut failures, mut is_temporary) = (Vec::new(), false);
     for (host_number, server) in (1..).zip(servers) {
         let results: Vec<_> = match server.resolve_addresses(&common) {
             Ok(configs) => configs.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
+            Err(error) => vec![Err(TemporaryFailure(format!("{error:#}")).into())],
         };
         for config in results {
             match config.and_then(|config| connect_with_timeout(config, root_file.clone())) {
@@ -44,11 +46,15 @@ pub(crate) fn connect_client(url: &str) -> Result<Client> {
                     return Ok(client);
                 }
                 // The host name of a malformed URL may be part of its password.
-                Err(error) => failures.push(format!("host {host_number}: {error:#}")),
+                Err(error) => {
+                    is_temporary |= is_temporary_failure(&error);
+                    failures.push(format!("host {host_number}: {error:#}"));
+                }
             }
         }
     }
-    bail!("{}", failures.join("; "))
+    let message = failures.join("; ");
+    Err(if is_temporary { TemporaryFailure(message).into() } else { anyhow!(message) })
 }
 
 /// The `postgres` crate applies `connect_timeout` to the TCP handshake alone, and cannot be
@@ -57,7 +63,9 @@ fn connect_with_timeout(config: Config, root_file: Option<String>) -> Result<Cli
     let timeout = config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
     let (sender, receiver) = mpsc::channel();
     thread::spawn(move || sender.send(connect_server(&config, root_file)).ok());
-    receiver.recv_timeout(timeout).map_err(|_| anyhow!("no response within {timeout:?}"))?
+    receiver
+        .recv_timeout(timeout)
+        .map_err(|_| TemporaryFailure(format!("no response within {timeout:?}")))?
 }
 
 fn connect_server(config: &Config, root_file: Option<String>) -> Result<Client> {

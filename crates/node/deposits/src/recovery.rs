@@ -2,26 +2,29 @@
 
 use std::{
     io::{self, Write},
+    mem,
     path::PathBuf,
 };
 
 use anyhow::{Context, Result, ensure};
+use pawl_certificate::Hash;
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
 
 use crate::{
-    state::State,
-    store::{CreditRow, Store},
+    database::CREDITS_TABLE,
+    state::{MissingRows, State},
+    store::{Store, TransferRow},
     watch_list::WatchList,
 };
 
-/// Credits that are compared in one pass over the history: about 100 MB.
-const PAGE_CREDIT_COUNT: usize = 200_000;
+/// Rows that are compared in one pass over the history: about 100 MB.
+const PAGE_ROW_COUNT: usize = 200_000;
 
 #[derive(Clone, Debug)]
 pub struct RecoveryConfig {
     /// The `history.jsonl` of `pawl genesis recover`.
     pub history_file: PathBuf,
-    /// Continues from a cursor that is not on the history, if exactly this many credits are not.
+    /// Continues from a cursor that is not on the history, if exactly this many rows are not.
     pub accepted_lost_credit_count: Option<u64>,
 }
 
@@ -35,64 +38,127 @@ pub(crate) fn apply_recovery(
     watch_list: Option<&WatchList>,
     state: &mut State,
 ) -> Result<()> {
-    ensure!(
-        new_cursor.checkpoint_height == 0,
-        "--recovery-history needs the new chain's committee record of term 0"
-    );
     let first_height = match history.check_cursor(&state.cursor) {
         Ok(()) => state.rescan.map_or(state.cursor, |rescan| rescan.cursor).checkpoint_height + 1,
         Err(error @ RecoveryError::CursorNotOnHistory(_)) => {
-            let count = print_lost_credits(history, store, state.previous_chain_last_credit_id)?;
+            let count = print_lost_transfers(history, store, state)?;
             ensure!(
                 config.accepted_lost_credit_count == Some(count),
-                "{error}, and neither are the {count} credits listed above; reconcile them, then add --accept-lost-credits {count}"
+                "{error}, and neither are the {count} transfers listed above; reconcile them, then add --accept-lost-credits {count}"
             );
             state.first_height
         }
         Err(error) => return Err(error.into()),
     };
-    let row_count = state.credits.row_count;
-    for transfers in history.read_deposits(first_height)? {
+    let (chain_id, row_count) = (state.cursor.chain_id, state.count_rows());
+    state.history_start.get_or_insert((chain_id, state.first_height));
+    // The heights of removals and of `all_addresses_end_height` end with their chain.
+    let missing_rows = &mut state.missing_rows;
+    missing_rows.previous_chains += mem::take(&mut missing_rows.current_chain);
+    (state.all_addresses_end_height, state.previous_chain_last_change_id) =
+        (0, state.address_log.last_id);
+    credit_history(
+        history,
+        (chain_id, first_height.max(state.first_height)),
+        store,
+        watch_list,
+        state,
+    )?;
+    store.delete_conflicts()?;
+    tracing::info!(
+        recovery_height = history.get_point().checkpoint_height,
+        row_count = state.count_rows() - row_count,
+        chain_id = %new_cursor.chain_id,
+        "moving to the recovered chain"
+    );
+    // A recovery can replace the confirmation delay.
+    let min_confirmation_delay_ms =
+        state.cursor.min_confirmation_delay_ms.max(new_cursor.min_confirmation_delay_ms);
+    state.cursor = StreamCursor { min_confirmation_delay_ms, ..new_cursor };
+    (state.first_height, state.rescan) = (1, None);
+    Ok(())
+}
+
+fn insert_history(
+    history: &RecoveryHistory,
+    (chain_id, first_height): (Hash, u64),
+    store: &mut Store,
+    watch_list: Option<&WatchList>,
+    state: &mut State,
+) -> Result<()> {
+    for transfers in history.read_deposits_from(chain_id, first_height)? {
         store.insert_watched_transfers(
             transfers.context("--recovery-history")?,
             watch_list,
             state,
         )?;
     }
-    store.delete_conflicts()?;
-    tracing::info!(
-        recovery_height = history.get_point().checkpoint_height,
-        credit_count = state.credits.row_count - row_count,
-        chain_id = %new_cursor.chain_id,
-        "moving to the recovered chain"
-    );
-    (state.cursor, state.first_height, state.rescan) = (new_cursor, 1, None);
-    state.previous_chain_last_credit_id = state.credits.last_id;
     Ok(())
 }
 
-/// Prints each credit after the row `last_id` whose transaction `history` lacks, and returns their number.
-fn print_lost_credits(
+/// Credits `history` from the chain and height `start`. The database has no row of a later chain.
+pub(crate) fn credit_history(
+    history: &RecoveryHistory,
+    start: (Hash, u64),
+    store: &mut Store,
+    watch_list: Option<&WatchList>,
+    state: &mut State,
+) -> Result<()> {
+    insert_history(history, start, store, watch_list, state)?;
+    state.previous_chain_last_credit_id = state.credits.last_id;
+    state.previous_chain_last_internal_id = state.internal_transfers.last_id;
+    state.previous_chain_row_count = state.count_rows();
+    Ok(())
+}
+
+/// Reads again all of `history` that the database has scanned, for late addresses and missing rows.
+pub(crate) fn rescan_history(
     history: &RecoveryHistory,
     store: &mut Store,
-    mut last_id: i64,
+    watch_list: Option<&WatchList>,
+    state: &mut State,
+) -> Result<()> {
+    let start = state.history_start.unwrap_or((history.list_links()[0].point.chain_id, 1));
+    let (row_count, missing_rows) = (state.count_rows(), mem::take(&mut state.missing_rows));
+    insert_history(history, start, store, watch_list, state)?;
+    let new_count = state.count_rows() - row_count;
+    // A row that an earlier rescan of the history wrote counts as one of the current chain.
+    let excess_count = new_count.saturating_sub(missing_rows.previous_chains);
+    state.missing_rows = MissingRows {
+        current_chain: missing_rows.current_chain.saturating_sub(excess_count),
+        previous_chains: missing_rows.previous_chains.saturating_sub(new_count),
+    };
+    tracing::info!(row_count = new_count, "rescanned the history of the halted chains");
+    Ok(())
+}
+
+/// Prints each row of the halted chain whose transaction `history` lacks, and returns their number.
+fn print_lost_transfers(
+    history: &RecoveryHistory,
+    store: &mut Store,
+    state: &State,
 ) -> Result<u64> {
     let mut lost_count = 0;
-    loop {
-        let credits = store.load_credits(last_id, PAGE_CREDIT_COUNT)?;
-        let Some(last) = credits.last() else { return Ok(lost_count) };
-        last_id = last.id;
-        let hashes = credits.iter().map(|credit| credit.transaction_hash).collect();
-        let lost_hashes = history.find_lost_transactions(hashes).context("--recovery-history")?;
-        for CreditRow { id, transaction_hash, recipient, amount } in &credits {
-            if lost_hashes.contains(transaction_hash) {
-                // The log drops lines that its reader does not accept in time.
-                writeln!(
-                    io::stderr(),
-                    "lost credit: id={id} transaction_hash={transaction_hash} recipient={recipient} amount={amount}"
-                )?;
-                lost_count += 1;
+    for (table, mut last_id) in state.list_previous_chain_ids() {
+        let kind = if table == CREDITS_TABLE { "credit" } else { "internal transfer" };
+        loop {
+            let rows = store.load_transfers(table, last_id, PAGE_ROW_COUNT)?;
+            let Some(last) = rows.last() else { break };
+            last_id = last.id;
+            let hashes = rows.iter().map(|row| row.transaction_hash).collect();
+            let lost_hashes =
+                history.find_lost_transactions(hashes).context("--recovery-history")?;
+            for TransferRow { id, transaction_hash, output_index, recipient, amount } in &rows {
+                if lost_hashes.contains(transaction_hash) {
+                    // The log drops lines that its reader does not accept in time.
+                    writeln!(
+                        io::stderr(),
+                        "lost {kind}: id={id} transaction_hash={transaction_hash} recipient={recipient} amount={amount} output_index={output_index}"
+                    )?;
+                    lost_count += 1;
+                }
             }
         }
     }
+    Ok(lost_count)
 }

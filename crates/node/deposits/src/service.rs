@@ -7,13 +7,17 @@ use pawl_api::Deposit;
 use pawl_certificate::Hash;
 use pawl_client::{SecretUrl, StreamCursor};
 use tokio::{
+    net::TcpListener,
     runtime,
     signal::unix::{SignalKind, signal},
     sync::{oneshot, watch},
     time::timeout,
 };
 
-use crate::{RecoveryConfig, watchdog::Watchdog, worker::Worker};
+use crate::{
+    RecoveryConfig, metrics::Metrics, metrics_server::serve_metrics, watchdog::Watchdog,
+    worker::Worker,
+};
 
 /// How long a transaction in progress may delay the exit after a signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,23 +33,35 @@ pub struct ServiceConfig {
     pub address_file: Option<PathBuf>,
     /// Whether to stop watching the addresses that `address_file` lacks at the start.
     pub should_prune_addresses: bool,
-    /// The start of the trusted record's term. Used if the database has no cursor, to rescan, and as
-    /// the anchor of an earlier cursor.
+    /// The start of the trusted record's term. It authenticates every earlier position.
     pub initial_cursor: StreamCursor,
+    /// The first checkpoint that a new database credits. By default it skips no deposit.
+    pub start_height: Option<u64>,
     /// Restarts the trusting period of the cursor with this hash, after a pause of finality.
     pub pin_hash: Option<Hash>,
-    /// The service fails at a term with a shorter confirmation delay.
-    pub min_confirmation_delay: Duration,
+    /// Replaces the stored least confirmation delay. The service fails at a term with a shorter one.
+    pub min_confirmation_delay: Option<Duration>,
     pub rescan: Option<RescanRequest>,
-    /// Used if the database is on the chain that the one of `initial_cursor` continues.
+    /// Continues although exactly this many missing rows have not been written again.
+    pub accepted_missing_row_count: Option<u64>,
+    /// The history of the halted chains that the one of `initial_cursor` continues.
     pub recovery: Option<RecoveryConfig>,
     /// The checkpoint after which to return, once no rescan is pending.
     pub until_height: Option<u64>,
     /// How long the service may wait for anything before a warning is logged.
     pub stall_timeout: Duration,
+    /// The `HOST:PORT` on which to serve `/metrics` and `/ready`.
+    pub metrics_address: Option<String>,
 }
 
-/// What a rescan from `initial_cursor` must cover. The service fails if that cursor is too late.
+impl ServiceConfig {
+    /// Only a complete rescan can write every missing row again.
+    pub(crate) fn is_repair(&self) -> bool {
+        self.rescan == Some(RescanRequest::Complete)
+    }
+}
+
+/// What a rescan must cover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RescanRequest {
     /// Every checkpoint that the database has scanned.
@@ -69,12 +85,19 @@ pub fn run_service(
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let (watchdog, stall_timeout) = (Watchdog::default(), config.stall_timeout);
+        let metrics = Arc::new(Metrics::new(stall_timeout));
+        if let Some(address) = &config.metrics_address {
+            let listener = (TcpListener::bind(address).await)
+                .with_context(|| format!("cannot listen on --metrics-address {address}"))?;
+            tokio::spawn(serve_metrics(listener, metrics.clone()));
+        }
         let (shutdown_sender, shutdown_receiver) = watch::channel(());
         let (result_sender, result_receiver) = oneshot::channel();
         let (worker_runtime, worker_watchdog) = (runtime.clone(), watchdog.clone());
         thread::Builder::new().name("crediting".into()).spawn(move || {
-            let result = Worker::start(config, worker_runtime.handle().clone(), worker_watchdog)
-                .and_then(|worker| worker.credit_deposits(shutdown_receiver, report_credits));
+            let result =
+                Worker::start(config, worker_runtime.handle().clone(), worker_watchdog, metrics)
+                    .and_then(|worker| worker.credit_deposits(shutdown_receiver, report_credits));
             result_sender.send(result).ok();
         })?;
         let mut result = Box::pin(async { result_receiver.await.context("the worker panicked")? });

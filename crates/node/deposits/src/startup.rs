@@ -1,154 +1,213 @@
 //! The first transaction: creates or migrates the tables, and stores what the options request.
 
 use anyhow::{Context, Result, bail, ensure};
-use pawl_client::RecoveryHistory;
+use pawl_client::{RecoveryHistory, StreamCursor};
 
 use crate::{
-    RecoveryConfig, RescanRequest, ServiceConfig,
-    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
-    recovery::apply_recovery,
-    state::{Rescan, State, StoredState},
+    RescanRequest, ServiceConfig,
+    database::CREDITS_TABLE,
+    recovery::{apply_recovery, credit_history, rescan_history},
+    repair::{recount_rows, require_no_missing_rows},
+    state::{MissingRows, Rescan, State, StoredState},
     store::{RESTORE_ADVICE, Store},
     watch_list::WatchList,
 };
 
-/// Returns the committed state.
-pub(crate) fn initialize_database<'a>(
+/// The position before this height is needed, and precedes the committee record.
+#[derive(Debug, thiserror::Error)]
+#[error("the position before checkpoint {0} is unknown")]
+struct MissingCursor(u64);
+
+struct Startup<'a> {
     config: &'a ServiceConfig,
+    history: Option<RecoveryHistory>,
+    /// The positions before the committee record that nodes have proven.
+    earlier_cursors: Vec<StreamCursor>,
+}
+
+/// Returns the committed state. `fetch_cursor` returns the position before a height that precedes
+/// the committee record.
+pub(crate) fn initialize_database(
+    config: &ServiceConfig,
     store: &mut Store,
-    mut watch_list: Option<&mut WatchList>,
+    watch_list: Option<&mut WatchList>,
+    fetch_cursor: impl Fn(u64) -> StreamCursor,
 ) -> Result<State> {
-    let initial_cursor = config.initial_cursor;
-    let open_history = |recovery: &'a RecoveryConfig| {
+    let history = config.recovery.as_ref().map(|recovery| {
         let path = &recovery.history_file;
-        let history = RecoveryHistory::open(path, initial_cursor.chain_id);
-        anyhow::Ok((
-            recovery,
-            history.with_context(|| format!("--recovery-history {}", path.display()))?,
-        ))
+        RecoveryHistory::open(path, config.initial_cursor.chain_id)
+            .with_context(|| format!("--recovery-history {}", path.display()))
+    });
+    let mut startup =
+        Startup { config, history: history.transpose()?, earlier_cursors: Vec::new() };
+    let plan = loop {
+        store.begin_transaction()?;
+        store.create_tables(config.initial_cursor.chain_id)?;
+        match startup.create_plan(store) {
+            Ok(plan) => break plan,
+            Err(error) => {
+                let MissingCursor(height) = error.downcast()?;
+                // Other instances must not wait for this one's nodes.
+                store.roll_back_transaction()?;
+                startup.earlier_cursors.push(fetch_cursor(height));
+            }
+        }
     };
-    let recovery = config.recovery.as_ref().map(open_history).transpose()?;
-    store.begin_transaction()?;
-    store.create_tables(initial_cursor.chain_id)?;
-    // A complete rescan writes every missing row again, so it starts from the rows that exist.
-    let is_repair = config.rescan == Some(RescanRequest::Complete);
-    let stored = store.load_state()?;
-    let is_migration = matches!(stored, StoredState::Version1(_));
-    let mut state = match stored {
-        StoredState::Current(state) => *state,
-        // Version 1 did not record the first height.
-        StoredState::Version1(cursor) => State::new(cursor, 1),
-        StoredState::Missing if recovery.is_some() => bail!(
-            "the database has no cursor to continue from; omit --recovery-history for a new one"
-        ),
-        StoredState::Missing if store.summarize_table(CREDITS_TABLE)?.row_count == 0 => {
-            initial_cursor.apply_pin(config.pin_hash).check_age()?;
-            State::new(initial_cursor, initial_cursor.checkpoint_height + 1)
-        }
-        StoredState::Missing if is_repair => State::new(initial_cursor, 1),
-        StoredState::Missing => bail!("pawl_cursor has lost its row: {RESTORE_ADVICE}"),
-    };
-    let (stored, trusted) = (state.cursor.chain_id, initial_cursor.chain_id);
-    let recovery = recovery.filter(|_| stored != trusted);
-    if recovery.is_some() {
-        ensure!(
-            config.rescan.is_none(),
-            "request the rescan with the previous chain's committee record, then apply --recovery-history"
-        );
-        store.disable_idle_timeout()?;
-    } else {
-        ensure!(
-            stored == trusted,
-            "the database is for chain {stored}, the committee record for {trusted}; after a recovery, add --recovery-history"
-        );
-        store.require_no_conflict()?;
-    }
-    if let Some(request) = config.rescan {
-        schedule_rescan(config, request, &mut state)?;
-    }
-    if is_migration || is_repair {
-        let expected = state.credits.row_count;
-        state.credits = store.summarize_table(CREDITS_TABLE)?;
-        let row_count = state.credits.row_count;
-        if row_count < expected {
-            tracing::warn!(
-                row_count,
-                expected,
-                "pawl_credits lacks rows; the rescan writes them again"
-            );
-        }
-        state.internal_transfers = store.summarize_table(INTERNAL_TRANSFERS_TABLE)?;
-    }
-    store.check_last_rows(&state)?;
-    match &mut watch_list {
-        None => state.watches_all_addresses = true,
-        Some(list) => {
-            if is_repair {
-                list.accept_log(store, &mut state)?;
-            }
-            if config.should_prune_addresses {
-                state.watches_all_addresses = false;
-            }
-            list.update_addresses(store, &mut state)?;
-            if config.should_prune_addresses {
-                list.remove_unlisted_addresses(store, &mut state)?;
-            } else if is_migration {
-                require_credited_addresses(store, list)?;
-            }
-            list.report_unlisted_addresses();
-        }
-    }
-    if let Some((recovery, history)) = recovery {
-        apply_recovery(
-            recovery,
-            &history,
-            initial_cursor,
-            store,
-            watch_list.as_deref(),
-            &mut state,
-        )?;
-    }
+    let state = startup.apply_plan(plan, store, watch_list)?;
     store.save_state(&state)?;
     store.commit_transaction()?;
-    store.check_row_counts(&state)?;
+    require_no_missing_rows(&state)?;
     Ok(state)
+}
+
+/// What the start does, as decided before any row changes.
+struct Plan {
+    state: State,
+    is_version_1: bool,
+    /// The start of the recovered chain, if the database moves to it.
+    recovered_cursor: Option<StreamCursor>,
+}
+
+impl Startup<'_> {
+    /// Returns the latest known position that precedes the checkpoint at `height`.
+    fn get_cursor_before(&self, height: u64) -> Result<StreamCursor, MissingCursor> {
+        let trusted = Some(self.config.initial_cursor).filter(|it| it.checkpoint_height < height);
+        let earlier = self.earlier_cursors.iter().find(|it| it.checkpoint_height + 1 == height);
+        trusted.or(earlier.copied()).ok_or(MissingCursor(height))
+    }
+
+    fn check_record_age(&self) -> Result<()> {
+        Ok(self.config.initial_cursor.apply_pin(self.config.pin_hash).check_age()?)
+    }
+
+    fn create_plan(&self, store: &mut Store) -> Result<Plan> {
+        let (config, stored) = (self.config, store.load_state()?);
+        let is_version_1 = matches!(stored, StoredState::Version1(_));
+        let mut state = match stored {
+            StoredState::Current(state) => *state,
+            // Version 1 did not record the first height.
+            StoredState::Version1(cursor) => State::new(cursor, 1),
+            StoredState::Missing => {
+                ensure!(
+                    config.is_repair() || store.summarize_table(CREDITS_TABLE)?.row_count == 0,
+                    "pawl_cursor has lost its row: {RESTORE_ADVICE}"
+                );
+                self.check_record_age()?;
+                let first_height = config.start_height.unwrap_or(1).max(1);
+                let cursor = self.get_cursor_before(first_height)?;
+                tracing::info!(
+                    first_height,
+                    "the database has no cursor, and starts at this checkpoint"
+                );
+                State::new(cursor, first_height)
+            }
+        };
+        let (stored, trusted) = (state.cursor.chain_id, config.initial_cursor.chain_id);
+        let mut recovered_cursor = None;
+        if stored == trusted {
+            store.require_no_conflict()?;
+            if let Some(request) = config.rescan {
+                self.schedule_rescan(request, &mut state)?;
+            }
+        } else {
+            ensure!(
+                self.history.is_some(),
+                "the database is for chain {stored}, the committee record for {trusted}; after a recovery, add --recovery-history"
+            );
+            self.check_record_age()?;
+            recovered_cursor = Some(self.get_cursor_before(1)?);
+        }
+        Ok(Plan { state, is_version_1, recovered_cursor })
+    }
+
+    fn schedule_rescan(&self, request: RescanRequest, state: &mut State) -> Result<()> {
+        let first_height = match request {
+            RescanRequest::Complete => state.first_height,
+            RescanRequest::FromHeight(height) => height.max(1),
+        };
+        let cursor = match state.rescan {
+            Some(pending) if pending.cursor.checkpoint_height < first_height => pending.cursor,
+            _ => self.get_cursor_before(first_height)?,
+        };
+        state.rescan_request_count += 1;
+        state.first_height = state.first_height.min(first_height);
+        state.rescan = (cursor.checkpoint_height < state.cursor.checkpoint_height)
+            .then_some(Rescan { cursor, end: state.cursor });
+        Ok(())
+    }
+
+    fn apply_plan(
+        &self,
+        plan: Plan,
+        store: &mut Store,
+        mut watch_list: Option<&mut WatchList>,
+    ) -> Result<State> {
+        let (config, Plan { mut state, is_version_1, recovered_cursor }) = (self.config, plan);
+        if is_version_1 || config.is_repair() {
+            recount_rows(store, &mut state)?;
+        }
+        store.check_last_rows(&state)?;
+        match &mut watch_list {
+            None => state.watches_all_addresses = true,
+            Some(list) => update_watch_list(config, store, list, &mut state, is_version_1)?,
+        }
+        if let Some((recovery, history)) = config.recovery.as_ref().zip(self.history.as_ref()) {
+            store.disable_idle_timeout()?;
+            let watch_list = watch_list.as_deref();
+            if let Some(cursor) = recovered_cursor {
+                apply_recovery(recovery, history, cursor, store, watch_list, &mut state)?;
+            } else if state.is_unused() {
+                let first_chain_id = history.list_links()[0].point.chain_id;
+                state.history_start = Some((first_chain_id, 1));
+                credit_history(history, (first_chain_id, 1), store, watch_list, &mut state)?;
+            }
+            if config.rescan.is_some() {
+                rescan_history(history, store, watch_list, &mut state)?;
+            }
+        }
+        if let Some(delay) = config.min_confirmation_delay {
+            state.cursor = state.cursor.apply_min_confirmation_delay(delay);
+        }
+        if config.accepted_missing_row_count == Some(state.missing_rows.compute_total()) {
+            state.missing_rows = MissingRows::default();
+        }
+        Ok(state)
+    }
+}
+
+fn update_watch_list(
+    config: &ServiceConfig,
+    store: &mut Store,
+    list: &mut WatchList,
+    state: &mut State,
+    is_version_1: bool,
+) -> Result<()> {
+    if config.is_repair() {
+        list.accept_log(store, state)?;
+    }
+    if config.should_prune_addresses && state.watches_all_addresses {
+        state.watches_all_addresses = false;
+        state.all_addresses_end_height = state.cursor.checkpoint_height + 1;
+    }
+    list.update_addresses(store, state)?;
+    if config.should_prune_addresses {
+        list.remove_unlisted_addresses(store, state)?;
+    } else if is_version_1 {
+        require_credited_addresses(store, list)?;
+    }
+    list.report_unlisted_addresses();
+    Ok(())
 }
 
 /// The recipients of its credits are all that version 1 stored about its address list.
 fn require_credited_addresses(store: &mut Store, watch_list: &WatchList) -> Result<()> {
     let mut unlisted = store.load_credited_addresses()?;
     unlisted.retain(|address| !watch_list.contains(address));
-    ensure!(
-        unlisted.is_empty(),
-        "the address file lacks {} of the recipients in pawl_credits, such as {}; add them, or pass --prune-addresses to stop crediting them",
-        unlisted.len(),
-        unlisted[0]
-    );
-    Ok(())
-}
-
-fn schedule_rescan(
-    config: &ServiceConfig,
-    request: RescanRequest,
-    state: &mut State,
-) -> Result<()> {
-    let required_height = match request {
-        RescanRequest::Complete => state.first_height,
-        RescanRequest::FromHeight(height) => height.max(1),
-    };
-    let first_height = config.initial_cursor.checkpoint_height + 1;
-    ensure!(
-        first_height <= required_height,
-        "cannot rescan from checkpoint {required_height}, because the committee record starts at {first_height}; \
-         give an earlier record, or --rescan-from {first_height} if no missed deposit is older"
-    );
-    state.rescan_request_count += 1;
-    state.first_height = state.first_height.min(first_height);
-    let cursor = match state.rescan {
-        Some(pending) if pending.cursor.checkpoint_height < first_height => pending.cursor,
-        _ => config.initial_cursor,
-    };
-    state.rescan = (cursor.checkpoint_height < state.cursor.checkpoint_height)
-        .then_some(Rescan { cursor, end: state.cursor });
+    if let Some(example) = unlisted.first() {
+        bail!(
+            "the address file lacks {} of the recipients in pawl_credits, such as {example}; add them, or pass --prune-addresses to stop crediting them",
+            unlisted.len()
+        );
+    }
     Ok(())
 }

@@ -4,6 +4,8 @@ use pawl_certificate::{Address, Hash, hash_value};
 use pawl_client::StreamCursor;
 use serde::{Deserialize, Serialize};
 
+use crate::database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE};
+
 /// In version 1 the value is a [`StreamCursor`]. Before version 3 a transaction had at most one row.
 pub(crate) const SCHEMA_VERSION: u32 = 3;
 
@@ -23,6 +25,26 @@ pub(crate) struct State {
     /// The credits up to this row precede the newest recovery.
     #[serde(default)]
     pub previous_chain_last_credit_id: i64,
+    #[serde(default)]
+    pub previous_chain_last_internal_id: i64,
+    /// The number of rows up to those two.
+    #[serde(default)]
+    pub previous_chain_row_count: u64,
+    /// The first halted chain that was scanned into the database, and its `first_height`.
+    #[serde(default)]
+    pub history_start: Option<(Hash, u64)>,
+    /// The rows of both tables of transfers that are known to be missing.
+    #[serde(default)]
+    pub missing_rows: MissingRows,
+    /// Every transfer of this chain below this height was credited, whatever its recipient.
+    #[serde(default)]
+    pub all_addresses_end_height: u64,
+    /// The heights of the address changes up to this row refer to halted chains.
+    #[serde(default)]
+    pub previous_chain_last_change_id: i64,
+    /// The greatest confirmation delay that a node reported in protocol version 1, whose records lack it.
+    #[serde(default)]
+    pub reported_confirmation_delay_ms: u64,
 }
 
 impl State {
@@ -37,7 +59,44 @@ impl State {
             rescan: None,
             rescan_request_count: 0,
             previous_chain_last_credit_id: 0,
+            previous_chain_last_internal_id: 0,
+            previous_chain_row_count: 0,
+            history_start: None,
+            missing_rows: MissingRows::default(),
+            all_addresses_end_height: 0,
+            previous_chain_last_change_id: 0,
+            reported_confirmation_delay_ms: 0,
         }
+    }
+
+    pub fn count_rows(&self) -> u64 {
+        self.credits.row_count + self.internal_transfers.row_count
+    }
+
+    /// Returns each table of transfers with its last row from a halted chain.
+    pub fn list_previous_chain_ids(&self) -> [(&'static str, i64); 2] {
+        [
+            (CREDITS_TABLE, self.previous_chain_last_credit_id),
+            (INTERNAL_TRANSFERS_TABLE, self.previous_chain_last_internal_id),
+        ]
+    }
+
+    /// Returns whether nothing has been scanned into the database.
+    pub fn is_unused(&self) -> bool {
+        self.cursor.checkpoint_height == 0 && self.history_start.is_none() && self.count_rows() == 0
+    }
+}
+
+/// Counted separately, so that the late deposits of a rescan cannot hide rows that it does not cover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MissingRows {
+    pub current_chain: u64,
+    pub previous_chains: u64,
+}
+
+impl MissingRows {
+    pub fn compute_total(&self) -> u64 {
+        self.current_chain + self.previous_chains
     }
 }
 
@@ -75,6 +134,7 @@ pub(crate) struct AddressChange {
     pub id: i64,
     pub address: Address,
     pub is_added: bool,
+    pub first_height: u64,
 }
 
 /// A second scan of the checkpoints after `cursor`, up to `end`.

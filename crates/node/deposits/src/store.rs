@@ -22,9 +22,10 @@ const CHUNK_ROW_COUNT: usize = 10_000;
 pub(crate) const RESTORE_ADVICE: &str = "the database is inconsistent; restore a complete backup \
     (for SQLite, delete the -wal and -shm files first), or run with --rescan to write missing rows again";
 
-pub(crate) struct CreditRow {
+pub(crate) struct TransferRow {
     pub id: i64,
     pub transaction_hash: Hash,
+    pub output_index: String,
     pub recipient: String,
     pub amount: String,
 }
@@ -68,6 +69,10 @@ impl Store {
 
     pub fn commit_transaction(&mut self) -> Result<()> {
         self.call_database(|database| database.commit_transaction())
+    }
+
+    pub fn roll_back_transaction(&mut self) -> Result<()> {
+        self.query_rows("ROLLBACK", &[]).map(drop)
     }
 
     pub fn create_tables(&mut self, chain_id: Hash) -> Result<()> {
@@ -118,17 +123,23 @@ impl Store {
         self.call_database(|database| database.disable_idle_timeout())
     }
 
-    /// Returns up to `limit` credits after the row `last_id`, in order.
-    pub fn load_credits(&mut self, last_id: i64, limit: usize) -> Result<Vec<CreditRow>> {
+    /// Returns up to `limit` rows of `table` after the row `last_id`, in order.
+    pub fn load_transfers(
+        &mut self,
+        table: &str,
+        last_id: i64,
+        limit: usize,
+    ) -> Result<Vec<TransferRow>> {
         let query = format!(
-            "SELECT CAST(id AS text) AS id_text, transaction_hash, recipient, CAST(amount AS text)
-             FROM pawl_credits WHERE id > {last_id} ORDER BY id LIMIT {limit}"
+            "SELECT CAST(id AS text) AS id_text, transaction_hash, CAST(output_index AS text), recipient,
+                 CAST(amount AS text)
+             FROM {table} WHERE id > {last_id} ORDER BY id LIMIT {limit}"
         );
         let parse_row = |row: Vec<String>| {
-            let [id, transaction_hash, recipient, amount]: [String; 4] =
-                row.try_into().expect("the query has four columns");
+            let [id, transaction_hash, output_index, recipient, amount]: [String; 5] =
+                row.try_into().expect("the query has five columns");
             let transaction_hash = transaction_hash.parse().map_err(anyhow::Error::msg)?;
-            Ok(CreditRow { id: id.parse()?, transaction_hash, recipient, amount })
+            Ok(TransferRow { id: id.parse()?, transaction_hash, output_index, recipient, amount })
         };
         self.query_rows(&query, &[])?.into_iter().map(parse_row).collect()
     }
@@ -140,10 +151,20 @@ impl Store {
         watch_list: Option<&WatchList>,
         state: &mut State,
     ) -> Result<Vec<Deposit>> {
-        let is_listed = |address| watch_list.map(|list| list.contains(&address));
+        // A missing row may belong to an address that is no longer watched.
+        let is_repair = state.missing_rows.current_chain > 0;
+        let is_listed = |address: &Address, transfer: &Deposit| {
+            let height = transfer.checkpoint_height;
+            let list =
+                watch_list.filter(|_| !is_repair || height >= state.all_addresses_end_height)?;
+            Some(
+                list.contains(address)
+                    || (is_repair && list.is_removed_after(address, height, state)),
+            )
+        };
         let (internal_transfers, deposits): (Vec<_>, Vec<_>) = (transfers.into_iter())
-            .filter(|transfer| is_listed(transfer.receipt.recipient) != Some(false))
-            .partition(|transfer| is_listed(transfer.receipt.sender) == Some(true));
+            .filter(|transfer| is_listed(&transfer.receipt.recipient, transfer) != Some(false))
+            .partition(|transfer| is_listed(&transfer.receipt.sender, transfer) == Some(true));
         let credits = self.insert_transfers(CREDITS_TABLE, &deposits, &mut state.credits)?;
         let summary = &mut state.internal_transfers;
         self.insert_transfers(INTERNAL_TRANSFERS_TABLE, &internal_transfers, summary)?;
@@ -163,22 +184,36 @@ impl Store {
         Ok(())
     }
 
-    /// Fails unless each table of transfers has all rows that `state` counts. Runs a transaction
-    /// of its own, which does not block other instances.
-    pub fn check_row_counts(&mut self, state: &State) -> Result<()> {
+    /// Fails unless each table of transfers has all rows that the stored state counts. Runs a
+    /// transaction of its own, which blocks no other.
+    pub fn check_row_counts(&mut self, chain_id: Hash) -> Result<()> {
         self.call_database(|database| database.begin_transaction(false))?;
-        (self.scan_database(|database| database.check_pages()))
-            .context("restore a complete backup, and delete the -wal and -shm files first")?;
-        for (table, TableSummary { last_id, row_count, .. }) in list_summaries(state) {
-            let query = format!("SELECT CAST(count(*) AS text) FROM {table} WHERE id <= {last_id}");
-            let rows = self.scan_database(|database| database.query_rows(&query, &[]))?;
-            let actual: u64 = rows[0][0].parse()?;
+        self.create_tables(chain_id)?;
+        let StoredState::Current(state) = self.load_state()? else {
+            bail!("pawl_cursor has lost its row or its version: {RESTORE_ADVICE}");
+        };
+        for (table, TableSummary { last_id, row_count, .. }) in list_summaries(&state) {
+            let actual = self.count_rows(table, *last_id)?;
             ensure!(
                 actual == *row_count,
                 "{table} has {actual} rows up to id {last_id}, expected {row_count}: {RESTORE_ADVICE}"
             );
         }
         self.commit_transaction()
+    }
+
+    pub fn check_pages(&mut self) -> Result<()> {
+        (self.scan_database(|database| database.check_pages()))
+            .context("restore a complete backup, and delete the -wal and -shm files first")
+    }
+
+    /// Returns the number of rows of `table` up to `last_id`.
+    pub fn count_rows(&mut self, table: &str, last_id: i64) -> Result<u64> {
+        // A count without a condition reads the smallest index, and decodes no row.
+        let query = format!(
+            "SELECT CAST((SELECT count(*) FROM {table}) - (SELECT count(*) FROM {table} WHERE id > {last_id}) AS text)"
+        );
+        Ok(self.scan_database(|database| database.query_rows(&query, &[]))?[0][0].parse()?)
     }
 
     /// Returns the summary of all rows of `table`.
@@ -230,12 +265,17 @@ impl Store {
     /// Returns the next changes after the row `last_id`, or none at the end of the log.
     pub fn load_address_changes(&mut self, last_id: i64) -> Result<Vec<AddressChange>> {
         let query = format!(
-            "SELECT CAST(id AS text) AS id_text, address, action FROM pawl_address_changes
+            "SELECT CAST(id AS text) AS id_text, address, action, CAST(first_height AS text) FROM pawl_address_changes
              WHERE id > {last_id} ORDER BY id LIMIT {CHUNK_ROW_COUNT}"
         );
         let parse_row = |row: &Vec<String>| {
             let (id, address) = (row[0].parse()?, parse_address(&row[1])?);
-            Ok(AddressChange { id, address, is_added: row[2] == "add" })
+            Ok(AddressChange {
+                id,
+                address,
+                is_added: row[2] == "add",
+                first_height: row[3].parse()?,
+            })
         };
         self.query_rows(&query, &[])?.iter().map(parse_row).collect()
     }

@@ -1,6 +1,9 @@
 //! The watched addresses. The database holds them as a log of changes, which all instances share.
 
-use std::{collections::HashSet, mem};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+};
 
 use anyhow::{Result, ensure};
 use pawl_certificate::Address;
@@ -16,6 +19,8 @@ pub(crate) struct WatchList {
     pub file: AddressFile,
     /// The result of the log up to `position`.
     addresses: HashSet<Address>,
+    /// The last removal of each address: its row of the log, and the height from which it applies.
+    removals: HashMap<Address, (i64, u64)>,
     position: AddressLogPosition,
     /// The number of watched addresses that the file lacked at the last report.
     unlisted_count: usize,
@@ -24,11 +29,24 @@ pub(crate) struct WatchList {
 impl WatchList {
     pub fn new(file: AddressFile) -> Self {
         let position = AddressLogPosition::START;
-        Self { file, addresses: HashSet::new(), position, unlisted_count: 0 }
+        Self {
+            file,
+            addresses: HashSet::new(),
+            removals: HashMap::new(),
+            position,
+            unlisted_count: 0,
+        }
     }
 
     pub fn contains(&self, address: &Address) -> bool {
         self.addresses.contains(address)
+    }
+
+    /// Returns whether `address` was removed only after the checkpoint at `height` of the chain of `state`.
+    pub fn is_removed_after(&self, address: &Address, height: u64, state: &State) -> bool {
+        self.removals.get(address).is_some_and(|&(id, first_height)| {
+            id > state.previous_chain_last_change_id && height < first_height
+        })
     }
 
     pub fn count_addresses(&self) -> usize {
@@ -49,6 +67,7 @@ impl WatchList {
                     self.addresses.insert(change.address);
                 } else {
                     self.addresses.remove(&change.address);
+                    self.removals.insert(change.address, (change.id, change.first_height));
                     removed.extend(self.file.contains(&change.address).then_some(change.address));
                 }
             }
@@ -94,6 +113,7 @@ impl WatchList {
             // A restore has shortened the log, so the addresses that it lost are added again.
             added.extend(mem::take(&mut self.addresses));
             self.position = AddressLogPosition::START;
+            self.removals.clear();
             self.read_log(store)?;
             ensure!(
                 self.position == state.address_log,

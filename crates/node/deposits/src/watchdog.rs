@@ -7,6 +7,8 @@ use std::{
 
 use tokio::time::{Instant, sleep};
 
+use crate::failure::TemporaryFailure;
+
 /// How long a database operation may take. The restart that follows can select another host.
 pub(crate) const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,7 +53,10 @@ impl Watchdog {
             {
                 let seconds = start_time.elapsed().as_secs();
                 if start_time.elapsed() >= *timeout {
-                    return anyhow::anyhow!("timeout after waiting {seconds} s for {subject}");
+                    return TemporaryFailure(format!(
+                        "timeout after waiting {seconds} s for {subject}"
+                    ))
+                    .into();
                 }
                 if report_time.elapsed() >= stall_timeout {
                     *report_time = Instant::now();

@@ -4,14 +4,12 @@
 //! range of a stored rescan. Inserts are idempotent and cursors only advance over what was written,
 //! so any number of instances may run at once.
 
-use std::{cmp::max_by_key, future::pending, time::Duration};
+use std::{cmp::max_by_key, future::pending, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use pawl_api::Deposit;
 use pawl_certificate::Certificate;
-use pawl_client::{
-    Client, DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint,
-};
+use pawl_client::{DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint};
 use tokio::{
     runtime::Handle,
     sync::watch,
@@ -21,6 +19,10 @@ use tokio::{
 use crate::{
     ServiceConfig,
     address_file::AddressFile,
+    metrics::Metrics,
+    nodes::Nodes,
+    repair::require_no_missing_rows,
+    row_audit::RowAudit,
     startup::initialize_database,
     state::{State, StoredState},
     store::{RESTORE_ADVICE, Store, create_conflict_error},
@@ -43,56 +45,93 @@ pub(crate) struct Worker {
     config: ServiceConfig,
     runtime: Handle,
     watchdog: Watchdog,
+    metrics: Arc<Metrics>,
+    nodes: Nodes,
     store: Store,
+    row_audit: RowAudit,
     watch_list: Option<WatchList>,
     stream: DepositStream,
     /// Runs beside `stream`, so that a rescan does not delay new deposits.
     rescan_stream: Option<DepositStream>,
     /// As of the last transaction.
     rescan_request_count: u64,
+    /// The state at the start, until the first checkpoint shows that a node answers.
+    initial_state: Option<State>,
 }
 
-/// Returns the stream after `cursor`. The history up to `stored_cursor` and up to the committee
+/// Returns the stream after `cursor`. The history up to the stored cursor and up to the committee
 /// record is trusted, so the later of them is its anchor.
 fn create_stream(
     config: &ServiceConfig,
     cursor: StreamCursor,
-    stored_cursor: StreamCursor,
+    state: &State,
+    min_confirmation_delay: Duration,
 ) -> Result<DepositStream> {
     let urls = Vec::from_iter(config.rpc_urls.iter().map(|url| url.expose_secret()));
-    let anchor = max_by_key(stored_cursor, config.initial_cursor, |it| it.checkpoint_height);
-    let policy = TrustPolicy {
-        anchor: Some(anchor.apply_pin(config.pin_hash)),
-        min_confirmation_delay: config.min_confirmation_delay,
-    };
+    let anchor = max_by_key(state.cursor, config.initial_cursor, |it| it.checkpoint_height);
+    let policy =
+        TrustPolicy { anchor: Some(anchor.apply_pin(config.pin_hash)), min_confirmation_delay };
     Ok(DepositStream::with_policy(&urls, cursor.apply_pin(config.pin_hash), policy)?)
 }
 
+fn create_live_stream(config: &ServiceConfig, state: &State) -> Result<DepositStream> {
+    if let Some(delay) = config.min_confirmation_delay {
+        return create_stream(
+            config,
+            state.cursor.apply_min_confirmation_delay(delay),
+            state,
+            delay,
+        );
+    }
+    // The reported delay matters only until the cursor has a minimum of its own.
+    let reported_ms =
+        state.cursor.min_confirmation_delay_ms.map_or(state.reported_confirmation_delay_ms, |_| 0);
+    let delay_ms = config.initial_cursor.min_confirmation_delay_ms.unwrap_or(0).max(reported_ms);
+    create_stream(config, state.cursor, state, Duration::from_millis(delay_ms))
+}
+
 impl Worker {
-    pub fn start(config: ServiceConfig, runtime: Handle, watchdog: Watchdog) -> Result<Self> {
+    pub fn start(
+        config: ServiceConfig,
+        runtime: Handle,
+        watchdog: Watchdog,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self> {
         // Refuses a bad file or URL before the database is changed.
         let open_file = || config.address_file.as_deref().map(AddressFile::open).transpose();
         let mut watch_list =
             watchdog.run_operation(ADDRESS_FILE, Duration::MAX, open_file)?.map(WatchList::new);
-        ensure!(!config.rpc_urls.is_empty(), StreamError::NoNodes);
-        config.rpc_urls.iter().try_for_each(|url| Client::new(url.expose_secret()).map(drop))?;
+        let nodes = Nodes::new(&config.rpc_urls, runtime.clone())?;
         let mut store = Store::open(&config, watchdog.clone())?;
-        let state = initialize_database(&config, &mut store, watch_list.as_mut())?;
+        let fetch_cursor = |height| {
+            let fetch = || nodes.fetch_earlier_cursor(config.initial_cursor, height);
+            watchdog.run_operation(
+                "a node that has the first checkpoint to read",
+                Duration::MAX,
+                fetch,
+            )
+        };
+        let state = initialize_database(&config, &mut store, watch_list.as_mut(), fetch_cursor)?;
+        let row_audit = RowAudit::start(&config, &mut store, &state)?;
         tracing::info!(
             after_checkpoint = state.cursor.checkpoint_height,
             address_count = watch_list.as_ref().map(WatchList::count_addresses),
             "crediting deposits"
         );
-        let stream = create_stream(&config, state.cursor, state.cursor)?;
+        let stream = create_live_stream(&config, &state)?;
         let mut worker = Self {
             config,
             runtime,
             watchdog,
+            metrics,
+            nodes,
             store,
+            row_audit,
             watch_list,
             stream,
             rescan_stream: None,
             rescan_request_count: 0,
+            initial_state: Some(state.clone()),
         };
         worker.align_streams(&state)?;
         Ok(worker)
@@ -109,7 +148,7 @@ impl Worker {
         }
         let mut report_time = Instant::now();
         // Nothing is received while a batch waits for a valid address file.
-        let mut pending_batch = None;
+        let (mut pending_batch, mut is_interrupted) = (None, false);
         while pending_batch.is_some() || !self.is_finished() {
             let result = self.runtime.clone().block_on(async {
                 tokio::select! {
@@ -121,10 +160,15 @@ impl Worker {
             });
             let batch = match self.check_for_conflict().and(result.transpose()) {
                 Ok(Some(batch)) => batch,
-                Ok(None) => break,
+                Ok(None) => {
+                    is_interrupted = true;
+                    break;
+                }
                 Err(error @ StreamError::Conflict(_)) => return self.record_conflict(error),
                 Err(error) => return Err(error.into()),
             };
+            self.row_audit.check_results()?;
+            self.metrics.record_health(self.stream.get_health());
             // The file is read after the checkpoints arrive, so that it is at least as new.
             match self.reload_address_file() {
                 Err(error) => {
@@ -151,7 +195,11 @@ impl Worker {
             let height = stream.get_cursor().checkpoint_height;
             tracing::warn!(height, "the rescan is incomplete, and resumes at the next start");
         }
-        Ok(())
+        if is_interrupted {
+            return Ok(());
+        }
+        self.watchdog
+            .run_operation("a count of the rows", Duration::MAX, || self.row_audit.wait_for_count())
     }
 
     fn has_reached_end(&self) -> bool {
@@ -238,8 +286,31 @@ impl Worker {
         Ok(())
     }
 
+    /// Asks the nodes, before the first checkpoint is stored, what the committee record does not
+    /// show. Returns the confirmation delay that they report for a chain of protocol version 1.
+    fn inspect_chain(&mut self, batch: &Batch) -> Result<Option<u64>> {
+        let Some(first) = batch.checkpoints.first().filter(|_| !batch.is_rescan) else {
+            return Ok(None);
+        };
+        let Some(state) = self.initial_state.take() else { return Ok(None) };
+        let chain_id = state.cursor.chain_id;
+        if state.is_unused()
+            && self.config.start_height.is_none()
+            && let Some(halted_chain_id) = self.nodes.find_halted_chain(chain_id)
+        {
+            bail!(
+                "the database is new, and this chain continues the halted chain {halted_chain_id}; \
+                 add --recovery-history to credit its deposits too, or --start-height 1 to skip them"
+            );
+        }
+        let is_unknown = first.cursor.min_confirmation_delay_ms.is_none()
+            && state.reported_confirmation_delay_ms == 0;
+        Ok(is_unknown.then(|| self.nodes.fetch_confirmation_delay_ms(chain_id)).flatten())
+    }
+
     /// Writes the rows and the cursor of `batch` in one transaction, and returns the new credits.
     fn store_batch(&mut self, batch: &Batch) -> Result<Vec<Deposit>> {
+        let reported_delay_ms = self.inspect_chain(batch)?;
         self.store.begin_transaction()?;
         self.store.require_no_conflict()?;
         let stored = self.load_state()?;
@@ -258,13 +329,34 @@ impl Worker {
             None => bail!("the database has changed from --all-addresses to an address list"),
         }
         let checkpoints = advance_cursor(&mut state, batch);
-        let transfers = checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits);
+        let first_index =
+            checkpoints.partition_point(|it| it.cursor.checkpoint_height < state.first_height);
+        let transfers =
+            checkpoints[first_index..].iter().flat_map(VerifiedCheckpoint::iter_deposits);
         let credits =
             self.store.insert_watched_transfers(transfers, self.watch_list.as_ref(), &mut state)?;
+        if batch.is_rescan {
+            let (missing_count, new_count) =
+                (state.missing_rows.current_chain, state.count_rows() - stored.count_rows());
+            state.missing_rows.current_chain = missing_count.saturating_sub(new_count);
+        }
+        if let Some(delay_ms) = reported_delay_ms {
+            state.reported_confirmation_delay_ms = delay_ms;
+        }
         if state != *stored {
             self.store.save_state(&state)?;
         }
         self.store.commit_transaction()?;
+        require_no_missing_rows(&state)?;
+        if reported_delay_ms.is_some() {
+            self.stream = create_live_stream(
+                &self.config,
+                &State { cursor: self.stream.get_cursor(), ..state.clone() },
+            )?;
+        }
+        if let Some(last) = batch.checkpoints.last().filter(|_| !batch.is_rescan) {
+            self.metrics.record_checkpoint(&last.certificate.checkpoint);
+        }
         self.align_streams(&state)?;
         Ok(credits)
     }
@@ -276,13 +368,14 @@ impl Worker {
             bail!("the database was restored to a time before a rescan; run with --rescan again");
         }
         self.rescan_request_count = state.rescan_request_count;
+        self.metrics.record_state(state, self.watch_list.as_ref().map(WatchList::count_addresses));
         let is_ahead = |stream: &DepositStream, cursor: &StreamCursor| {
             stream.get_cursor().checkpoint_height > cursor.checkpoint_height
         };
         if is_ahead(&self.stream, &state.cursor) {
             let height = state.cursor.checkpoint_height;
             tracing::warn!(height, "the database's cursor moved back; resuming from it");
-            self.stream = create_stream(&self.config, state.cursor, state.cursor)?;
+            self.stream = create_live_stream(&self.config, state)?;
         }
         match state.rescan {
             Some(rescan) => {
@@ -293,8 +386,10 @@ impl Worker {
                         last_height = rescan.end.checkpoint_height,
                         "rescanning"
                     );
+                    // The stored cursor has accepted the delays of these terms.
+                    let cursor = rescan.cursor.apply_min_confirmation_delay(Duration::ZERO);
                     self.rescan_stream =
-                        Some(create_stream(&self.config, rescan.cursor, state.cursor)?);
+                        Some(create_stream(&self.config, cursor, state, Duration::ZERO)?);
                 }
             }
             None => {

@@ -136,8 +136,19 @@ impl EngineHandle {
         &self,
         answer: impl FnOnce(&NodeView) -> QueryResult<T> + Send + 'static,
     ) -> Result<T, RpcError> {
+        let answer_if_trusted = move |view: &NodeView| {
+            require_trusted_history(view.is_trusted, &view.status)?;
+            answer(view)
+        };
+        self.read_any_view(answer_if_trusted).await
+    }
+
+    /// As [`Self::read_view`], but `answer` applies rule C13.
+    pub async fn read_any_view<T: Send + 'static>(
+        &self,
+        answer: impl FnOnce(&NodeView) -> QueryResult<T> + Send + 'static,
+    ) -> Result<T, RpcError> {
         let view = self.get_view().await?;
-        require_trusted_history(view.is_trusted, &view.status)?;
         self.convert_result(self.caller.run_job(move || answer(&view)).await).await
     }
 

@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pawl_api::{limits::*, methods::*, *};
-use pawl_certificate::{Address, Certificate};
+use pawl_certificate::{Address, Certificate, Receipt};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -18,6 +18,7 @@ use crate::{
         get_committee, load_certificate, load_certificates, load_receipts, report_absence,
         resolve_limit,
     },
+    recovered_history,
     view::NodeView,
 };
 
@@ -71,9 +72,6 @@ impl DepositScan {
         let Status { chain_id, checkpoint_height: newest, .. } = &view.status;
         let height = cursor.checkpoint_height;
         let refuse = |reason: &str| Err(RpcError::for_parameter("cursor", reason).into());
-        if !chain_id.0.starts_with(&cursor.chain_prefix) {
-            return refuse(&format!("it belongs to another chain than {chain_id}"));
-        }
         if height > *newest {
             let message =
                 format!("the node is at checkpoint {newest}, behind the cursor at {height}");
@@ -92,9 +90,27 @@ impl DepositScan {
         Ok(if is_at_end { (height + 1, 0) } else { (height, cursor.receipt_count) })
     }
 
+    fn is_selected(&self, receipt: &Receipt) -> bool {
+        self.addresses.as_ref().is_none_or(|set| set.contains(&receipt.recipient))
+    }
+
+    /// Rule V8. Reads one checkpoint after a `cursor` that is not of the node's own chain.
+    fn read_recovered_page(&self, view: &NodeView, cursor: &Cursor) -> QueryResult<DepositPage> {
+        let (deposits, end_cursor) = recovered_history::read_deposits(view, cursor)?;
+        let selected =
+            deposits.into_iter().filter(|(deposit, _)| self.is_selected(&deposit.receipt));
+        let (deposits, cursors): (Vec<_>, Vec<_>) = selected.take(self.limit).unzip();
+        let next_cursor = cursors.get(self.limit - 1).copied().unwrap_or(end_cursor);
+        let Status { checkpoint_height, finality, .. } = view.status;
+        Ok(DepositPage { deposits, next_cursor, checkpoint_height, finality })
+    }
+
     fn read_page(&self, view: &NodeView) -> QueryResult<(DepositPage, bool)> {
         let Status { chain_id, checkpoint_height: newest, finality, .. } = view.status;
         let mut next_cursor = self.cursor.unwrap_or(Cursor::new(&chain_id, 0, &chain_id, 0));
+        if !chain_id.0.starts_with(&next_cursor.chain_prefix) {
+            return Ok((self.read_recovered_page(view, &next_cursor)?, false));
+        }
         let (mut height, mut first_index) = Self::locate_cursor(view, &next_cursor)?;
         let (mut deposits, mut cost) = (Vec::new(), 0);
         // The certificates say which checkpoints have receipts, so a missing list is noticed.
@@ -107,7 +123,7 @@ impl DepositScan {
                     |count| Cursor::new(&chain_id, height, &certificate.checkpoint_hash, count);
                 let list = load_receipts(view, &certificate)?;
                 for (index, receipt) in (0..).zip(&list.receipts).skip(first_index as usize) {
-                    if self.addresses.as_ref().is_none_or(|set| set.contains(&receipt.recipient)) {
+                    if self.is_selected(receipt) {
                         deposits.push(Deposit::new(
                             &certificate.checkpoint,
                             index,

@@ -23,7 +23,7 @@ pub(crate) fn create_state_error(status: &Status, code: ErrorCode, message: Stri
     require_current(status).err().unwrap_or_else(|| create_error(status, code, message))
 }
 
-fn create_error(status: &Status, code: ErrorCode, message: String) -> RpcError {
+pub(crate) fn create_error(status: &Status, code: ErrorCode, message: String) -> RpcError {
     let checkpoint_height = Some(status.checkpoint_height);
     let data = Some(ErrorData { checkpoint_height, ..ErrorData::default() });
     RpcError { data, ..RpcError::new(code, message) }

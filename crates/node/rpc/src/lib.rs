@@ -28,6 +28,8 @@ mod page;
 mod proofs;
 mod read_queue;
 mod receipt_cache;
+mod recovered_history;
+mod refusals;
 mod routes;
 mod served_engine;
 mod server;
@@ -35,6 +37,7 @@ mod submission;
 mod transport;
 mod view;
 
+pub use recovered_history::{load_recovery_info, store_recovered_entries, store_recovery_info};
 pub use served_engine::ServedEngine;
 pub use server::RpcServer;
 pub use transport::{AllowedHost, AllowedOrigin, RpcConfig};

@@ -14,6 +14,7 @@ use crate::{
     engine_handle::{EngineHandle, LookupKind, QueryResult},
     freshness::require_current,
     history::{report_absence, resolve_limit},
+    recovered_history,
 };
 
 fn load_transaction_state(queries: &Queries, hash: &Hash) -> QueryResult<TransactionState> {
@@ -22,6 +23,11 @@ fn load_transaction_state(queries: &Queries, hash: &Hash) -> QueryResult<Transac
         report_absence(&queries.status, ErrorCode::NotFound, message)
     })?;
     Ok(state)
+}
+
+/// Returns whether `error` can mean that the current chain does not know a transaction.
+pub(crate) fn is_absence(error: &RpcError) -> bool {
+    [ErrorCode::NotFound, ErrorCode::Syncing].into_iter().any(|code| error.has_code(code))
 }
 
 fn get_transaction_status(state: TransactionState) -> TransactionStatus {
@@ -42,10 +48,24 @@ pub(crate) fn require_final_transaction(queries: &Queries, hash: &Hash) -> Query
     Err(report_absence(&queries.status, code, format!("transaction {hash} {reason}")))
 }
 
-pub(crate) fn get_transaction(
-    queries: &Queries,
-    GetTransaction { transaction_hash }: GetTransaction,
-) -> QueryResult<TransactionInfo> {
+pub(crate) async fn get_transaction(
+    handle: EngineHandle,
+    GetTransaction { transaction_hash: hash }: GetTransaction,
+) -> Result<TransactionInfo, RpcError> {
+    match handle
+        .run_lookup(LookupKind::Point, move |queries| describe_transaction(queries, hash))
+        .await
+    {
+        Err(error) if is_absence(&error) => {
+            handle
+                .read_view(move |view| recovered_history::get_transaction(view, hash, error))
+                .await
+        }
+        result => result,
+    }
+}
+
+fn describe_transaction(queries: &Queries, transaction_hash: Hash) -> QueryResult<TransactionInfo> {
     let state = load_transaction_state(queries, &transaction_hash)?;
     let (block_hash, checkpoint_height) = match state {
         TransactionState::Mined { block_hash } => (Some(block_hash), None),
@@ -62,6 +82,7 @@ pub(crate) fn get_transaction(
         block_hash,
         checkpoint_height,
         unfinalized_at_height,
+        halted_chain_id: None,
     })
 }
 

@@ -17,7 +17,8 @@ use crate::{
     engine_handle::{EngineClient, EngineHandle, LookupKind, QueryResult},
     feed, history, lookups,
     openrpc::{DescribeMethod, create_document, describe_method, describe_subscription},
-    proofs,
+    proofs, recovered_history,
+    refusals::submit_transactions,
     transport::Registry,
     view::NodeView,
 };
@@ -32,7 +33,7 @@ pub(crate) fn register_builtin_methods(builder: &mut RegistryBuilder) {
     builder.add_read(blocks::get_dag);
     builder.add_method(proofs::get_deposit_proof);
     builder.add_method(lookups::get_unfinalized_transfers);
-    builder.add_lookup(LookupKind::Point, lookups::get_transaction);
+    builder.add_method(lookups::get_transaction);
     builder.add_lookup(LookupKind::Point, lookups::get_account);
     builder.add_lookup(LookupKind::Point, lookups::get_stake);
     builder.add_method(send_transaction);
@@ -54,6 +55,7 @@ pub(crate) fn create_registry(
     builder.add_read(history::get_committee);
     builder.add_read(history::get_stake_table);
     builder.add_method(history::get_conflict);
+    builder.add_read(recovered_history::get_recovery);
     builder.add_method(feed::get_deposits);
     builder.add_read(proofs::get_history_proof);
     register_chain_methods(&mut builder);
@@ -139,7 +141,10 @@ async fn send_transaction(
 ) -> Result<SentTransaction, RpcError> {
     let transaction = decode_transaction("transaction", &parameters.transaction)?;
     let transaction_hash = transaction.get_hash();
-    handle.submit_transactions(vec![transaction]).await?.into_iter().collect::<Result<(), _>>()?;
+    submit_transactions(&handle, vec![transaction])
+        .await?
+        .into_iter()
+        .collect::<Result<(), _>>()?;
     Ok(SentTransaction { transaction_hash })
 }
 
@@ -161,7 +166,7 @@ async fn send_transactions(
         ..MIN_WORKER_TRANSACTIONS => decode_transactions()?,
         _ => handle.caller.run_job(decode_transactions).await?,
     };
-    let results = handle.submit_transactions(transactions.clone()).await?;
+    let results = submit_transactions(&handle, transactions.clone()).await?;
     let create_outcome = |(transaction, result): (&Transaction, Result<(), RpcError>)| {
         SendOutcome { transaction_hash: transaction.get_hash(), error: result.err() }
     };

@@ -11,7 +11,8 @@ use serde::Serialize;
 use crate::{
     engine_handle::{EngineHandle, LookupKind, QueryResult},
     history::{load_certificate, load_committee, load_receipts, report_absence, report_corruption},
-    lookups::require_final_transaction,
+    lookups::{is_absence, require_final_transaction},
+    recovered_history,
     view::NodeView,
 };
 
@@ -26,9 +27,18 @@ pub(crate) async fn get_deposit_proof(
             return Ok(proof);
         }
         // Succeeds only if the transaction became final after the view was created.
-        handle
+        match handle
             .run_lookup(LookupKind::Point, move |state| require_final_transaction(state, &hash))
-            .await?;
+            .await
+        {
+            Err(error) if is_absence(&error) => {
+                let read = move |view: &NodeView| {
+                    recovered_history::get_deposit_proof(view, &hash, output_index, error)
+                };
+                return handle.read_view(read).await;
+            }
+            result => result?,
+        }
     }
 }
 
@@ -49,13 +59,7 @@ fn find_proof(
     let height = position.checkpoint_height;
     let certificate = load_certificate(view, height)?;
     let list = load_receipts(view, &certificate)?;
-    if list.receipts.get(first_index as usize).is_none_or(|first| first.transaction_hash != *hash) {
-        return Err(report_corruption(format!("receipt {hash}")));
-    }
-    let index = find_output(&list.receipts, first_index, output_index).ok_or_else(|| {
-        let message = format!("transaction {hash} has no deposit with this output_index");
-        report_absence(&view.status, ErrorCode::NotFound, message)
-    })?;
+    let index = select_output(view, &list.receipts, hash, first_index, output_index)?;
     let receipt = list.receipts[index as usize].clone();
 
     let term = view.compute_term(height);
@@ -68,10 +72,27 @@ fn find_proof(
         .then(|| get_history_proof(view, GetHistoryProof { height, trusted_term }).map(Box::new))
         .transpose()?;
     let path = list.tree.get_path(index as usize);
-    Ok(Some(DepositProof { receipt, index, path, certificate, handoffs, history }))
+    Ok(Some(DepositProof { receipt, index, path, certificate, handoffs, history, recovery: None }))
 }
 
-/// Returns the index of the receipt for `output_index`. The receipts of a transaction are
+/// Returns the index of the receipt for `output_index` of the transaction `hash`, whose first one is at `first_index`.
+pub(crate) fn select_output(
+    view: &NodeView,
+    receipts: &[Receipt],
+    hash: &Hash,
+    first_index: u32,
+    output_index: Option<u32>,
+) -> QueryResult<u32> {
+    if receipts.get(first_index as usize).is_none_or(|first| first.transaction_hash != *hash) {
+        return Err(report_corruption(format!("receipt {hash}")));
+    }
+    find_output(receipts, first_index, output_index).ok_or_else(|| {
+        let message = format!("transaction {hash} has no deposit with this output_index");
+        report_absence(&view.status, ErrorCode::NotFound, message)
+    })
+}
+
+/// The receipts of a transaction are
 /// consecutive from `first_index`, and one without an `output_index` counts as output 0.
 fn find_output(receipts: &[Receipt], first_index: u32, output_index: Option<u32>) -> Option<u32> {
     let Some(expected) = output_index else { return Some(first_index) };

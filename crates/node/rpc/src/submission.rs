@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pawl_api::{ErrorCode, RpcError, Status};
+use pawl_api::{ErrorCode, RpcError};
 use pawl_chain::{Transaction, TransactionError};
 use pawl_engine::{Engine, EngineError, SubmissionId};
 use tokio::{
@@ -12,7 +12,6 @@ use tokio::{
 
 use crate::{
     engine_handle::send_request,
-    freshness::create_state_error,
     transport::{Caller, Permit, Scheduler},
 };
 
@@ -111,8 +110,7 @@ async fn merge_calls<P: Send + 'static>(
 pub(crate) struct SubmissionQueue {
     receiver: mpsc::Receiver<Submission>,
     received_group: Option<Submission>,
-    /// The status is that at submission.
-    outstanding_groups: BTreeMap<SubmissionId, (Status, oneshot::Sender<SubmissionResults>)>,
+    outstanding_groups: BTreeMap<SubmissionId, oneshot::Sender<SubmissionResults>>,
 }
 
 impl SubmissionQueue {
@@ -135,32 +133,30 @@ impl SubmissionQueue {
         let Some(Submission { transactions, reply }) = self.received_group.take() else {
             return Ok(());
         };
-        // A refusal may come from any state from now on, so the node must be current now.
-        let status = engine.report_status(now)?;
         let id = engine.submit_transactions(now, &transactions)?;
-        self.outstanding_groups.insert(id, (status, reply));
+        self.outstanding_groups.insert(id, reply);
         Ok(())
     }
 
     pub fn answer_groups(&mut self, engine: &mut Engine) {
         while let Some((id, results)) = engine.poll_submission() {
-            if let Some((status, reply)) = self.outstanding_groups.remove(&id) {
-                let convert_result =
-                    |result: Result<_, _>| result.map_err(|error| convert_error(&status, error));
+            if let Some(reply) = self.outstanding_groups.remove(&id) {
+                let convert_result = |result: Result<_, _>| result.map_err(convert_error);
                 drop(reply.send(results.into_iter().map(convert_result).collect()));
             }
         }
     }
 }
 
-fn convert_error(status: &Status, error: TransactionError) -> RpcError {
+/// The mempool does not know whether a refusal is permanent; `refusals` decides that.
+fn convert_error(error: TransactionError) -> RpcError {
     let message = error.to_string();
     match (error.get_retry_after(), error) {
         (Some(delay), _) => RpcError::for_overload(message, delay),
         (None, TransactionError::Invalid(_)) => {
             RpcError::new(ErrorCode::InvalidTransaction, message)
         }
-        (None, _) => create_state_error(status, ErrorCode::InapplicableTransaction, message),
+        (None, _) => RpcError::new(ErrorCode::DeclinedTransaction, message),
     }
 }
 

@@ -58,7 +58,8 @@ pub struct TrustedCheckpoint {
     pub height: u64,
     pub hash: Hash,
     /// A time at which finality was still paused at this checkpoint. The trusting period restarts then.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "crate::timestamp::deserialize_timestamp")]
     pub confirmed_at: Option<SystemTime>,
 }
 
@@ -267,7 +268,7 @@ impl NodeConfig {
             );
             ensure!(
                 confirmed_at.is_none_or(|time| time <= SystemTime::now() + MAX_CLOCK_OFFSET),
-                "trusted_checkpoint.confirmed_at is in the future; give the time in UTC"
+                "trusted_checkpoint.confirmed_at is in the future; a time without an offset is in UTC"
             );
         }
         let network = &self.network;

@@ -21,6 +21,7 @@ pub mod signer_files;
 mod start_context;
 mod startup;
 mod suspend;
+mod timestamp;
 
 pub use bootstrap::BootstrapAddress;
 pub use change_file::{ApprovedChange, read_change_file};
@@ -30,3 +31,4 @@ pub use line_writer::{EXIT_FLUSH_TIMEOUT, LineWriter, STANDARD_ERROR};
 pub use logging::{format_state, initialize_logging};
 pub use start_context::StartContext;
 pub use startup::{run_node, run_wrapped_node};
+pub use timestamp::parse_timestamp;

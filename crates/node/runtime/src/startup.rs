@@ -30,6 +30,7 @@ use crate::{
     metrics::Metrics,
     migration::verify_rows,
     read_genesis_file,
+    recovery::{import_history, remove_halted_approvals},
     signer_files::unlock_keystore,
     suspend::SuspensionClock,
 };
@@ -69,13 +70,14 @@ fn run_event_loop<C: HostedChain>(
 
 async fn start_builtin_node(
     config_path: &Path,
-    config: NodeConfig,
+    mut config: NodeConfig,
     wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
 ) -> Result<EventLoop<Box<dyn Protocol>>> {
     let signals = Signals::install()?;
     let genesis = read_genesis_file(&config.genesis_file).context("genesis_file")?;
     genesis.validate().context("genesis_file")?;
     let chain_id = genesis.compute_chain_id();
+    remove_halted_approvals(&mut config, &genesis);
     let open_store = |config: &NodeConfig| {
         let directory = &config.data_directory;
         migrate_data_directory(directory, |rows| verify_rows(rows, &genesis, chain_id))?;
@@ -89,6 +91,7 @@ async fn start_builtin_node(
     let rpc = node.start_rpc_server(RpcServer::start).await?;
     let engine =
         Engine::open(node.engine_config.clone(), &genesis, &node.resources, Duration::ZERO)?;
+    import_history(&node.config, &genesis, &*node.resources.store)?;
     let context = StartContext {
         node_config: &node.config,
         engine_config: &node.engine_config,

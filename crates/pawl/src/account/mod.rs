@@ -1,6 +1,7 @@
 //! What the `wallet`, `stake` and `genesis` commands share: account keys and transaction submission.
 
 mod key_file;
+mod node_pool;
 mod salt_log;
 mod signing;
 mod submission;
@@ -10,10 +11,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 pub use key_file::{KeySource, create_key_file};
+pub use node_pool::NodeOptions;
 use pawl_certificate::{Address, Bls, StakeRegistration};
 use pawl_node::read_json_file;
-pub use submission::{NodeOptions, SendOptions, send_action};
-pub use tracking::TransactionTracker;
+pub use submission::{SendOptions, send_action, track_transaction};
+pub use tracking::TimeoutOptions;
 
 /// The file that `pawl key register` writes.
 #[derive(serde::Serialize, serde::Deserialize)]

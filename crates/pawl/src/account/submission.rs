@@ -1,55 +1,53 @@
-//! Signs a transaction and sends it to a node.
+//! Signs a transaction, sends it, and says what its outcome is.
 
-use std::{
-    fmt::Display,
-    time::{Duration, Instant},
+use std::fmt::Display;
+
+use anyhow::{Context, Result, anyhow};
+use pawl_api::{
+    StateSelector, TransactionInfo, TransactionStatus,
+    methods::{GetRecovery, GetTransaction},
 };
-
-use anyhow::{Context, Result};
-use pawl_api::{ErrorCode, StateSelector};
 use pawl_certificate::{FORMAT_VERSION, Hash};
 use pawl_chain::{AccountKey, Action, Transaction, TransactionBody};
-use pawl_client::{Client, ClientError, SecretUrl};
-use pawl_node::{STANDARD_ERROR, config::DEFAULT_RPC_ADDRESS};
+use pawl_node::STANDARD_ERROR;
+use serde_json::json;
 
-use super::{TransactionTracker, salt_log::SaltLog, signing::sign_body};
+use super::{
+    node_pool::{NodeOptions, NodePool},
+    salt_log::SaltLog,
+    signing::sign_body,
+    tracking::{Deadline, TimeoutOptions, TransactionTracker, WaitError, WaitLevel},
+};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const FAILURE_REASON: &str = "failed and has no effect: another final transaction used its nonce";
 
 #[derive(clap::Args)]
-pub struct NodeOptions {
-    /// The node's RPC URL
-    #[arg(long, global = true, value_name = "URL", env = "PAWL_RPC_URL", hide_env_values = true)]
-    #[arg(default_value_t = SecretUrl::new(&format!("http://{DEFAULT_RPC_ADDRESS}")))]
-    rpc_url: SecretUrl,
-    /// Print the result as JSON
-    #[arg(long, global = true)]
-    pub json: bool,
-}
-
-impl NodeOptions {
-    pub fn create_client(&self) -> Result<Client> {
-        Ok(Client::new(self.rpc_url.expose_secret())?)
-    }
-
-    /// Prints `value` as JSON or `text`, as the options ask.
-    pub fn print_result(&self, value: &impl serde::Serialize, text: &str) -> Result<()> {
-        use std::io::Write;
-        let json = self.json.then(|| serde_json::to_string_pretty(value)).transpose()?;
-        Ok(writeln!(std::io::stdout(), "{}", json.as_deref().unwrap_or(text))?)
-    }
+pub struct WaitOptions {
+    /// Exit with status 0 once the transaction is at this level
+    #[arg(long, value_name = "LEVEL", default_value = "final", default_missing_value = "final")]
+    #[arg(num_args = 0..=1, require_equals = true)]
+    wait: WaitLevel,
+    #[command(flatten)]
+    timeout: TimeoutOptions,
 }
 
 #[derive(clap::Args)]
 pub struct SendOptions {
-    /// Wait until the transaction is final, not only mined; exit 1 if it fails
-    #[arg(long)]
-    wait: bool,
-    /// Use this nonce, and do not wait until the transaction is mined. Repeating a command with
-    /// the same nonce cannot take effect twice
+    /// Use this nonce. Repeating a command with the same nonce cannot take effect twice
     #[arg(long, value_name = "N")]
     nonce: Option<u64>,
+    #[command(flatten)]
+    wait: WaitOptions,
+}
+
+/// A signed transaction, and how its command is repeated safely.
+struct Payment {
+    transaction: Transaction,
+    /// Whether an earlier command may have sent it, or another transaction with its nonce.
+    is_retry: bool,
+    retry_advice: String,
+    /// Locked until a node has the transaction.
+    salt_log: Option<SaltLog>,
 }
 
 /// Signs and sends `action`, and prints the transaction's hash.
@@ -62,61 +60,129 @@ pub async fn send_action(
     action: Action,
     options: &SendOptions,
 ) -> Result<()> {
-    let (client, sender) = (node.create_client()?, key.get_address());
-    let chain_id = client.get_status().await?.chain_id;
-    let salt_log = SaltLog::open(&chain_id, &sender).await.inspect_err(report_salt_error).ok();
-    let nonce = match options.nonce {
-        Some(nonce) => nonce,
-        None => client.get_account(sender, StateSelector::Latest).await?.next_nonce,
+    let (pool, sender, mut deadline) =
+        (node.create_pool()?, key.get_address(), options.wait.timeout.start_timer());
+    let sign_transaction = async {
+        let status = pool.get_status().await?;
+        let salt_log =
+            SaltLog::open(&status.chain_id, &sender).await.inspect_err(report_salt_error).ok();
+        let nonce = match options.nonce {
+            Some(nonce) => nonce,
+            None => pool.get_account(sender, StateSelector::Latest).await?.next_nonce,
+        };
+        let (body, is_retry) = (
+            TransactionBody { version: FORMAT_VERSION, sender, nonce, action },
+            options.nonce.is_some(),
+        );
+        let earlier = if is_retry {
+            find_earlier_attempts(&pool, key, &body).await
+        } else {
+            EarlierAttempts::default()
+        };
+        let transaction = earlier.final_attempt.unwrap_or_else(|| {
+            let signing_hash = body.compute_signing_hash(&status.chain_id);
+            let salt = select_salt(
+                salt_log.as_ref(),
+                &signing_hash,
+                is_retry.then_some(earlier.command_count),
+            );
+            sign_body(key, &status.chain_id, body, salt)
+        });
+        let retry_advice = format!(
+            "repeat the command with `--nonce {nonce}`, so that it takes effect at most once"
+        );
+        Ok((
+            Payment { transaction, is_retry, retry_advice, salt_log },
+            status.confirmation_delay_ms,
+        ))
     };
-    let body = TransactionBody { version: FORMAT_VERSION, sender, nonce, action };
-    let salt = select_salt(salt_log.as_ref(), &body.compute_signing_hash(&chain_id), options);
-    let transaction = sign_body(key, &chain_id, body, salt);
-    let hash = transaction.get_hash();
-    let describe_retry = |state: &str| {
-        format!(
-            "transaction {hash} {state}; \
-             repeat the command with `--nonce {nonce}`, so that it takes effect at most once"
-        )
+    let (payment, delay_ms) =
+        deadline.run_step(sign_transaction).await.context("nothing was sent")?;
+    deadline.add_confirmation_delay(delay_ms);
+    send_payment(node, &pool, payment, options.wait.wait, deadline).await
+}
+
+/// The attempts of a payment on the halted chains that the present one continues.
+#[derive(Default)]
+struct EarlierAttempts {
+    /// The number of this machine's commands that signed it with a new salt.
+    command_count: usize,
+    /// The one that took effect, if this machine can sign it again.
+    final_attempt: Option<Transaction>,
+}
+
+/// A failed call leaves an attempt unnoticed. That is safe, because a recovery keeps the nonces.
+async fn find_earlier_attempts(
+    pool: &NodePool,
+    key: &AccountKey,
+    body: &TransactionBody,
+) -> EarlierAttempts {
+    let mut attempts = EarlierAttempts::default();
+    for link in pool.call(GetRecovery {}).await.unwrap_or_default().links {
+        let chain_id = link.point.chain_id;
+        let log = SaltLog::open(&chain_id, &body.sender).await.ok();
+        let salts = log
+            .and_then(|log| log.list_salts(&body.compute_signing_hash(&chain_id)).ok())
+            .unwrap_or_default();
+        attempts.command_count += salts.len();
+        let transaction = sign_body(key, &chain_id, body.clone(), salts.first().copied());
+        let info = pool.call(GetTransaction { transaction_hash: transaction.get_hash() }).await;
+        if attempts.command_count <= 1
+            && info.is_ok_and(|info| info.status == TransactionStatus::Final)
+        {
+            attempts.final_attempt = Some(transaction);
+        }
+    }
+    attempts
+}
+
+async fn send_payment(
+    node: &NodeOptions,
+    pool: &NodePool,
+    payment: Payment,
+    level: WaitLevel,
+    deadline: Deadline,
+) -> Result<()> {
+    let Payment { transaction, is_retry, retry_advice, salt_log } = payment;
+    let (hash, nonce) = (transaction.get_hash(), transaction.get_body().nonce);
+    let earlier_attempt = format!(
+        "an earlier attempt with nonce {nonce} may take effect; run `pawl wallet track` with its hash before you use another nonce"
+    );
+    let describe_error = |error| match error {
+        WaitError::Refused(error) if is_retry => {
+            anyhow!("the node refused transaction {hash}, but {earlier_attempt}: {error}")
+        }
+        WaitError::Refused(error) => anyhow!("the node refused transaction {hash}: {error}"),
+        WaitError::Failed if is_retry => anyhow!(
+            "the node refused transaction {hash}, because a final one has its nonce, but {earlier_attempt}"
+        ),
+        WaitError::Failed => anyhow!("transaction {hash} {FAILURE_REASON}"),
+        WaitError::Unknown(reason) => {
+            anyhow!("transaction {hash} may still take effect; {retry_advice}: {reason}")
+        }
     };
     STANDARD_ERROR.write_line(format_args!("Sending transaction {hash} with nonce {nonce}."));
-    match submit_transaction(&client, &transaction).await {
-        Ok(()) => drop(salt_log),
-        Err(error) if is_refusal(&error) => {
-            let mut message = format!("the node refused transaction {hash}");
-            if options.nonce.is_some() {
-                message += &format!(
-                    ", but an earlier attempt with nonce {nonce} may take effect; \
-                     run `pawl wallet track` with its hash before you use another nonce"
-                );
-            }
-            return Err(error).context(message);
-        }
-        Err(error) => return Err(error).context(describe_retry("may have been received")),
-    }
+    let mut tracker = TransactionTracker::new(pool, hash, Some(&transaction));
+    tracker.wait_for_acceptance(deadline).await.map_err(describe_error)?;
+    drop(salt_log);
     // The transaction is sent, so a failure to print must not change the exit status.
     let print_result = |result: &serde_json::Value| {
         if let Err(error) = node.print_result(result, &hash.to_string()) {
             STANDARD_ERROR.write_line(format_args!("warning: cannot print the result: {error}"));
         }
     };
-    let mut result = serde_json::json!({ "transaction_hash": hash, "nonce": nonce });
+    let mut result = json!({ "transaction_hash": hash, "nonce": nonce });
     // The hash is printed before the wait, so that an interrupted wait can be resumed.
     if !node.json {
         print_result(&result);
     }
-    if options.wait || options.nonce.is_none() {
-        let mut tracker = TransactionTracker::for_accepted(&client, hash);
-        let outcome = match options.wait {
-            true => tracker.wait_for_finality().await,
-            false => tracker.wait_for_confirmation(transaction.get_body()).await,
-        };
-        let info = outcome.map_err(|error| match error.is::<ClientError>() {
-            true => error.context(describe_retry("was accepted, but its status is unknown")),
-            false => error,
-        })?;
-        result["status"] = serde_json::to_value(info.status)?;
-        result["checkpoint_height"] = info.checkpoint_height.into();
+    if level != WaitLevel::Accepted {
+        let info = tracker.wait_for_level(level, deadline).await.map_err(describe_error)?;
+        result["status"] = json!(info.status);
+        result["checkpoint_height"] = json!(info.checkpoint_height);
+        if let Some(chain_id) = info.halted_chain_id {
+            result["halted_chain_id"] = json!(chain_id);
+        }
     }
     if node.json {
         print_result(&result);
@@ -124,14 +190,35 @@ pub async fn send_action(
     Ok(())
 }
 
-/// Returns a new salt for a new payment, and the first attempt's salt for a retry.
-fn select_salt(log: Option<&SaltLog>, signing_hash: &Hash, options: &SendOptions) -> Option<Hash> {
-    if options.nonce.is_some() {
-        match log?.list_salts(signing_hash).inspect_err(report_salt_error).ok()?[..] {
-            [] => return None,
-            [salt] => return Some(salt),
-            // Several commands signed this payment, and a retry of one must not report that of another.
-            _ => {}
+/// Waits until the transaction with `hash` is final.
+pub async fn track_transaction(
+    node: &NodeOptions,
+    hash: Hash,
+    options: &TimeoutOptions,
+) -> Result<TransactionInfo> {
+    let (pool, mut deadline) = (node.create_pool()?, options.start_timer());
+    let status = deadline.run_step(async { Ok(pool.get_status().await?) }).await?;
+    deadline.add_confirmation_delay(status.confirmation_delay_ms);
+    let mut tracker = TransactionTracker::new(&pool, hash, None);
+    tracker.wait_for_level(WaitLevel::Final, deadline).await.map_err(|error| match error {
+        WaitError::Refused(error) => error.into(),
+        WaitError::Failed => anyhow!("transaction {hash} {FAILURE_REASON}"),
+        WaitError::Unknown(reason) => anyhow!("transaction {hash} may still take effect: {reason}"),
+    })
+}
+
+/// Returns a new salt for a new payment, and the first attempt's salt for a retry. A retry has the
+/// `earlier_count` of the commands that signed the payment for a halted chain.
+fn select_salt(
+    log: Option<&SaltLog>,
+    signing_hash: &Hash,
+    earlier_count: Option<usize>,
+) -> Option<Hash> {
+    if let Some(earlier_count) = earlier_count {
+        let salts = log?.list_salts(signing_hash).inspect_err(report_salt_error).ok()?;
+        // If several commands signed this payment, a retry of one must not report that of another.
+        if earlier_count + salts.len() <= 1 {
+            return salts.first().copied();
         }
     }
     let salt = Hash(rand::random());
@@ -145,25 +232,4 @@ fn report_salt_error(error: &impl Display) {
     STANDARD_ERROR.write_line(format_args!(
         "warning: the salt log is unavailable, so a retry with `--nonce` has another hash: {error:#}"
     ));
-}
-
-/// Returns whether the node has examined the transaction and has not stored it.
-fn is_refusal(error: &ClientError) -> bool {
-    use ErrorCode::*;
-    let codes = [InvalidTransaction, InapplicableTransaction, MempoolFull, InvalidParams];
-    codes.into_iter().any(|code| error.has_code(code))
-}
-
-/// Sends `transaction`, and repeats it as an overloaded node advises, for up to [`OVERLOAD_TIMEOUT`].
-async fn submit_transaction(client: &Client, transaction: &Transaction) -> Result<(), ClientError> {
-    let start_time = Instant::now();
-    loop {
-        let Err(error) = client.send_transaction(transaction).await else { return Ok(()) };
-        let remaining_time = OVERLOAD_TIMEOUT.saturating_sub(start_time.elapsed());
-        let delay = error.get_retry_delay().filter(|delay| *delay < remaining_time).ok_or(error)?;
-        // The jitter spreads the retries of clients that were refused together.
-        let delay = delay.max(MIN_RETRY_DELAY).mul_f64(rand::random_range(1.0..1.5));
-        STANDARD_ERROR.write_line(format_args!("The node is overloaded; retrying in {delay:.1?}."));
-        tokio::time::sleep(delay).await;
-    }
 }

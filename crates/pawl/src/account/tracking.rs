@@ -1,144 +1,260 @@
-//! Polls a node for the status of a transaction.
+//! Sends a transaction until a node has it, and polls for its status.
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use pawl_api::{ErrorCode, StateSelector, TransactionInfo, TransactionStatus};
-use pawl_certificate::Hash;
-use pawl_chain::TransactionBody;
-use pawl_client::{Client, ClientError};
+use anyhow::Result;
+use pawl_api::{
+    ErrorCode, TransactionInfo, TransactionStatus,
+    methods::{GetTransaction, SendTransaction},
+};
+use pawl_certificate::{Hash, encode};
+use pawl_chain::Transaction;
+use pawl_client::ClientError;
 use pawl_node::{STANDARD_ERROR, format_state};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::node_pool::{CallFailure, NodePool, is_answer};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The pivot blocks above a mined transaction after which concurrent blocks are ordered.
 const CONFIRMATION_DEPTH: u64 = 2;
-/// The wait for confirmation ends if the tip does not change for this long.
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a node behind a load balancer may lack a transaction that another one has.
-const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The default timeout exceeds the chain's confirmation delay by this much.
+const DEFAULT_TIMEOUT_MARGIN: Duration = Duration::from_secs(600);
+/// Without `--timeout`, the wait also ends once no node has had the transaction for this long.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Larger values of `--timeout` would overflow a clock reading.
+const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum WaitLevel {
+    /// It cannot be reverted
+    Final,
+    /// It is below two pivot blocks. A reorg or a recovery can still undo it
+    Mined,
+    /// It is on a node's disk. It can still fail
+    Accepted,
+}
+
+#[derive(clap::Args)]
+pub struct TimeoutOptions {
+    /// Exit with status 1 after this time, such as 90s. By default 10 minutes after the confirmation
+    /// delay, or once no node has answered for 30 s
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+/// When a command ends without a result.
+#[derive(Clone, Copy)]
+pub struct Deadline {
+    time: Instant,
+    is_default: bool,
+}
+
+impl TimeoutOptions {
+    pub fn start_timer(&self) -> Deadline {
+        let timeout = self.timeout.unwrap_or(DEFAULT_TIMEOUT_MARGIN).min(MAX_TIMEOUT);
+        Deadline { time: Instant::now() + timeout, is_default: self.timeout.is_none() }
+    }
+}
+
+impl Deadline {
+    pub fn add_confirmation_delay(&mut self, delay_ms: u64) {
+        if self.is_default {
+            self.time += Duration::from_millis(delay_ms).min(MAX_TIMEOUT);
+        }
+    }
+
+    pub async fn run_step<T>(self, step: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout_at(self.time, step).await.map_err(|_| anyhow::anyhow!("--timeout has passed"))?
+    }
+}
+
+/// Why a transaction has not reached a [`WaitLevel`].
+pub enum WaitError {
+    /// No node has stored it during this command.
+    Refused(ClientError),
+    /// Another final transaction has its nonce.
+    Failed,
+    /// It may still take effect.
+    Unknown(String),
+}
 
 /// Reports each change of a transaction's status on standard error.
 pub struct TransactionTracker<'a> {
-    client: &'a Client,
+    pool: &'a NodePool,
     hash: Hash,
-    last_progress: Option<String>,
-    /// Once the node has answered, its restart only prolongs the wait.
-    has_node_answered: bool,
-    /// When a node last had the transaction.
-    last_seen_time: Option<Instant>,
+    /// Sent whenever the nodes lack it.
+    transaction: Option<&'a Transaction>,
+    /// Whether a node may have stored it during this command.
+    may_be_stored: bool,
+    last_progress: String,
+    /// When a node last had the transaction, or said why it cannot tell.
+    contact_time: Instant,
+    /// The block that holds the transaction, and the tip height when that was first seen.
+    mined_position: Option<(Hash, u64)>,
 }
 
 impl<'a> TransactionTracker<'a> {
-    pub fn new(client: &'a Client, hash: Hash) -> Self {
-        Self { client, hash, last_progress: None, has_node_answered: false, last_seen_time: None }
-    }
-
-    /// Returns a tracker for a transaction that the node has just accepted.
-    pub fn for_accepted(client: &'a Client, hash: Hash) -> Self {
+    pub fn new(pool: &'a NodePool, hash: Hash, transaction: Option<&'a Transaction>) -> Self {
+        let (last_progress, contact_time) = ("No node has answered.".into(), Instant::now());
         Self {
-            has_node_answered: true,
-            last_seen_time: Some(Instant::now()),
-            ..Self::new(client, hash)
+            pool,
+            hash,
+            transaction,
+            may_be_stored: false,
+            last_progress,
+            contact_time,
+            mined_position: None,
         }
     }
 
-    pub async fn wait_for_finality(&mut self) -> Result<TransactionInfo> {
-        loop {
-            match self.poll_status().await? {
-                Some(info) if info.status == TransactionStatus::Final => return Ok(info),
-                _ => sleep(MAX_POLL_INTERVAL).await,
-            }
-        }
+    /// Returns once a node has stored the transaction.
+    pub async fn wait_for_acceptance(&mut self, deadline: Deadline) -> Result<(), WaitError> {
+        while !self.run_step(deadline, Self::send_transaction).await? {}
+        Ok(())
     }
 
-    /// Waits until the transaction is mined below [`CONFIRMATION_DEPTH`] blocks, because another
-    /// node may have accepted another transaction with its nonce. If that one is mined, only
-    /// finality decides between them.
-    pub async fn wait_for_confirmation(
+    /// Returns once the transaction is final, or at `level` if that is [`WaitLevel::Mined`].
+    pub async fn wait_for_level(
         &mut self,
-        body: &TransactionBody,
-    ) -> Result<TransactionInfo> {
+        level: WaitLevel,
+        deadline: Deadline,
+    ) -> Result<TransactionInfo, WaitError> {
         let start_time = Instant::now();
-        let (mut tip_hash, mut tip_time) = (None, start_time);
-        // The block that holds the transaction, and the tip height when that was first seen.
-        let mut mined_position: Option<(Hash, u64)> = None;
         loop {
-            let status = self.client.get_status().await;
-            if let (Some(status), Some(info)) =
-                (self.filter_error(status)?, self.poll_status().await?)
-            {
-                if tip_hash.replace(status.tip_hash) != Some(status.tip_hash) {
-                    tip_time = Instant::now();
+            let poll = async |tracker: &mut Self| {
+                let info = tracker.poll_status(level).await?;
+                if info.is_none() {
+                    sleep((start_time.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+                        .await;
                 }
-                mined_position = mined_position.filter(|(hash, _)| info.block_hash == Some(*hash));
-                let is_confirmed = mined_position.is_some_and(|(_, height)| {
-                    status.tip_height.saturating_sub(height) >= CONFIRMATION_DEPTH
-                });
-                if is_confirmed || info.status == TransactionStatus::Final {
-                    return Ok(info);
-                }
-                if let (None, Some(block_hash)) = (mined_position, info.block_hash) {
-                    let status = self.client.get_status().await;
-                    mined_position =
-                        self.filter_error(status)?.map(|status| (block_hash, status.tip_height));
-                }
-                if tip_time.elapsed() >= BLOCK_TIMEOUT
-                    && (info.block_hash.is_some() || self.is_nonce_unused(body).await?)
-                {
-                    return Ok(info);
-                }
+                Ok(info)
+            };
+            if let Some(info) = self.run_step(deadline, poll).await? {
+                return Ok(info);
             }
-            sleep((start_time.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
         }
     }
 
-    async fn is_nonce_unused(&mut self, body: &TransactionBody) -> Result<bool> {
-        let account = self.client.get_account(body.sender, StateSelector::Latest).await;
-        Ok(self.filter_error(account)?.is_some_and(|account| account.nonce <= body.nonce))
+    async fn run_step<T>(
+        &mut self,
+        Deadline { time, is_default }: Deadline,
+        step: impl AsyncFnOnce(&mut Self) -> Result<T, WaitError>,
+    ) -> Result<T, WaitError> {
+        let end_time =
+            if is_default { time.min(self.contact_time + CONTACT_TIMEOUT) } else { time };
+        match timeout_at(end_time, step(self)).await {
+            Ok(result) => result,
+            Err(_) => {
+                Err(WaitError::Unknown(format!("the wait has timed out. {}", self.last_progress)))
+            }
+        }
     }
 
-    /// Returns `None` after a temporary error. Fails if the transaction has failed.
-    async fn poll_status(&mut self) -> Result<Option<TransactionInfo>> {
-        let (hash, result) = (self.hash, self.client.get_transaction(self.hash).await);
-        if result.as_ref().is_err_and(|error| error.has_code(ErrorCode::NotFound))
-            && self.last_seen_time.is_some_and(|time| time.elapsed() < RELAY_TIMEOUT)
-        {
-            return Ok(None);
-        }
-        let Some(info) = self.filter_error(result)? else { return Ok(None) };
-        self.last_seen_time = Some(Instant::now());
-        if info.status == TransactionStatus::Failed {
-            bail!(
-                "transaction {hash} failed and has no effect: another final transaction used its nonce"
-            );
-        }
-        self.report_progress(format!("Transaction {hash} is {}.", format_state(info.status)));
-        Ok(Some(info))
-    }
-
-    /// Converts a temporary error to `None`.
-    fn filter_error<T>(&mut self, result: Result<T, ClientError>) -> Result<Option<T>> {
-        let progress = match result {
-            Err(error) if error.has_code(ErrorCode::Syncing) => "The node is syncing.",
-            Err(error) if error.has_code(ErrorCode::Unavailable) => {
-                "The node is stopping; retrying."
-            }
-            Err(ClientError::Transport { .. }) if self.has_node_answered => {
-                "The node is unreachable; retrying."
-            }
-            result => return Ok(Some(result?)),
+    /// Returns whether a node has stored the transaction. Otherwise it has waited before a retry.
+    async fn send_transaction(&mut self) -> Result<bool, WaitError> {
+        let transaction = const_hex::encode_prefixed(encode(
+            self.transaction.expect("the caller has checked it"),
+        ));
+        let Err(CallFailure { error, is_uncertain }) =
+            self.pool.try_call(SendTransaction { transaction }).await
+        else {
+            (self.may_be_stored, self.contact_time) = (true, Instant::now());
+            return Ok(true);
         };
-        self.report_progress(progress.into());
-        Ok(None)
+        self.may_be_stored |= is_uncertain;
+        if error.has_code(ErrorCode::InapplicableTransaction) {
+            return Err(WaitError::Failed);
+        }
+        let refusals = [
+            ErrorCode::InvalidParams,
+            ErrorCode::InvalidTransaction,
+            ErrorCode::DeclinedTransaction,
+        ];
+        if !self.may_be_stored && refusals.into_iter().any(|code| error.has_code(code)) {
+            return Err(WaitError::Refused(error));
+        }
+        if error.has_code(ErrorCode::InvalidTransaction) {
+            return Err(WaitError::Unknown(format!(
+                "a node now refuses it, as after a recovery of the chain: {error}"
+            )));
+        }
+        self.report_error(&error);
+        // The jitter spreads the retries of clients that were refused together.
+        let delay = error
+            .get_retry_delay()
+            .unwrap_or(MAX_POLL_INTERVAL)
+            .clamp(MIN_RETRY_DELAY, CONTACT_TIMEOUT / 3);
+        sleep(delay.mul_f64(rand::random_range(1.0..1.5))).await;
+        Ok(false)
+    }
+
+    /// Returns the status if it is at `level`.
+    async fn poll_status(
+        &mut self,
+        level: WaitLevel,
+    ) -> Result<Option<TransactionInfo>, WaitError> {
+        let info = match self.pool.try_call(GetTransaction { transaction_hash: self.hash }).await {
+            Ok(info) => info,
+            Err(CallFailure { error, .. }) => {
+                let codes = [ErrorCode::NotFound, ErrorCode::MissingRecoveryHistory];
+                match (codes.into_iter().any(|code| error.has_code(code)), self.transaction) {
+                    // The node that accepted it may have been lost before the relay.
+                    (true, Some(_)) => drop(self.send_transaction().await?),
+                    (true, None) => return Err(WaitError::Refused(error)),
+                    (false, _) => self.report_error(&error),
+                }
+                return Ok(None);
+            }
+        };
+        self.contact_time = Instant::now();
+        if info.status == TransactionStatus::Failed {
+            return Err(WaitError::Failed);
+        }
+        self.report_progress(format!(
+            "Transaction {} is {}.",
+            self.hash,
+            format_state(info.status)
+        ));
+        let is_reached = info.status == TransactionStatus::Final
+            || (level == WaitLevel::Mined && self.is_confirmed(&info).await);
+        Ok(is_reached.then_some(info))
+    }
+
+    /// Returns whether the transaction is below [`CONFIRMATION_DEPTH`] blocks. Until then a
+    /// concurrent block with another transaction of its nonce can precede it.
+    async fn is_confirmed(&mut self, info: &TransactionInfo) -> bool {
+        self.mined_position.take_if(|(hash, _)| info.block_hash != Some(*hash));
+        let Some(block_hash) = info.block_hash else { return false };
+        let Ok(status) = self.pool.get_status().await else { return false };
+        let (_, height) = *self.mined_position.get_or_insert((block_hash, status.tip_height));
+        if status.tip_height.saturating_sub(height) < CONFIRMATION_DEPTH {
+            return false;
+        }
+        // The newest blocks may have arrived after `info` was read.
+        let info = self.pool.call(GetTransaction { transaction_hash: self.hash }).await;
+        info.is_ok_and(|info| info.block_hash == Some(block_hash))
+    }
+
+    fn report_error(&mut self, error: &ClientError) {
+        if is_answer(error) {
+            self.contact_time = Instant::now();
+        }
+        self.report_progress(match error {
+            _ if error.has_code(ErrorCode::Syncing) => "The node is syncing; retrying.".into(),
+            _ if error.has_code(ErrorCode::MempoolFull) => {
+                "The node is overloaded; retrying.".into()
+            }
+            _ => format!("Retrying after an error: {error}."),
+        });
     }
 
     fn report_progress(&mut self, progress: String) {
-        self.has_node_answered = true;
-        if self.last_progress.as_ref() != Some(&progress) {
+        if self.last_progress != progress {
             STANDARD_ERROR.write_line(&progress);
-            self.last_progress = Some(progress);
+            self.last_progress = progress;
         }
     }
 }

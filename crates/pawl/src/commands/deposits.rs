@@ -3,21 +3,31 @@
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use pawl_certificate::Hash;
-use pawl_client::{SecretUrl, StreamCursor, StreamError, TrustPolicy};
-use pawl_deposits::{RecoveryConfig, RescanRequest, ServiceConfig, run_service};
+use pawl_client::{SecretUrl, StreamCursor, StreamError};
+use pawl_deposits::{
+    RecoveryConfig, RescanRequest, ServiceConfig, is_temporary_failure, run_service,
+};
 
 use super::credit_output::CreditOutput;
 
+/// `EX_TEMPFAIL` of sysexits.h.
+const TEMPORARY_FAILURE_STATUS: u8 = 75;
+
 #[derive(clap::Args)]
+#[command(after_help = "Exit status: 0 stopped, 75 restart it, 1 or 2 it needs a person.")]
 #[command(group(clap::ArgGroup::new("recipients").required(true)))]
 pub struct Arguments {
-    /// The committee record that you trust. A new database starts at its first checkpoint
+    /// The committee record that you trust
     #[arg(long, value_name = "FILE")]
     committee: PathBuf,
+    /// Let a new database skip the deposits below this checkpoint. By default it skips none
+    #[arg(long, value_name = "HEIGHT")]
+    start_height: Option<u64>,
     /// Trust the expired cursor or record with this hash again. Only for a long pause of finality
     #[arg(long, value_name = "HASH")]
     pin: Option<Hash>,
-    /// Exit at a term with a shorter confirmation delay. By default the committee record's delay
+    /// Exit at a term with a shorter confirmation delay. The database stores it. By default, the
+    /// greater of the stored one and the committee record's
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     min_confirmation_delay: Option<Duration>,
     /// A node's RPC address. Repeat it, or separate addresses with commas, for failover
@@ -41,13 +51,17 @@ pub struct Arguments {
     /// Read every checkpoint of the database again, for addresses that were added late
     #[arg(long)]
     rescan: bool,
-    /// As --rescan, but from the committee record's first checkpoint, which must not be above this
+    /// As --rescan, but from this checkpoint or an earlier one
     #[arg(long, value_name = "HEIGHT")]
     rescan_from: Option<u64>,
-    /// Move the database to the recovered chain of --committee, by the history.jsonl of `pawl genesis recover`
+    /// Continue although --rescan has not written exactly this many missing rows again
+    #[arg(long, value_name = "COUNT")]
+    accept_missing_rows: Option<u64>,
+    /// The history.jsonl of `pawl genesis recover`. It moves the database to the recovered chain of
+    /// --committee, and a new database or a rescan reads it too
     #[arg(long, value_name = "FILE")]
     recovery_history: Option<PathBuf>,
-    /// Move it although exactly this many of its credits are not on that history
+    /// Move it although exactly this many of its credits and internal transfers are not on that history
     #[arg(long, value_name = "COUNT", requires = "recovery_history")]
     accept_lost_credits: Option<u64>,
     /// Exit once this checkpoint is credited, and any rescan is complete
@@ -56,6 +70,9 @@ pub struct Arguments {
     /// Log a warning whenever the nodes or the database delay crediting for this long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_stall_timeout)]
     stall_timeout: Duration,
+    /// Serve /metrics and /ready on this address
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
 }
 
 fn parse_stall_timeout(text: &str) -> anyhow::Result<Duration> {
@@ -71,8 +88,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         rpc_urls: arguments.rpc_urls,
         initial_cursor: StreamCursor::from_committee(&committee),
         pin_hash: arguments.pin,
-        min_confirmation_delay: (arguments.min_confirmation_delay)
-            .unwrap_or(TrustPolicy::from_committee(&committee).min_confirmation_delay),
+        min_confirmation_delay: arguments.min_confirmation_delay,
+        start_height: arguments.start_height,
+        accepted_missing_row_count: arguments.accept_missing_rows,
+        metrics_address: arguments.metrics_address,
         database: arguments.database,
         schema: arguments.schema,
         address_file: arguments.addresses,
@@ -96,7 +115,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         output.wait_for_reader()?;
     }
     output.flush_before_exit();
-    result.map(|()| ExitCode::SUCCESS).map_err(name_option)
+    match result {
+        Err(error) if is_temporary_failure(&error) => {
+            crate::report_error(&error);
+            Ok(TEMPORARY_FAILURE_STATUS.into())
+        }
+        result => result.map(|()| ExitCode::SUCCESS).map_err(name_option),
+    }
 }
 
 /// Adds the option that resolves `error`, if there is one.
@@ -106,7 +131,7 @@ fn name_option(error: anyhow::Error) -> anyhow::Error {
             error.context("a newer --committee or --pin is needed")
         }
         Some(StreamError::DelayTooShort { .. }) => {
-            error.context("--min-confirmation-delay is not met")
+            error.context("a lower --min-confirmation-delay is needed")
         }
         _ => error,
     }

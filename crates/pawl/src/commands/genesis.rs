@@ -49,8 +49,8 @@ struct NewArguments {
     name: String,
     /// The time from which trust in the genesis expires, such as 2027-01-08T00:00:00Z. It is a part
     /// of the chain id, and must not be after the launch. By default the start of today in UTC
-    #[arg(long)]
-    time: Option<humantime::Timestamp>,
+    #[arg(long, value_parser = pawl_node::parse_timestamp)]
+    time: Option<std::time::SystemTime>,
     /// A file from `pawl key register` and its initial stake. Repeat for each signer
     #[arg(long = "stake", value_name = "FILE=AMOUNT", required = true, value_parser = parse_stake)]
     stakes: Vec<(PathBuf, Amount)>,

@@ -8,15 +8,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::Bls;
-use pawl_chain::Genesis;
+use pawl_api::ConflictEvidence;
+use pawl_certificate::{Bls, Committee};
+use pawl_chain::{Genesis, InactiveStatus};
 use pawl_node::{
-    format_state, read_genesis_file, read_json_file,
-    recovery::{CheckpointId, RecoveryRequest, RecoveryResult, recover_chain},
+    format_state, parse_timestamp, read_genesis_file, read_json_file,
+    recovery::{
+        CheckpointId, ExportClaim, HISTORY_FILE_NAME, RecoveryRequest, RecoveryResult,
+        get_history_path, recover_chain,
+    },
     signer_files::read_guard_export,
 };
 
-use crate::account::RegistrationFile;
+use crate::{account::RegistrationFile, parameter_assignment::assign_parameters};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,12 +37,15 @@ pub struct Arguments {
     #[arg(long = "registration", value_name = "FILE", num_args = 1..)]
     registration_files: Vec<PathBuf>,
     /// The time of the new genesis, such as 2027-01-31T12:00:00Z. All operators give the same one
-    #[arg(long)]
-    time: humantime::Timestamp,
+    #[arg(long, value_parser = parse_timestamp)]
+    time: SystemTime,
+    /// Replace a parameter, as in `--set stake.trusting_period=7d`. All operators give the same ones
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    assignments: Vec<String>,
     /// The last checkpoint to keep. By default, the last of the history and the exports
     #[arg(long, value_name = "HEIGHT:HASH", value_parser = parse_checkpoint)]
     checkpoint: Option<CheckpointId>,
-    /// The result of `pawl_getConflict`. The keys that signed both certificates forfeit their stake
+    /// The result or response of `pawl_getConflict`. The keys that signed both certificates forfeit their stake
     #[arg(long = "conflict", value_name = "FILE")]
     conflict_file: Option<PathBuf>,
     /// The directory to create, for genesis.json, committee.json and history.jsonl
@@ -58,7 +65,7 @@ fn parse_checkpoint(text: &str) -> Result<CheckpointId, String> {
 pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
     let output_directory = path::absolute(&arguments.output_directory)?;
     ensure!(!output_directory.try_exists()?, "{} already exists", output_directory.display());
-    ensure!(*arguments.time <= SystemTime::now(), "--time {} is in the future", arguments.time);
+    ensure!(arguments.time <= SystemTime::now(), "--time is in the future");
     let genesis = read_genesis_file(&arguments.genesis_file)?;
     genesis
         .validate()
@@ -72,6 +79,7 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
         |path: &PathBuf| RegistrationFile::load(path).map(|it| (it.owner, it.registration));
     let request = RecoveryRequest {
         genesis,
+        history_file: &get_history_path(&arguments.genesis_file),
         data_directory: &arguments.data_directory,
         scratch_directory: &temporary_directory.path().join("state"),
         guard_exports: arguments
@@ -85,10 +93,11 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
             .map(read_registration)
             .collect::<Result<_>>()?,
         checkpoint: arguments.checkpoint,
-        conflict: arguments.conflict_file.as_deref().map(read_json_file).transpose()?,
+        conflict: arguments.conflict_file.as_deref().map(read_conflict).transpose()?,
         time_ms: arguments.time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
+        change_parameters: &|parameters| assign_parameters(parameters, &arguments.assignments),
     };
-    let result = write_file(&staging_directory.join("history.jsonl"), |writer| {
+    let result = write_file(&staging_directory.join(HISTORY_FILE_NAME), |writer| {
         recover_chain(request, writer)
     })?;
     let committee = result.genesis.create_committee(result.genesis.compute_chain_id());
@@ -96,8 +105,17 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
     write_json(&staging_directory.join("committee.json"), committee.get_record())?;
     fs::rename(staging_directory, &output_directory)?;
     print_report(&result);
+    print_shares(&result.genesis, &committee);
     eprintln!("Created {}. It holds no secret.", arguments.output_directory.display());
     Ok(result.genesis)
+}
+
+fn read_conflict(path: &Path) -> Result<ConflictEvidence> {
+    let mut value: serde_json::Value = read_json_file(path)?;
+    let result = value.get_mut("result").map(serde_json::Value::take).unwrap_or(value);
+    ensure!(!result.is_null(), "{} holds null: that node has seen no conflict", path.display());
+    serde_json::from_value(result)
+        .with_context(|| format!("{} is no result of pawl_getConflict", path.display()))
 }
 
 fn write_file<T>(
@@ -130,6 +148,11 @@ fn print_report(result: &RecoveryResult) {
             "ABANDONED: checkpoint {checkpoint}, which may have been certified and credited."
         );
     }
+    for ExportClaim { checkpoint, public_key, .. } in &result.refuted_claims {
+        eprintln!(
+            "REFUTED: checkpoint {checkpoint}, which the export of {public_key} records without valid evidence."
+        );
+    }
     match &result.coverage {
         Some(coverage) => eprintln!("{coverage}"),
         None => eprintln!(
@@ -144,4 +167,27 @@ fn print_report(result: &RecoveryResult) {
             format_state(stake.status)
         );
     }
+}
+
+/// The stake that a recovery leaves out raises every survivor's share, also that of a malicious one.
+fn print_shares(genesis: &Genesis, committee: &Committee) {
+    let active_total: f64 = genesis.stakes.iter().map(|stake| stake.amount.0 as f64).sum();
+    let others =
+        genesis.get_inactive_stakes().iter().filter(|it| it.status != InactiveStatus::Unlocked);
+    let previous_total = active_total + others.map(|stake| stake.amount.0 as f64).sum::<f64>();
+    for stake in &genesis.stakes {
+        let (key, percent) = (stake.registration.public_key, 100.0 * stake.amount.0 as f64);
+        let member = committee.get_record().members.iter().find(|it| it.public_key == key);
+        eprintln!(
+            "Survivor {key} has {:.1}% of the active stake, after {:.1}% on the halted chain, and {} of {} seats.",
+            percent / active_total,
+            percent / previous_total,
+            member.map_or(0, |member| member.seats),
+            committee.get_total_seats()
+        );
+    }
+    eprintln!(
+        "The new chain is safe only if the malicious survivors held less than {:.1}% of the halted chain's stake.",
+        100.0 * active_total / previous_total / 3.0
+    );
 }

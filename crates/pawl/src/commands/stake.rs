@@ -82,8 +82,7 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
 }
 
 async fn find_locked_key(node: &NodeOptions, address: Address) -> Result<PublicKey> {
-    let mut stakes =
-        node.create_client()?.get_account(address, StateSelector::Latest).await?.stakes;
+    let mut stakes = node.create_pool()?.get_account(address, StateSelector::Latest).await?.stakes;
     stakes.retain(|stake| stake.release_term.is_none() && !stake.is_forfeited);
     match stakes.as_slice() {
         [stake] => Ok(stake.public_key),
@@ -95,7 +94,7 @@ async fn find_locked_key(node: &NodeOptions, address: Address) -> Result<PublicK
 }
 
 async fn show_stakes(node: &NodeOptions, address: Address) -> Result<()> {
-    let client = node.create_client()?;
+    let client = node.create_pool()?;
     let status = client.get_status().await?;
     let finalized = client.get_account(address, StateSelector::Finalized).await?.stakes;
     let latest = client.get_account(address, StateSelector::Latest).await?.stakes;

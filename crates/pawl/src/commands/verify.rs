@@ -4,14 +4,16 @@ use std::{
     io::{self, Write},
     path::PathBuf,
     process::ExitCode,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use pawl_audit::{Evidence, Finding, Refusal, read_committee, verify_evidence};
-use pawl_client::StreamCursor;
+use pawl_certificate::Committee;
+use pawl_client::{StreamCursor, StreamError};
+use pawl_node::parse_timestamp;
 
-const EXPIRY_WARNING: &str = "warning: the committee record is older than the trusting period, so its \
-    signatures prove only what was saved within that period; check a new proof with a recent record \
-    and its trusted_term";
+const NO_TIME_WARNING: &str = "warning: the committee record has no time, so its age is unknown; its \
+    signatures prove only what was saved while its members' stake was locked";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit status: 0 valid, 1 invalid, 2 unreadable input.")]
@@ -19,6 +21,9 @@ pub struct Arguments {
     /// The committee record that you trust, as pawl_getCommittee returns it
     #[arg(long, value_name = "FILE")]
     committee: PathBuf,
+    /// When you saved the files and trusted the record, such as 2027-01-08T09:00:00Z. By default now
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    trusted_at: Option<SystemTime>,
     /// RPC results or responses, in any order: certificates, deposit proofs, checkpoints with
     /// receipts, later committee records, headers, stake tables and conflicts
     #[arg(required = true, value_name = "FILE")]
@@ -32,13 +37,29 @@ fn verify_files(arguments: &Arguments) -> Result<Vec<Finding>, Refusal> {
         evidence.add_file(path)?;
     }
     let findings = verify_evidence(&committee, &evidence)?;
-    // The verdict must not depend on the clock: evidence that was saved in time stays valid.
-    if findings.iter().any(|finding| matches!(finding, Finding::Certificates { .. }))
-        && StreamCursor::from_committee(&committee).check_age().is_err()
-    {
-        drop(writeln!(io::stderr(), "{EXPIRY_WARNING}"));
+    if findings.iter().any(|finding| matches!(finding, Finding::Certificates { .. })) {
+        check_record_age(&committee, arguments.trusted_at)?;
     }
     Ok(findings)
+}
+
+/// Rule F21. Members whose stake is free can sign anything.
+fn check_record_age(committee: &Committee, trusted_at: Option<SystemTime>) -> Result<(), Refusal> {
+    if committee.get_record().time_ms == 0 {
+        drop(writeln!(io::stderr(), "{NO_TIME_WARNING}"));
+    }
+    let time =
+        trusted_at.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH).unwrap_or_default();
+    match StreamCursor::from_committee(committee).check_age_at(time.as_millis() as u64) {
+        Err(StreamError::Expired { age, trusting_period, .. }) => Err(Refusal::Invalid(format!(
+            "the committee record has expired: it {} {} s old, and the trusting period is {} s; ask for the proof \
+             with the trusted_term of a recent record, or give --trusted-at with the time at which you saved these files",
+            if trusted_at.is_some() { "was" } else { "is" },
+            age.as_secs(),
+            trusting_period.as_secs()
+        ))),
+        _ => Ok(()),
+    }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {

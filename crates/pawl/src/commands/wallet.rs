@@ -9,7 +9,8 @@ use pawl_chain::{Action, has_small_order};
 use serde_json::json;
 
 use crate::account::{
-    KeySource, NodeOptions, SendOptions, TransactionTracker, create_key_file, send_action,
+    KeySource, NodeOptions, SendOptions, TimeoutOptions, create_key_file, send_action,
+    track_transaction,
 };
 
 #[derive(clap::Args)]
@@ -33,7 +34,7 @@ enum Command {
         /// The account [default: that of the key]
         address: Option<Address>,
     },
-    /// Send a transfer, and print its transaction hash
+    /// Send a transfer, print its transaction hash, and wait until it is final
     Send {
         /// The recipient's address
         #[arg(long, value_name = "ADDRESS")]
@@ -48,7 +49,11 @@ enum Command {
         options: SendOptions,
     },
     /// Wait until a transaction is final; exit 1 if it fails or the node does not know it
-    Track { transaction_hash: Hash },
+    Track {
+        transaction_hash: Hash,
+        #[command(flatten)]
+        timeout: TimeoutOptions,
+    },
 }
 
 fn parse_memo(text: &str) -> Result<String, String> {
@@ -71,7 +76,7 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
         }
         Command::Address => print_address(key_source.load_key()?.get_address())?,
         Command::Balance { address } => {
-            let (address, client) = (key_source.resolve_address(address)?, node.create_client()?);
+            let (address, client) = (key_source.resolve_address(address)?, node.create_pool()?);
             let finalized = client.get_account(address, StateSelector::Finalized).await?;
             let latest = client.get_account(address, StateSelector::Latest).await?;
             let text = format!(
@@ -89,12 +94,14 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
             let action = Action::Transfer { recipient: to, amount, memo };
             send_action(&node, &key_source.load_key()?, action, &options).await?;
         }
-        Command::Track { transaction_hash } => {
-            let client = node.create_client()?;
-            let info =
-                TransactionTracker::new(&client, transaction_hash).wait_for_finality().await?;
-            let text = info.checkpoint_height.map(|height| format!("final at checkpoint {height}"));
-            node.print_result(&info, text.as_deref().unwrap_or("final"))?;
+        Command::Track { transaction_hash, timeout } => {
+            let info = track_transaction(&node, transaction_hash, &timeout).await?;
+            let mut text =
+                format!("final at checkpoint {}", info.checkpoint_height.unwrap_or_default());
+            if let Some(chain_id) = info.halted_chain_id {
+                text += &format!(" of the halted chain {chain_id}, which the recovery has kept");
+            }
+            node.print_result(&info, &text)?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -142,11 +142,11 @@ fn run_failover(is_synchronous: bool) {
     credit_checkpoints(&mut service, 6);
     cluster.crash_server(PRIMARY);
     node.set_final_height(LAST_HEIGHT);
-    assert_eq!(wait_for_exit_code(service), Some(1));
+    assert_eq!(wait_for_exit_code(service), Some(75));
     if !is_synchronous {
         cluster.start_server(STANDBY);
     }
-    assert_eq!(wait_for_exit_code(spawn_pawl(directory, "deposits.log", &arguments)), Some(1));
+    assert_eq!(wait_for_exit_code(spawn_pawl(directory, "deposits.log", &arguments)), Some(75));
 
     cluster.run_tool(&format!("pg_ctl -D {STANDBY} promote"));
     let promoted = cluster.open_database(STANDBY);

@@ -92,8 +92,8 @@ async fn expired_record_starts_no_database_and_is_safe_for_a_rescan() {
     let error = exchange.run_service(old, &attacker, "--until-height 14").await.unwrap_err();
     assert!(error.contains("trusting period") && error.contains("--committee"), "{error}");
 
-    exchange.run_service(recent, &node, "--until-height 14").await.unwrap();
-    let options = format!("--rescan --until-height 14 --rpc-url {}", node.url);
+    exchange.run_service(recent, &node, "--start-height 13 --until-height 14").await.unwrap();
+    let options = format!("--rescan-from 1 --until-height 14 --rpc-url {}", node.url);
     exchange.run_service(old, &attacker, &options).await.unwrap();
     let mut expected = list_receipts(&honest, 14);
     expected.rotate_left(list_receipts(&honest, 12).len());
@@ -136,8 +136,75 @@ async fn shorter_delay_stops_crediting_until_it_is_accepted() {
     let committee = &chain.committees[0];
     let error = exchange.run_service(committee, &node, "--until-height 10").await.unwrap_err();
     assert!(error.contains("delay of term 2 is 60s") && error.contains("--min-"), "{error}");
+    let error =
+        exchange.run_service(&chain.committees[3], &node, "--until-height 10").await.unwrap_err();
+    assert!(
+        error.contains("delay of term 2 is 60s"),
+        "a newer record lowered the minimum: {error}"
+    );
     assert_eq!(exchange.database.read_credits(), list_receipts(&chain, 6));
-    let options = "--until-height 10 --min-confirmation-delay 1m";
+    let options = "--until-height 8 --min-confirmation-delay 1m";
     exchange.run_service(committee, &node, options).await.unwrap();
+    exchange.run_service(&chain.committees[3], &node, "--until-height 10").await.unwrap();
     assert_eq!(exchange.database.read_credits(), list_receipts(&chain, 10));
+}
+
+#[tokio::test]
+async fn version_1_record_takes_its_minimum_delay_from_the_first_later_record() {
+    let mut chain = TestChain::create_sample(1);
+    chain.enable_version_2(get_past_time_ms(0));
+    chain.extend_sample(4);
+    chain.parameters.as_mut().unwrap().confirmation_delay_ms = 60_000;
+    chain.extend_sample(8);
+    let (exchange, node) = (Exchange::new(), MockNode::start_honest(&chain).await);
+    exchange.run_service(&chain.committees[0], &node, "--until-height 5").await.unwrap();
+    let error =
+        exchange.run_service(&chain.committees[0], &node, "--until-height 8").await.unwrap_err();
+    assert!(error.contains("delay of term 2 is 60s"), "{error}");
+    assert_eq!(exchange.database.read_credits(), list_receipts(&chain, 6));
+}
+
+#[tokio::test]
+async fn new_database_reads_the_whole_history_of_a_recent_record() {
+    let [honest, forged] = fork_chain(create_chain(30, 4));
+    let (node, attacker) =
+        (MockNode::start_honest(&honest).await, MockNode::start_honest(&forged).await);
+    let exchange = Exchange::new();
+    exchange.wait_for_refusal(&honest.committees[4], &attacker).await;
+    let options = format!("--until-height 14 --rpc-url {}", node.url);
+    exchange.run_service(&honest.committees[4], &attacker, &options).await.unwrap();
+    assert_eq!(exchange.database.read_credits(), list_receipts(&honest, 14));
+}
+
+#[test]
+fn verify_refuses_the_signatures_of_an_expired_record_unless_it_was_trusted_in_time() {
+    let (chain, directory) = (create_chain(30, 5), tempfile::tempdir().unwrap());
+    let run_verify = |term: usize, options: &[&str]| {
+        let write_file = |name, bytes| fs::write(directory.path().join(name), bytes).unwrap();
+        write_file(
+            "committee.json",
+            serde_json::to_vec(chain.committees[term].get_record()).unwrap(),
+        );
+        write_file(
+            "proof.json",
+            serde_json::to_vec(&chain.create_linked_proof(1, 0, term as u64)).unwrap(),
+        );
+        let mut command = std::process::Command::new(crate::PAWL);
+        command.current_dir(&directory).args([
+            "verify",
+            "--committee",
+            "committee.json",
+            "proof.json",
+        ]);
+        command.args(options).output().unwrap().status.code()
+    };
+    let format_time = |day_count| {
+        humantime::format_rfc3339(UNIX_EPOCH + Duration::from_millis(get_past_time_ms(day_count)))
+            .to_string()
+    };
+    assert_eq!(run_verify(0, &[]), Some(1));
+    assert_eq!(run_verify(0, &["--trusted-at", &format_time(22)]), Some(1));
+    assert_eq!(run_verify(0, &["--trusted-at", &format_time(24)]), Some(0));
+    // A path in the accumulator relies on no signature.
+    assert_eq!(run_verify(1, &[]), Some(0));
 }

@@ -9,7 +9,12 @@ use crate::{PAWL, REPOSITORY};
 fn run_verify(committee: &str, file: &str) -> Option<i32> {
     let mut command = Command::new(PAWL);
     command.current_dir(Path::new(REPOSITORY).join("vectors"));
-    command.args(["verify", "--committee", committee, file]).output().unwrap().status.code()
+    command
+        .args(["verify", "--trusted-at", "2027-01-16T00:00:00Z", "--committee", committee, file])
+        .output()
+        .unwrap()
+        .status
+        .code()
 }
 
 #[test]

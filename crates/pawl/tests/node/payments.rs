@@ -64,6 +64,11 @@ fn format_send(rpc_url: &str) -> String {
     format!("wallet send --test-account 0 --to {OWNER} --amount 1 --rpc-url {rpc_url}")
 }
 
+/// For a command whose sends are never answered.
+fn format_short_send(rpc_url: &str) -> String {
+    format_send(rpc_url) + " --timeout 3s"
+}
+
 /// Returns the balance of `OWNER` once every earlier transaction of the sender is final.
 fn count_payments(fixture: &Fixture, node: &Node) -> usize {
     fixture.run_pawl(&format!("{} --wait", format_send(&node.rpc_url)));
@@ -105,7 +110,7 @@ fn equal_payments_with_one_nonce_on_two_nodes_have_one_success() {
         &(config.split_once("[signer]").unwrap().0.to_owned() + &bootstrap),
     );
     let nodes = [first_node, fixture.start_node()];
-    for (round, option) in ["", " --wait"].into_iter().enumerate() {
+    for (round, option) in [" --wait=mined", ""].into_iter().enumerate() {
         nodes[1].wait_for_checkpoint(nodes[0].get_status().checkpoint_height + 2);
         // Both commands have read the nonce before either sends.
         let barrier = Arc::new(Barrier::new(2));
@@ -132,7 +137,7 @@ fn retry_after_a_lost_response_pays_once() {
     node.wait_for_checkpoint(1);
     for (nonce, is_forwarded) in [true, false].into_iter().enumerate() {
         let url = start_proxy(&node, SEND, move |forward| is_forwarded.then(forward).and(None));
-        fixture.expect_failure(&format_send(&url), &format!("with `--nonce {nonce}`"));
+        fixture.expect_failure(&format_short_send(&url), &format!("with `--nonce {nonce}`"));
         let retry = format!("{} --nonce {nonce} --wait", format_send(&node.rpc_url));
         assert_eq!(fixture.run_pawl(&retry), fixture.run_pawl(&retry));
         assert!(!run_concurrently(&fixture, &[(retry, "other-home")])[0].status.success());
@@ -145,7 +150,10 @@ fn retry_does_not_report_an_equal_payment_that_took_its_nonce() {
     let fixture = Fixture::new();
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
-    fixture.expect_failure(&format_send(&start_proxy(&node, SEND, |_| None)), "with `--nonce 0`");
+    fixture.expect_failure(
+        &format_short_send(&start_proxy(&node, SEND, |_| None)),
+        "with `--nonce 0`",
+    );
     fixture.run_pawl(&format_send(&node.rpc_url));
     fixture.expect_failure(&format!("{} --nonce 0", format_send(&node.rpc_url)), "refused");
     assert_eq!(count_payments(&fixture, &node), 1);
@@ -158,7 +166,7 @@ fn retries_of_two_equal_payments_with_one_nonce_have_one_success() {
     node.wait_for_checkpoint(1);
     let url = start_proxy(&node, SEND, |_| None);
     for _ in 0..2 {
-        fixture.expect_failure(&format_send(&url), "with `--nonce 0`");
+        fixture.expect_failure(&format_short_send(&url), "with `--nonce 0`");
     }
     let retry = format!("{} --nonce 0 --wait", format_send(&node.rpc_url));
     fixture.run_pawl(&retry);
@@ -211,4 +219,39 @@ fn payment_succeeds_if_a_load_balancer_asks_a_node_before_the_relay() {
     });
     fixture.run_pawl(&format_send(&url));
     assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn payment_succeeds_although_nodes_are_dead_silent_or_lose_it() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_url = format!("http://{}", silent_listener.local_addr().unwrap());
+    let closing_url = start_proxy(&node, SEND, |_| None);
+    // Acknowledges the first send and does not store it, as a node that then loses its disk.
+    let send_count = AtomicUsize::new(0);
+    let losing_url =
+        start_proxy(&node, SEND, move |forward| match send_count.fetch_add(1, Ordering::Relaxed) {
+            0 => Some(json!({ "result": { "transaction_hash": OWNER } })),
+            _ => Some(forward()),
+        });
+    let command =
+        format!("{} --rpc-url {closing_url},{losing_url} --json", format_send(&silent_url));
+    let result: Value = serde_json::from_str(&fixture.run_pawl(&command)).unwrap();
+    assert_eq!(result["status"], "final");
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn payment_that_is_not_final_succeeds_only_at_the_level_that_was_asked_for() {
+    let fixture = Fixture::new();
+    let config = fixture.read_file("node.toml");
+    fixture.write_file("node.toml", config.split_once("[signer]").unwrap().0);
+    let node = fixture.start_node();
+    let command = format_send(&node.rpc_url) + " --nonce 0";
+    fixture.expect_failure(&format!("{command} --timeout 3s"), "may still take effect");
+    let hash = fixture.run_pawl(&format!("{command} --wait=accepted"));
+    let track = format!("wallet track {} --timeout 1s --rpc-url {}", hash.trim(), node.rpc_url);
+    fixture.expect_failure(&track, "error: ");
 }

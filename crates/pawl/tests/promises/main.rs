@@ -195,6 +195,7 @@ async fn newcomer_wins_seats_and_signs_a_leaver_is_repaid_and_an_empty_node_foll
     let client = network.clients[0].clone();
     let get_balance =
         async || client.get_account(owner, StateSelector::Finalized).await.unwrap().balance;
+    wait_until("node 0 is current", async || network.get_status(0).await.is_current()).await;
     let initial_balance = get_balance().await;
     network
         .send_action(0, 0, Action::LockStake { amount: Amount(100_000_000_000), registration })

@@ -8,8 +8,11 @@ use std::{
     time::SystemTime,
 };
 
-use pawl_api::{StateSelector, TransactionStatus, methods::GetConflict};
-use pawl_certificate::Address;
+use pawl_api::{
+    ErrorCode, StateSelector, TransactionStatus,
+    methods::{GetConflict, GetDeposits},
+};
+use pawl_certificate::{Address, Amount, DepositProof, Hash};
 use pawl_chain::{AccountKey, Genesis, InactiveStatus};
 use pawl_node::read_genesis_file;
 
@@ -147,6 +150,29 @@ impl Network {
         genesis
     }
 
+    /// Verifies the proof of a deposit from before the recovery with the new chain's record, and forgeries of it.
+    async fn check_recovered_proof(&self, hash: Hash) {
+        let committee = self.clients[0].get_committee(1).await.unwrap();
+        let proof = self.clients[0].get_deposit_proof(hash).await.unwrap();
+        assert_eq!(
+            (proof.receipt.transaction_hash, self.verify_offline(&committee, &proof)),
+            (hash, Some(0))
+        );
+        let forgeries: [fn(&mut DepositProof); 6] = [
+            |proof| proof.receipt.amount = Amount(2),
+            |proof| proof.certificate.checkpoint.height += 1,
+            |proof| proof.certificate.signature.0[0] = 1,
+            |proof| proof.recovery.as_mut().unwrap().entry_index ^= 1,
+            |proof| proof.recovery.as_mut().unwrap().link.genesis_hash = Hash::ZERO,
+            |proof| proof.recovery = None,
+        ];
+        for (index, forge) in forgeries.into_iter().enumerate() {
+            let mut forged = proof.clone();
+            forge(&mut forged);
+            assert_eq!(self.verify_offline(&committee, &forged), Some(1), "forgery {index}");
+        }
+    }
+
     /// Returns the recipient's final balance, once every transfer of account 0 is final.
     async fn wait_for_balance(&self, index: usize) -> u64 {
         wait_until("every transfer is final", async || {
@@ -170,6 +196,10 @@ async fn every_deposit_is_credited_once_after_half_of_the_signers_are_destroyed(
     network.run_load(0, 1).await;
     network.credit_deposits(0, "--database a.sqlite").await.unwrap();
     let credited_amount = network.sum_credits("a.sqlite");
+    let page = network.clients[0]
+        .call(GetDeposits { cursor: None, addresses: None, limit: Some(3) })
+        .await
+        .unwrap();
     network.run_load(0, 1).await;
     network.kill_nodes(2..4);
     (2..4)
@@ -191,6 +221,12 @@ async fn every_deposit_is_credited_once_after_half_of_the_signers_are_destroyed(
         );
         let report = network.run_pawl(&arguments).unwrap();
         assert!(report.contains("of 300 seats") && report.contains("RESTS ON TRUST"), "{report}");
+        let share =
+            "has 50.0% of the active stake, after 25.0% on the halted chain, and 150 of 300 seats";
+        assert!(
+            report.matches(share).count() == 2 && report.contains("less than 16.7%"),
+            "{report}"
+        );
     }
     for name in ["genesis.json", "committee.json", "history.jsonl"] {
         let [first, second] =
@@ -213,20 +249,47 @@ async fn every_deposit_is_credited_once_after_half_of_the_signers_are_destroyed(
         nonce,
         transfer.clone(),
     );
-    network.clients[0].send_transaction(&replayed).await.unwrap_err();
+    let error = network.clients[0].send_transaction(&replayed).await.unwrap_err();
+    assert!(error.has_code(ErrorCode::InvalidTransaction), "{error}");
+    let error = network.clients[0].get_transaction(replayed.get_hash()).await.unwrap_err();
+    assert!(error.to_string().contains("it had no effect"), "{error}");
+    for old_nonce in [0, nonce - 1] {
+        let key = AccountKey::derive_test_key(0);
+        let kept = key.sign_transaction(&previous_chain_id, old_nonce, transfer.clone());
+        network.clients[1].send_transaction(&kept).await.unwrap();
+        let info = network.clients[1].get_transaction(kept.get_hash()).await.unwrap();
+        assert_eq!(
+            (info.status, info.halted_chain_id),
+            (TransactionStatus::Final, Some(previous_chain_id))
+        );
+        network.check_recovered_proof(kept.get_hash()).await;
+    }
     let hash = network.send_action(0, nonce, transfer).await;
     network.wait_for_transaction(0, hash, TransactionStatus::Final).await;
     network.wait_for_height(0..2, 2 * TERM_LENGTH).await;
 
-    let error = network.credit_deposits(0, "--database a.sqlite").await.unwrap_err();
-    assert!(error.contains("add --recovery-history"), "{error}");
-    for _ in 0..2 {
-        network
-            .credit_deposits(0, "--database a.sqlite --recovery-history recovery/history.jsonl")
-            .await
-            .unwrap();
-        assert_eq!(network.sum_credits("a.sqlite"), nonce + 1);
+    for database in ["a.sqlite", "new.sqlite"] {
+        let error =
+            network.credit_deposits(0, &format!("--database {database}")).await.unwrap_err();
+        assert!(error.contains("add --recovery-history"), "{error}");
+        for _ in 0..2 {
+            let arguments =
+                format!("--database {database} --recovery-history recovery/history.jsonl");
+            network.credit_deposits(0, &arguments).await.unwrap();
+            assert_eq!(network.sum_credits(database), nonce + 1);
+        }
     }
+    let (mut cursor, mut deposit_count) = (Some(page.next_cursor), page.deposits.len() as u64);
+    while let page = network.clients[0]
+        .call(GetDeposits { cursor, addresses: None, limit: Some(7) })
+        .await
+        .unwrap()
+        && !page.deposits.is_empty()
+    {
+        (cursor, deposit_count) =
+            (Some(page.next_cursor), deposit_count + page.deposits.len() as u64);
+    }
+    assert_eq!(deposit_count, nonce + 1);
 }
 
 /// Signers 0 and 1 certify one branch with signer 2, are restored from backups, and certify another with 3.

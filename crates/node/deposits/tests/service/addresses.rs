@@ -14,7 +14,8 @@ test_on_each_database!(
     a_restore_while_running_loses_no_address_and_no_rescan,
     leaving_all_addresses_needs_pruning,
     an_interrupted_rescan_resumes,
-    a_rescan_that_starts_too_late_is_refused,
+    a_later_record_skips_only_the_deposits_below_the_start_height,
+    a_rescan_restores_the_rows_of_pruned_addresses,
     a_transfer_between_watched_addresses_is_no_credit,
 );
 
@@ -118,28 +119,44 @@ fn an_interrupted_rescan_resumes(database: TestDatabase) {
     assert_eq!(database.read_credits(), setup.list_receipts(12));
 }
 
-fn a_rescan_that_starts_too_late_is_refused(database: TestDatabase) {
+fn a_later_record_skips_only_the_deposits_below_the_start_height(database: TestDatabase) {
     let setup = Setup::new(TestChain::create_sample(7));
-    let run_from_term = |term: usize, rescan| {
-        let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[term]);
-        run_with(
-            ServiceConfig { initial_cursor, rescan, ..setup.create_config(&database, 7) },
-            |_| {},
-        )
+    let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[2]);
+    let run_service = |database: &TestDatabase, start_height, rescan| {
+        let config = setup.create_config(database, 7);
+        run_with(ServiceConfig { initial_cursor, start_height, rescan, ..config }, |_| {}).unwrap()
     };
+    assert_eq!(run_service(&TestDatabase::create_sqlite(), None, None), setup.list_receipts(7));
+    assert_eq!(run_service(&TestDatabase::create_sqlite(), Some(8), None), []);
     setup.watch_recipients(&[9]);
-    run_from_term(1, None).unwrap();
+    run_service(&database, Some(5), None);
     setup.watch_recipients(&[0, 1, 2, 3]);
-    assert_error(run_from_term(2, Some(RescanRequest::Complete)), "rescan from checkpoint 4");
-    assert_error(run_from_term(2, Some(RescanRequest::FromHeight(6))), "rescan from checkpoint 6");
     assert_eq!(
-        run_from_term(2, Some(RescanRequest::FromHeight(7))).unwrap(),
+        run_service(&database, None, Some(RescanRequest::FromHeight(7))),
         create_receipts(70..73)
     );
     assert_eq!(
-        run_from_term(1, Some(RescanRequest::Complete)).unwrap(),
+        run_service(&database, None, Some(RescanRequest::Complete)),
         [50, 60, 61].map(create_receipt)
     );
+    assert_eq!(
+        run_service(&database, None, Some(RescanRequest::FromHeight(1))),
+        setup.list_receipts(3)
+    );
+}
+
+fn a_rescan_restores_the_rows_of_pruned_addresses(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    run_with(ServiceConfig { address_file: None, ..setup.create_config(&database, 2) }, |_| {})
+        .unwrap();
+    setup.watch_recipients(&[1, 2, 3]);
+    run_pruning(&setup, &database, 5);
+    setup.watch_recipients(&[1, 3]);
+    run_pruning(&setup, &database, 9);
+    let expected = database.read_credits();
+    database.execute_sql("DELETE FROM pawl_credits WHERE checkpoint_height IN (2, 5)");
+    assert_eq!(setup.run_rescan(&database, 9).unwrap(), [20, 21, 50].map(create_receipt));
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
 }
 
 fn a_transfer_between_watched_addresses_is_no_credit(database: TestDatabase) {

@@ -18,6 +18,7 @@ test_on_each_database!(
     a_missing_row_stops_the_service_until_a_rescan,
     each_output_of_a_transaction_is_credited_once,
     a_credit_has_its_certified_time,
+    a_missing_row_of_a_large_database_is_found_beside_crediting,
 );
 
 fn credits_are_exact_and_resume_from_the_cursor(database: TestDatabase) {
@@ -69,6 +70,18 @@ fn a_credit_has_its_certified_time(database: TestDatabase) {
          FROM pawl_credits WHERE certified_at IS NOT NULL"
     );
     assert_eq!(database.query_rows(&query), [["5".into(), time_ms.to_string()]]);
+}
+
+fn a_missing_row_of_a_large_database_is_found_beside_crediting(database: TestDatabase) {
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(create_receipts(0..10_001));
+    let setup = Setup::new(chain);
+    (0..2).for_each(|_| drop(setup.run_until(&database, 1).unwrap()));
+    database.execute_sql("DELETE FROM pawl_credits WHERE id = 5000");
+    // The service never reaches checkpoint 2, so that error comes from the background.
+    for until_height in [1, 2] {
+        assert_error(setup.run_until(&database, until_height), "pawl_credits has 10000 rows");
+    }
 }
 
 fn a_failed_write_leaves_neither_credit_nor_cursor(database: TestDatabase) {

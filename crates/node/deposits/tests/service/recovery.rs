@@ -2,13 +2,14 @@
 
 use std::fs;
 
-use pawl_api::RecoveryLine;
-use pawl_certificate::{Hash, RecoveryLink, RecoveryPoint};
-use pawl_deposits::{RecoveryConfig, ServiceConfig};
+use pawl_api::{RecoveredEntry, RecoveryLine};
+use pawl_certificate::{Address, Hash, Receipt, RecoveredTree, RecoveryLink, RecoveryPoint};
+use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
+use pawl_deposits::{RecoveryConfig, RescanRequest, ServiceConfig};
 use pawl_fixtures::*;
 use tempfile::NamedTempFile;
 
-use crate::{Setup, assert_error, run_with};
+use crate::{Setup, assert_error, run_with, sort_receipts};
 
 const RECOVERY_HEIGHT: usize = 6;
 
@@ -16,6 +17,9 @@ test_on_each_database!(
     only_the_complete_history_of_the_pinned_chain_is_applied,
     a_cursor_above_the_recovery_point_needs_the_count_of_lost_credits,
     an_instance_on_the_previous_chain_stops_without_a_write,
+    a_lost_internal_transfer_is_counted,
+    rows_from_before_a_recovery_are_missing_until_the_history_restores_them,
+    a_database_moves_across_two_recoveries,
 );
 
 struct RecoverySetup {
@@ -25,31 +29,77 @@ struct RecoverySetup {
     file: NamedTempFile,
 }
 
+/// Appends the first `height` checkpoints of `halted` and their link to `lines`, and returns the
+/// recovered chain. Without `has_tree`, the link is one of release 0.2.0.
+fn recover_chain(
+    halted: &TestChain,
+    height: usize,
+    has_tree: bool,
+    lines: &mut Vec<RecoveryLine>,
+) -> TestChain {
+    lines.extend(halted.entries[..height].iter().cloned().map(|entry| {
+        let (checkpoint, receipts) = (entry.certificate.checkpoint, entry.receipts);
+        RecoveryLine::Entry(Box::new(RecoveredEntry {
+            checkpoint,
+            receipts,
+            transaction_hashes: Vec::new(),
+        }))
+    }));
+    let leaves = lines.iter().filter_map(|line| match line {
+        RecoveryLine::Entry(entry) => Some(entry.compute_leaf()),
+        RecoveryLine::Link(_) => None,
+    });
+    let certificate = halted.get_certificate(height as u64);
+    let point = RecoveryPoint {
+        chain_id: certificate.checkpoint.chain_id,
+        checkpoint_height: certificate.checkpoint.height,
+        checkpoint_hash: certificate.checkpoint_hash,
+    };
+    let tree = has_tree.then(|| RecoveredTree::new(leaves.collect()));
+    let link = RecoveryLink { point, genesis_hash: Hash::ZERO, tree };
+    lines.push(RecoveryLine::Link(link));
+    TestChain::with_chain_id(link.compute_chain_id(), SKEWED_STAKES, 3)
+}
+
 impl RecoverySetup {
     fn new() -> Self {
-        let previous = TestChain::create_sample(9);
-        let certificate = previous.get_certificate(RECOVERY_HEIGHT as u64);
-        let point = RecoveryPoint {
-            chain_id: certificate.checkpoint.chain_id,
-            checkpoint_height: certificate.checkpoint.height,
-            checkpoint_hash: certificate.checkpoint_hash,
-        };
-        let link = RecoveryLink { point, genesis_hash: Hash::ZERO };
-        let mut next = TestChain::with_chain_id(link.compute_chain_id(), SKEWED_STAKES, 3);
+        Self::with_history(TestChain::create_sample(9), |previous, lines| {
+            recover_chain(previous, RECOVERY_HEIGHT, true, lines)
+        })
+    }
+
+    /// The history has a second halted chain, with receipts 400 to 402. Release 0.2.0 recovered the first.
+    fn with_two_recoveries() -> Self {
+        Self::with_history(TestChain::create_sample(9), |previous, lines| {
+            let mut second = recover_chain(previous, RECOVERY_HEIGHT, false, lines);
+            second.append_checkpoint(create_receipts(400..403));
+            recover_chain(&second, 1, true, lines)
+        })
+    }
+
+    fn with_history(
+        previous: TestChain,
+        recover: impl FnOnce(&TestChain, &mut Vec<RecoveryLine>) -> TestChain,
+    ) -> Self {
+        let mut lines = Vec::new();
+        let mut next = recover(&previous, &mut lines);
         next.append_checkpoint(create_receipts(500..504));
-        let entries =
-            previous.entries[..RECOVERY_HEIGHT].iter().cloned().map(|entry| RecoveryLine::Entry {
-                checkpoint: Box::new(entry.certificate.checkpoint),
-                receipts: entry.receipts,
-            });
-        let lines = Vec::from_iter(
-            entries
-                .chain([RecoveryLine::Link(link)])
-                .map(|line| serde_json::to_string(&line).unwrap()),
-        );
+        let lines = Vec::from_iter(lines.iter().map(|line| serde_json::to_string(line).unwrap()));
         let file = NamedTempFile::new().unwrap();
         fs::write(&file, lines.join("\n")).unwrap();
         Self { previous: Setup::new(previous), next: Setup::new(next), lines, file }
+    }
+
+    fn create_config(
+        &self,
+        database: &TestDatabase,
+        accepted_lost_credit_count: Option<u64>,
+    ) -> ServiceConfig {
+        let recovery = Some(RecoveryConfig {
+            history_file: self.file.path().into(),
+            accepted_lost_credit_count,
+        });
+        ServiceConfig { recovery, ..self.next.create_config(database, 1) }
     }
 
     fn run_recovery(
@@ -57,12 +107,7 @@ impl RecoverySetup {
         database: &TestDatabase,
         accepted_lost_credit_count: Option<u64>,
     ) -> anyhow::Result<()> {
-        let recovery = Some(RecoveryConfig {
-            history_file: self.file.path().into(),
-            accepted_lost_credit_count,
-        });
-        run_with(ServiceConfig { recovery, ..self.next.create_config(database, 1) }, |_| {})
-            .map(drop)
+        run_with(self.create_config(database, accepted_lost_credit_count), |_| {}).map(drop)
     }
 
     #[track_caller]
@@ -89,6 +134,10 @@ fn only_the_complete_history_of_the_pinned_chain_is_applied(database: TestDataba
             "does not end with the link",
         ),
         (text.replace(&receipt_hash, &other_hash), "root of the receipts"),
+        (
+            text.replacen("]}}", &format!("],\"transaction_hashes\":[\"{other_hash}\"]}}}}"), 1),
+            "not those that the chain id commits to",
+        ),
     ] {
         fs::write(&setup.file, changed_text).unwrap();
         assert_error(setup.run_recovery(&database, None), expected);
@@ -116,4 +165,90 @@ fn an_instance_on_the_previous_chain_stops_without_a_write(database: TestDatabas
     });
     assert_error(result, "the database has moved from chain");
     setup.assert_credits(&database, RECOVERY_HEIGHT);
+}
+
+fn a_lost_internal_transfer_is_counted(database: TestDatabase) {
+    let mut previous = TestChain::create_sample(RECOVERY_HEIGHT as u64);
+    previous.append_checkpoint(vec![Receipt { sender: Address([1; 32]), ..create_receipt(70) }]);
+    let setup = RecoverySetup::with_history(previous, |previous, lines| {
+        recover_chain(previous, RECOVERY_HEIGHT, true, lines)
+    });
+    setup.previous.run_until(&database, 7).unwrap();
+    assert_error(setup.run_recovery(&database, Some(0)), "--accept-lost-credits 1");
+    setup.run_recovery(&database, Some(1)).unwrap();
+    setup.assert_credits(&database, RECOVERY_HEIGHT);
+}
+
+fn rows_from_before_a_recovery_are_missing_until_the_history_restores_them(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    setup.previous.run_until(&database, 7).unwrap();
+    // The rescan then finds a late deposit to recipient 9, which must not count as a restored row.
+    let mut next = setup.next.chain.clone();
+    next.append_checkpoint(vec![Receipt { recipient: Address([9; 32]), ..create_receipt(600) }]);
+    let setup = RecoverySetup { next: Setup::new(next), ..setup };
+    setup.run_recovery(&database, Some(3)).unwrap();
+    setup.next.run_until(&database, 2).unwrap();
+    setup.next.watch_recipients(&[0, 1, 2, 3, 9]);
+    // Row 10 is a lost credit, which no history has.
+    database.execute_sql("DELETE FROM pawl_credits WHERE id IN (2, 10)");
+    assert_error(setup.next.run_rescan(&database, 2), "2 precede a recovery");
+    assert_error(setup.next.run_until(&database, 2), "2 precede a recovery");
+    let config = ServiceConfig {
+        rescan: Some(RescanRequest::Complete),
+        ..setup.create_config(&database, None)
+    };
+    assert_error(run_with(config, |_| {}), "--accept-missing-rows 1");
+    let accept_rows = |count| {
+        run_with(
+            ServiceConfig {
+                accepted_missing_row_count: Some(count),
+                ..setup.next.create_config(&database, 2)
+            },
+            |_| {},
+        )
+    };
+    assert_error(accept_rows(2), "--accept-missing-rows 1");
+    accept_rows(1).unwrap();
+    let mut expected = [setup.previous.list_receipts(7), setup.next.list_receipts(2)].concat();
+    expected.remove(9);
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
+
+fn a_database_moves_across_two_recoveries(database: TestDatabase) {
+    let setup = RecoverySetup::with_two_recoveries();
+    setup.previous.run_until(&database, 2).unwrap();
+    let expected = [
+        setup.previous.list_receipts(RECOVERY_HEIGHT),
+        create_receipts(400..403),
+        create_receipts(500..504),
+    ];
+    for database in [database, TestDatabase::create_sqlite()] {
+        setup.run_recovery(&database, None).unwrap();
+        assert_eq!(database.read_credits(), expected.concat());
+    }
+}
+
+#[test]
+fn history_yields_the_deposits_after_each_cursor_that_it_contains() {
+    let setup = RecoverySetup::with_two_recoveries();
+    let (previous, next) =
+        (&setup.previous.chain, StreamCursor::from_committee(&setup.next.chain.committees[0]));
+    let history = RecoveryHistory::open(setup.file.path(), next.chain_id).unwrap();
+    let read_receipts = |cursor: StreamCursor| {
+        let deposits = history.read_deposits_after(&cursor)?.flat_map(Result::unwrap);
+        Ok::<_, RecoveryError>(Vec::from_iter(deposits.map(|deposit| deposit.receipt)))
+    };
+    let all = [setup.previous.list_receipts(RECOVERY_HEIGHT), create_receipts(400..403)].concat();
+    let after_checkpoint =
+        |height| StreamCursor::from_checkpoint(&previous.get_certificate(height).checkpoint);
+    let cursors = (1..=RECOVERY_HEIGHT as u64).map(after_checkpoint);
+    for cursor in cursors.chain(previous.committees[..3].iter().map(StreamCursor::from_committee)) {
+        let skipped_count = setup.previous.list_receipts(cursor.checkpoint_height as usize).len();
+        assert_eq!(read_receipts(cursor).unwrap(), all[skipped_count..], "{cursor:?}");
+    }
+    let fork = previous.certify_variant(3, |checkpoint| checkpoint.round += 1).checkpoint;
+    for cursor in [after_checkpoint(7), StreamCursor::from_checkpoint(&fork)] {
+        assert!(matches!(read_receipts(cursor), Err(RecoveryError::CursorNotOnHistory(_))));
+    }
+    assert!(matches!(read_receipts(next), Err(RecoveryError::WrongChain { .. })));
 }

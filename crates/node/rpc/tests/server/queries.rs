@@ -137,3 +137,17 @@ async fn each_sent_transaction_gets_its_own_outcome() {
         [Some(ErrorCode::InapplicableTransaction), None, Some(ErrorCode::InvalidTransaction)];
     assert_eq!(codes.collect::<Vec<_>>(), expected.map(|code| code.map(|code| code as i32)));
 }
+
+#[tokio::test]
+async fn refusal_is_permanent_only_once_another_transaction_is_final() {
+    let node = TestNode::start().await;
+    node.finalize_transactions(&[]);
+    let [first, replacement] = [1, 2].map(|amount| node.create_transfer(0, amount));
+    node.client.send_transaction(&first).await.unwrap();
+    let error = node.client.send_transaction(&replacement).await.unwrap_err();
+    assert!(error.has_code(ErrorCode::DeclinedTransaction), "{error}");
+    node.finalize_transactions(std::slice::from_ref(&replacement));
+    node.client.send_transaction(&replacement).await.unwrap();
+    let error = node.client.send_transaction(&first).await.unwrap_err();
+    assert!(error.has_code(ErrorCode::InapplicableTransaction), "{error}");
+}

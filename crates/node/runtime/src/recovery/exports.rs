@@ -10,7 +10,17 @@ use pawl_signer::{Evidence, GuardRecord, GuardStatus, Phase};
 pub struct GuardExports {
     records: BTreeMap<PublicKey, GuardRecord>,
     /// The checkpoints that an export has signed or knows as certified, and the history lacks so far.
-    unmatched: Vec<CheckpointId>,
+    unmatched: Vec<ExportClaim>,
+}
+
+/// A checkpoint that the export of `public_key` records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExportClaim {
+    pub checkpoint: CheckpointId,
+    pub public_key: PublicKey,
+    /// Whether a committee of the history has certified or committed it. An export is not signed,
+    /// so without that it is one signer's word.
+    pub is_verified: bool,
 }
 
 impl GuardExports {
@@ -29,18 +39,21 @@ impl GuardExports {
             );
             let parent = record.parent_certificate.iter().map(|it| &it.checkpoint);
             let checkpoints = parent.chain(record.signed.iter().map(|it| &it.checkpoint));
-            unmatched.extend(checkpoints.map(CheckpointId::from_checkpoint));
-            unmatched.extend(
-                record
-                    .term_signature
-                    .map(|it| CheckpointId { height: it.height, hash: it.checkpoint_hash }),
-            );
+            let term_checkpoint = record
+                .term_signature
+                .map(|it| CheckpointId { height: it.height, hash: it.checkpoint_hash });
+            let checkpoints = checkpoints.map(CheckpointId::from_checkpoint).chain(term_checkpoint);
+            unmatched.extend(checkpoints.map(|checkpoint| ExportClaim {
+                checkpoint,
+                public_key: key,
+                is_verified: false,
+            }));
             ensure!(
                 records.insert(key, record).is_none(),
                 "two guard exports have public_key {key}"
             );
         }
-        unmatched.sort_by_key(|id| (id.height, id.hash));
+        unmatched.sort_by_key(|it| (it.checkpoint.height, it.checkpoint.hash, it.public_key));
         unmatched.dedup();
         Ok(Self { records, unmatched })
     }
@@ -54,11 +67,43 @@ impl GuardExports {
     }
 
     pub fn match_checkpoint(&mut self, checkpoint_hash: Hash) {
-        self.unmatched.retain(|id| id.hash != checkpoint_hash);
+        self.unmatched.retain(|it| it.checkpoint.hash != checkpoint_hash);
     }
 
-    pub fn get_unmatched(&self) -> &[CheckpointId] {
+    pub fn get_unmatched(&self) -> &[ExportClaim] {
         &self.unmatched
+    }
+
+    /// Yields the selected checkpoints for which an export has a certificate or a commit quorum of `committee`.
+    fn iter_verified<'a>(
+        &'a self,
+        scheme: &'a Bls,
+        committee: &'a Committee,
+        is_selected: impl Fn(&Checkpoint) -> bool + Copy + 'a,
+    ) -> impl Iterator<Item = &'a Checkpoint> {
+        let certified = (self.records.values().flat_map(|record| &record.parent_certificate))
+            .filter(move |it| {
+                is_selected(&it.checkpoint) && (*it).clone().verify(scheme, committee).is_ok()
+            })
+            .map(|it| &it.checkpoint);
+        let is_committed = |Evidence { checkpoint, quorum }: &Evidence| {
+            let quorum = quorum.clone().verify(scheme, committee);
+            quorum.is_ok_and(|quorum| quorum.supports_checkpoint(Phase::Commit, checkpoint))
+        };
+        let signed = (self.records.values().flat_map(|record| &record.signed))
+            .filter(move |it| is_selected(&it.checkpoint) && is_committed(it))
+            .map(|it| &it.checkpoint);
+        certified.chain(signed)
+    }
+
+    /// Verifies the claims for the heights of `committee`.
+    pub fn verify_claims(&mut self, scheme: &Bls, committee: &Committee) {
+        let verified =
+            self.iter_verified(scheme, committee, |it| committee.covers_height(it.height));
+        let verified = Vec::from_iter(verified.map(CheckpointId::from_checkpoint));
+        self.unmatched
+            .iter_mut()
+            .for_each(|it| it.is_verified |= verified.contains(&it.checkpoint));
     }
 
     /// Returns a child of `context.parent` for which an export has a certificate or a commit quorum.
@@ -68,23 +113,9 @@ impl GuardExports {
         context: &HeightContext,
         is_selected: impl Fn(&Checkpoint) -> bool,
     ) -> Option<Checkpoint> {
-        let is_candidate = |checkpoint: &Checkpoint| {
-            checkpoint.parent_hash == context.parent_hash && is_selected(checkpoint)
-        };
-        let certified = (self.records.values().flat_map(|record| &record.parent_certificate))
-            .filter(|it| {
-                is_candidate(&it.checkpoint)
-                    && (*it).clone().verify(scheme, &context.committee).is_ok()
-            })
-            .map(|it| &it.checkpoint);
-        let is_committed = |Evidence { checkpoint, quorum }: &Evidence| {
-            let quorum = quorum.clone().verify(scheme, &context.committee);
-            quorum.is_ok_and(|quorum| quorum.supports_checkpoint(Phase::Commit, checkpoint))
-        };
-        let signed = (self.records.values().flat_map(|record| &record.signed))
-            .filter(|it| is_candidate(&it.checkpoint) && is_committed(it))
-            .map(|it| &it.checkpoint);
-        certified.chain(signed).next().cloned()
+        let is_candidate =
+            |it: &Checkpoint| it.parent_hash == context.parent_hash && is_selected(it);
+        self.iter_verified(scheme, &context.committee, is_candidate).next().cloned()
     }
 
     /// Counts the seats of `committee` whose exports exclude any signature above `height`.
@@ -93,6 +124,7 @@ impl GuardExports {
             self.records
                 .get(key)
                 .is_some_and(|it| it.get_last_signed_height().max(it.sign_only_height) <= height)
+                && self.unmatched.iter().all(|claim| claim.public_key != *key)
         };
         let members = committee.get_record().members.iter();
         Coverage {
@@ -110,6 +142,19 @@ pub struct Coverage {
     quorum: Seats,
 }
 
+impl Coverage {
+    /// Returns whether the checkpoint of `claim` may be certified. The seats that are covered do not
+    /// include its signer, and can refute it unless it is verified.
+    pub(super) fn is_open(&self, claim: &ExportClaim) -> bool {
+        claim.is_verified || !self.is_proven()
+    }
+
+    /// Returns whether no later checkpoint is certified, within the fault bound.
+    fn is_proven(&self) -> bool {
+        self.covered_seats > 2 * (self.total_seats - self.quorum)
+    }
+}
+
 impl fmt::Display for Coverage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { covered_seats, total_seats, quorum } = *self;
@@ -124,7 +169,7 @@ impl fmt::Display for Coverage {
                 "RESTS ON TRUST: the other {} seats are a quorum, and may have certified later checkpoints.",
                 total_seats - covered_seats
             ),
-            seats if seats <= max_faulty_seats => write!(
+            seats if !self.is_proven() => write!(
                 formatter,
                 "RESTS ON TRUST: no later checkpoint is certified only if fewer than {seats} of these seats gave a false or outdated export."
             ),
@@ -138,7 +183,50 @@ impl fmt::Display for Coverage {
 
 #[cfg(test)]
 mod tests {
+    use pawl_certificate::Certificate;
+    use pawl_fixtures::{TestChain, select_signers};
+    use serde_json::json;
+
     use super::*;
+
+    /// Six signers have 50 seats each, and the history ends at the genesis. The first `export_count`
+    /// have an export, of which one records `certificate`. Returns whether an open claim is verified.
+    fn find_open_claim(
+        export_count: usize,
+        create_certificate: fn(&TestChain) -> Certificate,
+    ) -> Option<bool> {
+        let mut chain = TestChain::new("exports", &[1; 6], 3);
+        chain.extend_sample(4);
+        let (committee, mut certificate) = (&chain.committees[0], Some(create_certificate(&chain)));
+        let records = committee.get_record().members[..export_count].iter().map(|member| {
+            let record = json!({
+                "version": 1, "public_key": member.public_key, "chain_id": null,
+                "status": GuardStatus::Exported, "sign_only_height": 0, "height": 0,
+                "parent_certificate": certificate.take(), "prepared": null, "lock": null,
+                "signed": null, "term_signature": null,
+            });
+            serde_json::from_value(record).unwrap()
+        });
+        let mut exports =
+            GuardExports::new(committee.get_record().chain_id, records.collect()).unwrap();
+        exports.verify_claims(&Bls::default(), committee);
+        let coverage = exports.measure_coverage(committee, 0);
+        exports.get_unmatched().iter().find(|it| coverage.is_open(it)).map(|it| it.is_verified)
+    }
+
+    #[test]
+    fn other_exports_refute_only_a_claim_without_valid_evidence() {
+        let forge_certificate = |chain: &TestChain| {
+            let (committee, checkpoint) =
+                (&chain.committees[0], chain.get_certificate(2).checkpoint);
+            chain.sign_checkpoint(committee, select_signers(committee, 50), checkpoint)
+        };
+        assert_eq!(find_open_claim(5, forge_certificate), None);
+        assert_eq!(find_open_claim(4, forge_certificate), Some(false));
+        assert_eq!(find_open_claim(6, |chain| chain.get_certificate(2)), Some(true));
+        // The history lacks the committee of this certificate.
+        assert_eq!(find_open_claim(4, |chain| chain.get_certificate(4)), Some(false));
+    }
 
     #[test]
     fn proof_needs_199_of_300_seats() {

@@ -1,30 +1,37 @@
-//! Builds the genesis that continues a halted chain. Rules V1 to V6.
+//! Builds the genesis that continues a halted chain. Rules V1 to V7.
 
 mod exports;
 mod replay;
 mod state;
+mod successor;
 
 use std::{io::Write, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
-pub use exports::Coverage;
 use exports::GuardExports;
+pub use exports::{Coverage, ExportClaim};
 use pawl_api::{ConflictEvidence, RecoveryLine};
 use pawl_certificate::{
-    Address, Bls, Checkpoint, Committee, PublicKey, RecoveryPoint, StakeRegistration,
+    Address, Bls, Checkpoint, Committee, Hash, Parameters, PublicKey, RecoveredTree, RecoveryPoint,
+    StakeRegistration,
 };
 use pawl_chain::{Genesis, Recovery, ledger::FinalReader};
+use pawl_client::RecoveryHistory;
 use pawl_disk::{DiskStore, migrate_data_directory};
 use pawl_finality::certificate_chain::Conflict;
 pub use pawl_finality::trusted_history::CheckpointId;
 use pawl_signer::GuardRecord;
 use replay::Replay;
+pub use successor::{HISTORY_FILE_NAME, get_history_path};
+pub(crate) use successor::{import_history, remove_halted_approvals};
 
 use crate::migration::verify_rows;
 
 pub struct RecoveryRequest<'a> {
     /// The genesis of the halted chain.
     pub genesis: Genesis,
+    /// The history file of the halted chain, if that is a recovered one itself.
+    pub history_file: &'a Path,
     /// Holds the chosen history. Its node is stopped.
     pub data_directory: &'a Path,
     /// An empty directory for the replayed state.
@@ -35,21 +42,26 @@ pub struct RecoveryRequest<'a> {
     /// The recovery point. By default it is the last checkpoint of the history and the exports.
     pub checkpoint: Option<CheckpointId>,
     pub conflict: Option<ConflictEvidence>,
+    /// The new genesis has this time, or the certified one if that is later.
     pub time_ms: u64,
+    /// Returns the parameters of the new chain, given those that follow the recovery point.
+    pub change_parameters: &'a dyn Fn(Parameters) -> Result<Parameters>,
 }
 
 pub struct RecoveryResult {
     pub genesis: Genesis,
     /// The heights of the kept checkpoints that only an export supplied.
     pub adopted_heights: Vec<u64>,
-    /// The checkpoints that an export records and the recovered history lacks.
+    /// The checkpoints that may be certified, and that the recovered history lacks.
     pub abandoned_checkpoints: Vec<CheckpointId>,
+    /// Those that an export records without valid evidence, and that the other exports exclude.
+    pub refuted_claims: Vec<ExportClaim>,
     /// `None` if a conflict or an abandoned checkpoint shows that another history exists.
     pub coverage: Option<Coverage>,
 }
 
 /// Writes the lines of the history file to `history_writer`. They and the genesis depend only on the
-/// recovery point, the set of exports, the double signers and `time_ms`.
+/// recovery point, the set of exports, the double signers, the parameters and `time_ms`.
 pub fn recover_chain(
     mut request: RecoveryRequest<'_>,
     history_writer: &mut impl Write,
@@ -66,10 +78,24 @@ pub fn recover_chain(
     let mut replay =
         Replay::open(&previous, Arc::new(DiskStore::open(data_directory)?), store.clone())?;
 
+    let mut leaves = match previous.recovery {
+        Some(_) => {
+            copy_history(request.history_file, chain_id, history_writer).with_context(|| {
+                format!(
+                    "the halted chain is a recovered one, and needs its {}",
+                    request.history_file.display()
+                )
+            })?
+        }
+        None => Vec::new(),
+    };
     let mut double_signers = Vec::new();
     loop {
         let context = replay.get_context();
         let height = context.parent.height + 1;
+        if height == context.committee.get_record().first_height {
+            exports.verify_claims(&scheme, &context.committee);
+        }
         if let Some(evidence) = request.conflict.take_if(|it| it.other.checkpoint.height == height)
         {
             double_signers =
@@ -80,39 +106,44 @@ pub fn recover_chain(
         else {
             break;
         };
-        let receipts = replay
-            .execute_checkpoint(&checkpoint)
+        let entry = replay
+            .execute_checkpoint(checkpoint)
             .with_context(|| format!("cannot execute checkpoint {height}"))?;
         exports.match_checkpoint(replay.get_context().parent_hash);
-        write_line(
-            history_writer,
-            &RecoveryLine::Entry { checkpoint: Box::new(checkpoint), receipts },
-        )?;
+        leaves.push(entry.compute_leaf());
+        write_line(history_writer, &RecoveryLine::Entry(Box::new(entry)))?;
     }
 
     let context = replay.get_context();
     let last = CheckpointId::from_checkpoint(&context.parent);
-    match (request.checkpoint, exports.get_unmatched().first()) {
+    let coverage = exports.measure_coverage(&context.committee, last.height);
+    let is_open = |claim: &&ExportClaim| coverage.is_open(claim);
+    let (open_claims, refuted_claims): (Vec<ExportClaim>, Vec<_>) =
+        exports.get_unmatched().iter().partition(is_open);
+    match (request.checkpoint, open_claims.first()) {
         (Some(expected), _) => {
             ensure!(last == expected, "--checkpoint is {expected}, but the history has {last}")
         }
-        (None, Some(unmatched)) => bail!(
-            "a guard export records checkpoint {unmatched}, which the history lacks; use that signer's data directory, \
+        (None, Some(ExportClaim { checkpoint, public_key, is_verified })) => bail!(
+            "the guard export of {public_key} records checkpoint {checkpoint}, which the history lacks{}; use that signer's data directory, \
              or abandon the checkpoint with --checkpoint {}:{}",
+            if *is_verified { "" } else { " and cannot verify" },
             last.height,
             last.hash
         ),
         (None, None) => {}
     }
+    let stored_child = replay
+        .load_certificate(last.height + 1)?
+        .map(|it| CheckpointId::from_checkpoint(&it.checkpoint));
+    let mut abandoned_checkpoints =
+        Vec::from_iter(stored_child.into_iter().chain(open_claims.iter().map(|it| it.checkpoint)));
+    abandoned_checkpoints.dedup();
     if let Some(evidence) = request.conflict {
         double_signers =
             find_double_signers(&scheme, evidence, &context.committee).context("--conflict")?;
     }
-    let (time_ms, certified_time_ms) = (request.time_ms, context.get_parent_time_ms());
-    ensure!(
-        time_ms >= certified_time_ms,
-        "--time is Unix time {time_ms} ms, before the certified time {certified_time_ms} ms"
-    );
+    let time_ms = request.time_ms.max(context.get_parent_time_ms());
 
     let (accounts, nonces) = state::read_accounts(&*store)?;
     request.registrations.extend(previous.stakes.into_iter().map(|it| (it.owner, it.registration)));
@@ -127,7 +158,9 @@ pub fn recover_chain(
         RecoveryPoint { chain_id, checkpoint_height: last.height, checkpoint_hash: last.hash };
     let genesis = Genesis {
         name: previous.name,
-        parameters: context.parameters.to_version(pawl_certificate::PROTOCOL_VERSION),
+        parameters: (request.change_parameters)(
+            context.parameters.to_version(pawl_certificate::PROTOCOL_VERSION),
+        )?,
         accounts,
         stakes,
         time_ms,
@@ -136,10 +169,13 @@ pub fn recover_chain(
             guard_hashes: exports.compute_hashes(),
             nonces,
             inactive_stakes,
+            tree: Some(RecoveredTree::new(leaves)),
         }),
         ..Genesis::default()
     };
-    genesis.validate()?;
+    genesis
+        .validate()
+        .context("the new genesis is invalid; --set NAME=VALUE replaces a parameter")?;
     write_line(
         history_writer,
         &RecoveryLine::Link(genesis.create_recovery_link().expect("recovery is set")),
@@ -154,10 +190,24 @@ pub fn recover_chain(
     Ok(RecoveryResult {
         genesis,
         adopted_heights,
-        abandoned_checkpoints: exports.get_unmatched().to_vec(),
-        coverage: (double_signers.is_empty() && exports.get_unmatched().is_empty())
-            .then(|| exports.measure_coverage(&context.committee, last.height)),
+        coverage: (double_signers.is_empty() && abandoned_checkpoints.is_empty())
+            .then_some(coverage),
+        abandoned_checkpoints,
+        refuted_claims,
     })
+}
+
+/// Writes the lines of the verified history file of `chain_id`, and returns the leaves of its entries.
+fn copy_history(path: &Path, chain_id: Hash, writer: &mut impl Write) -> Result<Vec<Hash>> {
+    let history = RecoveryHistory::open(path, chain_id)?;
+    let mut entries = history.read_entries(0)?;
+    for link in history.list_links() {
+        for entry in entries.by_ref().take(link.point.checkpoint_height as usize) {
+            write_line(writer, &RecoveryLine::Entry(Box::new(entry?)))?;
+        }
+        write_line(writer, &RecoveryLine::Link(link))?;
+    }
+    Ok(history.get_leaves().to_vec())
 }
 
 /// Returns the verified child of the replay's newest checkpoint, unless that is at the height of `last`.

@@ -1,9 +1,10 @@
 //! Executes a stored history again, so that no result depends on the stored state. Rule V1.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use pawl_certificate::{Bls, Certificate, Checkpoint, Hash, Receipt};
+use pawl_api::RecoveredEntry;
+use pawl_certificate::{Bls, Certificate, Checkpoint, Hash};
 use pawl_chain::{Block, Genesis, compute_transactions_root, dag::Dag};
 use pawl_dag_sync::{DagBackend, DagConfig, create_gadget_genesis};
 use pawl_finality::election::HeightContext;
@@ -55,18 +56,32 @@ impl Replay {
         Ok(self.source_store.load(Table::Certificates, &height.to_be_bytes())?)
     }
 
-    /// Executes the next checkpoint, and returns its receipts.
-    pub fn execute_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<Vec<Receipt>> {
+    /// Executes the next checkpoint, and returns it with the transactions that took effect.
+    pub fn execute_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<RecoveredEntry> {
         checkpoint.verify_parent(&self.get_context().parent)?;
-        self.copy_blocks(checkpoint.pivot_hash)?;
+        let candidates = self.copy_blocks(checkpoint.pivot_hash)?;
         self.replica
-            .execute_checkpoint(checkpoint)?
+            .execute_checkpoint(&checkpoint)?
             .map_err(|divergence| anyhow!("it {divergence}"))?;
-        Ok(self.replica.backend.mirror.ledger.get_final_reader().get_receipts(checkpoint.height)?)
+        let (reader, height) =
+            (self.replica.backend.mirror.ledger.get_final_reader(), checkpoint.height);
+        let mut transaction_hashes = Vec::new();
+        for hash in candidates {
+            let is_final =
+                reader.get_position(&hash)?.is_some_and(|it| it.checkpoint_height == height);
+            transaction_hashes.extend(is_final.then_some(hash));
+        }
+        Ok(RecoveredEntry {
+            checkpoint,
+            receipts: reader.get_receipts(height)?,
+            transaction_hashes,
+        })
     }
 
-    /// Copies `pivot_hash` and the blocks in its past that the replica lacks.
-    fn copy_blocks(&mut self, pivot_hash: Hash) -> Result<()> {
+    /// Copies `pivot_hash` and the blocks in its past that the replica lacks. Returns the hashes of
+    /// their transactions that are no transfers.
+    fn copy_blocks(&mut self, pivot_hash: Hash) -> Result<BTreeSet<Hash>> {
+        let mut transaction_hashes = BTreeSet::new();
         let dag = &mut self.replica.backend.mirror.dag;
         let mut stack = vec![(pivot_hash, false)];
         while let Some((hash, has_dependencies)) = stack.pop() {
@@ -90,12 +105,14 @@ impl Replay {
                     compute_transactions_root(&transactions) == header.transactions_root,
                     "the stored body of block {hash} does not match its transactions_root"
                 );
+                let others = transactions.iter().filter(|it| !it.get_body().action.is_transfer());
+                transaction_hashes.extend(others.map(|it| it.get_hash()));
                 dag.insert_block(&Block { header, transactions })??;
             } else {
                 stack.push((hash, true));
                 stack.extend(header.iter_dependencies().map(|hash| (*hash, false)));
             }
         }
-        Ok(())
+        Ok(transaction_hashes)
     }
 }

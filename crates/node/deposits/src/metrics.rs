@@ -1,0 +1,147 @@
+//! What `/metrics` and `/ready` report.
+
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use pawl_certificate::Checkpoint;
+use pawl_client::StreamHealth;
+use prometheus_client::{
+    encoding::prometheus_text::encode, metrics::gauge::ConstGauge, registry::Registry,
+};
+
+use crate::state::State;
+
+/// The service is not ready while the nodes are more checkpoints ahead.
+const MAX_READY_LAG: u64 = 30;
+
+#[derive(Default)]
+struct Values {
+    state: Option<State>,
+    address_count: Option<usize>,
+    /// When this instance last stored a new checkpoint, and that checkpoint's certified time.
+    last_checkpoint: Option<(Instant, u64)>,
+    /// The checkpoint heights that the nodes reported in their last answers, in ascending order.
+    node_heights: Vec<u64>,
+}
+
+pub(crate) struct Metrics {
+    start_time: Instant,
+    stall_timeout: Duration,
+    values: Mutex<Values>,
+}
+
+impl Values {
+    /// Uses the median of the nodes, so that one of three cannot falsify it.
+    fn compute_lag(&self) -> Option<u64> {
+        let node_height = self.node_heights.get(self.node_heights.len() / 2)?;
+        Some(node_height.saturating_sub(self.state.as_ref()?.cursor.checkpoint_height))
+    }
+}
+
+impl Metrics {
+    pub fn new(stall_timeout: Duration) -> Self {
+        Self { start_time: Instant::now(), stall_timeout, values: Mutex::default() }
+    }
+
+    fn lock_values(&self) -> MutexGuard<'_, Values> {
+        self.values.lock().expect("no holder of the values panics")
+    }
+
+    pub fn record_state(&self, state: &State, address_count: Option<usize>) {
+        let mut values = self.lock_values();
+        (values.state, values.address_count) = (Some(state.clone()), address_count);
+    }
+
+    pub fn record_checkpoint(&self, checkpoint: &Checkpoint) {
+        self.lock_values().last_checkpoint = Some((Instant::now(), checkpoint.time_ms));
+    }
+
+    pub fn record_health(&self, health: StreamHealth) {
+        let answers = health.nodes.into_iter().filter_map(|node| node.outcome?.ok());
+        let mut heights = Vec::from_iter(answers.map(|(_, height)| height));
+        heights.sort_unstable();
+        self.lock_values().node_heights = heights;
+    }
+
+    /// Returns why new deposits are not being credited promptly.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        let values = self.lock_values();
+        let (commit_time, _) = values.last_checkpoint.ok_or("no checkpoint since the start")?;
+        if commit_time.elapsed() >= self.stall_timeout {
+            return Err(format!("no checkpoint for {} s", commit_time.elapsed().as_secs()));
+        }
+        match values.compute_lag() {
+            Some(lag) if lag > MAX_READY_LAG => Err(format!("{lag} checkpoints behind the nodes")),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn render_text(&self) -> String {
+        let (is_ready, values) = (self.check_readiness().is_ok(), self.lock_values());
+        let (state, checkpoint) = (values.state.as_ref(), values.last_checkpoint);
+        let commit_age = checkpoint.map_or(self.start_time, |(time, _)| time).elapsed();
+        let count_rescan = |state: &State| {
+            state.rescan.map_or(0, |it| it.end.checkpoint_height - it.cursor.checkpoint_height)
+        };
+        let certified_time_ms = checkpoint.map(|(_, time_ms)| time_ms).filter(|it| *it > 0);
+        let mut registry = Registry::with_prefix("pawl_deposits");
+        for (name, help, value) in [
+            ("ready", "1 while the service passes /ready", Some(is_ready.into())),
+            (
+                "checkpoint_height",
+                "Newest credited checkpoint",
+                state.map(|it| it.cursor.checkpoint_height),
+            ),
+            (
+                "checkpoint_age_seconds",
+                "Time since a checkpoint was credited, or since the start",
+                Some(commit_age.as_secs()),
+            ),
+            (
+                "certified_time_seconds",
+                "Unix time of the newest credited checkpoint",
+                certified_time_ms.map(|it| it / 1000),
+            ),
+            (
+                "lag_checkpoints",
+                "Checkpoints by which the median node is ahead",
+                values.compute_lag(),
+            ),
+            (
+                "answering_nodes",
+                "Nodes whose last answer was valid",
+                Some(values.node_heights.len() as u64),
+            ),
+            ("credits", "Rows of pawl_credits", state.map(|it| it.credits.row_count)),
+            (
+                "internal_transfers",
+                "Rows of pawl_internal_transfers",
+                state.map(|it| it.internal_transfers.row_count),
+            ),
+            (
+                "missing_rows",
+                "Rows that a rescan must write again",
+                state.map(|it| it.missing_rows.compute_total()),
+            ),
+            (
+                "rescan_checkpoints",
+                "Checkpoints that the rescan has yet to read",
+                state.map(count_rescan),
+            ),
+            (
+                "watched_addresses",
+                "Addresses that are watched",
+                values.address_count.map(|it| it as u64),
+            ),
+        ] {
+            if let Some(value) = value {
+                registry.register(name, help, ConstGauge::new(value as f64));
+            }
+        }
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("writing to a string cannot fail");
+        text
+    }
+}

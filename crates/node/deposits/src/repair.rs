@@ -1,0 +1,54 @@
+//! Accounts for missing rows until a rescan has written them again.
+
+use anyhow::{Result, bail};
+
+use crate::{
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    state::{MissingRows, State},
+    store::Store,
+};
+
+/// Binds `state` to the rows that exist, and adds those that it counted beyond them to `missing_rows`.
+pub(crate) fn recount_rows(store: &mut Store, state: &mut State) -> Result<()> {
+    let expected = state.count_rows();
+    state.credits = store.summarize_table(CREDITS_TABLE)?;
+    state.internal_transfers = store.summarize_table(INTERNAL_TRANSFERS_TABLE)?;
+    let missing_count = expected.saturating_sub(state.count_rows());
+    if missing_count == 0 {
+        return Ok(());
+    }
+    tracing::warn!(missing_count, "rows are missing; the rescan writes them again");
+    // SQLite gives the ids of missing last rows to new ones.
+    state.previous_chain_last_credit_id =
+        state.previous_chain_last_credit_id.min(state.credits.last_id);
+    state.previous_chain_last_internal_id =
+        state.previous_chain_last_internal_id.min(state.internal_transfers.last_id);
+    let mut previous_count = 0;
+    for (table, last_id) in state.list_previous_chain_ids() {
+        previous_count += store.count_rows(table, last_id)?;
+    }
+    let missing_previous_count =
+        state.previous_chain_row_count.saturating_sub(previous_count).min(missing_count);
+    state.previous_chain_row_count -= missing_previous_count;
+    state.missing_rows.previous_chains += missing_previous_count;
+    state.missing_rows.current_chain += missing_count - missing_previous_count;
+    Ok(())
+}
+
+/// Fails if rows are missing and no rescan is pending.
+pub(crate) fn require_no_missing_rows(state: &State) -> Result<()> {
+    let (MissingRows { previous_chains, .. }, count) =
+        (state.missing_rows, state.missing_rows.compute_total());
+    if count == 0 || state.rescan.is_some() {
+        return Ok(());
+    }
+    let advice = match previous_chains {
+        0 => "restore a complete backup, or list their addresses and run with --rescan".into(),
+        _ => format!(
+            "{previous_chains} precede a recovery; restore a complete backup, or run with --rescan and --recovery-history"
+        ),
+    };
+    bail!(
+        "the rescan has not written {count} missing rows again: {advice}. To continue without them, add --accept-missing-rows {count}"
+    )
+}
