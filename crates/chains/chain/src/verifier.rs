@@ -34,7 +34,7 @@ impl UnverifiedBody {
     pub(crate) fn new(
         transactions: Vec<Transaction>,
         max_bytes: usize,
-        is_verified: impl Fn(&Hash) -> bool,
+        is_verified: impl Fn(&Transaction) -> bool,
     ) -> Result<Self, TransactionError> {
         let byte_count = transactions.iter().map(Transaction::get_byte_count).sum();
         check_limit("the body's size in bytes", byte_count, max_bytes)?;
@@ -44,8 +44,7 @@ impl UnverifiedBody {
         check_limit(name, pairing_count, MAX_BLOCK_PAIRING_TRANSACTIONS)?;
 
         let mut hashes = HashSet::new();
-        let is_new =
-            |it: &&Transaction| !is_verified(&it.get_hash()) && hashes.insert(it.get_hash());
+        let is_new = |it: &&Transaction| !is_verified(it) && hashes.insert(it.get_hash());
         let unverified = transactions.iter().filter(is_new).cloned().collect();
         Ok(Self { transactions, unverified })
     }

@@ -4,7 +4,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use pawl_chain::{
-    Transaction, TransactionError,
+    Transaction, TransactionBody, TransactionError,
+    ledger::StateView,
     mempool::{Admission, Origin, VerifiedSubmission},
 };
 use pawl_gadget::{Priority, SyncTicket, Verification};
@@ -12,7 +13,9 @@ use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 
 use crate::{
-    Context, DagMessage, Mirror, peer_error::PeerError, saturation::RateLimiter,
+    Context, DagMessage, Mirror,
+    client_limit::{Backlog, ClientLimit},
+    peer_error::PeerError,
     transaction_relay::TransactionRelay,
 };
 
@@ -39,15 +42,14 @@ struct QueuedBatch {
     id: SubmissionId,
     source: Source,
     transactions: Vec<Transaction>,
-    /// The transactions that hold a token of the rate limiter.
-    charged_indexes: Vec<usize>,
+    unverified_count: usize,
     verified: Option<VerifiedSubmission>,
     queued_at: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
-    pub limiter: RateLimiter,
+    client_limit: ClientLimit,
     batches: VecDeque<QueuedBatch>,
     next_id: SubmissionId,
     /// Clients' results, which wait for a sync.
@@ -73,25 +75,32 @@ impl AdmissionQueue {
         source: Source,
         transactions: Vec<Transaction>,
     ) -> StoreResult<SubmissionId> {
-        let Mirror { ledger, mempool, verifier, .. } = mirror;
+        let Mirror { ledger, mempool, verifier, load, .. } = mirror;
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
-        let mut charged_indexes = Vec::new();
-        let acquire_token = |index: usize, missing_nonce_count| {
-            if source == Source::Client {
-                self.limiter
-                    .acquire_token(&transactions[index].get_body().sender, missing_nonce_count)?;
-                charged_indexes.push(index);
+        let queued_count: usize = self.batches.iter().map(|it| it.unverified_count).sum();
+        let mut ready_count = mempool.count_ready_transactions() + queued_count;
+        let limit = load.compute_backlog_limit();
+        let check_load = |body: &TransactionBody, nonce_distance: u64| {
+            let backlog =
+                Backlog { count: ready_count.saturating_add(nonce_distance as usize), limit };
+            let mut result = Ok(());
+            if source == Source::Client && !backlog.is_short() {
+                let final_nonce = ledger.get_account(&body.sender, StateView::Final)?.nonce;
+                let unfinalized_count = body.nonce.saturating_sub(final_nonce);
+                result =
+                    self.client_limit.check_transaction(context.now, backlog, unfinalized_count);
             }
-            Ok(())
+            ready_count += usize::from(result.is_ok());
+            Ok(result)
         };
-        let submission =
-            mempool.prepare_submission(ledger, &transactions, origin, acquire_token)?;
+        let submission = mempool.prepare_submission(ledger, &transactions, origin, check_load)?;
         let (id, cost, verifier) = (self.next_id, submission.estimate_cost(), verifier.clone());
         self.next_id += 1;
         if let Source::Peer(connection) = source {
             context.peers.charge_quota(context.now, connection, Quota::Transactions, cost);
         }
-        let verified = if submission.count_unverified() == 0 {
+        let unverified_count = submission.count_unverified();
+        let verified = if unverified_count == 0 {
             Some(submission.verify(&verifier))
         } else {
             let verify_batch = move || SubmissionVerdict(id, submission.verify(&verifier));
@@ -102,7 +111,7 @@ impl AdmissionQueue {
             id,
             source,
             transactions,
-            charged_indexes,
+            unverified_count,
             verified,
             queued_at: context.now,
         });
@@ -129,21 +138,12 @@ impl AdmissionQueue {
         mirror: &mut Mirror,
         relay: &mut TransactionRelay,
     ) -> StoreResult<usize> {
-        let Some(QueuedBatch {
-            id,
-            source,
-            transactions,
-            charged_indexes,
-            verified: Some(verified),
-            ..
-        }) = self.batches.pop_front_if(|batch| batch.verified.is_some())
+        let Some(QueuedBatch { id, source, transactions, verified: Some(verified), .. }) =
+            self.batches.pop_front_if(|batch| batch.verified.is_some())
         else {
             return Ok(0);
         };
         let results = mirror.mempool.complete_submission(&mirror.ledger, verified)?;
-        for index in charged_indexes.into_iter().filter(|it| results[*it] != Ok(Admission::Added)) {
-            self.limiter.release_token(&transactions[index].get_body().sender);
-        }
         let needs_sync = results.iter().any(Result::is_ok);
         let added =
             transactions.iter().zip(&results).filter(|(_, it)| **it == Ok(Admission::Added));

@@ -28,11 +28,11 @@ use crate::{
     admission::{AdmissionQueue, Source},
     block_sync::BlockSync,
     inbox::Inbox,
+    load_monitor::{LoadMonitor, LoadSample},
     message::TRANSACTION_COST,
     miner::Miner,
     peer_error::PeerError,
     request_tracker::RequestTracker,
-    saturation::{DelayMonitor, compute_extra_batch_delay, estimate_propagation_time},
     serve::answer_request,
     transaction_fetcher::TransactionFetcher,
     transaction_rate::TransactionRate,
@@ -45,8 +45,6 @@ const SLICE_COST: Duration = Duration::from_millis(1);
 const PASS_COST: Duration = Duration::from_micros(200);
 /// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
 const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
-/// Below this share of all transactions, refusing its clients' would not lower a node's own delay.
-const MIN_CLIENT_SHARE: f64 = 0.1;
 /// A node that is further behind cannot tell which transactions apply, and mines none.
 const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
 
@@ -86,7 +84,6 @@ pub struct DagBackend {
     admission: AdmissionQueue,
     relay: TransactionRelay,
     fetcher: TransactionFetcher,
-    delay_monitor: DelayMonitor,
     miner: Miner,
     saves_pivot_times: bool,
     /// A miner that lacks a certified block waits for it (rule S6).
@@ -119,6 +116,7 @@ impl DagBackend {
         Ok(Self {
             mirror: Mirror {
                 parameters,
+                load: LoadMonitor::new(now, dag.get_next_arrival_index()),
                 dag,
                 ledger,
                 mempool,
@@ -131,7 +129,6 @@ impl DagBackend {
             admission: AdmissionQueue::default(),
             relay: TransactionRelay::new(config, ChaCha8Rng::from_rng(rng)),
             fetcher: TransactionFetcher::new(config.transaction_batch_delay / 2),
-            delay_monitor: DelayMonitor::default(),
             miner,
             saves_pivot_times: config.saves_pivot_times,
             is_mining_suspended: true,
@@ -151,6 +148,11 @@ impl DagBackend {
         self.miner.unix_time_origin = origin;
     }
 
+    /// Returns whether this node's own chain work queues for longer than normal (rule S11).
+    pub fn is_saturated(&self) -> bool {
+        self.mirror.load.is_saturated()
+    }
+
     /// Returns the most recently refused forks, oldest first.
     pub fn get_refused_forks(&self) -> &[RefusedFork] {
         self.block_sync.get_refused_forks()
@@ -162,7 +164,7 @@ impl DagBackend {
         context: &mut Context,
         transactions: &[Transaction],
     ) -> StoreResult<SubmissionId> {
-        self.update_rate_limit(context);
+        self.sample_load(context.now);
         self.start_admission(context, Source::Client, transactions.to_vec())
     }
 
@@ -217,35 +219,22 @@ impl DagBackend {
         Ok(())
     }
 
-    fn sample_queue_delay(&mut self, now: Duration) {
+    fn sample_load(&mut self, now: Duration) {
         let times = [
             self.inbox.find_oldest_time(),
             self.admission.find_oldest_time(),
             self.block_sync.find_oldest_verification_time(),
         ];
-        self.delay_monitor.record_sample(now, times.into_iter().flatten().min());
-    }
-
-    /// Rule S11. At a low rate, transactions are not the cause of a delay.
-    fn update_rate_limit(&mut self, context: &Context) {
-        self.sample_queue_delay(context.now);
-        let is_high = self.mirror.transaction_rate.is_high();
-        let (local_delay, network_delay) = match is_high {
-            true => (
-                self.delay_monitor.get_local_delay(),
-                self.delay_monitor.compute_network_delay(context),
-            ),
-            false => (Duration::ZERO, Duration::ZERO),
-        };
-        let delay = local_delay.max(network_delay);
-        self.relay.set_extra_delay(compute_extra_batch_delay(delay));
-        self.fetcher.set_extra_delay(compute_extra_batch_delay(delay));
-        let min_rate = MIN_CLIENT_SHARE * self.mirror.transaction_rate.get_rate();
-        let is_major_source = self.admission.limiter.get_admitted_rate() >= min_rate;
-        self.admission
-            .limiter
-            .refill_tokens(context.now, if is_major_source { delay } else { network_delay });
-        self.mirror.mempool.set_min_selection_age(context.now, estimate_propagation_time(delay));
+        let Mirror { parameters, dag, mempool, load, .. } = &mut self.mirror;
+        load.record_sample(LoadSample {
+            time: now,
+            delay: now - times.into_iter().flatten().min().unwrap_or(now),
+            insertion_count: mempool.count_insertions(),
+            block_count: dag.get_next_arrival_index(),
+            ready_count: mempool.count_ready_transactions(),
+        });
+        let limits = load.compute_selection_limits(parameters.get_block_interval());
+        mempool.set_selection_limits(now, limits);
     }
 
     fn start_admission(
@@ -287,9 +276,7 @@ impl DagBackend {
                 charge_quota(Quota::Transactions, cost)
                     && context.checkpoints.count_unexecuted() <= MAX_ADMISSION_LAG_HEIGHTS
             }
-            DagMessage::Announce(_) | DagMessage::QueueDelay { .. } => {
-                charge_quota(Quota::Announcements, cost)
-            }
+            DagMessage::Announce(_) => charge_quota(Quota::Announcements, cost),
             DagMessage::Request { .. } | DagMessage::GetTransactions(_) => {
                 charge_quota(Quota::Requests, Duration::ZERO)
             }
@@ -355,9 +342,6 @@ impl DagBackend {
                 self.fetcher.finish_request(mirror, connection, &transactions);
                 self.start_admission(context, Source::Peer(connection), transactions)?;
             }
-            DagMessage::QueueDelay { delay_ms } => {
-                self.delay_monitor.record_report(now, connection, delay_ms);
-            }
         }
         Ok(cost)
     }
@@ -369,7 +353,7 @@ impl DagBackend {
         for _ in 0..peer_count {
             if *cost < SLICE_COST
                 && let Some((connection, message)) =
-                    self.inbox.pop_message(|id, it| self.admission.is_ready(id, it))
+                    self.inbox.pop_message(context.now, |id, it| self.admission.is_ready(id, it))
             {
                 *cost += self.handle_message(context, connection, message)?;
             }
@@ -379,7 +363,7 @@ impl DagBackend {
 
     /// Does the periodic work, handles messages up to `SLICE_COST`, and mines a block, each if it is due.
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
-        self.sample_queue_delay(context.now);
+        self.sample_load(context.now);
         self.relay.handle_timer(context, &self.mirror);
         if self.mirror.mempool.is_recovering() {
             // No block is stored meanwhile, so no peer can prolong the recovery.
@@ -422,11 +406,8 @@ impl DagBackend {
         self.mirror.transaction_rate.record_sample(
             context.now,
             self.mirror.mempool.count_insertions(),
-            self.delay_monitor.is_saturated(),
+            self.mirror.load.is_saturated(),
         );
-        self.delay_monitor.handle_tick(context);
-        self.update_rate_limit(context);
-        self.admission.limiter.handle_tick();
         if !context.checkpoints.is_behind() {
             self.is_discard_due = true;
             self.continue_recovery(context)?;
@@ -523,11 +504,8 @@ impl ChainBackend for DagBackend {
         handoff: Option<Handoff>,
         batch: &mut Batch,
     ) -> StoreResult<FinalizationEffects> {
-        let (Mirror { dag, ledger, parameters, .. }, height, pivot) =
+        let (Mirror { dag, ledger, .. }, height, pivot) =
             (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
-        let pivot_time = dag.get_pivot_time(pivot)?.unwrap_or_default();
-        self.delay_monitor
-            .record_checkpoint(pivot_time.saturating_sub(parameters.get_confirmation_delay()));
         // The mempool must see the new final state before it admits a transaction.
         self.latest_updated_at = None;
         let stake_table = ledger.finalize(dag, height, pivot, handoff.as_ref(), batch)?;

@@ -19,13 +19,14 @@ const ENTRY_BYTES: usize = 256;
 struct Entry {
     message: DagMessage,
     byte_count: usize,
-    queued_at: Duration,
 }
 
 #[derive(Default)]
 struct PeerQueue {
     messages: VecDeque<Entry>,
     byte_count: usize,
+    /// Since when the peer has waited for its turn.
+    waiting_since: Duration,
 }
 
 #[derive(Default)]
@@ -41,13 +42,16 @@ impl Inbox {
     /// Queues `message`. If the inbox is full, drops the last messages of the longest queue.
     pub fn push_message(&mut self, now: Duration, connection: ConnectionId, message: DagMessage) {
         let byte_count = ENTRY_BYTES + count_bytes(&message);
-        let queue = self.queues.entry(connection).or_default();
+        let queue = self
+            .queues
+            .entry(connection)
+            .or_insert(PeerQueue { waiting_since: now, ..PeerQueue::default() });
         // An announcement must follow the transactions that it names. Nothing else waits for them.
         let is_gossip =
             |it: &DagMessage| matches!(it, DagMessage::Announce(_) | DagMessage::Transactions(_));
         let index =
             queue.messages.partition_point(|it| is_gossip(&message) || !is_gossip(&it.message));
-        queue.messages.insert(index, Entry { message, byte_count, queued_at: now });
+        queue.messages.insert(index, Entry { message, byte_count });
         queue.byte_count += byte_count;
         self.byte_count += byte_count;
         while self.byte_count > MAX_INBOX_BYTES
@@ -71,10 +75,12 @@ impl Inbox {
     /// Removes the first message of the peer that [`Self::find_ready_peer`] returns.
     pub fn pop_message(
         &mut self,
+        now: Duration,
         is_ready: impl Fn(ConnectionId, &DagMessage) -> bool,
     ) -> Option<(ConnectionId, DagMessage)> {
         let connection = self.find_ready_peer(is_ready)?;
         self.cursor = Some(connection);
+        self.queues.get_mut(&connection)?.waiting_since = now;
         Some((connection, self.remove_message(connection, VecDeque::pop_front)?))
     }
 
@@ -82,9 +88,9 @@ impl Inbox {
         self.queues.iter().filter(|(id, queue)| is_ready(**id, &queue.messages[0].message)).count()
     }
 
-    /// Returns the earliest arrival time among the peers' first messages.
+    /// Returns since when a peer has waited for its turn. The length of its own queue has no effect.
     pub fn find_oldest_time(&self) -> Option<Duration> {
-        self.queues.values().map(|queue| queue.messages[0].queued_at).min()
+        self.queues.values().map(|queue| queue.waiting_since).min()
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
@@ -128,7 +134,8 @@ mod tests {
         }
         inbox.push_message(Duration::ZERO, ConnectionId(2), create_request(0, 1 << 17));
         assert!(inbox.byte_count <= MAX_INBOX_BYTES);
-        let senders = std::iter::from_fn(|| Some(inbox.pop_message(|_, _| true)?.0.0));
+        let senders =
+            std::iter::from_fn(|| Some(inbox.pop_message(Duration::ZERO, |_, _| true)?.0.0));
         assert_eq!(Vec::from_iter(senders)[..3], [1, 2, 1]);
         assert_eq!(inbox.byte_count, 0);
     }
@@ -140,7 +147,8 @@ mod tests {
         for index in [2, 0, 1] {
             inbox.push_message(Duration::ZERO, ConnectionId(1), expected[index].clone());
         }
-        let messages = std::iter::from_fn(|| Some(inbox.pop_message(|_, _| true)?.1));
+        let messages =
+            std::iter::from_fn(|| Some(inbox.pop_message(Duration::ZERO, |_, _| true)?.1));
         assert_eq!(Vec::from_iter(messages), expected);
     }
 }

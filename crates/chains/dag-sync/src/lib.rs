@@ -5,13 +5,14 @@
 mod admission;
 mod backend;
 mod block_sync;
+mod client_limit;
 mod inbox;
+mod load_monitor;
 mod message;
 mod miner;
 mod mirror;
 mod peer_error;
 mod request_tracker;
-mod saturation;
 mod serve;
 mod transaction_fetcher;
 mod transaction_rate;

@@ -45,10 +45,6 @@ pub enum DagMessage {
     ),
     /// Answers `GetTransactions` with those that the sender still holds.
     RequestedTransactions(Vec<Transaction>),
-    /// How long chain data waits at the sender (rule S11).
-    QueueDelay {
-        delay_ms: u16,
-    },
 }
 
 impl DagMessage {

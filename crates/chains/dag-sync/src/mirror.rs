@@ -11,7 +11,10 @@ use pawl_chain::{
 use pawl_gadget::Event;
 use pawl_store::StoreResult;
 
-use crate::{Context, request_tracker::RequestTracker, transaction_rate::TransactionRate};
+use crate::{
+    Context, load_monitor::LoadMonitor, request_tracker::RequestTracker,
+    transaction_rate::TransactionRate,
+};
 
 pub struct Mirror {
     pub parameters: Parameters,
@@ -19,6 +22,7 @@ pub struct Mirror {
     pub ledger: Ledger,
     pub mempool: Mempool,
     pub(crate) verifier: Verifier,
+    pub(crate) load: LoadMonitor,
     pub(crate) requests: RequestTracker,
     pub(crate) transaction_rate: TransactionRate,
 }

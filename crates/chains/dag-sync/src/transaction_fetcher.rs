@@ -32,8 +32,6 @@ struct PeerState {
 
 pub(crate) struct TransactionFetcher {
     pass_interval: Duration,
-    /// Added to `pass_interval`, so that a saturated node verifies larger batches.
-    extra_delay: Duration,
     peers: BTreeMap<ConnectionId, PeerState>,
     is_pass_needed: bool,
     next_pass_at: Duration,
@@ -66,12 +64,8 @@ impl PeerState {
 
 impl TransactionFetcher {
     pub fn new(pass_interval: Duration) -> Self {
-        let (extra_delay, peers, next_pass_at) = Default::default();
-        Self { pass_interval, extra_delay, peers, is_pass_needed: false, next_pass_at }
-    }
-
-    pub fn set_extra_delay(&mut self, delay: Duration) {
-        self.extra_delay = delay;
+        let (peers, next_pass_at) = Default::default();
+        Self { pass_interval, peers, is_pass_needed: false, next_pass_at }
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -127,8 +121,7 @@ impl TransactionFetcher {
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
-        (self.is_pass_needed, self.next_pass_at) =
-            (false, now + self.pass_interval + self.extra_delay);
+        (self.is_pass_needed, self.next_pass_at) = (false, now + self.pass_interval);
         let mut idle_peers = Vec::from_iter(self.peers.iter_mut().filter(|(connection, peer)| {
             can_accept_batch(**connection)
                 && !peer.announced_ids.is_empty()

@@ -12,31 +12,23 @@ pub(crate) struct TransactionRate {
     max_push_rate: usize,
     /// The time and the mempool's insertion count at the last tick.
     last_sample: (Duration, u64),
-    /// Transactions per second between the last two ticks.
-    rate: f64,
     /// The last tick at which the rate was at least `max_push_rate`.
     exceeded_at: Option<Duration>,
 }
 
 impl TransactionRate {
     pub fn new(max_push_rate: usize, now: Duration) -> Self {
-        Self { max_push_rate, last_sample: (now, 0), rate: 0.0, exceeded_at: None }
+        Self { max_push_rate, last_sample: (now, 0), exceeded_at: None }
     }
 
     /// A high rate lasts while the node `is_saturated`, because saturation itself lowers the count.
     pub fn record_sample(&mut self, now: Duration, insertion_count: u64, is_saturated: bool) {
         let is_retained = is_saturated && self.is_high();
         let (time, count) = mem::replace(&mut self.last_sample, (now, insertion_count));
-        if now > time {
-            self.rate = (insertion_count - count) as f64 / (now - time).as_secs_f64();
-        }
-        if is_retained || self.rate >= self.max_push_rate as f64 {
+        let min_count = self.max_push_rate as f64 * (now - time).as_secs_f64();
+        if is_retained || (now > time && (insertion_count - count) as f64 >= min_count) {
             self.exceeded_at = Some(now);
         }
-    }
-
-    pub fn get_rate(&self) -> f64 {
-        self.rate
     }
 
     pub fn is_high(&self) -> bool {

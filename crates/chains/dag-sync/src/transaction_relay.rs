@@ -21,8 +21,6 @@ const MAX_INITIAL_TRANSACTIONS: usize = 8192;
 
 pub(crate) struct TransactionRelay {
     batch_delay: Duration,
-    /// Added to `batch_delay`, so that a saturated node sends fewer and larger frames.
-    extra_delay: Duration,
     push_count: usize,
     rng: ChaCha8Rng,
     /// Transactions that wait for the batch timer or for another message to share a frame with. A
@@ -40,17 +38,12 @@ impl TransactionRelay {
         Self {
             batch_delay: config.transaction_batch_delay,
             push_count: config.transaction_push_count,
-            extra_delay: Duration::ZERO,
             rng,
             queues: BTreeMap::new(),
             batch_deadline: None,
             first_hop_at: Duration::ZERO,
             rebroadcast_at: Duration::ZERO,
         }
-    }
-
-    pub fn set_extra_delay(&mut self, delay: Duration) {
-        self.extra_delay = delay;
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -70,7 +63,7 @@ impl TransactionRelay {
         for (connection, _) in context.peers.iter_relay().filter(|(it, _)| Some(*it) != source) {
             self.queues.entry(connection).or_default().extend_from_slice(transactions);
         }
-        self.batch_deadline.get_or_insert(context.now + self.batch_delay + self.extra_delay);
+        self.batch_deadline.get_or_insert(context.now + self.batch_delay);
     }
 
     /// The first hop does not wait: until then only this node has the transaction. Under load it does,
@@ -82,10 +75,7 @@ impl TransactionRelay {
         transactions: &[Transaction],
     ) {
         self.queue_transactions(context, transactions, None);
-        if !transactions.is_empty()
-            && context.now >= self.first_hop_at
-            && self.extra_delay.is_zero()
-        {
+        if !transactions.is_empty() && context.now >= self.first_hop_at {
             self.first_hop_at = context.now + self.batch_delay;
             self.send_longest_queues(context, mirror, usize::MAX);
         }

@@ -52,7 +52,8 @@ impl Default for Overload {
             deposits_per_second: 400.0,
             burst_factor: 15.0,
             burst: Duration::from_secs(8)..Duration::from_secs(14),
-            duration: Duration::from_secs(42),
+            // At 1,500 deposits a second, the backlog cannot be final before second 46.
+            duration: Duration::from_secs(70),
         }
     }
 }
@@ -67,6 +68,7 @@ impl Overload {
             node.outbound_peer_count = 4;
         }
         config.site_delays = vec![vec![Duration::from_millis(10)]];
+        config.parameters.block_interval_ms = (1000.0 / self.blocks_per_second) as u64;
         config.heal_timeout = Duration::from_secs(60);
         config.traffic.account_count = 5000;
         config.traffic.deposits_per_second = self.deposits_per_second;

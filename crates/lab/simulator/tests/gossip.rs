@@ -82,10 +82,12 @@ fn lost_quorum_causes_no_refusal() {
 }
 
 #[test]
-fn unsaturated_node_refuses_transfers_while_most_peers_are_saturated() {
+fn saturated_peers_cause_no_refusal_at_an_idle_node() {
     let mut simulation = create_simulation();
     limit_cpu(&mut simulation, 4..NETWORK_SIZE);
-    assert!(
-        finish_simulation(simulation).coverage.get_count("overload_refusals_by_idle_nodes") > 0
-    );
+    simulation.run_for(DURATION);
+    let is_saturated = |node| simulation.get_engine(node).unwrap().get_backend().is_saturated();
+    assert!((4..NETWORK_SIZE).map(is_saturated).filter(|it| *it).count() > 4);
+    assert_eq!(simulation.get_outcome().coverage.get_count("overload_refusals_by_idle_nodes"), 0);
+    assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
 }

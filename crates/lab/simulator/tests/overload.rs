@@ -6,7 +6,7 @@ use pawl_sim::Overload;
 
 #[test]
 fn finality_continues_through_a_burst_and_recovers_from_it() {
-    let result = Overload { burst_factor: 6.0, ..Overload::default() }.run();
+    let result = Overload::default().run();
     assert_eq!(result.outcome.list_failures(), Vec::<String>::new());
     let (waits_s, gap) = ([result.initial_wait_s, result.final_wait_s], result.max_checkpoint_gap);
     assert!(waits_s.iter().all(|&wait_s| wait_s <= 5.0), "p99 before and after: {waits_s:?}");

@@ -4,7 +4,7 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     mem,
     sync::Arc,
 };
@@ -15,6 +15,8 @@ use pawl_store::{Batch, Store, StoreResult, Table};
 
 /// Memory of one cached entry besides its value: key, hash table slot and allocation.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
+/// 66 KiB. Block sync looks up the same missing blocks in every pass.
+const MAX_ABSENT_KEYS: usize = 1024;
 
 pub trait Key: Copy + Ord + std::hash::Hash {
     fn encode(self) -> impl AsRef<[u8]>;
@@ -77,6 +79,8 @@ pub struct CachedTable<K, V> {
     store: Arc<dyn Store>,
     table: Table,
     clean: RefCell<Generations<K, V>>,
+    /// Keys that the store is known to lack.
+    absent_keys: RefCell<HashSet<K>>,
     /// Changes that no batch holds yet. `None` is a deletion.
     dirty: BTreeMap<K, Option<Arc<V>>>,
 }
@@ -89,7 +93,13 @@ impl<K: Key, V: Clone + BorshSerialize + BorshDeserialize> CachedTable<K, V> {
             current_bytes: 0,
             generation_bytes: cache_bytes / 2,
         };
-        Self { store, table, clean: RefCell::new(clean), dirty: BTreeMap::new() }
+        Self {
+            store,
+            table,
+            clean: RefCell::new(clean),
+            absent_keys: RefCell::default(),
+            dirty: BTreeMap::new(),
+        }
     }
 
     pub fn get(&self, key: K) -> StoreResult<Option<Arc<V>>> {
@@ -100,7 +110,15 @@ impl<K: Key, V: Clone + BorshSerialize + BorshDeserialize> CachedTable<K, V> {
         if let Some(value) = clean.get(key) {
             return Ok(Some(value));
         }
+        let mut absent_keys = self.absent_keys.borrow_mut();
+        if absent_keys.contains(&key) {
+            return Ok(None);
+        }
         let Some(bytes) = self.store.get(self.table, key.encode().as_ref())? else {
+            if absent_keys.len() == MAX_ABSENT_KEYS {
+                absent_keys.clear();
+            }
+            absent_keys.insert(key);
             return Ok(None);
         };
         let value =
@@ -119,6 +137,7 @@ impl<K: Key, V: Clone + BorshSerialize + BorshDeserialize> CachedTable<K, V> {
     }
 
     pub fn put(&mut self, key: K, value: V) {
+        self.absent_keys.get_mut().remove(&key);
         self.clean.get_mut().remove(key);
         self.dirty.insert(key, Some(Arc::new(value)));
     }

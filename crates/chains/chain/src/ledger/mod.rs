@@ -276,6 +276,14 @@ impl Ledger {
             || self.get_final_reader().get_position(transaction_hash)?.is_some())
     }
 
+    /// As [`Self::has_taken_effect`], but reads no index for a nonce that is still unused.
+    pub(crate) fn is_effective(&self, transaction: &Transaction) -> StoreResult<bool> {
+        let body = transaction.get_body();
+        let is_unused =
+            body.action.uses_nonce() && State::get_account(self, &body.sender)?.nonce <= body.nonce;
+        Ok(!is_unused && self.has_taken_effect(&transaction.get_hash())?)
+    }
+
     /// Returns what the pivot epoch at `height` consumes, if its effects are in memory.
     pub(crate) fn list_pivot_resources(
         &self,

@@ -20,6 +20,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreResult};
+pub use sharding::SelectionLimits;
 pub use submission::{AdmissionResult, Submission, VerifiedSubmission};
 pub use transfer_search::TransferSearch;
 
@@ -28,7 +29,7 @@ use self::{
     submission::SubmissionTracker,
 };
 use crate::{
-    Transaction, TransactionError,
+    Transaction, TransactionBody, TransactionError,
     dag::{BlockTemplate, Dag},
     ledger::{LatestChanges, Ledger},
     verifier::{UnverifiedBody, VerifiedBody},
@@ -79,6 +80,8 @@ pub struct Mempool {
     rebroadcast: RebroadcastCursor,
     /// Whether the transactions of the side branches have been recovered since the start.
     has_recovered_branches: bool,
+    /// The insertions that a reorg has repeated.
+    recovered_count: u64,
     /// The remaining work of an incomplete update.
     recovery_queue: Option<RecoveryQueue>,
 }
@@ -92,6 +95,7 @@ impl Mempool {
             sharding: Sharding::default(),
             rebroadcast: RebroadcastCursor::default(),
             has_recovered_branches: false,
+            recovered_count: 0,
             recovery_queue: None,
         })
     }
@@ -131,7 +135,10 @@ impl Mempool {
                 && let Some(hash) = queue.pop_block()
             {
                 let body = dag.get_body(&hash)?.unwrap_or_default();
+                let first_sequence = self.pool.get_pending().get_next_sequence();
                 self.pool.recover_body(ledger, &body)?;
+                self.recovered_count +=
+                    self.pool.get_pending().get_next_sequence() - first_sequence;
                 transaction_count += body.len();
             }
             if !queue.is_empty() {
@@ -177,22 +184,22 @@ impl Mempool {
 
     /// Makes every check except those of signatures, so that a refused transaction costs none. Rule L14.
     ///
-    /// `acquire_token` gets the index of each transaction that is not pending, and the number of missing
-    /// nonces before it. If it returns a retry hint, the transaction is refused without a read of
-    /// its account, unless it is urgent.
+    /// `check_load` gets each transaction that uses a nonce and is not pending, and by how much that
+    /// nonce exceeds its sender's first missing one. If it returns a retry hint, the transaction is
+    /// refused unless it has taken effect.
     pub fn prepare_submission(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        acquire_token: impl FnMut(usize, u64) -> Result<(), Duration>,
+        check_load: impl FnMut(&TransactionBody, u64) -> StoreResult<Result<(), Duration>>,
     ) -> StoreResult<Submission> {
         self.submissions.prepare_submission(
             &mut self.pool,
             ledger,
             transactions,
             origin,
-            acquire_token,
+            check_load,
         )
     }
 
@@ -215,11 +222,12 @@ impl Mempool {
         transactions: Vec<Transaction>,
     ) -> Result<UnverifiedBody, TransactionError> {
         let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize;
-        UnverifiedBody::new(transactions, max_bytes, |hash| {
+        UnverifiedBody::new(transactions, max_bytes, |transaction| {
+            let hash = &transaction.get_hash();
             // A failed read only costs a verification; the next write reports the failure.
             self.pool.get_pending().contains(hash)
                 || dag.has_recent_transaction(hash)
-                || ledger.has_taken_effect(hash).unwrap_or(false)
+                || ledger.is_effective(transaction).unwrap_or(false)
         })
     }
 
@@ -253,9 +261,9 @@ impl Mempool {
         self.pool.recover_body(ledger, body.get_transactions())
     }
 
-    /// Excludes the transactions that arrived less than `min_age` ago from new blocks. Rule S11.
-    pub fn set_min_selection_age(&mut self, now: Duration, min_age: Duration) {
-        self.sharding.set_min_age(now, min_age);
+    /// Restricts new blocks while this node is saturated. Rule S11.
+    pub fn set_selection_limits(&mut self, now: Duration, limits: SelectionLimits) {
+        self.sharding.set_limits(now, limits);
     }
 
     /// Returns the transactions for a block on `template`, within the limits of a body. `seed` is

@@ -25,8 +25,6 @@ use crate::{
 const ENTRY_OVERHEAD_BYTES: usize = 350;
 /// Upper bound on pending transactions that cost pairings: 32 blocks' worth.
 const MAX_PAIRING_TRANSACTIONS: usize = 512;
-/// Upper bound on the nonces that one admitted transaction exempts from the admission limit.
-const MAX_AWAITED_NONCES: u64 = 16;
 /// Added to each amount in `credits`, so that a sum is 0 only if no transfer is left.
 const CREDIT_COUNT_UNIT: u128 = 1 << 96;
 
@@ -61,6 +59,8 @@ pub(super) struct PendingSet {
     pairing_count: usize,
     /// The sum of `mined_count` over `by_sender`.
     mined_count: usize,
+    /// The sum of `count_ready_entries` over `by_sender`.
+    ready_count: usize,
     next_sequence: u64,
     by_hash: TransactionMap<()>,
     by_sender: HashMap<Address, SenderQueue>,
@@ -86,6 +86,10 @@ impl PendingSet {
         self.by_hash.count_transactions()
     }
 
+    pub fn count_ready_transactions(&self) -> usize {
+        self.ready_count
+    }
+
     pub fn get_next_sequence(&self) -> u64 {
         self.next_sequence
     }
@@ -96,14 +100,6 @@ impl PendingSet {
 
     pub fn find_by_short_id(&self, short_id: u64) -> Option<&Transaction> {
         self.by_hash.find_by_short_id(short_id)
-    }
-
-    /// Returns whether an overloaded node still considers `body`: the committee needs it, or
-    /// transactions that are already admitted wait for its nonce.
-    pub fn is_urgent(&self, body: &TransactionBody) -> bool {
-        let queue = self.by_sender.get(&body.sender);
-        !body.action.uses_nonce()
-            || queue.is_some_and(|queue| queue.is_awaited_nonce(body.nonce, MAX_AWAITED_NONCES))
     }
 
     pub fn get_queue(&self, sender: &Address) -> Option<&SenderQueue> {
@@ -259,8 +255,10 @@ impl PendingSet {
             index.remove_queue(sender, queue);
         }
         self.mined_count -= queue.mined_count;
+        self.ready_count -= queue.count_ready_entries();
         let result = update(queue);
         self.mined_count += queue.mined_count;
+        self.ready_count += queue.count_ready_entries();
         if queue.get_last_entry().is_none() {
             self.by_sender.remove(&sender);
         } else if let Some(index) = &mut self.eviction_index {

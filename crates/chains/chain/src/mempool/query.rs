@@ -61,9 +61,15 @@ impl Mempool {
         }))
     }
 
-    /// Returns the number of transactions that have entered the mempool since the start.
+    /// Returns the number of transactions that have entered the mempool since the start, other
+    /// than those that a reorg has returned.
     pub fn count_insertions(&self) -> u64 {
-        self.pool.get_pending().get_next_sequence()
+        self.pool.get_pending().get_next_sequence() - self.recovered_count
+    }
+
+    /// Returns the number of pending transactions that a block can take now.
+    pub fn count_ready_transactions(&self) -> usize {
+        self.pool.get_pending().count_ready_transactions()
     }
 
     /// Returns the number of transactions in the mempool and its overflow table.

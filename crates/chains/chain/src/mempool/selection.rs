@@ -117,7 +117,7 @@ pub(super) fn select_transactions(
     let mut body = BodyBuilder {
         executor: Executor::new(&state),
         transactions: Vec::new(),
-        quota,
+        quota: quota.min(filter.max_count),
         free_bytes: ledger.get_parameters().limits.max_block_transaction_bytes as usize,
         pairing_count: 0,
     };
@@ -125,13 +125,22 @@ pub(super) fn select_transactions(
         body.add_transaction(&entry.transaction)?;
     }
 
+    let body_capacity = body.free_bytes / MIN_TRANSACTION_BYTES;
+    let is_limited = filter.max_count < pending.count_ready_transactions().min(body_capacity);
     let queues = Vec::from_iter(pending.iter_queues());
     // Sequence numbers are distinct, so the order of `queues` decides nothing.
     let create_head = |queue_index: usize, nonce| {
         let (sender, queue): (_, &SenderQueue) = queues[queue_index];
-        let entry =
-            queue.get_entry(nonce).filter(|it| filter.accepts_transaction(sender, it.sequence))?;
-        Some(Reverse((compute_rank(queue.account, nonce), entry.sequence, queue_index, nonce)))
+        let entry = queue.get_entry(nonce).filter(|it| filter.has_min_age(it.sequence))?;
+        let order = if is_limited {
+            // A sender without a backlog goes first. Concurrent blocks draw different senders.
+            (u64::from(nonce != queue.first_nonce), filter.hash_sender(sender))
+        } else if filter.is_in_shard(sender, entry.sequence) {
+            (compute_rank(queue.account, nonce), 0)
+        } else {
+            return None;
+        };
+        Some(Reverse((order, entry.sequence, queue_index, nonce)))
     };
     let create_first_head = |(queue_index, (sender, queue)): (_, &(&Address, &SenderQueue))| {
         create_head(queue_index, state.merged.accounts.get(*sender).unwrap_or(&queue.account).nonce)

@@ -59,6 +59,8 @@ pub(super) struct SenderQueue {
     pub account: Account,
     /// The first nonce from that of `account` that no entry has.
     pub next_nonce: u64,
+    /// The nonce of `account` when the queue was created.
+    pub first_nonce: u64,
     pub total_debit: u128,
     /// The number of entries that lock or unlock stake.
     pub stake_count: usize,
@@ -73,6 +75,7 @@ impl SenderQueue {
             entries,
             account,
             next_nonce: account.nonce,
+            first_nonce: account.nonce,
             total_debit: 0,
             stake_count: 0,
             mined_count: 0,
@@ -136,20 +139,6 @@ impl SenderQueue {
             }
         }
         self.entries[last].nonce.saturating_add(1)
-    }
-
-    /// Returns whether an entry waits for `nonce`, and for at most `max_count` nonces in all.
-    pub fn is_awaited_nonce(&self, nonce: u64, max_count: u64) -> bool {
-        let Err(index) = self.find_index(nonce) else { return false };
-        let count_missing = |entry: &Entry| entry.nonce - self.account.nonce - index as u64;
-        nonce >= self.account.nonce
-            && self.entries.get(index).is_some_and(|entry| count_missing(entry) <= max_count)
-    }
-
-    /// Returns the number of unused nonces below `nonce` that have no entry.
-    pub fn count_missing_nonces(&self, nonce: u64) -> u64 {
-        let (Ok(index) | Err(index)) = self.find_index(nonce);
-        nonce.saturating_sub(self.account.nonce) - index as u64
     }
 
     /// Returns a lower bound on the leading entries that are certain to take effect.

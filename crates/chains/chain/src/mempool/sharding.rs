@@ -31,6 +31,18 @@ const MIN_TRANSACTION_RATE: u64 = 200;
 /// The shard count aims at one duplicate in this many effective transactions.
 const TARGET_DUPLICATE_DIVISOR: u64 = 3;
 
+/// What a saturated node leaves out of its blocks. Rule S11.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SelectionLimits {
+    pub max_count: usize,
+    /// A block takes no transaction that arrived less than this long ago.
+    pub min_age: Duration,
+}
+
+impl SelectionLimits {
+    pub const NONE: Self = Self { max_count: usize::MAX, min_age: Duration::ZERO };
+}
+
 #[derive(Default)]
 struct Window {
     started_at: Duration,
@@ -41,6 +53,7 @@ struct Window {
 pub(super) struct Sharding {
     shard_count: u64,
     window: Option<Window>,
+    max_count: usize,
     /// No block takes a younger transaction. The halvings count from this age.
     min_age: Duration,
     min_age_set_at: Duration,
@@ -52,6 +65,7 @@ pub(super) struct Sharding {
 
 /// The transactions that one block may take.
 pub(super) struct ShardFilter {
+    pub max_count: usize,
     shard_count: u64,
     multiplier: u64,
     /// Transactions below element `i` have waited for `i + 1` seconds beyond the minimum age.
@@ -65,6 +79,7 @@ impl Default for Sharding {
         Self {
             shard_count: 1,
             window: None,
+            max_count: usize::MAX,
             min_age: Duration::ZERO,
             min_age_set_at: Duration::ZERO,
             max_shard_count: 1,
@@ -75,7 +90,12 @@ impl Default for Sharding {
 
 impl Sharding {
     /// The age falls slowly, or the next few blocks would all take the same released transactions.
-    pub fn set_min_age(&mut self, now: Duration, min_age: Duration) {
+    pub fn set_limits(
+        &mut self,
+        now: Duration,
+        SelectionLimits { max_count, min_age }: SelectionLimits,
+    ) {
+        self.max_count = max_count;
         let max_decrease =
             (now - mem::replace(&mut self.min_age_set_at, now)) / MIN_AGE_DECAY_DIVISOR;
         self.min_age = min_age.clamp(self.min_age.saturating_sub(max_decrease), MAX_MIN_AGE);
@@ -143,6 +163,7 @@ impl Sharding {
             if self.min_age.is_zero() { u64::MAX } else { find_sequence(self.min_age) };
         let is_saturated = self.min_age >= SATURATED_MIN_AGE;
         ShardFilter {
+            max_count: self.max_count,
             shard_count: if is_saturated { self.max_shard_count } else { self.shard_count },
             multiplier: seed | 1,
             end_sequences,
@@ -152,13 +173,19 @@ impl Sharding {
 }
 
 impl ShardFilter {
-    pub fn accepts_transaction(&self, sender: &Address, sequence: u64) -> bool {
-        let halving_count = self.end_sequences.iter().filter(|end| sequence < **end).count();
-        let prefix = u64::from_le_bytes(*sender.0.first_chunk().expect("an address has 32 bytes"));
-        // Multiplicative hashing: the product of two odd numbers, one of them random, is uniform.
-        let hash = (prefix | 1).wrapping_mul(self.multiplier);
+    pub fn has_min_age(&self, sequence: u64) -> bool {
         sequence < self.end_sequence
-            && hash <= u64::MAX / (self.shard_count >> halving_count).max(1)
+    }
+
+    /// Multiplicative hashing: the product of two odd numbers, one of them random, is uniform.
+    pub fn hash_sender(&self, sender: &Address) -> u64 {
+        let prefix = u64::from_le_bytes(*sender.0.first_chunk().expect("an address has 32 bytes"));
+        (prefix | 1).wrapping_mul(self.multiplier)
+    }
+
+    pub fn is_in_shard(&self, sender: &Address, sequence: u64) -> bool {
+        let halving_count = self.end_sequences.iter().filter(|end| sequence < **end).count();
+        self.hash_sender(sender) <= u64::MAX / (self.shard_count >> halving_count).max(1)
     }
 }
 
@@ -173,9 +200,9 @@ mod tests {
         let mut count_excluded = |sequence: u64, min_age| {
             let now = MARK_INTERVAL * sequence as u32;
             sharding.advance_time(now, sequence);
-            sharding.set_min_age(now, min_age);
+            sharding.set_limits(now, SelectionLimits { min_age, ..SelectionLimits::NONE });
             let filter = sharding.create_filter(now, 1);
-            (0..sequence).filter(|it| !filter.accepts_transaction(&Address([1; 32]), *it)).count()
+            (0..sequence).filter(|it| !filter.has_min_age(*it)).count()
         };
         assert_eq!((0..=50).map(|it| count_excluded(it, Duration::MAX)).max(), Some(20));
         let counts = Vec::from_iter((51..=130).map(|it| count_excluded(it, Duration::ZERO)));

@@ -11,7 +11,7 @@ use super::{
     pool::Pool,
 };
 use crate::{
-    Transaction, TransactionError,
+    Transaction, TransactionBody, TransactionError,
     ledger::{Account, Ledger},
     transaction_map::TransactionMap,
     verifier::{Verifier, check_format, estimate_cost},
@@ -91,7 +91,7 @@ impl SubmissionTracker {
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        mut acquire_token: impl FnMut(usize, u64) -> Result<(), Duration>,
+        mut check_load: impl FnMut(&TransactionBody, u64) -> StoreResult<Result<(), Duration>>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
         let mut checker = BatchChecker::default();
@@ -104,19 +104,22 @@ impl SubmissionTracker {
                 slots.push(Slot::Repeated(first_indexes[&hash]));
                 continue;
             }
-            let is_full = self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS;
+            let mut check_load = |body: &TransactionBody| match body.action.uses_nonce() {
+                false => Ok(Ok(())),
+                _ if self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS => {
+                    Ok(Err(RETRY_DELAY))
+                }
+                _ => check_load(body, measure_nonce_distance(pool, body)),
+            };
             let decision = if pool.get_pending().contains(&hash)
                 || (!is_client && self.verifying.contains(&hash))
-                || (is_client && ledger.has_taken_effect(&hash)?)
             {
                 Decision::Known
-            } else if let Err(retry_after) = if is_full {
-                Err(RETRY_DELAY)
-            } else {
-                acquire_token(index, count_missing_nonces(pool, transaction))
-            } && !pool.get_pending().is_urgent(transaction.get_body())
-            {
-                Decision::Refuse(TransactionError::Overloaded { retry_after })
+            } else if let Err(retry_after) = check_load(transaction.get_body())? {
+                match ledger.is_effective(transaction)? {
+                    true => Decision::Known,
+                    false => Decision::Refuse(TransactionError::Overloaded { retry_after }),
+                }
             } else {
                 check_count += 1;
                 checker.check_transaction(pool, ledger, transaction, is_client)?
@@ -177,10 +180,11 @@ impl SubmissionTracker {
     }
 }
 
-/// It is 0 for a sender without pending transactions, whose account is not read.
-fn count_missing_nonces(pool: &Pool, transaction: &Transaction) -> u64 {
-    let body = transaction.get_body();
-    pool.get_pending().get_queue(&body.sender).map_or(0, |it| it.count_missing_nonces(body.nonce))
+/// Returns by how much the nonce of `body` exceeds its sender's first missing one. It is 0
+/// for a sender without pending transactions, whose account is not read.
+fn measure_nonce_distance(pool: &Pool, body: &TransactionBody) -> u64 {
+    let queue = pool.get_pending().get_queue(&body.sender);
+    queue.map_or(0, |queue| body.nonce.saturating_sub(queue.next_nonce))
 }
 
 /// Checks the transactions of one submission, of which a later one may depend on the earlier ones.

@@ -1,6 +1,6 @@
 //! Submissions that overlap in time, and the admission limit of an overloaded node.
 
-use std::{slice, time::Duration};
+use std::time::Duration;
 
 use pawl_chain::{mempool::*, *};
 use pawl_store::Table;
@@ -23,9 +23,9 @@ fn submit_limited(
     transaction_count: usize,
 ) -> Vec<AdmissionResult> {
     let mut tokens = 0..transaction_count;
-    let acquire_token = |_, _| tokens.next().map(drop).ok_or(RETRY_AFTER);
+    let check_load = |_: &_, _| Ok(tokens.next().map(drop).ok_or(RETRY_AFTER));
     let submission =
-        node.mempool.prepare_submission(&node.ledger, transactions, Origin::Client, acquire_token);
+        node.mempool.prepare_submission(&node.ledger, transactions, Origin::Client, check_load);
     node.complete_submission(submission.unwrap())
 }
 
@@ -86,7 +86,7 @@ fn overloaded_node_refuses_only_new_transactions_and_verifies_none_of_them() {
     let mut node = Node::new(Limits::default());
     let transfers = Vec::from_iter((0..4).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
     node.extend(node.chain_id, 1, &transfers[..1]);
-    assert_eq!(submit_limited(&mut node, &transfers, 1), [KNOWN, ADDED, OVERLOADED, OVERLOADED]);
+    assert_eq!(submit_limited(&mut node, &transfers, 2), [KNOWN, ADDED, OVERLOADED, OVERLOADED]);
     assert_eq!(submit_limited(&mut node, &transfers, 0), [KNOWN, KNOWN, OVERLOADED, OVERLOADED]);
     assert_eq!(submit_limited(&mut node, &[forge_signature(&transfers[2])], 0), [OVERLOADED]);
     let evidence = node.sign(99, 0, node.create_evidence(0, 1));
@@ -94,16 +94,32 @@ fn overloaded_node_refuses_only_new_transactions_and_verifies_none_of_them() {
 }
 
 #[test]
-fn overloaded_node_admits_the_nonces_that_admitted_transactions_wait_for() {
+fn load_check_gets_the_distance_from_the_first_missing_nonce() {
     let mut node = Node::new(Limits::default());
-    let transfers = Vec::from_iter((0..5).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
-    assert_eq!(submit_limited(&mut node, &transfers[..3], 0), [OVERLOADED; 3]);
-    node.submit(&transfers[3]).unwrap();
-    // A distant nonce exempts none of those below it.
-    node.submit(&node.sign_transfer(1, 1000, 2, 1)).unwrap();
-    assert_eq!(submit_limited(&mut node, slice::from_ref(&transfers[1]), 0), [ADDED]);
-    assert_eq!(submit_limited(&mut node, &transfers, 0), [ADDED, KNOWN, ADDED, KNOWN, OVERLOADED]);
-    let below_distant = node.sign_transfer(1, 999, 2, 1);
-    assert_eq!(submit_limited(&mut node, &[below_distant], 0), [OVERLOADED]);
-    assert_eq!(node.mine(), transfers[..4]);
+    node.submit(&node.sign_transfer(1, 0, 2, 1)).unwrap();
+    node.submit(&node.sign_transfer(1, 9, 2, 1)).unwrap();
+    let (transfers, mut distances) =
+        ([1, 10].map(|it| node.sign_transfer(1, it, 2, 1)), Vec::new());
+    let check_load = |_: &_, distance| {
+        distances.push(distance);
+        Ok(Err(RETRY_AFTER))
+    };
+    let submission =
+        node.mempool.prepare_submission(&node.ledger, &transfers, Origin::Client, check_load);
+    assert_eq!(node.complete_submission(submission.unwrap()), [OVERLOADED; 2]);
+    assert_eq!(distances, [0, 9]);
+}
+
+#[test]
+fn limited_block_takes_the_senders_without_a_backlog_first() {
+    let mut node = Node::new(Limits::default());
+    for (sender, nonce) in [1, 2].into_iter().flat_map(|it| (0..8).map(move |nonce| (it, nonce))) {
+        node.submit(&node.sign_transfer(sender, nonce, 4, 1)).unwrap();
+    }
+    let limits = mempool::SelectionLimits { max_count: 2, min_age: Duration::ZERO };
+    node.mempool.set_selection_limits(Duration::ZERO, limits);
+    assert_eq!(node.mine().len(), 2);
+    let deposit = node.sign_transfer(3, 0, 4, 1);
+    node.submit(&deposit).unwrap();
+    assert_eq!(node.mine()[0], deposit);
 }

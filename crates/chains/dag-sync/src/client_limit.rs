@@ -1,0 +1,84 @@
+//! Refuses clients' transactions while the backlog exceeds this node's limit (rule S11).
+
+use std::time::Duration;
+
+/// A sender with fewer unfinalized transactions is admitted up to `FLOOR_FACTOR` times the limit.
+const FLOOR_TRANSACTION_COUNT: u64 = 2;
+const FLOOR_FACTOR: usize = 16;
+/// Each doubling of a sender's unfinalized transactions closes one of this many parts of the limit
+/// to it, up to half of them.
+const PRIORITY_LEVEL_COUNT: usize = 32;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The hints invite as many retries as the limit in this time.
+const RETRY_PERIOD: Duration = Duration::from_secs(4);
+
+/// Numbers of transactions.
+#[derive(Clone, Copy)]
+pub(crate) struct Backlog {
+    pub count: usize,
+    pub limit: usize,
+}
+
+impl Backlog {
+    /// Returns whether every sender is admitted.
+    pub fn is_short(self) -> bool {
+        self.count < self.limit / 2
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ClientLimit {
+    /// The time for which the last retry was invited.
+    last_retry_at: Duration,
+}
+
+impl ClientLimit {
+    /// Returns the retry hint if a transaction is refused. `unfinalized_count` is the number of its
+    /// sender's lower nonces that are not final.
+    pub fn check_transaction(
+        &mut self,
+        now: Duration,
+        Backlog { count, limit }: Backlog,
+        unfinalized_count: u64,
+    ) -> Result<(), Duration> {
+        if unfinalized_count < FLOOR_TRANSACTION_COUNT {
+            return (count / FLOOR_FACTOR < limit).then_some(()).ok_or(MIN_RETRY_DELAY);
+        }
+        let level = (unfinalized_count.ilog2() as usize).min(PRIORITY_LEVEL_COUNT / 2);
+        if count < limit - limit / PRIORITY_LEVEL_COUNT * level {
+            return Ok(());
+        }
+        // The retries are spaced, so that their cost stays constant while the clients' backlog grows.
+        let retry_at = self.last_retry_at + RETRY_PERIOD.div_f64(limit as f64);
+        self.last_retry_at = retry_at.clamp(now + MIN_RETRY_DELAY, now + MAX_RETRY_DELAY);
+        Err(self.last_retry_at - now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busiest_sender_is_refused_first_and_an_occasional_one_last() {
+        let find_threshold = |unfinalized_count| {
+            (0..).find(|&count| {
+                let backlog = Backlog { count, limit: 3200 };
+                let mut limit = ClientLimit::default();
+                limit.check_transaction(Duration::ZERO, backlog, unfinalized_count).is_err()
+            })
+        };
+        assert_eq!(
+            [u64::MAX, 1024, 2, 1].map(find_threshold),
+            [1600, 2200, 3100, 51_200].map(Some)
+        );
+    }
+
+    #[test]
+    fn retry_hints_are_spaced_and_bounded() {
+        let (mut limit, backlog) = (ClientLimit::default(), Backlog { count: 4, limit: 2 });
+        let hints = [(); 4].map(|()| limit.check_transaction(Duration::ZERO, backlog, 2));
+        assert_eq!(hints, [2, 4, 5, 5].map(|it| Err(Duration::from_secs(it))));
+    }
+}

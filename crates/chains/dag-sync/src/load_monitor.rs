@@ -1,0 +1,140 @@
+//! Estimates from the node's own queue delay how many transactions per second it can process. That
+//! capacity bounds its backlog and its blocks (rule S11).
+
+use std::{mem, time::Duration};
+
+use pawl_chain::mempool::SelectionLimits;
+
+/// The queue delay at which the capacity equals the measured rate.
+const TARGET_DELAY: Duration = Duration::from_millis(100);
+/// The queue delay of an unsaturated node stays below this.
+const NORMAL_DELAY: Duration = Duration::from_millis(25);
+/// Bounds the effect of a pause of the process.
+const MAX_DELAY_SAMPLE: Duration = Duration::from_secs(2);
+/// The time constants of the moving averages.
+const DELAY_AVERAGING_TIME: Duration = Duration::from_millis(500);
+const RATE_AVERAGING_TIME: Duration = Duration::from_secs(2);
+const BLOCK_AVERAGING_TIME: Duration = Duration::from_secs(10);
+/// Below this rate and this many ready transactions, transactions are not the cause of a delay.
+const MIN_RATE: f64 = 256.0;
+const MIN_READY_COUNT: usize = 512;
+/// The time of work that the backlog may hold.
+const BACKLOG_TIME: Duration = Duration::from_secs(2);
+/// No limit is lower than this many transactions.
+const MIN_LIMIT: usize = 16;
+/// About this many queues lie between an entry node and the last node.
+const PROPAGATION_QUEUE_COUNT: u32 = 12;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LoadSample {
+    pub time: Duration,
+    /// How long the oldest queued work has waited.
+    pub delay: Duration,
+    /// The transactions that have entered the mempool, and the blocks that have been stored, so far.
+    pub insertion_count: u64,
+    pub block_count: u64,
+    /// The pending transactions that a block can take.
+    pub ready_count: usize,
+}
+
+pub(crate) struct LoadMonitor {
+    last_sample: LoadSample,
+    delay_s: f64,
+    transaction_rate: f64,
+    block_rate: f64,
+}
+
+impl LoadMonitor {
+    pub fn new(time: Duration, block_count: u64) -> Self {
+        let last_sample = LoadSample { time, block_count, ..LoadSample::default() };
+        Self { last_sample, delay_s: 0.0, transaction_rate: 0.0, block_rate: 0.0 }
+    }
+
+    pub fn record_sample(&mut self, sample: LoadSample) {
+        let previous = mem::replace(&mut self.last_sample, sample);
+        let interval_s = (sample.time - previous.time).as_secs_f64();
+        let update_average = |average: &mut f64, integral: f64, averaging_time: Duration| {
+            *average +=
+                (integral - *average * interval_s) / (interval_s + averaging_time.as_secs_f64());
+        };
+        let delay_integral = sample.delay.min(MAX_DELAY_SAMPLE).as_secs_f64() * interval_s;
+        update_average(&mut self.delay_s, delay_integral, DELAY_AVERAGING_TIME);
+        let insertion_count = (sample.insertion_count - previous.insertion_count) as f64;
+        update_average(&mut self.transaction_rate, insertion_count, RATE_AVERAGING_TIME);
+        let block_count = (sample.block_count - previous.block_count) as f64;
+        update_average(&mut self.block_rate, block_count, BLOCK_AVERAGING_TIME);
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.delay_s > TARGET_DELAY.as_secs_f64()
+    }
+
+    /// Returns transactions per second, or `None` if they cause no delay.
+    fn estimate_capacity(&self) -> Option<f64> {
+        let is_busy =
+            self.transaction_rate >= MIN_RATE || self.last_sample.ready_count >= MIN_READY_COUNT;
+        is_busy.then(|| {
+            self.transaction_rate.max(MIN_RATE) * TARGET_DELAY.as_secs_f64() / self.delay_s
+        })
+    }
+
+    /// Returns how many transactions this node processes in `time_s`.
+    fn compute_limit(&self, time_s: f64) -> usize {
+        self.estimate_capacity().map_or(usize::MAX, |it| ((it * time_s) as usize).max(MIN_LIMIT))
+    }
+
+    /// Returns the backlog from which clients are refused.
+    pub fn compute_backlog_limit(&self) -> usize {
+        self.compute_limit(BACKLOG_TIME.as_secs_f64())
+    }
+
+    /// A block takes the work of one `block_interval`, or of the measured one if that is shorter. It
+    /// takes no transaction that other nodes may still have to verify, and so waits in no queue.
+    pub fn compute_selection_limits(&self, block_interval: Duration) -> SelectionLimits {
+        let delay_s = self.estimate_capacity().map_or(0.0, |_| self.delay_s);
+        let excess_delay = Duration::from_secs_f64(delay_s).saturating_sub(NORMAL_DELAY);
+        SelectionLimits {
+            max_count: self.compute_limit(block_interval.as_secs_f64().min(1.0 / self.block_rate)),
+            min_age: PROPAGATION_QUEUE_COUNT * excess_delay,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BLOCK_INTERVAL: Duration = Duration::from_millis(500);
+
+    /// Returns a monitor after a minute of `transaction_rate`, 20 blocks/s and `delay`.
+    fn create_monitor(transaction_rate: u64, delay: Duration) -> LoadMonitor {
+        let mut monitor = LoadMonitor::new(Duration::ZERO, 0);
+        for step in 1..=600 {
+            monitor.record_sample(LoadSample {
+                time: Duration::from_millis(100 * step),
+                delay,
+                insertion_count: step * transaction_rate / 10,
+                block_count: 2 * step,
+                ready_count: 0,
+            });
+        }
+        monitor
+    }
+
+    #[test]
+    fn limits_follow_the_rate_and_fall_with_the_delay() {
+        let monitor = create_monitor(4010, 2 * TARGET_DELAY);
+        assert_eq!(monitor.compute_backlog_limit() / 100, 40);
+        let limits = monitor.compute_selection_limits(BLOCK_INTERVAL);
+        assert_eq!((limits.max_count, limits.min_age.as_secs()), (100, 2));
+    }
+
+    #[test]
+    fn nothing_is_limited_without_a_delay_or_at_a_low_rate() {
+        for monitor in [create_monitor(4000, Duration::ZERO), create_monitor(200, MAX_DELAY_SAMPLE)]
+        {
+            assert_eq!(monitor.compute_backlog_limit(), usize::MAX);
+            assert_eq!(monitor.compute_selection_limits(BLOCK_INTERVAL), SelectionLimits::NONE);
+        }
+    }
+}
