@@ -1,5 +1,7 @@
 //! What a node reports about its finality. [`Status`] is the result of `pawl_getStatus`.
 
+use std::net::SocketAddr;
+
 use pawl_certificate::{Hash, PublicKey, Seats};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,9 @@ pub struct Status {
     pub is_defending: bool,
     pub required_block: Option<Hash>,
     pub peer_count: usize,
+    /// Up to 8 peers that the node has refused in the last minute, newest first.
+    #[serde(default)]
+    pub refused_peers: Vec<RefusedPeer>,
     pub unfinalized_block_count: u64,
     pub pending_transaction_count: usize,
     pub signer: Option<SignerStatus>,
@@ -87,6 +92,13 @@ pub struct SignerStatus {
     pub reachable_seats: Seats,
     pub round: u32,
     pub last_signed_height: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RefusedPeer {
+    /// The port is 0 if the peer dialed this node and its handshake failed.
+    pub address: SocketAddr,
+    pub reason: String,
 }
 
 /// An announced chain that does not pass through the checkpoint.

@@ -33,6 +33,9 @@ use crate::{
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECTING_TICK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// By how much a certified time may trail a signer's clock (rule U1).
+const MAX_TIME_LAG: Duration = Duration::from_secs(24 * 3600);
+
 /// The time to hash one full chunk. The number of chunks is unknown when a job starts.
 const STATE_HASH_COST: Duration = Duration::from_millis(1);
 
@@ -234,6 +237,12 @@ impl<B: ChainBackend> Gadget<B> {
         &self.context.persistence
     }
 
+    /// Closes a connection on which the host could not decode a frame, and reports `error`.
+    pub fn report_malformed_frame(&mut self, connection: ConnectionId, error: &str) {
+        let Context { now, peers, .. } = &mut self.context;
+        self.links.handle_malformed_frame(*now, connection, error, peers);
+    }
+
     /// Replaces the bootstrap addresses, after their host names were resolved again.
     pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
         self.links.set_bootstrap_addresses(addresses);
@@ -244,9 +253,18 @@ impl<B: ChainBackend> Gadget<B> {
         self.links.set_suspended_time(suspended_time);
     }
 
-    /// Follows a step of the wall clock, which certified time reads (rule U1).
+    /// Follows a step of the wall clock, which certified time reads, unless the signer could then certify
+    /// a time that its own node treats as expired (rule U1).
     pub fn set_voter_time_origin(&mut self, origin: Duration) {
-        if let Some(signing) = &mut self.signing {
+        let stake = &self.context.checkpoints.election.get_context().parameters.stake;
+        let period = Duration::from_millis(stake.trusting_period_ms);
+        let step = self.initial_time_origin.saturating_sub(origin);
+        if step > period - (period / 2).min(MAX_TIME_LAG) {
+            tracing::warn!(
+                ?step,
+                "the wall clock stepped back too far; the signer ignores the step"
+            );
+        } else if let Some(signing) = &mut self.signing {
             signing.voter.get_policy_mut().unix_time_origin = origin;
         }
     }
@@ -322,12 +340,6 @@ impl<B: ChainBackend> Gadget<B> {
                         context,
                         ChainInput::PeerTip { connection, tip: status.tip },
                     )?;
-                }
-                while let Some(batch) = links.poll_record_batch() {
-                    let cost = batch.estimate_cost();
-                    context.start_verification(Verification::new(Priority::Chain, cost, || {
-                        batch.verify_records()
-                    }));
                 }
             }
             Message::Certificate(certificate) => {
@@ -482,6 +494,12 @@ impl<B: ChainBackend> Gadget<B> {
         if let Some(hasher) = self.context.checkpoints.take_state_hasher() {
             let job =
                 Verification::new(Priority::Background, STATE_HASH_COST, || hasher.hash_chunks());
+            self.context.start_verification(job);
+        }
+        while let Some(batch) = self.links.poll_record_batch() {
+            let job = Verification::new(Priority::Chain, batch.estimate_cost(), || {
+                batch.verify_records()
+            });
             self.context.start_verification(job);
         }
         self.certificate_sync.advance(&mut self.context)?;

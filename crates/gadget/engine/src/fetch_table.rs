@@ -1,4 +1,7 @@
 //! Outstanding requests, at most one per peer: ids, retransmission, timeouts and hedging (rule S7).
+//!
+//! A fetch from an untrusted link defers none from a trusted link, so no number of unstaked peers can
+//! delay one.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,8 +20,8 @@ const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a peer is not asked after a fetch from it failed.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
-/// A peer that was not asked for this long is treated like one that was never asked.
-const FETCH_ORDER_RETENTION: Duration = Duration::from_secs(600);
+/// One selection in this many ignores trust, so that slow members cannot take every turn.
+const OPEN_TURN_INTERVAL: u64 = 4;
 
 /// A sequence of requests to one peer. `T` is the requester's own state.
 pub struct Fetch<T, M> {
@@ -26,6 +29,8 @@ pub struct Fetch<T, M> {
     pub started_at: Duration,
     /// When the newest request was first sent.
     pub requested_at: Duration,
+    /// [`Peer::is_trusted`] at the start.
+    pub is_trusted: bool,
     id: RequestId,
     /// The request and the time of its next transmission, until a response arrives.
     retransmission: Option<(Message<M>, Duration)>,
@@ -34,6 +39,7 @@ pub struct Fetch<T, M> {
 #[derive(Clone, Copy, Default)]
 struct PeerHistory {
     last_started_at: Duration,
+    is_trusted: bool,
     /// No fetch starts before this time, after a failed one.
     retry_at: Duration,
 }
@@ -43,12 +49,19 @@ pub struct FetchTable<T, M> {
     fetches: BTreeMap<ConnectionId, Fetch<T, M>>,
     histories: BTreeMap<ConnectionId, PeerHistory>,
     next_id: RequestId,
+    selection_count: u64,
     deadline: Option<Duration>,
 }
 
 impl<T, M> Default for FetchTable<T, M> {
     fn default() -> Self {
-        Self { fetches: BTreeMap::new(), histories: BTreeMap::new(), next_id: 0, deadline: None }
+        Self {
+            fetches: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            next_id: 0,
+            selection_count: 0,
+            deadline: None,
+        }
     }
 }
 
@@ -76,8 +89,10 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
     }
 
     /// Marks the start of a fetch, whose first request follows.
-    pub fn start_fetch(&mut self, now: Duration, connection: ConnectionId) {
-        self.histories.entry(connection).or_default().last_started_at = now;
+    pub fn start_fetch(&mut self, context: &Context<M>, connection: ConnectionId) {
+        let history = self.histories.entry(connection).or_default();
+        (history.last_started_at, history.is_trusted) =
+            (context.now, context.peers.is_trusted(connection));
     }
 
     /// Sends the next request of the fetch from `connection`, which replaces any outstanding one.
@@ -115,8 +130,10 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
     ) -> RequestId {
         let id = self.next_id;
         self.next_id = id.wrapping_add(1);
-        let started_at = self.histories.get(&connection).map_or(now, |it| it.last_started_at);
-        let fetch = Fetch { state, started_at, requested_at: now, id, retransmission };
+        let history = self.histories.get(&connection);
+        let (started_at, is_trusted) =
+            history.map_or((now, false), |it| (it.last_started_at, it.is_trusted));
+        let fetch = Fetch { state, started_at, requested_at: now, is_trusted, id, retransmission };
         self.fetches.insert(connection, fetch);
         id
     }
@@ -177,10 +194,18 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         expired
     }
 
-    /// Returns whether a fetch for which `is_competing` holds is too recent to be hedged. If so, a pass
-    /// is scheduled for the time at which that ends.
-    pub fn defers_hedge(&mut self, now: Duration, is_competing: impl Fn(&T) -> bool) -> bool {
-        let competing = self.fetches.values().filter(|fetch| is_competing(&fetch.state));
+    /// Returns whether a fetch for which `is_competing` holds is too recent to be hedged by a link whose
+    /// [`Peer::is_trusted`] is `is_trusted`. If so, a pass is scheduled for the time at which that ends.
+    pub fn defers_hedge(
+        &mut self,
+        now: Duration,
+        is_trusted: bool,
+        is_competing: impl Fn(&T) -> bool,
+    ) -> bool {
+        let competing = self
+            .fetches
+            .values()
+            .filter(|fetch| fetch.is_trusted >= is_trusted && is_competing(&fetch.state));
         let hedge_times = competing.map(|fetch| {
             (fetch.requested_at + HEDGE_DELAY).min(fetch.started_at + MAX_EXCLUSIVE_TIME)
         });
@@ -201,21 +226,47 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         !self.fetches.contains_key(&connection) && self.has_reached(now, retry_at)
     }
 
-    /// Returns when the last fetch from `connection` started, unless that was long ago.
-    pub fn get_last_start(&self, now: Duration, connection: ConnectionId) -> Option<Duration> {
-        let started_at = self.histories.get(&connection)?.last_started_at;
-        (now < started_at + FETCH_ORDER_RETENTION).then_some(started_at)
+    /// Returns a key that sorts trusted links first, and then those that have waited longest.
+    pub fn get_turn_order(
+        &self,
+        context: &Context<M>,
+        connection: ConnectionId,
+    ) -> (bool, Duration) {
+        (!context.peers.is_trusted(connection), self.get_wait_start(context, connection))
     }
 
-    /// Returns the available peer, of those that satisfy `is_candidate`, that was asked longest ago.
+    /// Returns since when `connection` has waited for a turn. A new link is thus the last.
+    fn get_wait_start(&self, context: &Context<M>, connection: ConnectionId) -> Duration {
+        let opened_at = context.peers.get(connection).map_or(context.now, |peer| peer.opened_at);
+        self.histories.get(&connection).map_or(opened_at, |history| history.last_started_at)
+    }
+
+    /// Returns the peer that has waited longest, trusted ones first, of those that are available, satisfy
+    /// `is_candidate`, and are not deferred by a fetch for which `is_competing` holds.
     pub fn select_peer(
         &mut self,
         context: &Context<M>,
+        is_competing: impl Fn(&T) -> bool,
         is_candidate: impl Fn(&Peer) -> bool,
     ) -> Option<ConnectionId> {
-        let candidates = context.peers.iter().filter(|(_, peer)| is_candidate(peer));
-        let mut connections = Vec::from_iter(candidates.map(|(connection, _)| connection));
-        connections.retain(|connection| self.is_available(context.now, *connection));
-        connections.into_iter().min_by_key(|it| self.get_last_start(context.now, *it))
+        let now = context.now;
+        if self.defers_hedge(now, true, &is_competing) {
+            return None;
+        }
+        let needs_trust = self.defers_hedge(now, false, is_competing);
+        let candidates = context.peers.iter().filter(|(connection, peer)| {
+            (peer.is_trusted || !needs_trust)
+                && is_candidate(peer)
+                && self.is_available(now, *connection)
+        });
+        let candidates = Vec::from_iter(candidates.map(|(id, peer)| (id, peer.is_trusted)));
+        let prefers_trusted = !(self.selection_count + 1).is_multiple_of(OPEN_TURN_INTERVAL);
+        let (connection, is_trusted) = candidates.into_iter().min_by_key(|&(id, is_trusted)| {
+            (prefers_trusted && !is_trusted, self.get_wait_start(context, id))
+        })?;
+        self.selection_count += 1;
+        // A trusted link can follow an untrusted one at once.
+        self.schedule_pass(if is_trusted { now + HEDGE_DELAY } else { now });
+        Some(connection)
     }
 }

@@ -57,8 +57,10 @@ impl Finalizer {
 
     /// Notes new certificates, and reports a halt once.
     pub fn observe_checkpoints<M>(&mut self, context: &mut Context<M>) {
-        self.behind_since =
-            context.checkpoints.is_behind().then(|| self.behind_since.unwrap_or(context.now));
+        let checkpoints = &context.checkpoints;
+        let is_behind =
+            checkpoints.certificates.get_proven_height() > checkpoints.get_executed().height;
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(context.now));
         if !self.has_reported_halt
             && let Some(reason) = context.checkpoints.get_halt_reason()
         {

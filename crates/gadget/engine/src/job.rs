@@ -10,9 +10,6 @@ use std::{
 use pawl_signer::{SignRequest, SignResponse, Signer};
 use pawl_store::{Store, StoreResult};
 
-/// The estimated time to verify one aggregate BLS signature.
-pub const PAIRING_COST: Duration = Duration::from_micros(1200);
-
 /// The host answers each job with exactly one [`Completion`], after any delay.
 #[derive(Debug)]
 pub enum Job {

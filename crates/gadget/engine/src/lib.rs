@@ -34,11 +34,12 @@ pub use engine::Gadget;
 pub use event::Event;
 pub use fetch_table::{Fetch, FetchTable, HEDGE_DELAY, RETRANSMIT_DELAY};
 pub use interface::{EngineError, Input, MAX_PRIORITY_TIME, Output};
-pub use job::{Completion, Job, JobRunner, PAIRING_COST, Priority, Verdict, Verification};
+pub use job::{Completion, Job, JobRunner, Priority, Verdict, Verification};
 pub use message::{
     CertificatePage, MAX_RESPONSE_CERTIFICATES, MESSAGE_COST, Message, RESPONSE_TARGET_BYTES,
     RequestId, count_bytes, estimate_response_cost,
 };
+pub use pawl_peers::PAIRING_COST;
 pub use replica::Replica;
 
 pub use persistence::{Persistence, SyncTicket, WritePosition};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use pawl_agreement::{Voter, VoterState};
 use pawl_certificate::BlockId;
-use pawl_status::{FinalityState, SignerState, SignerStatus, Status};
+use pawl_status::{FinalityState, RefusedPeer, SignerState, SignerStatus, Status};
 
 use crate::{ChainSummary, CheckpointChain, Context, finalizer::Finalizer};
 
@@ -14,7 +14,7 @@ const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
 /// A node is not syncing merely because a certificate has awaited execution for this long.
 const TOLERATED_LAG: Duration = Duration::from_secs(2);
 /// The same for this many certificates.
-const TOLERATED_LAG_HEIGHTS: u64 = 2;
+pub(crate) const TOLERATED_LAG_HEIGHTS: u64 = 2;
 
 /// All that a status is computed from.
 pub(crate) struct StatusSource<'a, M> {
@@ -40,7 +40,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             *now - self.finalizer.finalized_at.unwrap_or(self.finalizer.started_at);
         let staleness = peers.get_leases().get_age(self.lease_time);
         let mut is_partitioned = false;
-        let (finality, reason) = if let Some(reason) = checkpoints.get_halt_reason() {
+        let (finality, mut reason) = if let Some(reason) = checkpoints.get_halt_reason() {
             (FinalityState::Conflict, reason)
         } else if let Some(reason) = self.find_lag_reason(*now) {
             (FinalityState::Syncing, reason)
@@ -49,6 +49,16 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             is_partitioned = !peers.get_leases().is_valid(self.lease_time);
             if is_partitioned { self.describe_missing_lease(progress) } else { progress }
         };
+        let refused_peers = Vec::from_iter(peers.iter_refusals().map(|refusal| RefusedPeer {
+            address: refusal.address,
+            reason: refusal.reason.clone(),
+        }));
+        // Anyone can cause the refusal of an inbound link, so only a dial can explain a lack of peers.
+        if (is_partitioned || finality == FinalityState::Paused)
+            && let Some(refusal) = peers.iter_refusals().find(|refusal| refusal.is_outbound)
+        {
+            reason += &format!("; peer {} was refused: {}", refusal.address, refusal.reason);
+        }
         let oldest_pivot_time = self.chain.oldest_pivot_time.unwrap_or_default();
         let finality_lag = oldest_pivot_time.saturating_sub(self.confirmation_delay);
         let mut status = Status {
@@ -72,7 +82,8 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             confirmation_delay_ms: self.confirmation_delay.as_millis() as u64,
             is_defending: height_context.is_defending(),
             required_block: checkpoints.get_executed().required_block,
-            peer_count: peers.count_links(),
+            peer_count: peers.count_peers(),
+            refused_peers,
             unfinalized_block_count: self.chain.unfinalized_block_count,
             pending_transaction_count: self.chain.pending_transaction_count,
             signer,
@@ -91,7 +102,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
     fn find_lag_reason(&self, now: Duration) -> Option<String> {
         let (height, certified_height) = (
             self.context.checkpoints.get_executed().height,
-            self.context.checkpoints.get_certified_height(),
+            self.context.checkpoints.certificates.get_proven_height(),
         );
         if let Some(history) = self.context.checkpoints.certificates.get_trusted_history() {
             let trusted = history.get_trusted_checkpoint();

@@ -67,7 +67,7 @@ pub enum Outcome {
     Appended,
     /// Its checkpoint is already certified. Costs no pairing.
     Known,
-    /// Not checkable yet: earlier certificates, its committee record or the trusted history are missing,
+    /// Not appendable yet: earlier certificates, its committee record or the trusted history are missing,
     /// or the history has expired.
     Ahead,
     /// The sender is at fault.
@@ -109,6 +109,8 @@ pub struct CertificateChain {
     newest_certificate: Option<Certificate>,
     /// The record of the newest term that is held.
     newest_committee: Arc<Committee>,
+    /// The greatest height of a verified certificate that could not be appended yet.
+    proven_height: u64,
     conflict: Option<Conflict>,
     evidence_terms: u64,
     trusted_history: Option<TrustedHistory>,
@@ -131,6 +133,7 @@ impl CertificateChain {
             newest_certificate: store.load(Table::Certificates, &height.to_be_bytes())?,
             newest_committee: genesis_committee.clone(),
             conflict: store.load(Table::Metadata, CONFLICT_KEY)?,
+            proven_height: 0,
             evidence_terms: u64::MAX,
             trusted_history: None,
             confirmed_at: Duration::ZERO,
@@ -350,6 +353,11 @@ impl CertificateChain {
         newest.map_or(&self.genesis_checkpoint, |certificate| &certificate.checkpoint)
     }
 
+    /// Returns the greatest height that is known to be certified. It can exceed that of [`Self::get_newest`].
+    pub fn get_proven_height(&self) -> u64 {
+        self.proven_height.max(self.get_newest().height)
+    }
+
     /// `None` at height 0 and above the newest.
     pub fn get_certificate(&self, height: u64) -> StoreResult<Option<Certificate>> {
         if height == self.get_newest().height {
@@ -385,6 +393,11 @@ impl CertificateChain {
         height == 1 || self.compute_term(height) > self.compute_term(height.saturating_sub(1))
     }
 
+    /// Returns the last height of the term of `height`.
+    pub fn find_term_end(&self, height: u64) -> u64 {
+        (self.compute_term(height) + 1) * self.genesis_committee.get_record().last_height
+    }
+
     fn compute_term(&self, height: u64) -> u64 {
         // Rule C1. The last height of term 0 equals `term_length`.
         height.saturating_sub(1) / self.genesis_committee.get_record().last_height
@@ -406,7 +419,10 @@ impl CertificateChain {
             let error = VerifyError::WrongHeight { actual: height, expected: next_height };
             return Ok(Err(Outcome::Invalid(error)));
         }
-        if height > next_height {
+        let is_provable = height > self.proven_height
+            && self.newest_committee.covers_height(height)
+            && self.conflict.is_none();
+        if height > next_height && !is_provable {
             return Ok(Err(Outcome::Ahead));
         }
         if height < next_height
@@ -430,13 +446,17 @@ impl CertificateChain {
         Ok(self.get_committee(height)?.ok_or(Outcome::Ahead))
     }
 
-    /// Takes a certificate by `committee` for an unknown checkpoint, at or below the next height.
+    /// Takes a certificate by `committee` for an unknown checkpoint.
     fn insert_certificate(
         &mut self,
         certificate: VerifiedCertificate,
         committee: &Committee,
     ) -> StoreResult<Outcome> {
         let height = certificate.checkpoint.height;
+        if height > self.get_newest().height + 1 {
+            self.proven_height = height;
+            return Ok(Outcome::Ahead);
+        }
         let Err(error) = certificate.verify_parent(self.get_newest()) else {
             self.store_certificates(&[certificate.into_inner()])?;
             return Ok(Outcome::Appended);

@@ -144,13 +144,7 @@ impl Directory {
         source: ConnectionId,
         records: Vec<SignedAddressRecord>,
     ) -> RecordBatch {
-        RecordBatch {
-            hello: None,
-            source,
-            records,
-            scheme: self.scheme.clone(),
-            chain_id: self.chain_id,
-        }
+        RecordBatch { source, records, scheme: self.scheme.clone(), chain_id: self.chain_id }
     }
 
     /// Stores and returns the new ones of `records`, which must be verified and of staked keys.

@@ -1,28 +1,34 @@
-//! Chooses the addresses to keep relay links to (rule S2).
+//! Chooses the peers to keep relay links to (rule S2).
 //!
-//! The *anchors* are random known addresses that are redialed whether or not they answer. While some
-//! are down, *substitutes* keep the degree up. When a partition heals, the anchors join the two sides
-//! again within one redial interval; links chosen among reachable nodes alone never would.
-//! A node without a lease also dials *probes*, which it replaces until one of them brings a lease.
+//! Half of them are members, drawn by seats, so no number of unstaked peers can isolate the node. The
+//! others are drawn from the address book.
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
-use rand::{RngExt, seq::IteratorRandom};
+use pawl_certificate::{Committee, PublicKey};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     LinkConfig,
+    peer_set::{PeerSet, TargetState},
     scope::{DialPolicy, is_loopback},
 };
 
 /// At 32 bytes each, the address book holds at most 8 KiB.
 const MAX_KNOWN_ADDRESSES: usize = 256;
-/// Mean time after which one anchor is replaced, so that the overlay mixes and dead anchors leave.
+/// Mean time after which one persistent peer is replaced, so that the overlay mixes and dead peers leave.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(120);
 /// Bounds on the time between two draws of probes. It doubles, because in a long pause every node
 /// of the network searches.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(32);
+/// Seats drawn per tick for one vacancy. A draw among the known records instead would let the first
+/// peer select the members, and would send every starting node to the same one.
+const MAX_SEAT_DRAWS: usize = 16;
 
 pub(crate) struct Discovery {
     pub dial_policy: DialPolicy,
@@ -30,24 +36,23 @@ pub(crate) struct Discovery {
     /// The bootstrap addresses come first and no peer can replace them.
     known_addresses: Vec<SocketAddr>,
     bootstrap_count: usize,
-    anchor_count: usize,
+    target_count: usize,
     rng: ChaCha8Rng,
-    anchors: Vec<SocketAddr>,
-    substitutes: Vec<SocketAddr>,
-    probes: Vec<SocketAddr>,
-    is_searching: bool,
+    members: PeerSet<PublicKey>,
+    addresses: PeerSet<SocketAddr>,
     search_at: Duration,
     search_interval: Duration,
     rotation_at: Duration,
 }
 
-/// What the links say about one address.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum AddressState {
-    Connected,
-    /// The last attempt failed, or the current one is slow.
-    Failing,
-    Untried,
+/// What the choice of peers depends on.
+pub(crate) trait TargetView {
+    fn get_committee(&self) -> &Committee;
+
+    /// Returns `None` unless `key` is another member with a dialable address.
+    fn get_member_state(&self, key: &PublicKey) -> Option<TargetState>;
+
+    fn get_address_state(&self, address: SocketAddr) -> TargetState;
 }
 
 impl Discovery {
@@ -63,16 +68,18 @@ impl Discovery {
             own_addresses: vec![own_address],
             bootstrap_count: known_addresses.len(),
             known_addresses,
-            anchor_count: config.outbound_peer_count,
+            target_count: config.outbound_peer_count,
             rng,
-            anchors: Vec::new(),
-            substitutes: Vec::new(),
-            probes: Vec::new(),
-            is_searching: false,
+            members: PeerSet::default(),
+            addresses: PeerSet::default(),
             search_at: now + MIN_SEARCH_INTERVAL,
             search_interval: MIN_SEARCH_INTERVAL,
             rotation_at: now + ROTATION_INTERVAL,
         }
+    }
+
+    pub fn get_bootstrap_addresses(&self) -> &[SocketAddr] {
+        &self.known_addresses[..self.bootstrap_count]
     }
 
     pub fn add_addresses(&mut self, addresses: &[SocketAddr]) {
@@ -104,21 +111,19 @@ impl Discovery {
 
     /// Stops dialing `address` until it is drawn again.
     pub fn release_address(&mut self, address: SocketAddr) {
-        self.anchors.retain(|anchor| *anchor != address);
-        self.substitutes.retain(|substitute| *substitute != address);
-        self.probes.retain(|probe| *probe != address);
+        self.addresses.retain(|target| *target != address);
     }
 
     /// Replaces the bootstrap addresses. A node that is searching probes a new one at once.
     pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
+        self.dial_policy = DialPolicy::new(self.own_addresses[0], addresses);
         let mut addresses = BTreeSet::from_iter(addresses.iter().copied());
         addresses.retain(|address| !self.own_addresses.contains(address));
         let previous = Vec::from_iter(self.known_addresses.drain(..self.bootstrap_count));
-        let added = addresses.iter().filter(|address| !previous.contains(address));
-        if let Some(address) =
-            added.choose(&mut self.rng).filter(|address| !self.is_target(**address))
-        {
-            self.probes.push(*address);
+        let added =
+            addresses.iter().filter(|it| !previous.contains(it) && !self.addresses.contains(it));
+        if let Some(address) = added.choose(&mut self.rng).filter(|_| self.target_count > 0) {
+            self.addresses.set_probe(Some(*address));
             self.search_at += MIN_SEARCH_INTERVAL;
         }
         self.known_addresses.retain(|address| !addresses.contains(address));
@@ -126,82 +131,85 @@ impl Discovery {
         self.known_addresses.splice(..0, addresses);
     }
 
-    /// Replaces the probes when that is due: by a bootstrap address, a member and any known address.
-    pub fn continue_search(
-        &mut self,
-        now: Duration,
-        member_addresses: impl Iterator<Item = SocketAddr>,
-    ) {
-        self.is_searching = true;
-        if now < self.search_at {
-            return;
-        }
-        self.search_interval = (2 * self.search_interval).min(MAX_SEARCH_INTERVAL);
-        self.search_at = now + self.search_interval.mul_f64(self.rng.random_range(0.75..1.25));
-        self.probes.clear();
-        let bootstrap_addresses = self.known_addresses[..self.bootstrap_count].to_vec();
-        let member_addresses = member_addresses.filter(|it| self.dial_policy.is_dialable(*it));
-        for candidates in
-            [bootstrap_addresses, member_addresses.collect(), self.known_addresses.clone()]
-        {
-            let probe = self.draw_unused(candidates);
-            self.probes.extend(probe);
-        }
-    }
-
-    pub fn end_search(&mut self, now: Duration) {
-        self.is_searching = false;
-        (self.search_at, self.search_interval) = (now + MIN_SEARCH_INTERVAL, MIN_SEARCH_INTERVAL);
+    /// Returns false if the operator has disabled outbound relay links.
+    pub fn has_targets(&self) -> bool {
+        self.target_count > 0
     }
 
     pub fn is_target(&self, address: SocketAddr) -> bool {
-        [&self.anchors, &self.substitutes, &self.probes].iter().any(|list| list.contains(&address))
+        self.addresses.contains(&address)
     }
 
-    fn is_unused(&self, address: SocketAddr) -> bool {
-        !self.is_target(address) && !self.own_addresses.contains(&address)
+    pub fn is_member_target(&self, key: &PublicKey) -> bool {
+        self.members.contains(key)
     }
 
-    /// Returns the addresses that this node should have relay links to.
-    pub fn select_targets(
-        &mut self,
-        now: Duration,
-        get_state: impl Fn(SocketAddr) -> AddressState,
-    ) -> Vec<SocketAddr> {
-        if self.anchor_count == 0 {
-            return Vec::new();
+    pub fn iter_address_targets(&self) -> impl Iterator<Item = SocketAddr> {
+        self.addresses.iter()
+    }
+
+    pub fn iter_member_targets(&self) -> impl Iterator<Item = PublicKey> {
+        self.members.iter()
+    }
+
+    /// Replaces and draws targets. While `is_searching`, the node also probes for a source of leases.
+    pub fn update_targets(&mut self, now: Duration, view: &impl TargetView, is_searching: bool) {
+        if self.target_count == 0 {
+            return;
         }
-        if !self.is_searching {
-            // The lease may depend on any probe that answered, so those replace the oldest anchors.
-            let is_connected = |probe: &SocketAddr| get_state(*probe) == AddressState::Connected;
-            self.anchors.extend(self.probes.drain(..).filter(is_connected));
-            self.anchors.drain(..self.anchors.len().saturating_sub(self.anchor_count));
+        self.members.retain(|key| view.get_member_state(key).is_some());
+        let get_member_state =
+            |key: &PublicKey| view.get_member_state(key).unwrap_or(TargetState::Failing);
+        let get_address_state = |address: &SocketAddr| view.get_address_state(*address);
+        if !is_searching {
+            self.members.adopt_probe(get_member_state);
+            self.addresses.adopt_probe(get_address_state);
+            (self.search_at, self.search_interval) =
+                (now + MIN_SEARCH_INTERVAL, MIN_SEARCH_INTERVAL);
+        } else if now >= self.search_at {
+            self.draw_probes(now, view);
         }
-        if now >= self.rotation_at && !self.anchors.is_empty() {
+        if now >= self.rotation_at {
             self.rotation_at = now + ROTATION_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
-            self.anchors.remove(0);
+            match self.rng.random_range(0..self.target_count) < self.members.count_persistent() {
+                true => self.members.remove_oldest(),
+                false => self.addresses.remove_oldest(),
+            }
         }
-        while self.anchors.len() < self.anchor_count {
-            let Some(address) = self.draw_address() else { break };
-            self.anchors.push(address);
-        }
-        let is_failing = |address: &SocketAddr| get_state(*address) == AddressState::Failing;
-        let substitute_count = self.anchors.iter().filter(|anchor| is_failing(anchor)).count();
-        self.substitutes.retain(|substitute| !is_failing(substitute));
-        self.substitutes.truncate(substitute_count);
-        while self.substitutes.len() < substitute_count {
-            let Some(address) = self.draw_address() else { break };
-            self.substitutes.push(address);
-        }
-        [&self.anchors[..], &self.substitutes[..], &self.probes[..]].concat()
+        let Self { members, addresses, known_addresses, own_addresses, rng, .. } = self;
+        members.fill_vacancies(self.target_count.div_ceil(2), get_member_state, |members| {
+            draw_member(view, members, rng)
+        });
+        // Other peers stand in for the members that do not relay.
+        let relaying = members.iter().filter(|key| get_member_state(key) == TargetState::Connected);
+        let address_count = self.target_count - relaying.count().min(members.count_persistent());
+        addresses.fill_vacancies(address_count, get_address_state, |addresses| {
+            let is_unused =
+                |it: &&SocketAddr| !addresses.contains(it) && !own_addresses.contains(it);
+            known_addresses.iter().filter(is_unused).choose(rng).copied()
+        });
     }
 
-    fn draw_address(&mut self) -> Option<SocketAddr> {
-        self.draw_unused(self.known_addresses.clone())
+    fn draw_probes(&mut self, now: Duration, view: &impl TargetView) {
+        self.search_interval = (2 * self.search_interval).min(MAX_SEARCH_INTERVAL);
+        self.search_at = now + self.search_interval.mul_f64(self.rng.random_range(0.75..1.25));
+        self.members.set_probe(None);
+        self.members.set_probe(draw_member(view, &self.members, &mut self.rng));
+        self.addresses.set_probe(None);
+        let mut addresses = self.get_bootstrap_addresses().to_vec();
+        addresses.retain(|it| !self.is_target(*it) && !self.own_addresses.contains(it));
+        self.addresses.set_probe(addresses.choose(&mut self.rng).copied());
     }
+}
 
-    fn draw_unused(&mut self, mut candidates: Vec<SocketAddr>) -> Option<SocketAddr> {
-        candidates.retain(|address| self.is_unused(*address));
-        candidates.into_iter().choose(&mut self.rng)
-    }
+/// Returns the holder of a random seat that can be dialed and is not in `targets`.
+fn draw_member(
+    view: &impl TargetView,
+    targets: &PeerSet<PublicKey>,
+    rng: &mut ChaCha8Rng,
+) -> Option<PublicKey> {
+    let record = view.get_committee().get_record();
+    let holders = (0..MAX_SEAT_DRAWS).filter_map(|_| record.seat_holders.choose(rng));
+    let mut keys = holders.map(|index| record.members[usize::from(*index)].public_key);
+    keys.find(|key| !targets.contains(key) && view.get_member_state(key).is_some())
 }

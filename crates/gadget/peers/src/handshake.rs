@@ -1,18 +1,13 @@
 //! The connections whose peer's `Hello` has not arrived (rule S1).
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use crate::{ConnectionId, Endpoint, RecordBatch};
+use crate::{ConnectionId, Endpoint};
 
 const HELLO_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(35);
 /// Upper bound on inbound connections that have not sent `Hello`.
 const MAX_PENDING_HANDSHAKES: usize = 1024;
-/// Upper bound on the `Hello` messages that await a verdict, at one pairing each.
-const MAX_UNVERIFIED_HELLOS: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Handshake {
@@ -26,9 +21,6 @@ pub(crate) struct Handshake {
 #[derive(Default)]
 pub(crate) struct Handshakes {
     pending: BTreeMap<ConnectionId, Handshake>,
-    batches: VecDeque<RecordBatch>,
-    /// The connections, open or closed, whose `Hello` awaits a verdict.
-    unverified: BTreeSet<ConnectionId>,
 }
 
 impl Handshakes {
@@ -54,21 +46,6 @@ impl Handshakes {
 
     pub fn remove(&mut self, connection: ConnectionId) -> Option<Handshake> {
         self.pending.remove(&connection)
-    }
-
-    /// Drops `batch` if its connection or all together are at their limit. The dialer repeats `Hello`.
-    pub fn start_verification(&mut self, batch: RecordBatch) {
-        if self.unverified.len() < MAX_UNVERIFIED_HELLOS && self.unverified.insert(batch.source) {
-            self.batches.push_back(batch);
-        }
-    }
-
-    pub fn poll_batch(&mut self) -> Option<RecordBatch> {
-        self.batches.pop_front()
-    }
-
-    pub fn end_verification(&mut self, connection: ConnectionId) {
-        self.unverified.remove(&connection);
     }
 
     pub fn list_expired(&self, now: Duration) -> Vec<ConnectionId> {

@@ -14,9 +14,12 @@ mod interface;
 pub mod lease;
 mod manager;
 mod message;
+mod peer;
+mod peer_set;
 mod peers;
 mod quota;
 mod record_gossip;
+mod refusals;
 mod scope;
 mod topology;
 
@@ -25,6 +28,8 @@ pub use frame::{MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, decode_frame, decode_list, 
 pub use interface::*;
 pub use manager::LinkManager;
 pub use message::*;
-pub use peers::{LinkChange, Peer, Peers};
-pub use quota::Quota;
+pub use peer::Peer;
+pub use peers::{LinkChange, Peers};
+pub use quota::{PAIRING_COST, Quota};
 pub use record_gossip::{RecordBatch, RecordVerdict};
+pub use refusals::Refusal;

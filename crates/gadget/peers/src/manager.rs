@@ -9,9 +9,12 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     AddressRecord, ChainView, ConnectionId, Endpoint, Hello, LinkConfig, LinkMessage, LinkOutput,
-    MAX_ADDRESSES, Peer, PeerStatus, Peers, RecordBatch, RecordVerdict, SignedAddressRecord,
-    WIRE_VERSION, WireMessage,
-    admission::{authenticate_hello, close_superseded_links, has_inbound_capacity},
+    MAX_ADDRESSES, Peer, PeerStatus, Peers, RecordBatch, RecordVerdict, Refusal,
+    SignedAddressRecord, Subscription, WIRE_VERSION, WireMessage,
+    admission::{
+        MAX_SIGNER_INBOUND_LINKS, check_hello, close_duplicate_link, limit_signer_links,
+        select_eviction,
+    },
     dialer::Dialer,
     directory::Directory,
     discovery::Discovery,
@@ -19,10 +22,16 @@ use crate::{
     heartbeat::{Heartbeat, take_due_status},
     lease::{LeaseAuthority, LeaseContext, get_seats},
     record_gossip::RecordGossip,
-    topology::reconcile_links,
+    topology::{LinkNeeds, create_subscription, reconcile_links},
 };
 
 const ADDRESS_GOSSIP_INTERVAL: Duration = Duration::from_secs(30);
+/// A link that was evicted from the relay links is not admitted again for this long.
+const EVICTION_DURATION: Duration = Duration::from_secs(30);
+/// A node is advancing for this long after it executed a checkpoint.
+const ADVANCING_DURATION: Duration = Duration::from_secs(10);
+/// A node whose lease is older than this searches for another source of leases.
+const SEARCH_LEASE_AGE: Duration = Duration::from_millis(3500);
 
 pub struct LinkManager {
     config: LinkConfig,
@@ -38,6 +47,8 @@ pub struct LinkManager {
     pruned_term: u64,
     /// The executed height at the last tick.
     ticked_height: u64,
+    advancing_until: Duration,
+    is_searching: bool,
     /// By how much the clock of leases is ahead of the monotonic clock.
     suspended_time: Duration,
     /// Whether other members have shown, since the start, that this node is not a restored snapshot.
@@ -64,7 +75,9 @@ impl LinkManager {
             record_gossip: RecordGossip::new(ChaCha8Rng::from_rng(rng)),
             address_gossip_at: now,
             pruned_term: chain.get_committee().get_record().term,
-            ticked_height: 0,
+            ticked_height: chain.get_checkpoint_id().0,
+            advancing_until: now,
+            is_searching: true,
             suspended_time: Duration::ZERO,
             is_height_confirmed: false,
             config,
@@ -106,7 +119,7 @@ impl LinkManager {
 
     /// Returns address records to verify. The host answers with [`Self::handle_record_verdict`].
     pub fn poll_record_batch(&mut self) -> Option<RecordBatch> {
-        self.handshakes.poll_batch().or_else(|| self.record_gossip.poll_batch())
+        self.record_gossip.poll_batch()
     }
 
     pub fn handle_record_verdict<M: WireMessage>(
@@ -116,11 +129,11 @@ impl LinkManager {
         peers: &mut Peers<M>,
         chain: &impl ChainView,
     ) -> StoreResult<()> {
-        let RecordBatch { source, hello: Some(hello), .. } = &verdict.batch else {
-            return self.record_gossip.handle_verdict(now, verdict, peers, &mut self.directory);
-        };
-        self.handshakes.end_verification(*source);
-        self.complete_handshake(now, *source, hello, verdict.is_valid, peers, chain)
+        self.record_gossip.handle_verdict(now, verdict, peers, &mut self.directory)?;
+        for connection in list_unverified_links(peers) {
+            self.classify_link(now, connection, peers, chain);
+        }
+        Ok(())
     }
 
     /// Returns whether a link is being opened, so that the next tick should come soon.
@@ -142,28 +155,34 @@ impl LinkManager {
         if !chain.is_behind() && mem::replace(&mut self.pruned_term, term) != term {
             self.directory.prune_records(|key| chain.is_staked(key))?;
         }
-        self.heartbeat.handle_tick(now, peers);
+        let height = chain.get_checkpoint_id().0;
+        let has_advanced = mem::replace(&mut self.ticked_height, height) != height;
+        if has_advanced {
+            self.advancing_until = now + ADVANCING_DURATION;
+        }
+        let is_advancing = now < self.advancing_until;
+        self.heartbeat.handle_tick(now, peers, is_advancing);
+        peers.refusals.handle_tick(now);
+        for connection in list_unverified_links(peers) {
+            self.verify_record(now, connection, peers, chain)?;
+            self.classify_link(now, connection, peers, chain);
+        }
         for connection in self.handshakes.list_expired(now) {
             self.abort_handshake(now, connection, peers, "the handshake timed out");
         }
         self.send_due_hellos(now, peers, chain);
         peers.leases.handle_tick(lease_time, committee, &mut self.rng);
         // A node that is catching up has found its peers, and keeps them.
-        let height = chain.get_checkpoint_id().0;
-        let has_advanced = mem::replace(&mut self.ticked_height, height) != height;
-        if (has_advanced && chain.is_behind()) || peers.leases.is_valid(lease_time) {
-            self.discovery.end_search(now);
-        } else {
-            let members = committee.get_record().members.iter();
-            let records =
-                members.filter_map(|member| self.directory.get_record(&member.public_key));
-            self.discovery.continue_search(now, records.map(|record| record.address));
-        }
-        let Self { discovery, dialer, directory, config, .. } = self;
-        reconcile_links(now, peers, discovery, dialer, directory, config.signer, required_signers);
+        self.is_searching = !(has_advanced && chain.is_behind())
+            && peers.leases.get_age(lease_time).is_none_or(|age| age > SEARCH_LEASE_AGE);
+        let Self { discovery, dialer, directory, config, is_searching, .. } = self;
+        let (own_key, is_searching) = (config.signer, *is_searching);
+        let needs = LinkNeeds { own_key, required_signers, is_advancing, is_searching };
+        reconcile_links(now, peers, (discovery, dialer), directory, chain, &needs);
         self.record_gossip.handle_tick(now, peers, &self.directory);
         if now >= self.address_gossip_at
-            && let Some((connection, _)) = peers.iter_relay().choose(&mut self.rng)
+            && let Some(connection) =
+                peers.choose_peer(&mut self.rng, |peer| peer.remote_subscription.finality)
         {
             self.address_gossip_at = now + ADDRESS_GOSSIP_INTERVAL;
             peers.send(connection, LinkMessage::Addresses(self.sample_addresses(peers)));
@@ -252,6 +271,21 @@ impl LinkManager {
         }
     }
 
+    /// Closes a connection on which the host could not decode a frame.
+    pub fn handle_malformed_frame<M: WireMessage>(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        error: &str,
+        peers: &mut Peers<M>,
+    ) {
+        let Some(handshake) = self.handshakes.get(connection) else {
+            return peers.disconnect(connection, format!("malformed frame: {error}"));
+        };
+        let reason = format!("its first frame is no Hello of wire version {WIRE_VERSION}: {error}");
+        self.refuse_handshake(now, connection, handshake.endpoint, peers, reason);
+    }
+
     /// Returns the peer's status, if `message` has one and the connection is a link.
     pub fn handle_message<M: WireMessage>(
         &mut self,
@@ -261,11 +295,10 @@ impl LinkManager {
         peers: &mut Peers<M>,
         chain: &impl ChainView,
     ) -> StoreResult<Option<PeerStatus>> {
-        match &message {
-            LinkMessage::Hello(hello) => self.handle_hello(now, connection, hello, peers, chain)?,
-            LinkMessage::Full(addresses) => self.handle_full(now, connection, addresses, peers),
-            _ => {}
+        if let LinkMessage::Hello(hello) = &message {
+            self.handle_hello(now, connection, hello, peers, chain)?;
         }
+        self.classify_link(now, connection, peers, chain);
         let Some(peer) = peers.get_mut(connection) else { return Ok(None) };
         peer.last_received_at = now;
         let Self { record_gossip, directory, .. } = self;
@@ -276,7 +309,14 @@ impl LinkManager {
                 peer.status_height = received.checkpoint_height;
                 (peer.address_digest, status) = (received.address_digest, Some(received));
             }
-            LinkMessage::Addresses(addresses) if now >= peer.addresses_due_at => {
+            LinkMessage::Ping => peers.schedule_status(connection),
+            LinkMessage::Subscription(subscription) => {
+                self.handle_subscription(now, connection, subscription, peers);
+            }
+            LinkMessage::Full(addresses) => self.handle_full(now, connection, &addresses, peers),
+            LinkMessage::Addresses(addresses)
+                if peer.is_trusted && now >= peer.addresses_due_at =>
+            {
                 peer.addresses_due_at = now + ADDRESS_GOSSIP_INTERVAL / 2;
                 self.discovery.add_addresses(&addresses);
             }
@@ -288,7 +328,7 @@ impl LinkManager {
             }
             LinkMessage::Lease(message) => {
                 let member = peer.signer.filter(|key| chain.is_member(key));
-                let authority = LeaseAuthority { member, is_selected: self.is_selected(peer) };
+                let authority = LeaseAuthority { member, is_trusted: peer.is_trusted };
                 peers.leases.handle_message(
                     self.get_lease_time(now),
                     connection,
@@ -296,17 +336,53 @@ impl LinkManager {
                     &message,
                 );
             }
-            LinkMessage::Addresses(_) | LinkMessage::Full(_) => {}
+            LinkMessage::Addresses(_) => {}
         }
         Ok(status)
     }
 
-    /// Returns whether this node chose `peer`, whichever end dialed the link that was kept.
-    fn is_selected(&self, peer: &Peer) -> bool {
-        peer.is_outbound
-            || (peer.is_address_confirmed && self.discovery.is_target(peer.address))
-            // The operator of such a node chooses its peers.
-            || self.config.outbound_peer_count == 0
+    /// Sets the link's signer once the directory has the record, and whether the link is trusted (rule S1).
+    fn classify_link<M: WireMessage>(
+        &self,
+        now: Duration,
+        connection: ConnectionId,
+        peers: &mut Peers<M>,
+        chain: &impl ChainView,
+    ) {
+        let Some(peer) = peers.get(connection) else { return };
+        let claimed_key = peer.unverified_record.as_ref().map(|signed| signed.record.public_key);
+        let record = claimed_key.and_then(|key| self.directory.get_record(&key));
+        let new_signer = record.filter(|it| it.node_id == peer.node_id).map(|it| it.public_key);
+        let is_trusted = peer.signer.or(new_signer).is_some_and(|key| chain.is_member(&key))
+            || self.is_bootstrap_peer(peer);
+        peers.set_trusted(connection, is_trusted);
+        if let Some(signer) = new_signer {
+            peers.set_signer(now, connection, signer);
+            limit_signer_links(connection, peers);
+        }
+    }
+
+    fn is_bootstrap_peer(&self, peer: &Peer) -> bool {
+        let mut addresses = self.discovery.get_bootstrap_addresses().iter();
+        addresses.any(|address| match self.discovery.has_targets() {
+            true => peer.is_address_confirmed && peer.address == *address,
+            // Such a node dials no address, and so can confirm none.
+            false => peer.remote_address.ip().to_canonical() == address.ip().to_canonical(),
+        })
+    }
+
+    /// Submits the record of the peer's `Hello` like one in gossip: it costs a pairing only if its key
+    /// has stake, and within the link's quota (rule S9).
+    fn verify_record<M: WireMessage>(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        peers: &mut Peers<M>,
+        chain: &impl ChainView,
+    ) -> StoreResult<()> {
+        let record = peers.get(connection).and_then(|peer| peer.unverified_record.as_deref());
+        let records = Vec::from_iter(record.cloned());
+        self.record_gossip.handle_records(now, connection, records, peers, &self.directory, chain)
     }
 
     fn refresh_own_record(&mut self, now: Duration, chain: &impl ChainView) -> StoreResult<()> {
@@ -364,7 +440,49 @@ impl LinkManager {
         reason: &str,
     ) {
         self.handle_disconnected(now, connection, peers);
-        peers.disconnect(connection, reason);
+        peers.close_link(connection, reason);
+    }
+
+    fn refuse_handshake<M: WireMessage>(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        Endpoint { address, is_outbound, .. }: Endpoint,
+        peers: &mut Peers<M>,
+        reason: String,
+    ) {
+        self.abort_handshake(now, connection, peers, &reason);
+        // Each connection of a peer that redials has another source port.
+        let address = if is_outbound { address } else { SocketAddr::new(address.ip(), 0) };
+        peers.refusals.add_refusal(Refusal { address, reason, is_outbound });
+    }
+
+    /// Rule S12. A new relay link evicts another instead of being refused.
+    fn handle_subscription<M: WireMessage>(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        mut subscription: Subscription,
+        peers: &mut Peers<M>,
+    ) {
+        let Some(peer) = peers.get(connection) else { return };
+        if subscription.relay && now < peer.evicted_until {
+            subscription.relay = false;
+            peers.send(connection, LinkMessage::Full(Vec::new()));
+        } else if subscription == peer.remote_subscription {
+            return;
+        }
+        peers.set_remote_subscription(connection, subscription);
+        let (limit, is_counted) =
+            (self.config.max_inbound_peer_count, |peer: &Peer| peer.remote_subscription.relay);
+        let Some(evicted) = select_eviction(peers, limit, is_counted, &mut self.rng) else {
+            return;
+        };
+        peers.send(evicted, LinkMessage::Full(self.sample_addresses(peers)));
+        let peer = peers.get_mut(evicted).expect("the link was just selected");
+        peer.evicted_until = now + EVICTION_DURATION;
+        let subscription = Subscription { relay: false, ..peer.remote_subscription };
+        peers.set_remote_subscription(evicted, subscription);
     }
 
     fn handle_full<M: WireMessage>(
@@ -374,12 +492,18 @@ impl LinkManager {
         addresses: &[SocketAddr],
         peers: &mut Peers<M>,
     ) {
-        let Some(handshake) = self.handshakes.get(connection) else { return };
-        if handshake.endpoint.is_outbound {
-            self.discovery.release_address(handshake.endpoint.address);
+        let Some(peer) = peers.get_mut(connection).filter(|it| it.own_subscription.relay) else {
+            return;
+        };
+        peer.relay_refused_until = now + EVICTION_DURATION;
+        if peer.is_trusted {
             self.discovery.add_addresses(addresses);
         }
-        self.abort_handshake(now, connection, peers, "too many inbound links at the peer");
+        if peer.is_address_confirmed {
+            self.discovery.release_address(peer.address);
+        }
+        let subscription = Subscription { relay: false, ..peer.own_subscription };
+        peers.set_own_subscription(connection, subscription);
     }
 
     fn handle_hello<M: WireMessage>(
@@ -391,104 +515,77 @@ impl LinkManager {
         chain: &impl ChainView,
     ) -> StoreResult<()> {
         // The dialer repeats its `Hello` until it has the answer.
-        if let Some(peer) = peers.get(connection).filter(|peer| !peer.is_outbound) {
-            peers.send(connection, self.create_hello(peer.is_relay, chain));
+        if peers.get(connection).is_some_and(|peer| !peer.is_outbound) {
+            peers.send(connection, self.create_hello(false, chain));
         }
         let handshake = self.handshakes.get(connection).filter(|_| self.can_send_hello());
-        let Some(handshake) = handshake else { return Ok(()) };
-        let unverified = hello.address_record.as_ref().filter(|signed| {
-            self.directory.get_signed_record(&signed.record.public_key) != Some(signed)
-        });
-        match unverified.map(|signed| self.directory.create_batch(connection, vec![signed.clone()]))
-        {
-            Some(batch) if !handshake.endpoint.is_outbound => {
-                let hello = Some(Box::new(hello.clone()));
-                self.handshakes.start_verification(RecordBatch { hello, ..batch });
-                Ok(())
-            }
-            // An acceptor's next messages follow at once, and this node sets the rate of its dials.
-            batch => {
-                let is_signature_valid = batch.is_none_or(|batch| batch.verify_records().is_valid);
-                self.complete_handshake(now, connection, hello, is_signature_valid, peers, chain)
-            }
+        let Some(endpoint) = handshake.map(|handshake| handshake.endpoint) else { return Ok(()) };
+        // Also a peer that is refused gets the answer, from which it learns the cause.
+        if !endpoint.is_outbound {
+            peers.push_output(create_frame(connection, self.create_hello(false, chain)));
         }
+        let peer = Peer::new(now, endpoint, hello);
+        if let Err(error) = check_hello(hello, self.config.chain_id, endpoint.node_id) {
+            self.refuse_handshake(now, connection, endpoint, peers, error.to_string());
+        } else if hello.instance_id == self.instance_id {
+            if endpoint.is_outbound {
+                self.discovery.mark_own_address(endpoint.address);
+            }
+            self.abort_handshake(now, connection, peers, "connected to itself");
+        } else if !close_duplicate_link(&peer, peers, self.instance_id) {
+            self.abort_handshake(now, connection, peers, "duplicate link");
+        } else {
+            self.handshakes.remove(connection);
+            peers.insert(connection, peer);
+            return self.open_link(now, connection, hello, peers, chain);
+        }
+        Ok(())
     }
 
-    fn complete_handshake<M: WireMessage>(
+    fn open_link<M: WireMessage>(
         &mut self,
         now: Duration,
         connection: ConnectionId,
         hello: &Hello,
-        is_signature_valid: bool,
         peers: &mut Peers<M>,
         chain: &impl ChainView,
     ) -> StoreResult<()> {
-        let Some(handshake) = self.handshakes.get(connection) else { return Ok(()) };
-        let (chain_id, node_id) = (self.config.chain_id, handshake.endpoint.node_id);
-        if let Err(error) = authenticate_hello(hello, chain_id, node_id, is_signature_valid) {
-            self.abort_handshake(now, connection, peers, &error.to_string());
-            return Ok(());
+        self.verify_record(now, connection, peers, chain)?;
+        self.classify_link(now, connection, peers, chain);
+        let peer = peers.get(connection).expect("the link was just inserted");
+        let Peer { address, is_outbound, signer, .. } = *peer;
+        tracing::debug!(connection = connection.0, %address, is_outbound, "link opened");
+        let subscription = create_subscription(now, peer, &self.discovery, self.is_searching);
+        if is_outbound {
+            self.dialer.record_success(address);
+            peers.refusals.remove_address(address);
+        } else if hello.is_relay {
+            let subscription = Subscription { relay: true, finality: false };
+            self.handle_subscription(now, connection, subscription, peers);
+            peers.send(connection, LinkMessage::Addresses(self.sample_addresses(peers)));
         }
-        if let Some(signed) = &hello.address_record
-            && chain.is_staked(&signed.record.public_key)?
-        {
-            let stored = self.directory.add_verified_records(now, vec![signed.clone()])?;
-            stored.into_iter().for_each(|record| self.record_gossip.queue_record(record));
-        }
-        let signer = hello.address_record.as_ref().map(|signed| signed.record.public_key);
-        self.admit_peer(now, connection, Peer::new(now, &handshake, hello, signer), peers, chain)
-    }
-
-    fn admit_peer<M: WireMessage>(
-        &mut self,
-        now: Duration,
-        connection: ConnectionId,
-        peer: Peer,
-        peers: &mut Peers<M>,
-        chain: &impl ChainView,
-    ) -> StoreResult<()> {
-        let Peer { address, is_outbound, is_relay, signer, .. } = peer;
-        if peer.instance_id == self.instance_id {
-            // Both ends are in this node; the dialing end learns the address from the answer.
-            peers.push_output(create_frame(connection, self.create_hello(is_relay, chain)));
-            if is_outbound {
-                self.discovery.mark_own_address(address);
-            }
-            self.abort_handshake(now, connection, peers, "connected to itself");
-            return Ok(());
-        }
-        if is_relay {
-            self.discovery.add_addresses(&[address]);
-        }
-        let max_inbound_peer_count = self.config.max_inbound_peer_count;
-        if !is_outbound && !has_inbound_capacity(&peer, peers, chain, max_inbound_peer_count)? {
-            let message = LinkMessage::Full(self.sample_addresses(peers));
-            peers.push_output(create_frame(connection, message));
-            self.abort_handshake(now, connection, peers, "too many inbound links");
-            return Ok(());
-        }
-        if !close_superseded_links(&peer, peers, self.instance_id) {
-            self.abort_handshake(now, connection, peers, "duplicate link");
-            return Ok(());
-        }
-        tracing::debug!(connection = connection.0, %address, is_relay, "link opened");
-        self.handshakes.remove(connection);
-        let addresses = is_relay.then(|| self.sample_addresses(peers));
-        peers.insert(connection, peer);
-        match is_outbound {
-            true => self.dialer.record_success(address),
-            false => peers.send(connection, self.create_hello(is_relay, chain)),
-        }
-        if let Some(addresses) = addresses {
-            peers.send(connection, LinkMessage::Addresses(addresses));
+        if is_outbound || subscription != Subscription::default() {
+            peers.set_own_subscription(connection, subscription);
         }
         // A signer that has moved must supersede the record that the network still holds.
         let held_record = signer.and_then(|signer| self.directory.get_signed_record(&signer));
         if let Some(outdated) = held_record.filter(|held| held.record.address != address) {
             peers.send(connection, LinkMessage::AddressRecords(vec![outdated.clone()]));
         }
+        // A link that has lost its relay slot needs time to learn that, and to close.
+        let limit = 2 * self.config.max_inbound_peer_count
+            + self.config.signer.map_or(0, |_| MAX_SIGNER_INBOUND_LINKS);
+        let is_counted = |peer: &Peer| !peer.own_subscription.relay;
+        if let Some(evicted) = select_eviction(peers, limit, is_counted, &mut self.rng) {
+            peers.close_link(evicted, "too many inbound links");
+        }
         Ok(())
     }
+}
+
+fn list_unverified_links<M: WireMessage>(peers: &Peers<M>) -> Vec<ConnectionId> {
+    let unverified = peers.iter().filter(|(_, peer)| peer.unverified_record.is_some());
+    unverified.map(|(connection, _)| connection).collect()
 }
 
 /// Returns a frame for a connection that is not a link.

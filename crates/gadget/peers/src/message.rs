@@ -21,14 +21,14 @@ impl<M: From<LinkMessage> + BorshSerialize + Clone> WireMessage for M {}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum LinkMessage {
-    /// The dialer repeats it until the acceptor answers with its own, or with `Full`. Until a node
+    /// The dialer repeats it until the acceptor answers with its own. Until a node
     /// has the peer's `Hello`, it ignores all other messages.
     Hello(Box<Hello>),
-    /// Sent on every link every few seconds. It repairs lost announcements and proves liveness.
+    /// Sent every few seconds on a link with a subscription. It repairs lost announcements.
     Status(PeerStatus),
     /// Listening addresses of the sender's peers.
     Addresses(#[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESSES>")] Vec<SocketAddr>),
-    /// The acceptor is at its limit of inbound links, and suggests other addresses.
+    /// The sender has evicted the receiver from its relay links, and suggests other addresses.
     Full(#[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESSES>")] Vec<SocketAddr>),
     AddressRecords(
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESS_RECORDS>")]
@@ -37,6 +37,19 @@ pub enum LinkMessage {
     /// The key and sequence of each record that the sender holds. Answered with those that it lacks.
     GetAddressRecords(Vec<(PublicKey, u64)>),
     Lease(LeaseMessage),
+    /// Replaces the sender's previous one. It accompanies each `Status`, which repairs a loss.
+    Subscription(Subscription),
+    /// Asks for a `Status`.
+    Ping,
+}
+
+/// What one end of a link asks of the other (rule S13).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Subscription {
+    /// Blocks and transactions, in both directions.
+    pub relay: bool,
+    /// Each new certificate, and renewals of the lease.
+    pub finality: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -44,8 +57,7 @@ pub struct Hello {
     pub wire_version: u16,
     pub chain_id: Hash,
     pub advertised_address: SocketAddr,
-    /// From the dialer: whether blocks, transactions and certificates are relayed on this link.
-    /// A link that is not for relay joins two signers and carries votes and requests.
+    /// From the dialer: `Subscription::relay`, until its first `Subscription`.
     pub is_relay: bool,
     /// The sender's own record, if it has a signing key.
     pub address_record: Option<SignedAddressRecord>,

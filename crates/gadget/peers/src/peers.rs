@@ -3,70 +3,21 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
-    net::SocketAddr,
     time::Duration,
 };
 
 use pawl_certificate::PublicKey;
+use rand::{Rng, RngExt, seq::IteratorRandom};
 
 use crate::{
-    ConnectionId, Endpoint, Hello, LinkMessage, LinkOutput, NodeId, PeerStatus, Quota, WireMessage,
-    frame::count_frame_messages, handshake::Handshake, lease::Leases, quota::Quotas,
+    ConnectionId, Endpoint, LinkMessage, LinkOutput, Peer, PeerStatus, Quota, Refusal,
+    Subscription, WireMessage, frame::count_frame_messages, heartbeat::PING_DELAY, lease::Leases,
+    quota::Quotas, refusals::Refusals,
 };
-
-/// A link whose handshake is complete.
-pub struct Peer {
-    pub node_id: NodeId,
-    pub instance_id: u64,
-    /// The address that was dialed, or else the one that the peer advertises.
-    pub address: SocketAddr,
-    /// Whether `address` was dialed, or has the IP address that the connection came from.
-    pub(crate) is_address_confirmed: bool,
-    pub is_outbound: bool,
-    pub is_relay: bool,
-    /// The signing key whose address record names this peer.
-    pub signer: Option<PublicKey>,
-    /// The newest checkpoint that the peer claims to have. Not verified.
-    pub certified_height: u64,
-    /// The height in its newest status. Unlike `certified_height`, no failed fetch resets it.
-    pub(crate) status_height: u64,
-    pub(crate) address_digest: u64,
-    pub last_received_at: Duration,
-    pub(crate) status_sent_at: Duration,
-    /// When the peer's next `Addresses` message is accepted.
-    pub(crate) addresses_due_at: Duration,
-}
-
-impl Peer {
-    pub(crate) fn new(
-        now: Duration,
-        handshake: &Handshake,
-        hello: &Hello,
-        signer: Option<PublicKey>,
-    ) -> Self {
-        let Endpoint { node_id, address: remote_address, is_outbound } = handshake.endpoint;
-        let address = if is_outbound { remote_address } else { hello.advertised_address };
-        Self {
-            node_id,
-            instance_id: hello.instance_id,
-            address,
-            is_address_confirmed: address.ip().to_canonical() == remote_address.ip().to_canonical(),
-            is_outbound,
-            is_relay: handshake.dialed_for_relay.unwrap_or(hello.is_relay),
-            signer,
-            certified_height: hello.status.checkpoint_height,
-            status_height: hello.status.checkpoint_height,
-            address_digest: hello.status.address_digest,
-            last_received_at: now,
-            status_sent_at: now,
-            addresses_due_at: now,
-        }
-    }
-}
 
 /// A change that other parts of the engine must hear of.
 pub enum LinkChange {
-    /// A relay link that this node dialed is ready.
+    /// This node has subscribed to blocks and transactions on a link.
     Dialed(ConnectionId),
     Closed(ConnectionId),
     Reachability {
@@ -77,6 +28,7 @@ pub enum LinkChange {
 
 pub struct Peers<M> {
     pub(crate) leases: Leases,
+    pub(crate) refusals: Refusals,
     links: BTreeMap<ConnectionId, Peer>,
     relay_links: BTreeSet<ConnectionId>,
     signer_links: BTreeMap<PublicKey, Vec<ConnectionId>>,
@@ -84,7 +36,8 @@ pub struct Peers<M> {
     outboxes: BTreeMap<ConnectionId, Vec<M>>,
     /// The keys of `outboxes`, in the order of their first message.
     flushable_links: Vec<ConnectionId>,
-    quotas: Quotas,
+    /// Of the untrusted and the trusted links, so that no number of the former slows the latter.
+    quotas: [Quotas; 2],
     changes: VecDeque<LinkChange>,
     outputs: VecDeque<LinkOutput<M>>,
 }
@@ -98,7 +51,8 @@ impl<M> Default for Peers<M> {
             signer_links: BTreeMap::new(),
             outboxes: BTreeMap::new(),
             flushable_links: Vec::new(),
-            quotas: Quotas::default(),
+            refusals: Refusals::default(),
+            quotas: Default::default(),
             changes: VecDeque::new(),
             outputs: VecDeque::new(),
         }
@@ -127,8 +81,37 @@ impl<M: WireMessage> Peers<M> {
         self.relay_links.iter().map(|connection| (*connection, &self.links[connection]))
     }
 
-    pub fn count_links(&self) -> usize {
-        self.links.len()
+    pub fn is_trusted(&self, connection: ConnectionId) -> bool {
+        self.get(connection).is_some_and(|peer| peer.is_trusted)
+    }
+
+    /// Counts the links that relay or lead to a signer or a trusted peer.
+    pub fn count_peers(&self) -> usize {
+        self.links.values().filter(|it| it.is_relay || it.is_trusted || it.signer.is_some()).count()
+    }
+
+    /// Draws a link that satisfies `is_candidate`. Half of the draws are among the trusted ones.
+    pub fn choose_peer(
+        &self,
+        rng: &mut impl Rng,
+        is_candidate: impl Fn(&Peer) -> bool,
+    ) -> Option<ConnectionId> {
+        let candidates = || self.iter().filter(|(_, peer)| is_candidate(peer));
+        let is_restricted = candidates().any(|(_, peer)| peer.is_trusted) && rng.random_bool(0.5);
+        let chosen = candidates().filter(|(_, peer)| peer.is_trusted || !is_restricted).choose(rng);
+        chosen.map(|(connection, _)| connection)
+    }
+
+    /// Returns the refusals of the last minute, newest first.
+    pub fn iter_refusals(&self) -> impl Iterator<Item = &Refusal> {
+        self.refusals.iter()
+    }
+
+    /// Records that `connection` was the first to deliver a valid block or certificate (rule S12).
+    pub fn record_delivery(&mut self, now: Duration, connection: ConnectionId) {
+        if let Some(peer) = self.links.get_mut(&connection) {
+            peer.delivered_at = Some(now);
+        }
     }
 
     /// Returns the links to the node or nodes that hold `signer`, oldest first.
@@ -150,7 +133,9 @@ impl<M: WireMessage> Peers<M> {
         quota: Quota,
         cost: Duration,
     ) -> bool {
-        self.quotas.charge_link(now, connection, quota, cost)
+        self.links.get(&connection).is_some_and(|peer| {
+            self.quotas[usize::from(peer.is_trusted)].charge_link(now, connection, quota, cost)
+        })
     }
 
     /// Records that a dial of `endpoint.address` has reached `endpoint.node_id`.
@@ -160,19 +145,74 @@ impl<M: WireMessage> Peers<M> {
         }
     }
 
+    /// Adds a link without a signer or a subscription.
     pub(crate) fn insert(&mut self, connection: ConnectionId, peer: Peer) {
-        if peer.is_relay {
-            self.relay_links.insert(connection);
-            self.changes.extend(peer.is_outbound.then_some(LinkChange::Dialed(connection)));
-        }
-        if let Some(signer) = peer.signer {
-            self.signer_links.entry(signer).or_default().push(connection);
-            // Also for a second link: the first may lead to a process that has since restarted.
-            self.changes.push_back(LinkChange::Reachability { signer, is_reachable: true });
-        }
-        self.leases.add_link(connection, peer.is_relay, peer.signer.is_some());
-        self.quotas.add_link(connection);
+        self.leases.add_link(connection);
+        self.quotas[usize::from(peer.is_trusted)].add_link(connection);
         self.links.insert(connection, peer);
+    }
+
+    pub(crate) fn set_signer(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        signer: PublicKey,
+    ) {
+        let Some(peer) = self.links.get_mut(&connection) else { return };
+        (peer.signer, peer.unverified_record) = (Some(signer), None);
+        let links = self.signer_links.entry(signer).or_default();
+        // Rule G7. A link that nobody has pinged yet may lead to a live process, however long its silence.
+        for other in links.iter() {
+            if let Some(peer) = self.links.get_mut(other).filter(|it| it.get_ping_times().is_none())
+            {
+                peer.last_received_at = peer.last_received_at.max(now.saturating_sub(PING_DELAY));
+            }
+        }
+        links.push(connection);
+        // Also for a second link: the first may lead to a process that has since restarted.
+        self.changes.push_back(LinkChange::Reachability { signer, is_reachable: true });
+        self.leases.set_signer(connection);
+    }
+
+    pub(crate) fn set_trusted(&mut self, connection: ConnectionId, is_trusted: bool) {
+        let peer = self.links.get_mut(&connection);
+        if peer.is_some_and(|peer| mem::replace(&mut peer.is_trusted, is_trusted) != is_trusted) {
+            self.quotas[usize::from(!is_trusted)].remove_link(connection);
+            self.quotas[usize::from(is_trusted)].add_link(connection);
+        }
+    }
+
+    pub(crate) fn set_own_subscription(&mut self, connection: ConnectionId, value: Subscription) {
+        let Some(peer) = self.links.get_mut(&connection) else { return };
+        if !mem::replace(&mut peer.own_subscription, value).relay && value.relay {
+            self.changes.push_back(LinkChange::Dialed(connection));
+        }
+        self.update_relay(connection);
+        self.leases.schedule_message(connection);
+        self.schedule_status(connection);
+    }
+
+    pub(crate) fn set_remote_subscription(
+        &mut self,
+        connection: ConnectionId,
+        value: Subscription,
+    ) {
+        let Some(peer) = self.links.get_mut(&connection) else { return };
+        let previous = mem::replace(&mut peer.remote_subscription, value);
+        self.update_relay(connection);
+        self.leases.set_subscriber(connection, value.finality);
+        if value.finality && !previous.finality {
+            self.schedule_status(connection);
+        }
+    }
+
+    fn update_relay(&mut self, connection: ConnectionId) {
+        let peer = self.links.get_mut(&connection).expect("the caller has found the link");
+        peer.is_relay = peer.own_subscription.relay || peer.remote_subscription.relay;
+        match peer.is_relay {
+            true => self.relay_links.insert(connection),
+            false => self.relay_links.remove(&connection),
+        };
     }
 
     /// Forgets a link that is closed.
@@ -180,7 +220,7 @@ impl<M: WireMessage> Peers<M> {
         let Some(peer) = self.links.remove(&connection) else { return };
         self.relay_links.remove(&connection);
         self.leases.remove_link(connection);
-        self.quotas.remove_link(connection);
+        self.quotas[usize::from(peer.is_trusted)].remove_link(connection);
         self.changes.push_back(LinkChange::Closed(connection));
         let Some(signer) = peer.signer else { return };
         let links = self.signer_links.entry(signer).or_default();
@@ -191,7 +231,17 @@ impl<M: WireMessage> Peers<M> {
         }
     }
 
+    /// Closes a link because of what its peer did, and reports `reason` in the log and the status.
     pub fn disconnect(&mut self, connection: ConnectionId, reason: impl Into<String>) {
+        let reason = reason.into();
+        if let Some(&Peer { address, is_outbound, .. }) = self.links.get(&connection) {
+            self.refusals.add_refusal(Refusal { address, reason: reason.clone(), is_outbound });
+        }
+        self.close_link(connection, reason);
+    }
+
+    /// Closes a connection for a routine cause.
+    pub(crate) fn close_link(&mut self, connection: ConnectionId, reason: impl Into<String>) {
         self.remove(connection);
         self.outputs.push_back(LinkOutput::Disconnect { connection, reason: reason.into() });
     }
@@ -207,6 +257,14 @@ impl<M: WireMessage> Peers<M> {
     /// Makes the next flush write to a link, with whatever periodic messages are due.
     pub fn schedule_frame(&mut self, connection: ConnectionId) {
         self.open_outbox(connection);
+    }
+
+    /// Makes the next flush send `Status` on a link.
+    pub(crate) fn schedule_status(&mut self, connection: ConnectionId) {
+        if let Some(peer) = self.links.get_mut(&connection) {
+            peer.is_status_scheduled = true;
+            self.schedule_frame(connection);
+        }
     }
 
     /// Returns the links that the next flush writes to.
@@ -233,16 +291,19 @@ impl<M: WireMessage> Peers<M> {
         }
     }
 
-    /// Sends `message` on every relay link for which `is_recipient` holds.
-    pub fn relay(
-        &mut self,
-        message: &M,
-        mut is_recipient: impl FnMut(ConnectionId, &mut Peer) -> bool,
-    ) {
-        for connection in Vec::from_iter(self.relay_links.iter().copied()) {
-            if self.links.get_mut(&connection).is_some_and(|peer| is_recipient(connection, peer)) {
-                self.send(connection, message.clone());
-            }
+    /// Sends `message` on every link for which `is_recipient` holds.
+    pub fn broadcast(&mut self, message: &M, is_recipient: impl Fn(ConnectionId, &Peer) -> bool) {
+        let recipients = self.iter().filter(|(connection, peer)| is_recipient(*connection, peer));
+        for connection in Vec::from_iter(recipients.map(|(connection, _)| connection)) {
+            self.send(connection, message.clone());
+        }
+    }
+
+    /// As [`Self::broadcast`], among the relay links.
+    pub fn relay(&mut self, message: &M, is_recipient: impl Fn(ConnectionId, &Peer) -> bool) {
+        let recipients = self.iter_relay().filter(|(id, peer)| is_recipient(*id, peer));
+        for connection in Vec::from_iter(recipients.map(|(connection, _)| connection)) {
+            self.send(connection, message.clone());
         }
     }
 
@@ -259,9 +320,11 @@ impl<M: WireMessage> Peers<M> {
             let mut outbox =
                 self.outboxes.remove(&connection).expect("a flushable link has an outbox");
             let Some(peer) = self.links.get_mut(&connection) else { continue };
-            let status = create_status(peer).map(LinkMessage::Status);
+            let status = create_status(peer).map(|status| {
+                [LinkMessage::Subscription(peer.own_subscription), LinkMessage::Status(status)]
+            });
             let lease = self.leases.create_message(lease_time, connection).map(LinkMessage::Lease);
-            outbox.extend(status.into_iter().chain(lease).map(M::from));
+            outbox.extend(status.into_iter().flatten().chain(lease).map(M::from));
             while !outbox.is_empty() {
                 let rest = outbox.split_off(count_frame_messages(&outbox));
                 let messages = mem::replace(&mut outbox, rest);

@@ -9,16 +9,15 @@ use std::{
 
 use pawl_certificate::{Hash, PublicKey, SignatureScheme};
 use pawl_store::StoreResult;
-use rand::{RngExt, seq::IteratorRandom};
+use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    ChainView, ConnectionId, Hello, LinkMessage, MAX_ADDRESS_RECORDS, Peers, SignedAddressRecord,
-    WireMessage, directory::Directory,
+    ChainView, ConnectionId, LinkMessage, MAX_ADDRESS_RECORDS, PAIRING_COST, Peer, Peers, Quota,
+    SignedAddressRecord, WireMessage, directory::Directory,
 };
 
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
-const PAIRING_COST: Duration = Duration::from_micros(1200);
 const REPAIR_COST: Duration = Duration::from_millis(5);
 /// Beyond this, new records are left to a later repair. At 2 x 224 bytes each, that is 1.8 MiB.
 const MAX_UNVERIFIED_RECORDS: usize = 4096;
@@ -27,8 +26,6 @@ const MAX_UNVERIFIED_RECORDS: usize = 4096;
 pub struct RecordBatch {
     pub(crate) source: ConnectionId,
     pub(crate) records: Vec<SignedAddressRecord>,
-    /// The `Hello` that has the record and awaits the verdict. `None` for gossip.
-    pub(crate) hello: Option<Box<Hello>>,
     pub(crate) scheme: Arc<dyn SignatureScheme>,
     pub(crate) chain_id: Hash,
 }
@@ -96,8 +93,9 @@ impl RecordGossip {
             }
         } else if now >= self.repair_at {
             let digest = directory.get_digest();
-            let differing = peers.iter_relay().filter(|(_, peer)| peer.address_digest != digest);
-            if let Some((connection, _)) = differing.choose(&mut self.rng) {
+            let is_different =
+                |peer: &Peer| peer.has_subscription() && peer.address_digest != digest;
+            if let Some(connection) = peers.choose_peer(&mut self.rng, is_different) {
                 self.repair_at = now + REPAIR_INTERVAL;
                 peers.send(connection, LinkMessage::GetAddressRecords(directory.list_sequences()));
             }
@@ -119,7 +117,7 @@ impl RecordGossip {
                 && self.unverified_records.len() < MAX_UNVERIFIED_RECORDS
                 && !self.unverified_records.contains(&signed)
                 && chain.is_staked(&signed.record.public_key)?
-                && peers.charge_peer(now, connection, PAIRING_COST)
+                && peers.charge_quota(now, connection, Quota::AddressRecords, PAIRING_COST)
             {
                 self.unverified_records.insert(signed.clone());
                 new_records.push(signed);

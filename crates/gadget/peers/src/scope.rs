@@ -34,6 +34,7 @@ pub(crate) fn is_loopback(address: SocketAddr) -> bool {
 }
 
 /// The scopes that the configured addresses show this node's network to use.
+#[derive(Clone, Copy)]
 pub(crate) struct DialPolicy {
     allows_loopback: bool,
     allows_link_local: bool,

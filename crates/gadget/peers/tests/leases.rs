@@ -6,7 +6,7 @@ use pawl_certificate::{Committee, CommitteeRecord, Hash, Member, PublicKey};
 use pawl_peers::{ConnectionId, lease::*};
 
 const SEATS: [u32; 3] = [99, 1, 200];
-const SELECTED: LeaseAuthority = LeaseAuthority { member: None, is_selected: true };
+const TRUSTED: LeaseAuthority = LeaseAuthority { member: None, is_trusted: true };
 
 fn get_key(index: u8) -> PublicKey {
     PublicKey([index; 48])
@@ -38,14 +38,14 @@ impl Node {
             ..CommitteeRecord::default()
         };
         let mut leases = Leases::default();
-        (0..3).for_each(|index| leases.add_link(ConnectionId(index), true, true));
+        (0..3).for_each(|index| leases.add_link(ConnectionId(index)));
         Self { leases, committee: Committee::new(record).unwrap(), now }
     }
 
     fn receive_attestation(&mut self, index: u8, age: Duration, height: u64) {
         let sent_at_ms = (self.now - age).as_millis() as u64;
         let echo = Some(Echo { sent_at_ms, attested_height: Some(height), lease: None });
-        let authority = LeaseAuthority { member: Some(get_key(index)), is_selected: false };
+        let authority = LeaseAuthority { member: Some(get_key(index)), is_trusted: true };
         let message = LeaseMessage { echo, ..LeaseMessage::default() };
         self.leases.handle_message(self.now, ConnectionId(index.into()), authority, &message);
     }
@@ -90,7 +90,7 @@ fn no_delay_or_clock_offset_makes_a_relayed_lease_newer() {
             let mut sender = Node::new(Duration::from_secs(7000));
             let mut receiver = Node::new(Duration::from_secs(60));
             let reading = receiver.leases.create_message(receiver.now, link).unwrap();
-            sender.leases.handle_message(sender.now, link, SELECTED, &reading);
+            sender.leases.handle_message(sender.now, link, TRUSTED, &reading);
             sender.now += issue_delay.mul_f64(clock_rate);
             sender.receive_attestation(2, Duration::ZERO, 0);
             sender.compute_age(0);
@@ -98,7 +98,7 @@ fn no_delay_or_clock_offset_makes_a_relayed_lease_newer() {
             let renewal = sender.leases.create_message(sender.now, link).unwrap();
             let true_age = hold_time + frame_delay;
             receiver.now += reading_delay + issue_delay + true_age;
-            receiver.leases.handle_message(receiver.now, link, SELECTED, &renewal);
+            receiver.leases.handle_message(receiver.now, link, TRUSTED, &renewal);
             let age = receiver.compute_age(0).unwrap();
             let max_age = true_age + reading_delay + issue_delay / 10;
             assert!((true_age..=max_age).contains(&age), "{intervals:?}, {clock_rate}: {age:?}");

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pawl_adversary::{Activity, Behavior, SignerConfig};
+use pawl_certificate::Announcement;
 use pawl_sim::{Action, Config, Medium, Outage, Outcome, SignerFaults, Simulation};
 
 const DELAY: Duration = Duration::from_secs(40);
@@ -66,17 +67,20 @@ fn slow_proposers_are_skipped_or_cost_little() {
     }
 }
 
-/// Random scenarios never step a clock back by more than the trusting period.
 #[test]
-fn clocks_that_step_back_beyond_the_trusting_period_violate_no_safety_promise() {
-    // Only a quorum that certifies the chain's first time can make the history expire (rules U1 and U6).
-    for (stepped_count, step_time_s, is_expired) in [(1, 0, false), (4, 10, false), (4, 0, true)] {
+fn clocks_that_step_back_beyond_the_trusting_period_violate_no_promise() {
+    // Under version 1 the chain has no time yet that would bound the first certified one (rule U1).
+    for (stepped_count, step_time_s, version) in [(1, 0, 3), (4, 10, 3), (4, 0, 3), (4, 0, 1)] {
         let mut config = Config::with_equal_signers(4, Duration::from_secs(3));
         config.parameters.term_length = 6;
-        config.parameters.stake.trusting_period_ms = 2 * 86_400_000;
+        if version == 1 {
+            (config.genesis_version, config.parameters) = (1, config.parameters.to_version(1));
+            let change = Announcement { version: 2, parameters: config.parameters };
+            config.changes.push((change, (0..4).collect()));
+        }
         let mut simulation = Simulation::new(config);
         for node in 0..stepped_count {
-            // This is a step of 5.8 days.
+            // This is a step of 11.6 days.
             let step = Action::SetWallClock { node, origin: Duration::from_secs(1) };
             simulation.schedule_action(Duration::from_secs(step_time_s), step);
         }
@@ -85,13 +89,8 @@ fn clocks_that_step_back_beyond_the_trusting_period_violate_no_safety_promise() 
         simulation.apply_action(Action::start_intact(3));
 
         let outcome = simulation.finish();
-        let failures = outcome.list_failures();
+        assert_eq!(outcome.list_failures(), Vec::<String>::new());
         assert_eq!(outcome.faults.get_count("wall_clock_step"), stepped_count as u64);
-        assert_eq!(outcome.report.checkpoint_height == 1, is_expired, "{failures:?}");
-        assert_eq!(!failures.is_empty(), is_expired, "{failures:?}");
-        assert!(
-            failures.iter().all(|it| it.contains("trusting period") || it.starts_with("P6")),
-            "{failures:?}"
-        );
+        assert_eq!(outcome.coverage.get_count("upgrades"), u64::from(version == 1));
     }
 }

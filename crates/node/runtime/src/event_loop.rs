@@ -246,6 +246,8 @@ impl<C: HostedChain> EventLoop<C> {
                 Ok(messages) => Input::Received { connection: ConnectionId(link), messages },
                 Err(error) => {
                     self.network.close_link(link);
+                    let gadget = self.chain.get_gadget();
+                    gadget.report_malformed_frame(ConnectionId(link), &error.to_string());
                     let error = io::Error::new(io::ErrorKind::InvalidData, error);
                     self.convert_event(NetworkEvent::Disconnected { link, error })
                 }

@@ -7,7 +7,7 @@ use std::{
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::{FetchTable, RETRANSMIT_DELAY, RequestId};
-use pawl_peers::{ConnectionId, Quota};
+use pawl_peers::{ConnectionId, Peer, Quota};
 use pawl_store::StoreResult;
 
 use super::{
@@ -153,7 +153,7 @@ impl Downloader {
     /// Asks `connection`, or else the next relay peer in turn, for the block `hash` and its past.
     pub fn fetch_block(&mut self, context: &Context, hash: Hash, connection: Option<ConnectionId>) {
         let connection = connection.filter(|connection| context.peers.get(*connection).is_some());
-        let other = self.fetches.select_peer(context, |peer| peer.is_relay);
+        let other = self.fetches.select_peer(context, |_| false, Peer::carries_blocks);
         for (connection, delay) in [(connection, Duration::ZERO), (other, STATUS_DELAY)] {
             connection.map(|it| self.add_offer(context.now + delay, it, hash, None));
         }
@@ -310,20 +310,18 @@ impl Downloader {
             connections.extend((!peer.offers.is_empty()).then_some(*connection));
         }
         if step.certified.admits_uncertified(step.context) {
-            connections.sort_by_key(|connection| self.fetches.get_last_start(now, *connection));
+            connections.sort_by_key(|id| self.fetches.get_turn_order(step.context, *id));
             connections.into_iter().for_each(|connection| self.fetch_offer(step, connection));
         }
     }
 
     fn fetch_certified(&mut self, Step { context, mirror, certified, .. }: &mut Step) {
         let Some((need, checkpoint_height)) = certified.get_need(context, mirror) else { return };
-        if self.fetches.defers_hedge(context.now, Task::is_certified) {
-            return;
-        }
-        let connection =
-            self.fetches.select_peer(context, |it| it.certified_height >= checkpoint_height);
+        let connection = self.fetches.select_peer(context, Task::is_certified, |it| {
+            it.certified_height >= checkpoint_height
+        });
         let Some(connection) = connection else { return };
-        self.fetches.start_fetch(context.now, connection);
+        self.fetches.start_fetch(context, connection);
         match need {
             Need::Bodies(hashes) => {
                 self.request_bodies(context, connection, hashes, true, Vec::new())
@@ -334,8 +332,6 @@ impl Downloader {
                 self.send_request(context, connection, Task::CertifiedHeaders { tip }, request);
             }
         }
-        // Schedules the pass that hedges this fetch.
-        self.fetches.defers_hedge(context.now, Task::is_certified);
     }
 
     fn fetch_offer(
@@ -353,7 +349,9 @@ impl Downloader {
         if candidates.count_blocks(Source::Peer(connection)) > 0
             || !self.fetches.has_reached(now, offer.ready_at)
             || !self.fetches.is_available(now, connection)
-            || self.fetches.defers_hedge(now, |task| task.get_subject() == Some(subject))
+            || self.fetches.defers_hedge(now, context.peers.is_trusted(connection), |task| {
+                task.get_subject() == Some(subject)
+            })
         {
             return;
         }
@@ -364,7 +362,7 @@ impl Downloader {
         if !context.peers.charge_quota(now, connection, Quota::Announcements, Duration::ZERO) {
             return;
         }
-        self.fetches.start_fetch(now, connection);
+        self.fetches.start_fetch(context, connection);
         if !offer.path.is_empty() {
             let hashes = offer.path.iter().take(MAX_BLOCKS).copied().collect();
             return self.request_bodies(context, connection, hashes, false, Vec::new());

@@ -9,7 +9,7 @@ use pawl_chain::{
     verifier::VerifiedBody,
 };
 use pawl_gadget::{Event, HEDGE_DELAY, Priority, RequestId, Verification};
-use pawl_peers::ConnectionId;
+use pawl_peers::{ConnectionId, Peer};
 use pawl_store::StoreResult;
 use tracing::debug;
 
@@ -39,10 +39,9 @@ pub(super) struct Downloader {
     pub downloads: DownloadTable,
     /// The downloads that wait for transactions which are requested or verified for another source.
     suspended_ids: BTreeMap<ConnectionId, RequestId>,
-    /// No download of headers starts before this time, unless bodies arrive first.
-    resume_at: Duration,
-    /// The same for distant offers, which only another such offer defers.
-    distant_resume_at: Duration,
+    /// No download of headers starts before this time, unless bodies arrive first. It is indexed by
+    /// whether the link is trusted and the offer distant: only a download of that kind defers such a one.
+    resume_times: [[Duration; 2]; 2],
 }
 
 impl Downloader {
@@ -54,7 +53,7 @@ impl Downloader {
         request: (Stage, Request),
     ) {
         debug!(connection = connection.0, ?target, "starting a download");
-        self.downloads.start_fetch(context.now, connection);
+        self.downloads.start_fetch(context, connection);
         self.send_request(context, connection, target, request);
     }
 
@@ -67,7 +66,7 @@ impl Downloader {
         source: (ConnectionId, Target),
         stage: Stage,
     ) -> StoreResult<()> {
-        self.downloads.start_fetch(context.now, source.0);
+        self.downloads.start_fetch(context, source.0);
         self.apply_progress(context, mirror, offers, source, Progress::Partial(stage))
     }
 
@@ -139,9 +138,23 @@ impl Downloader {
     }
 
     /// Returns whether the last headers led only to bodies that another peer still owes.
-    pub fn is_deferred(&mut self, now: Duration, is_distant: bool) -> bool {
-        let resume_at = if is_distant { self.distant_resume_at } else { self.resume_at };
+    pub fn is_deferred(&mut self, now: Duration, is_trusted: bool, is_distant: bool) -> bool {
+        let resume_at = self.resume_times[usize::from(is_trusted)][usize::from(is_distant)];
         !self.downloads.has_reached(now, resume_at)
+    }
+
+    /// As [`DownloadTable::select_peer`], for a download of headers near the tip.
+    pub fn select_peer(
+        &mut self,
+        context: &Context,
+        is_competing: impl Fn(&Download) -> bool,
+        is_candidate: impl Fn(&Peer) -> bool,
+    ) -> Option<ConnectionId> {
+        let is_deferred =
+            [false, true].map(|is_trusted| self.is_deferred(context.now, is_trusted, false));
+        self.downloads.select_peer(context, is_competing, |peer| {
+            !is_deferred[usize::from(peer.is_trusted)] && is_candidate(peer)
+        })
     }
 
     pub fn handle_response(
@@ -156,7 +169,7 @@ impl Downloader {
             return Ok(());
         };
         if matches!((&stage, &response), (Stage::Bodies { .. }, Response::Bodies(_))) {
-            (self.resume_at, self.distant_resume_at) = (Duration::ZERO, Duration::ZERO);
+            self.resume_times = Default::default();
         }
         let progress = check_response(context.now, mirror, target, stage, response)?;
         self.apply_progress(context, mirror, offers, (connection, target), progress)
@@ -221,7 +234,7 @@ impl Downloader {
                 let partial = stage.get_partial_bodies().expect("the stage has partial bodies");
                 if partial.fill_from_mempool(mirror) {
                     if matches!(stage, Stage::Bodies { .. }) {
-                        (self.resume_at, self.distant_resume_at) = (Duration::ZERO, Duration::ZERO);
+                        self.resume_times = Default::default();
                     }
                     self.downloads.schedule_pass(Duration::ZERO);
                     let progress = check_rebuilt_bodies(mirror, target, stage)?;
@@ -270,9 +283,10 @@ impl Downloader {
                 offers.refuse_chain(context, mirror, connection, tip)
             }
             (Progress::Deferred, _) => {
-                self.resume_at = context.now + HEDGE_DELAY;
-                if target.is_distant(mirror) {
-                    self.distant_resume_at = self.resume_at;
+                let is_trusted = context.peers.is_trusted(connection);
+                for times in &mut self.resume_times[..=usize::from(is_trusted)] {
+                    times[..=usize::from(target.is_distant(mirror))]
+                        .fill(context.now + HEDGE_DELAY);
                 }
             }
             (Progress::Failed | Progress::Dead | Progress::NoCommonAncestor, _) => {
@@ -325,6 +339,7 @@ impl Downloader {
             let event = Event::BlockReceived { hash, transaction_count: block.transactions.len() };
             match mirror.store_block(context, &block, event)? {
                 Ok(BlockStatus::Live) if !is_certified && hash == target.get_hash() => {
+                    context.peers.record_delivery(context.now, connection);
                     offers.announce_block(context, Some(connection), &hash, &block);
                 }
                 Ok(BlockStatus::Dead) if matches!(target, Target::Offered(_)) => {
@@ -339,7 +354,7 @@ impl Downloader {
             }
         }
         match received.headers {
-            Some(headers) => self.continue_download(context, mirror, target, headers),
+            Some(headers) => self.continue_download(context, mirror, (connection, target), headers),
             None => Ok(Progress::Complete),
         }
     }
@@ -349,7 +364,7 @@ impl Downloader {
         &self,
         context: &Context,
         mirror: &Mirror,
-        target: Target,
+        (connection, target): (ConnectionId, Target),
         headers: CheckedHeaders,
     ) -> StoreResult<Progress> {
         if mirror.has_block(&target.get_hash())? {
@@ -366,7 +381,10 @@ impl Downloader {
             let request = Stage::request_epochs(mirror, target.get_hash(), Some(headers.last))?;
             return Ok(Progress::Continue(request));
         };
-        if self.is_verifying(first_hash) || self.is_body_awaited(context.now, first_hash) {
+        let is_trusted = context.peers.is_trusted(connection);
+        if self.is_verifying(first_hash)
+            || self.is_body_awaited(context.now, is_trusted, first_hash)
+        {
             return Ok(Progress::Deferred);
         }
         let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
@@ -381,8 +399,10 @@ impl Downloader {
     }
 
     /// Returns whether the outstanding requests for the body of `hash` are recent enough to wait for.
-    fn is_body_awaited(&self, now: Duration, hash: &Hash) -> bool {
-        let mut fetches = self.downloads.iter().map(|(_, fetch)| fetch).filter(
+    /// A trusted link waits only for trusted ones.
+    fn is_body_awaited(&self, now: Duration, is_trusted: bool, hash: &Hash) -> bool {
+        let fetches = self.downloads.iter().map(|(_, fetch)| fetch);
+        let mut fetches = fetches.filter(|fetch| fetch.is_trusted >= is_trusted).filter(
             |fetch| matches!(&fetch.state.stage, Stage::Bodies { hashes, .. } if hashes.contains(hash)),
         );
         let delay =

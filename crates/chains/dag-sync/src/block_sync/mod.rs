@@ -19,7 +19,7 @@ use partial_bodies::PartialBodies;
 use pawl_certificate::{BlockId, Hash};
 use pawl_chain::Block;
 use pawl_gadget::{HEDGE_DELAY, MAX_RESPONSE_CERTIFICATES, RequestId};
-use pawl_peers::ConnectionId;
+use pawl_peers::{ConnectionId, Peer};
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
 
@@ -126,6 +126,11 @@ impl BlockSync {
         announcement: Arc<Announcement>,
     ) -> StoreResult<()> {
         if self.offers.add_announcement(context, mirror, connection, announcement)? {
+            if let Some(evicted) = self.offers.evict_untrusted_peer(context) {
+                self.downloader.downloads.cancel_fetches(|connection, download| {
+                    connection == evicted && !matches!(download.stage, Stage::Verification(_))
+                });
+            }
             self.schedule_pass();
         }
         Ok(())
@@ -215,7 +220,7 @@ impl BlockSync {
         let is_certified = |download: &Download| matches!(download.target, Target::Certified(_));
         let next = certificates.get_certificate(height)?;
         if next.map_or(Ok(true), |next| mirror.has_block(&next.checkpoint.pivot_hash))?
-            || downloads.defers_hedge(context.now, is_certified)
+            || downloads.defers_hedge(context.now, true, is_certified)
         {
             return Ok(());
         }
@@ -227,15 +232,11 @@ impl BlockSync {
             }
             is_cancelled
         });
-        if self.downloader.is_deferred(context.now, false) {
-            return Ok(());
-        }
-        let downloads = &mut self.downloader.downloads;
-        let connection = downloads.select_peer(context, |peer| peer.certified_height >= height);
-        let Some(connection) = connection.or_else(|| downloads.select_peer(context, |_| true))
-        else {
-            return Ok(());
-        };
+        let downloader = &mut self.downloader;
+        let connection = downloader
+            .select_peer(context, is_certified, |peer| peer.certified_height >= height)
+            .or_else(|| downloader.select_peer(context, is_certified, |_| true));
+        let Some(connection) = connection else { return Ok(()) };
         let peer_height = context.peers.get(connection).map_or(0, |peer| peer.certified_height);
         let limit =
             (peer_height.saturating_sub(height) + 1).min(2 * MAX_RESPONSE_CERTIFICATES as u64);
@@ -258,22 +259,21 @@ impl BlockSync {
     ) -> StoreResult<()> {
         for index in 0..self.needed_blocks.len() {
             let hash = self.needed_blocks[index].hash;
+            let (now, downloader) = (context.now, &mut self.downloader);
+            let is_competing = |download: &Download| download.target.get_hash() == hash;
             if mirror.has_block(&hash)?
-                || self.downloader.is_verifying(&hash)
-                || self.downloader.is_deferred(context.now, false)
+                || downloader.is_verifying(&hash)
+                || downloader.is_deferred(now, true, false)
+                || downloader.downloads.defers_hedge(now, true, is_competing)
             {
-                continue;
-            }
-            let downloads = &mut self.downloader.downloads;
-            if downloads.defers_hedge(context.now, |download| download.target.get_hash() == hash) {
                 continue;
             }
             let preferred = self.needed_blocks[index].connection.take().filter(|connection| {
                 context.peers.get(*connection).is_some()
-                    && downloads.is_available(context.now, *connection)
+                    && downloader.downloads.is_available(now, *connection)
             });
-            if let Some(connection) =
-                preferred.or_else(|| downloads.select_peer(context, |peer| peer.is_relay))
+            if let Some(connection) = preferred
+                .or_else(|| downloader.select_peer(context, is_competing, Peer::carries_blocks))
             {
                 self.download_past(context, mirror, connection, Target::Needed(hash))?;
             }
@@ -284,7 +284,7 @@ impl BlockSync {
     fn schedule_offers(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<()> {
         let Self { offers, downloader, .. } = self;
         let (mut all_offers, mut open_offers) = (offers.list_offers(), Vec::new());
-        all_offers.sort_by_key(|(id, _)| downloader.downloads.get_last_start(context.now, *id));
+        all_offers.sort_by_cached_key(|(id, _)| downloader.downloads.get_turn_order(context, *id));
         for (connection, hash) in all_offers {
             let is_blocked = downloader.downloads.get(connection).is_some()
                 && offers.get_offer(connection, &hash).is_some_and(|it| it.is_unverified);
@@ -358,9 +358,11 @@ impl BlockSync {
                 || header.is_some_and(|it| it.iter_dependencies().any(|hash| *hash == other_hash))
         };
         let mut hashes = header.into_iter().flat_map(|it| it.iter_dependencies());
-        if downloads.defers_hedge(now, is_overlapping)
+        let is_trusted = context.peers.is_trusted(connection);
+        if downloads.defers_hedge(now, is_trusted, is_overlapping)
             || hashes.any(|hash| self.downloader.is_verifying(hash))
-            || (part == MissingPart::Past && self.downloader.is_deferred(now, is_distant))
+            || (part == MissingPart::Past
+                && self.downloader.is_deferred(now, is_trusted, is_distant))
         {
             return Ok(());
         }
@@ -386,7 +388,8 @@ impl BlockSync {
         Ok(())
     }
 
-    /// Frees capacity for one more download of headers by cancelling the one that has waited longest.
+    /// Frees capacity for one more download of headers by cancelling the one that has waited longest,
+    /// untrusted ones first.
     fn limit_offer_downloads(&mut self) {
         let downloads = &mut self.downloader.downloads;
         let counted = downloads.iter().filter(|(_, fetch)| match &fetch.state {
@@ -395,7 +398,8 @@ impl BlockSync {
             }
             _ => false,
         });
-        let mut counted = Vec::from_iter(counted.map(|(id, it)| (Reverse(it.requested_at), id)));
+        let mut counted =
+            Vec::from_iter(counted.map(|(id, it)| (Reverse((it.is_trusted, it.requested_at)), id)));
         counted.sort();
         for (_, cancelled) in counted.into_iter().skip(MAX_OFFER_DOWNLOADS - 1) {
             downloads.cancel_fetches(|connection, _| connection == cancelled);

@@ -26,8 +26,11 @@ const MAX_REPORTED_FORKS: usize = 16;
 pub(super) const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
 /// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
 const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
-/// While this many peers have open offers, a signer link's tip counts only in that link's turn.
+/// While this many peers have open offers, an untrusted link's tip is ignored, and that of a member
+/// without a subscription counts only in that link's turn.
 const MAX_OFFERING_PEERS: usize = 8;
+/// Upper bound on the untrusted links with open offers, all of which each pass compares.
+const MAX_UNTRUSTED_OFFERING_PEERS: usize = 40;
 /// Each turn lasts one second. The count is prime, so periodic `Status` messages meet every turn.
 const SIGNER_TIP_TURN_COUNT: u64 = 17;
 /// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
@@ -174,6 +177,16 @@ impl OfferTable {
         self.histories.remove(&connection);
     }
 
+    /// If too many untrusted links have open offers, removes and returns the one whose newest is oldest.
+    pub fn evict_untrusted_peer(&mut self, context: &Context) -> Option<ConnectionId> {
+        let untrusted = self.queues.iter().filter(|(id, _)| !context.peers.is_trusted(**id));
+        untrusted.clone().nth(MAX_UNTRUSTED_OFFERING_PEERS)?;
+        let (&connection, _) =
+            untrusted.min_by_key(|(_, it)| it.back().map(|it| it.fetchable_at))?;
+        self.queues.remove(&connection);
+        Some(connection)
+    }
+
     /// Takes the tip from a peer's `Status`. Returns whether it is a new offer.
     pub fn add_tip(
         &mut self,
@@ -184,13 +197,20 @@ impl OfferTable {
     ) -> StoreResult<bool> {
         // Rule S4. A signer that lags would otherwise hold an offer of every member, and compare them
         // all in each pass. The turns keep members with false tips from excluding the others.
-        let is_accepted = context.peers.get(connection).is_some_and(|peer| peer.is_relay)
-            || connection.0 % SIGNER_TIP_TURN_COUNT
-                == context.now.as_secs() % SIGNER_TIP_TURN_COUNT
-            || self.queues.len() < MAX_OFFERING_PEERS;
+        let is_turn =
+            connection.0 % SIGNER_TIP_TURN_COUNT == context.now.as_secs() % SIGNER_TIP_TURN_COUNT;
+        let is_accepted = self.queues.len() < MAX_OFFERING_PEERS
+            || context
+                .peers
+                .get(connection)
+                .is_some_and(|it| it.is_trusted && (it.carries_blocks() || is_turn));
         if !is_accepted || self.get_offer(connection, &tip.hash).is_some() {
             return Ok(false);
         }
+        // A peer has one tip.
+        let mut queue = self.queues.get(&connection).into_iter().flatten();
+        let previous = queue.find(|it| it.announcement.is_none()).map(|it| it.block.hash);
+        previous.inspect(|hash| self.remove_offer(connection, hash));
         self.add_offer(mirror, connection, Offer::new(tip, None, context.now + STATUS_OFFER_DELAY))
     }
 
@@ -275,9 +295,13 @@ impl OfferTable {
         block: &Block,
     ) {
         let announcement = Arc::new(Announcement::new(block.header.clone(), &block.transactions));
-        context.peers.relay(&DagMessage::Announce(announcement).into(), |connection, _| {
-            Some(connection) != source && self.get_offer(connection, hash).is_none()
-        });
+        let message = DagMessage::Announce(announcement).into();
+        match source {
+            None => context.peers.broadcast(&message, |_, peer| peer.carries_blocks()),
+            Some(source) => context.peers.relay(&message, |connection, _| {
+                connection != source && self.get_offer(connection, hash).is_none()
+            }),
+        }
     }
 
     pub fn charge_dead_block(&mut self, now: Duration, connection: ConnectionId) {

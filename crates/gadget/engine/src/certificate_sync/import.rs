@@ -4,6 +4,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use borsh::BorshSerialize;
 use pawl_certificate::{
     Certificate, Committee, CommitteeRecord, Hash, VerifiedCertificate, VerifyError,
 };
@@ -139,8 +140,11 @@ impl ImportQueue {
         self.verifying.is_none() && !self.waiting.is_empty()
     }
 
-    pub fn push_import(&mut self, import: Import) {
-        self.waiting.push_back(import);
+    /// Queues `import`, ahead of those of untrusted links if its own is trusted.
+    pub fn push_import<M: BorshSerialize + Clone>(&mut self, context: &Context<M>, import: Import) {
+        let is_trusted = |it: &Import| it.connection.is_none_or(|id| context.peers.is_trusted(id));
+        let index = self.waiting.iter().position(|it| !is_trusted(it) && is_trusted(&import));
+        self.waiting.insert(index.unwrap_or(self.waiting.len()), import);
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {

@@ -12,12 +12,12 @@ pub(crate) use import::CertificateVerdict;
 use import::{Import, ImportKind, ImportQueue};
 use pawl_certificate::{Certificate, VerifiedCertificate};
 use pawl_finality::certificate_chain::Outcome;
-use pawl_peers::{ConnectionId, PeerStatus, Peers, Quota};
+use pawl_peers::{ConnectionId, Peer, PeerStatus, Quota};
 use pawl_store::StoreResult;
 use tracing::debug;
 
 use crate::{
-    CertificatePage, Context, Event, FetchTable, HEDGE_DELAY, MAX_RESPONSE_CERTIFICATES, Message,
+    CertificatePage, Context, Event, FetchTable, MAX_RESPONSE_CERTIFICATES, Message, PAIRING_COST,
     RETRANSMIT_DELAY, RequestId, count_bytes, estimate_response_cost,
 };
 
@@ -93,6 +93,7 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         status: &PeerStatus,
     ) -> StoreResult<()> {
         self.record_claim(context, connection, status.checkpoint_height);
+        serve::prove_lag(context, connection)?;
         if let Some(height) = find_disputed_height(&context.checkpoints, status)? {
             self.disputed_heights.insert(connection, height);
             self.schedule_pass();
@@ -108,31 +109,40 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         certificate: Certificate,
     ) {
         let height = certificate.checkpoint.height;
-        if self.imports.has_capacity(connection) {
+        // Rule S9. A forged certificate costs its sender the link, but a new link costs nothing.
+        let is_within_quota = connection.is_none_or(|connection| {
+            height <= context.checkpoints.get_certified_height()
+                || context.peers.charge_quota(
+                    context.now,
+                    connection,
+                    Quota::Announcements,
+                    PAIRING_COST,
+                )
+        });
+        if is_within_quota && self.imports.has_capacity(connection) {
             // The sender needs no copy, even if another peer's is verified first.
             if let Some(peer) = connection.and_then(|it| context.peers.get_mut(it)) {
                 peer.certified_height = peer.certified_height.max(height);
             }
             let kind = ImportKind::Announced;
-            self.imports.push_import(Import::new(connection, kind, vec![certificate], Vec::new()));
+            self.imports
+                .push_import(context, Import::new(connection, kind, vec![certificate], Vec::new()));
         } else if let Some(connection) = connection {
             self.record_claim(context, connection, height);
         }
     }
 
-    /// Stores a certificate that this signer aggregated, and sends it to every member, then to the
-    /// other relay peers.
+    /// Stores a certificate that this signer aggregated, and sends it to every signer and subscriber.
     pub fn add_own_certificate(
         context: &mut Context<M>,
         verified: VerifiedCertificate,
     ) -> StoreResult<()> {
         let certificate = Arc::new(Certificate::clone(&verified));
         if context.checkpoints.certificates.add_verified(verified)? == Outcome::Appended {
-            let signers = context.peers.iter().filter(|(_, peer)| !peer.is_relay);
-            for connection in Vec::from_iter(signers.map(|(connection, _)| connection)) {
-                context.peers.send(connection, Message::Certificate(certificate.clone()));
-            }
-            relay_certificate(&mut context.peers, certificate);
+            let message = Message::Certificate(certificate);
+            context
+                .peers
+                .broadcast(&message, |_, peer| peer.signer.is_some() || needs_certificates(peer));
         }
         Ok(())
     }
@@ -175,22 +185,18 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             }
             (_, Purpose::Successors) => {
                 let kind = ImportKind::Fetched;
-                self.imports.push_import(Import::new(
-                    Some(connection),
-                    kind,
-                    certificates,
-                    committees,
-                ));
+                self.imports.push_import(
+                    context,
+                    Import::new(Some(connection), kind, certificates, committees),
+                );
             }
             (_, Purpose::Probe(range)) => {
                 certificates.truncate(1);
                 let kind = ImportKind::Probe(range);
-                self.imports.push_import(Import::new(
-                    Some(connection),
-                    kind,
-                    certificates,
-                    Vec::new(),
-                ));
+                self.imports.push_import(
+                    context,
+                    Import::new(Some(connection), kind, certificates, Vec::new()),
+                );
             }
         }
         Ok(())
@@ -255,7 +261,7 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         });
         for (connection, height) in Vec::from_iter(due) {
             let range = SearchRange { agreed_height: 0, differing_height: height };
-            self.fetches.start_fetch(context.now, connection);
+            self.fetches.start_fetch(context, connection);
             self.send_request(context, connection, Purpose::Probe(range), height);
         }
     }
@@ -278,17 +284,15 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             }
             None => (Purpose::Successors, next_height, next_height),
         };
-        if self.fetches.defers_hedge(context.now, |(it, _)| !matches!(it, Purpose::Probe(_))) {
-            return;
-        }
         self.claimed_height =
             context.peers.iter().map(|(_, peer)| peer.certified_height).max().unwrap_or(0);
-        if let Some(connection) =
-            self.fetches.select_peer(context, |peer| peer.certified_height >= required_height)
+        let is_competing = |(it, _): &(Purpose, u64)| !matches!(it, Purpose::Probe(_));
+        if let Some(connection) = self
+            .fetches
+            .select_peer(context, is_competing, |peer| peer.certified_height >= required_height)
         {
-            self.fetches.start_fetch(context.now, connection);
+            self.fetches.start_fetch(context, connection);
             self.send_request(context, connection, purpose, height);
-            self.fetches.schedule_pass(context.now + HEDGE_DELAY);
         }
     }
 
@@ -330,7 +334,11 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         if import.has_appended
             && let Some(newest) = chain.get_certificate(chain.get_newest().height)?
         {
-            relay_certificate(&mut context.peers, Arc::new(newest));
+            let (height, message) =
+                (newest.checkpoint.height, Message::Certificate(Arc::new(newest)));
+            context.peers.broadcast(&message, |_, peer| {
+                needs_certificates(peer) && peer.certified_height < height
+            });
         }
         Ok(())
     }
@@ -342,6 +350,9 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         connection: ConnectionId,
         import: &Import,
     ) {
+        if import.has_appended {
+            context.peers.record_delivery(context.now, connection);
+        }
         let (height, checkpoint_hash) = import.last_checkpoint;
         let has_conflict = context.checkpoints.certificates.get_conflict().is_some();
         if let ImportKind::Probe(range) = import.kind
@@ -380,11 +391,7 @@ fn find_first_ancestor((first, last): (u64, u64), count: usize) -> u64 {
     first.max(last.saturating_sub(count as u64 - 1))
 }
 
-/// Sends `certificate` to the relay peers that lack it (rule S6).
-fn relay_certificate<M: BorshSerialize + Clone>(
-    peers: &mut Peers<Message<M>>,
-    certificate: Arc<Certificate>,
-) {
-    let height = certificate.checkpoint.height;
-    peers.relay(&Message::Certificate(certificate), |_, peer| peer.certified_height < height);
+/// Rule S6.
+fn needs_certificates(peer: &Peer) -> bool {
+    peer.is_relay || peer.remote_subscription.finality
 }

@@ -1,10 +1,33 @@
 //! Answers a peer's request for certificates.
 
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
 
 use crate::{
-    CertificatePage, CheckpointChain, MAX_RESPONSE_CERTIFICATES, RESPONSE_TARGET_BYTES, count_bytes,
+    CertificatePage, CheckpointChain, Context, MAX_RESPONSE_CERTIFICATES, Message,
+    RESPONSE_TARGET_BYTES, count_bytes, status::TOLERATED_LAG_HEIGHTS,
 };
+
+/// Sends a peer that is behind the newest certificate that it can verify, which overrides a false lease
+/// (rule R4).
+pub(super) fn prove_lag<M: BorshSerialize + Clone>(
+    context: &mut Context<M>,
+    connection: ConnectionId,
+) -> StoreResult<()> {
+    let Some(peer) = context.peers.get(connection) else { return Ok(()) };
+    let (chain, peer_height) = (&context.checkpoints.certificates, peer.certified_height);
+    let newest_height = chain.get_newest().height;
+    if newest_height.saturating_sub(peer_height) > TOLERATED_LAG_HEIGHTS
+        && let Some(certificate) =
+            chain.get_certificate(newest_height.min(chain.find_term_end(peer_height + 1)))?
+    {
+        context.peers.send(connection, Message::Certificate(Arc::new(certificate)));
+    }
+    Ok(())
+}
 
 /// Returns the certificates from `height` on, or an empty page if this node has none.
 pub(super) fn load_page(

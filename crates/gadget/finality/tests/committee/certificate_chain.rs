@@ -86,11 +86,10 @@ fn weight_of_200_seats_fails_and_201_passes() {
 }
 
 #[test]
-fn known_skipping_and_verified_certificates_cost_no_pairing() {
+fn known_and_verified_certificates_cost_no_pairing() {
     let mut harness = Harness::new(&[299, 1]);
     let first = create_child(harness.chain.get_newest(), 0);
     let second = create_child(&first, 0);
-    assert_eq!(harness.add_checkpoint(&second), Outcome::Ahead);
     for checkpoint in [&first, &second] {
         let certificate = certify_checkpoint(checkpoint, &harness.committee, 0..2);
         let verified = certificate.verify(&Bls::default(), &harness.committee).unwrap();
@@ -100,6 +99,20 @@ fn known_skipping_and_verified_certificates_cost_no_pairing() {
     assert_eq!(harness.add_checkpoint(&second), Outcome::Known);
     assert_eq!(harness.scheme.pairing_count.load(Ordering::Relaxed), 0);
     assert_eq!(harness.add_checkpoint(&create_child(&second, 0)), Outcome::Appended);
+    assert_eq!(harness.scheme.pairing_count.load(Ordering::Relaxed), 1);
+}
+
+#[test]
+fn later_certificate_proves_its_height_at_the_cost_of_one_pairing() {
+    let mut harness = Harness::new(&[299, 1]);
+    let second = create_child(&create_child(harness.chain.get_newest(), 0), 0);
+    let forged = certify_checkpoint(&second, &harness.committee, 1..2);
+    assert!(matches!(harness.add_certificate(&forged), Outcome::Invalid(_)));
+    assert_eq!(harness.chain.get_proven_height(), 0);
+    for _ in 0..3 {
+        assert_eq!(harness.add_checkpoint(&second), Outcome::Ahead);
+    }
+    assert_eq!((harness.chain.get_proven_height(), harness.chain.get_newest().height), (2, 0));
     assert_eq!(harness.scheme.pairing_count.load(Ordering::Relaxed), 1);
 }
 

@@ -59,8 +59,8 @@ pub struct LeaseContext<'a> {
 pub struct LeaseAuthority {
     /// The peer's key, if it is in the current or the next committee.
     pub member: Option<PublicKey>,
-    /// Whether this node chose the peer. Anyone can open an inbound link.
-    pub is_selected: bool,
+    /// Whether the peer is a member or has a bootstrap address. Only then does its lease count.
+    pub is_trusted: bool,
 }
 
 #[derive(Default)]
@@ -90,7 +90,8 @@ impl LeaseLink {
 pub struct Leases {
     evidence: Evidence,
     links: BTreeMap<ConnectionId, LeaseLink>,
-    relay_links: BTreeSet<ConnectionId>,
+    /// The links that get renewals in frames of their own.
+    subscribers: BTreeSet<ConnectionId>,
     /// The links that need a frame now.
     due_links: BTreeSet<ConnectionId>,
     /// The values at the last call of `advance`.
@@ -123,17 +124,31 @@ impl Leases {
         statements.filter(|it| it.member.is_none()).map(|statement| statement.height).min()
     }
 
-    pub fn add_link(&mut self, connection: ConnectionId, is_relay: bool, has_signer: bool) {
-        self.links.insert(connection, LeaseLink { has_signer, ..LeaseLink::default() });
-        if is_relay {
-            self.relay_links.insert(connection);
-            self.due_links.insert(connection);
+    pub fn add_link(&mut self, connection: ConnectionId) {
+        self.links.insert(connection, LeaseLink::default());
+    }
+
+    /// Includes the link in polls.
+    pub fn set_signer(&mut self, connection: ConnectionId) {
+        self.links.entry(connection).and_modify(|link| link.has_signer = true);
+    }
+
+    pub fn set_subscriber(&mut self, connection: ConnectionId, is_subscriber: bool) {
+        if !is_subscriber {
+            self.subscribers.remove(&connection);
+        } else if self.subscribers.insert(connection) {
+            self.schedule_message(connection);
         }
+    }
+
+    /// Sends the peer a reading of this node's clock, without which it can date no lease.
+    pub fn schedule_message(&mut self, connection: ConnectionId) {
+        self.due_links.insert(connection);
     }
 
     pub fn remove_link(&mut self, connection: ConnectionId) {
         self.links.remove(&connection);
-        self.relay_links.remove(&connection);
+        self.subscribers.remove(&connection);
         self.due_links.remove(&connection);
         if self.links.is_empty() {
             // No renewal can arrive, so clients should fail over now.
@@ -150,9 +165,9 @@ impl Leases {
         message: &LeaseMessage,
     ) {
         let Some(link) = self.links.get_mut(&connection) else { return };
-        let is_first_on_relay = link.clock.is_none() && self.relay_links.contains(&connection);
+        let is_first_reading = link.clock.is_none() && self.subscribers.contains(&connection);
         let is_polled = message.is_poll && authority.member.is_some();
-        if is_first_on_relay || (is_polled && self.attestation.is_some()) {
+        if is_first_reading || (is_polled && self.attestation.is_some()) {
             self.due_links.insert(connection);
         }
         let reading = Duration::from_millis(message.sender_clock_ms);
@@ -172,7 +187,7 @@ impl Leases {
             member: None,
         });
         link.peer_issued_at = link.peer_issued_at.max(lease.map(|lease| lease.issued_at));
-        let lease = lease.filter(|_| authority.is_selected || authority.member.is_some());
+        let lease = lease.filter(|_| authority.is_trusted);
         let attestation = attested_height.zip(authority.member).map(|(height, member)| Statement {
             issued_at: sent_at,
             height,
@@ -251,7 +266,7 @@ impl Leases {
     /// The trigger is the age of the peer's lease, not an interval. All nodes downstream are then due
     /// as well, so a renewal crosses any number of hops without waiting at each.
     fn schedule_renewals(&mut self, now: Duration) {
-        self.due_links.extend(self.relay_links.iter().filter(|connection| {
+        self.due_links.extend(self.subscribers.iter().filter(|connection| {
             let link = &self.links[connection];
             link.peer_issued_at.is_none_or(|issued_at| now >= issued_at + RENEWAL_AGE)
                 && link.create_renewal(self.evidence.get_lease()).is_some()

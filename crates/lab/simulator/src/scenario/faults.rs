@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::Generator;
 use crate::{
     Action, Conditions, DiskFault, DiskFaultKind, Medium, Partition, Role, Trigger, VoteLoss,
-    VoteStep,
+    VoteStep, simulation::changes::START_TIME,
 };
 
 /// Each adds one episode of faults that starts at the given time.
@@ -131,6 +131,9 @@ impl Generator {
 
     fn add_wall_clock_step(&mut self, start: Duration) {
         let (node, origin) = (self.draw_node(), self.draw_duration(1.0..4e9));
+        // Otherwise nearly every step back would exceed the trusting period.
+        let is_mirrored = origin < START_TIME && origin.as_millis().is_multiple_of(2);
+        let origin = if is_mirrored { START_TIME - origin } else { origin };
         self.add_action(start, Action::SetWallClock { node, origin });
     }
 

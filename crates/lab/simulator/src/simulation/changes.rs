@@ -7,8 +7,8 @@ use pawl_certificate::{Announcement, Checkpoint, Committee, Seats};
 use super::Simulation;
 
 /// The Unix time at simulated time zero. Random steps of the wall clock land on both sides of it.
-/// It is below the trusting period, since a quorum whose clocks are further behind certifies an expired time.
-pub(super) const START_TIME: Duration = Duration::from_secs(500_000);
+/// It exceeds the trusting period.
+pub(crate) const START_TIME: Duration = Duration::from_secs(1_000_000);
 /// Bounds the reading of a monotonic clock at simulated time zero, which each start draws again.
 pub(super) const MAX_CLOCK_ORIGIN: Duration = Duration::from_secs(1000);
 const MAX_TIME_LEAD: Duration = Duration::from_secs(600);

@@ -22,7 +22,7 @@ fn send_address_record(network: &mut Network, address: SocketAddr) {
 }
 
 #[test]
-fn inbound_peer_that_advertises_an_anchor_does_not_replace_it() {
+fn inbound_peer_that_advertises_a_persistent_peer_does_not_replace_it() {
     let mut network = Network::new(1);
     network.add_node(|config| config.bootstrap_addresses = vec![get_address(2)]);
     network.scripted_address = SocketAddr::from(([127, 0, 0, 2], 1));

@@ -163,3 +163,21 @@ fn peer_of_another_chain_or_version_is_refused() {
     let hello = Hello { wire_version: WIRE_VERSION + 1, ..network.create_hello() };
     assert_refused(&mut network, "wire version", |network| network.attach_peer(1, hello));
 }
+
+#[test]
+fn both_ends_report_a_link_to_another_chain() {
+    let mut network = Network::new(1);
+    let expected = network.genesis.compute_chain_id().to_string();
+    network.genesis.name = "another".into();
+    network.add_node(|_| {});
+    network.run_for(5.0);
+    let reason = network.get_status(1).reason;
+    assert!(reason.contains("chain id mismatch") && reason.contains(&expected), "{reason}");
+    for index in 0..2 {
+        let [peer] = network.get_status(index).refused_peers.try_into().unwrap();
+        assert!(peer.reason.contains(&expected), "{}", peer.reason);
+    }
+    network.kill_nodes(1);
+    network.run_for(62.0);
+    assert_eq!(network.get_status(1).refused_peers, []);
+}

@@ -4,23 +4,29 @@ use std::{sync::Arc, time::Duration};
 
 use pawl_agreement::VoterMessage;
 use pawl_engine::*;
+use pawl_signer::SecretKey;
 
 use crate::network::*;
 
 const MEMBER_KEY_INDEX: usize = 1;
+const UNSEATED_KEY_INDEX: usize = 4;
 const UNSTAKED_KEY_INDEX: usize = 50;
 
 /// Returns a network whose only node is one of four members.
 fn create_network() -> Network {
     let mut network = Network::new(0);
-    network.stake_keys(4);
+    network.stake_keys(5);
+    network.genesis.stakes[..UNSEATED_KEY_INDEX].iter_mut().for_each(|it| it.amount.0 *= 10_000);
     network.add_node(|_| {});
     network.run_for(2.0);
+    let checkpoints = network.engines[0].get_checkpoints();
+    assert!(!checkpoints.is_member(&derive_signing_key(UNSEATED_KEY_INDEX).get_public_key()));
     network
 }
 
 fn create_signer_hello(network: &Network, key_index: usize, peer_index: usize) -> Hello {
-    let (node_id, address) = (get_node_id(peer_index), get_address(peer_index));
+    // Every process with one key has the same node id (rule S8).
+    let (node_id, address) = (get_node_id(200), get_address(peer_index));
     Hello {
         advertised_address: address,
         address_record: Some(network.create_address_record(key_index, node_id, address)),
@@ -53,7 +59,7 @@ fn collect_replies(
 
 #[test]
 fn queries_and_pings_are_metered_and_reconnecting_gains_nothing() {
-    for key_index in [UNSTAKED_KEY_INDEX, MEMBER_KEY_INDEX] {
+    for key_index in [UNSEATED_KEY_INDEX, MEMBER_KEY_INDEX] {
         for (message, count) in [
             (VoterMessage::Query { nonce: 0 }, 4000),
             (VoterMessage::Ping { sent_at_ns: 0 }, 40_000),
@@ -71,9 +77,16 @@ fn queries_and_pings_are_metered_and_reconnecting_gains_nothing() {
 }
 
 #[test]
-fn member_is_served_while_other_peers_exhaust_the_shared_quota() {
+fn key_without_stake_does_not_reach_the_voter() {
     let mut network = create_network();
     attach_signer(&mut network, UNSTAKED_KEY_INDEX);
+    assert_eq!(collect_replies(&mut network, VoterMessage::Query { nonce: 0 }, 1), []);
+}
+
+#[test]
+fn member_is_served_while_other_peers_exhaust_the_shared_quota() {
+    let mut network = create_network();
+    attach_signer(&mut network, UNSEATED_KEY_INDEX);
     assert!(collect_replies(&mut network, VoterMessage::Query { nonce: 0 }, 2000).len() < 2000);
     attach_signer(&mut network, MEMBER_KEY_INDEX);
     assert_eq!(collect_replies(&mut network, VoterMessage::Ping { sent_at_ns: 0 }, 100).len(), 100);
@@ -94,7 +107,7 @@ fn answer_reports_another_process_with_the_key_of_the_asker() {
     attach_signer(&mut network, MEMBER_KEY_INDEX);
     assert_eq!(query_idle_time(&mut network), None);
 
-    let (connection, node_id, address) = (ConnectionId(1000), get_node_id(201), get_address(201));
+    let (connection, node_id, address) = (ConnectionId(1000), get_node_id(200), get_address(201));
     let messages = vec![Message::Link(LinkMessage::Hello(Box::new(create_signer_hello(
         &network,
         MEMBER_KEY_INDEX,

@@ -133,7 +133,8 @@ impl TestNode {
         let resources =
             Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer: None };
         let mut config = EngineConfig::new(NodeId([0; 32]), listen_address, [0; 32]);
-        config.outbound_peer_count = 0;
+        (config.outbound_peer_count, config.bootstrap_addresses) =
+            (0, vec![([127, 0, 0, 1], 1).into()]);
         let engine =
             Arc::new(Mutex::new(InlineEngine::open(config, &genesis, resources, NOW).unwrap()));
         let mut rpc_config = RpcConfig::new(listen_address);

@@ -1,0 +1,96 @@
+//! The state of one link.
+
+use std::{net::SocketAddr, time::Duration};
+
+use pawl_certificate::PublicKey;
+
+use crate::{Endpoint, Hello, NodeId, SignedAddressRecord, Subscription};
+
+/// A link whose handshake is complete.
+pub struct Peer {
+    pub node_id: NodeId,
+    pub instance_id: u64,
+    /// The address that was dialed, or else the one that the peer advertises.
+    pub address: SocketAddr,
+    /// The other end of the connection.
+    pub(crate) remote_address: SocketAddr,
+    /// Whether a dial of `address` has reached `node_id`.
+    pub(crate) is_address_confirmed: bool,
+    pub is_outbound: bool,
+    /// Whether either end has subscribed to blocks and transactions.
+    pub is_relay: bool,
+    /// Whether the peer is a member or has a bootstrap address. Any other peer costs nothing to create.
+    pub is_trusted: bool,
+    /// The staked key whose verified address record names this peer.
+    pub signer: Option<PublicKey>,
+    /// The record in the peer's `Hello`, until `signer` is set.
+    pub(crate) unverified_record: Option<Box<SignedAddressRecord>>,
+    pub own_subscription: Subscription,
+    /// The part of the peer's subscription that this node serves.
+    pub remote_subscription: Subscription,
+    /// Until this time the peer refuses to relay for this node, and this node for the peer.
+    pub(crate) relay_refused_until: Duration,
+    pub(crate) evicted_until: Duration,
+    /// The newest checkpoint that the peer claims to have. Not verified.
+    pub certified_height: u64,
+    /// The height in its newest status. Unlike `certified_height`, no failed fetch resets it.
+    pub(crate) status_height: u64,
+    pub(crate) address_digest: u64,
+    pub opened_at: Duration,
+    /// When the peer last was the first to deliver a valid block or certificate.
+    pub(crate) delivered_at: Option<Duration>,
+    pub last_received_at: Duration,
+    pub(crate) status_sent_at: Duration,
+    pub(crate) is_status_scheduled: bool,
+    /// The times of the first and the last of consecutive pings.
+    pub(crate) ping_times: Option<(Duration, Duration)>,
+    /// When the peer's next `Addresses` message is accepted.
+    pub(crate) addresses_due_at: Duration,
+}
+
+impl Peer {
+    pub(crate) fn new(now: Duration, endpoint: Endpoint, hello: &Hello) -> Self {
+        let Endpoint { node_id, address: remote_address, is_outbound } = endpoint;
+        Self {
+            node_id,
+            instance_id: hello.instance_id,
+            address: if is_outbound { remote_address } else { hello.advertised_address },
+            remote_address,
+            is_address_confirmed: is_outbound,
+            is_outbound,
+            is_relay: false,
+            is_trusted: false,
+            signer: None,
+            unverified_record: hello.address_record.clone().map(Box::new),
+            own_subscription: Subscription::default(),
+            remote_subscription: Subscription::default(),
+            relay_refused_until: Duration::ZERO,
+            evicted_until: Duration::ZERO,
+            certified_height: hello.status.checkpoint_height,
+            status_height: hello.status.checkpoint_height,
+            address_digest: hello.status.address_digest,
+            opened_at: now,
+            delivered_at: None,
+            last_received_at: now,
+            status_sent_at: now,
+            is_status_scheduled: false,
+            ping_times: None,
+            addresses_due_at: now,
+        }
+    }
+
+    pub fn has_subscription(&self) -> bool {
+        self.is_relay || self.own_subscription.finality || self.remote_subscription.finality
+    }
+
+    /// Returns whether this node sends the peer its own blocks and transactions, and follows its tip.
+    /// That includes a member that has no relay slot for this node.
+    pub fn carries_blocks(&self) -> bool {
+        self.is_relay || self.own_subscription.finality
+    }
+
+    /// Returns `ping_times`, unless a message has arrived since the first ping.
+    pub(crate) fn get_ping_times(&self) -> Option<(Duration, Duration)> {
+        self.ping_times.filter(|times| times.0 > self.last_received_at)
+    }
+}
