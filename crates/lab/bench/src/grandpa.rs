@@ -1,10 +1,11 @@
 //! `finality-grandpa` voters, with Ed25519 over the payload that Substrate signs.
 //!
-//! Every choice favors GRANDPA: votes go directly to all voters, without gossip; commit messages
-//! are not sent; public keys are parsed once; a voter is polled once for all votes that arrive
-//! together; and the CPU time excludes this harness. Every vote is signed. Only the first
-//! `SAMPLE_COUNT` voters verify signatures, and the CPU time is theirs: all voters do the same work,
-//! and without timers 300 of them would need a minute of CPU for each virtual second.
+//! Votes go directly to all voters, without gossip, and commit messages are not sent. The votes that
+//! arrive together are verified as one batch, with keys that are parsed once, and the voter is then
+//! polled once. The CPU time excludes this harness. Unlike Pawl's, a voter does not know when a block
+//! will become eligible. Every vote is signed. Only the first `SAMPLE_COUNT` voters verify signatures,
+//! and the CPU time is theirs: all voters do the same work, and without timers 300 of them would need
+//! many seconds of CPU for each virtual second.
 
 use std::{
     cell::{Cell, RefCell},
@@ -20,7 +21,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use ed25519_zebra::{SigningKey, VerificationKey};
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use finality_grandpa::{
     Chain, Equivocation, Error, HistoricalVotes, Precommit, Prevote, PrimaryPropose,
     round::State,
@@ -235,7 +236,7 @@ impl Node {
 fn create_nodes(workload: &Workload, timers: Timers, now: &Rc<Cell<Duration>>) -> Vec<Node> {
     let create_key = |index| SigningKey::from(compute_block_hash(index));
     let keys: Vec<_> = (0..workload.voter_count as u64).map(create_key).collect();
-    let get_id = |key: &SigningKey| Id::from(VerificationKey::from(key));
+    let get_id = |key: &SigningKey| key.verifying_key().to_bytes();
     let voters = VoterSet::new(keys.iter().map(|key| (get_id(key), 1))).expect("a voter exists");
     let (workload, genesis) = (Rc::new(workload.clone()), (compute_block_hash(0), 0));
     let create_node = |key| {
@@ -263,7 +264,7 @@ fn create_nodes(workload: &Workload, timers: Timers, now: &Rc<Cell<Duration>>) -
 pub fn measure_grandpa(workload: &Workload, timers: Timers) -> Result<Measurement> {
     let clock = Rc::new(Cell::new(WARM_UP));
     let mut nodes = create_nodes(workload, timers, &clock);
-    let keys: Vec<_> = nodes.iter().map(|node| VerificationKey::from(&node.key)).collect();
+    let keys: Vec<_> = nodes.iter().map(|node| node.key.verifying_key()).collect();
     let (mut queue, mut measurement) = (EventQueue::default(), Measurement::default());
     let mut cpu_time = Duration::ZERO;
     queue.add_event(WARM_UP, Event::Timer { index: 0 });
@@ -272,13 +273,12 @@ pub fn measure_grandpa(workload: &Workload, timers: Timers) -> Result<Measuremen
         clock.set(now);
         for (index, node) in nodes.iter_mut().enumerate() {
             let cpu_start = (index < SAMPLE_COUNT).then(read_thread_cpu_time);
+            if cpu_start.is_some() {
+                verify_votes(&events, index, &keys)?;
+            }
             for event in &events {
                 match event {
                     Event::Vote { sender, round, vote } if *sender != index => {
-                        if cpu_start.is_some() {
-                            let payload = (&vote.message, round, SET_ID).encode();
-                            keys[*sender].verify(&vote.signature.into(), &payload)?;
-                        }
                         node.host.deliver_vote(*round, SignedMessage::clone(vote));
                     }
                     Event::Timer { index: owner } if *owner == index => {
@@ -311,6 +311,25 @@ pub fn measure_grandpa(workload: &Workload, timers: Timers) -> Result<Measuremen
     measurement.round_count = nodes[0].host.round.get() - 1;
     measurement.cpu_time_per_voter = cpu_time / SAMPLE_COUNT.min(workload.voter_count) as u32;
     Ok(measurement)
+}
+
+/// Verifies the votes in `events` that voter `index` receives.
+fn verify_votes(events: &[Event], index: usize, keys: &[VerifyingKey]) -> Result<()> {
+    let (mut payloads, mut signatures, mut sender_keys) = (Vec::new(), Vec::new(), Vec::new());
+    for event in events {
+        if let Event::Vote { sender, round, vote } = event
+            && *sender != index
+        {
+            payloads.push((&vote.message, round, SET_ID).encode());
+            signatures.push(vote.signature.into());
+            sender_keys.push(keys[*sender]);
+        }
+    }
+    if !payloads.is_empty() {
+        let payloads = Vec::from_iter(payloads.iter().map(Vec::as_slice));
+        ed25519_dalek::verify_batch(&payloads, &signatures, &sender_keys)?;
+    }
+    Ok(())
 }
 
 /// Returns the size of `commit` with only a quorum of precommits.

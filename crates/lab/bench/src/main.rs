@@ -58,7 +58,7 @@ impl System {
     }
 }
 
-/// GRANDPA runs with the reference timers, with about Pawl's rate of rounds, and without timers.
+/// GRANDPA runs with the reference timers, with about Pawl's wait, with half of those, and without timers.
 fn list_systems(checkpoint_intervals: &[Duration]) -> Vec<System> {
     let mut configs: Vec<_> = checkpoint_intervals
         .iter()
@@ -67,7 +67,7 @@ fn list_systems(checkpoint_intervals: &[Duration]) -> Vec<System> {
     if configs.is_empty() {
         configs.push(VoterConfig::default());
     }
-    let timers = [(1000, 2000), (500, 500), (0, 0)].map(|(prevote, precommit)| Timers {
+    let timers = [(1000, 2000), (1000, 1000), (500, 500), (0, 0)].map(|(prevote, precommit)| Timers {
         prevote: Duration::from_millis(prevote),
         precommit: Duration::from_millis(precommit),
     });
