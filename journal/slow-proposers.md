@@ -16,3 +16,14 @@ Simulator, `signer_figures`, 25 signers, seed 0, p99 wait. Each row adds one rul
 - **Wrong guess:** 100 signers gave 19.4 s under each of the first three rules, which looked like that first turn. Without the deposits of the first 30 s, and with the attack starting
   30 s after the first checkpoint, it is 5.2 s. The two changes were not separated, but the same maximum of 22.0 s under every rule points to the time in which the network forms.
 - Under `lag`, heights with a round change rose from 1 of 192 to 15 of 181 with the third rule, and the fourth did not lower that (23 of 189). The cause was not traced; the wait is the same.
+
+## A backlog is no slow proposer's fault
+
+After a loss of quorum the third rule rejected honest proposals: they cover what a quorum has reported, and restarted signers report late.
+Simulator, 6 seeds, with the shorter timer of `faulty-proposers.md`. Mean, and the worst seed.
+
+| Third rule | `slow`, p99 | `slow-100`, p99 | `backlog-slow-cpu`: longest wait after the return | Its heights with a round change |
+|---|---|---|---|---|
+| As it was | 3.8 s, 4.2 s | not measured | 22.1 s, 26.0 s | 21, 59 |
+| **Exempts a backlog older than the slow round plus two thresholds** | 3.8 s, 4.2 s | 4.7 s, 5.0 s | 20.8 s, 25.0 s | 13, 21 |
+| Deleted | 4.1 s, 5.1 s | 6.0 s, 8.4 s | 20.8 s, 25.0 s | 13, 21 |

@@ -67,10 +67,11 @@ fn list_systems(checkpoint_intervals: &[Duration]) -> Vec<System> {
     if configs.is_empty() {
         configs.push(VoterConfig::default());
     }
-    let timers = [(1000, 2000), (1000, 1000), (500, 500), (0, 0)].map(|(prevote, precommit)| Timers {
-        prevote: Duration::from_millis(prevote),
-        precommit: Duration::from_millis(precommit),
-    });
+    let timers =
+        [(1000, 2000), (1000, 1000), (500, 500), (0, 0)].map(|(prevote, precommit)| Timers {
+            prevote: Duration::from_millis(prevote),
+            precommit: Duration::from_millis(precommit),
+        });
     configs.into_iter().map(System::Pawl).chain(timers.map(System::Grandpa)).collect()
 }
 

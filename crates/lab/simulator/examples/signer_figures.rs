@@ -52,6 +52,7 @@ fn create_case(name: &str) -> SignerFaults {
         "rolling-restart" => restart_in_turn(5, Medium::Intact),
         "move" => restart_in_turn(2, Medium::Empty),
         "backlog" => create_faults(25, 900, vec![create_outage(0..13, 200, 600, Medium::Intact)]),
+        "backlog-slow-cpu" => SignerFaults { cpu_share: Some(0.02), ..create_case("backlog") },
         _ => panic!("unknown CASE {name}"),
     }
 }

@@ -27,6 +27,8 @@ pub struct SignerFaults {
     pub outages: Vec<Outage>,
     /// A signer receives each message later by a fixed and a random part of this.
     pub max_lag: Duration,
+    /// The share of one core that each node gets. `None` makes computation take no time.
+    pub cpu_share: Option<f64>,
     pub delay: Duration,
     /// Deposits are submitted for this long.
     pub duration: Duration,
@@ -37,6 +39,7 @@ impl SignerFaults {
     pub fn run_simulation(&self) -> Outcome {
         let mut config = Config::with_equal_signers(self.signer_count, self.delay);
         config.seed = self.seed;
+        config.hardware.cpu_share = self.cpu_share.unwrap_or(f64::INFINITY);
         config.parameters.term_length = 1_000_000;
         config.site_delays = vec![vec![Duration::from_millis(80)]];
         config.traffic.deposits_per_second = 2.0;
