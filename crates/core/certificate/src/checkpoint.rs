@@ -32,7 +32,7 @@ pub struct Checkpoint {
     pub next_committee_hash: Hash,
     /// The round whose proposer created this checkpoint.
     pub round: u32,
-    /// That proposer's signature on [`Checkpoint::compute_vrf_input`].
+    /// That proposer's signature on [`Checkpoint::compute_vrf_input`], or zero (rule C4).
     pub vrf_proof: Signature,
     /// The parent's seed combined with `vrf_proof`.
     pub seed: Hash,

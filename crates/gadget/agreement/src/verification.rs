@@ -21,7 +21,8 @@ pub(crate) enum Check {
     },
     /// The signatures within a new checkpoint. `participation` covers `first_checkpoint_hash`.
     Proposal {
-        proposer: PublicKey,
+        /// The proposer's key, if the height needs a `vrf_proof`.
+        vrf_key: Option<PublicKey>,
         checkpoint: Checkpoint,
         first_checkpoint_hash: Hash,
     },
@@ -76,15 +77,14 @@ impl VerifyRequest {
         Self { committee, check: Box::new(check) }
     }
 
-    /// Returns the cost of [`Self::run`] in pairings, unless it has to find invalid shares. Only a
-    /// request that costs 1 never takes longer.
+    /// Returns the cost of [`Self::run`] in pairings, unless it has to find invalid shares. A
+    /// request that costs at most 1 never takes longer.
     pub fn count_pairings(&self) -> u32 {
         match &*self.check {
-            Check::Proposal { checkpoint, .. } if checkpoint.participation.is_some() => 2,
-            Check::Proposal { .. }
-            | Check::Quorum(_)
-            | Check::Certificate(_)
-            | Check::Signature { .. } => 1,
+            Check::Proposal { vrf_key, checkpoint, .. } => {
+                u32::from(vrf_key.is_some()) + u32::from(checkpoint.participation.is_some())
+            }
+            Check::Quorum(_) | Check::Certificate(_) | Check::Signature { .. } => 1,
             // Adding up the shares takes about as long as the pairing.
             Check::VoteShares { .. }
             | Check::SignShares { .. }
@@ -110,9 +110,11 @@ impl VerifyRequest {
             Check::Signature { key, message, signature } => VerifyResponse::from_result(
                 verify_signature("signature", &key, message, &signature),
             ),
-            Check::Proposal { proposer, checkpoint, first_checkpoint_hash: message } => {
+            Check::Proposal { vrf_key, checkpoint, first_checkpoint_hash: message } => {
                 let input = Checkpoint::compute_vrf_input(&checkpoint.chain_id, checkpoint.height);
-                let result = verify_signature("vrf_proof", &proposer, input, &checkpoint.vrf_proof);
+                let result = vrf_key.map_or(Ok(Verified::Signatures), |key| {
+                    verify_signature("vrf_proof", &key, input, &checkpoint.vrf_proof)
+                });
                 VerifyResponse::from_result(result.and_then(|verified| {
                     if let Some(Participation { signers, signature, .. }) =
                         &checkpoint.participation

@@ -9,6 +9,9 @@ use pawl_certificate::{
 
 use crate::{ExecutionResult, election::create_committee, inclusion};
 
+/// From version 3, only this many checkpoints of a term have a `vrf_proof`. Rule C4.
+const SEEDING_HEIGHT_COUNT: u64 = 32;
+
 /// All that agreement on the next height needs to know of the heights before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HeightContext {
@@ -37,6 +40,17 @@ impl HeightContext {
     /// Returns the protocol version that governs the next height.
     pub fn get_version(&self) -> u16 {
         self.committee.get_record().version
+    }
+
+    /// Returns the height of this term whose `seed` draws the next committee. Rule C4.
+    pub fn get_seed_height(&self) -> u64 {
+        self.committee.get_record().first_height - 1 + self.parameters.term_length / 2
+    }
+
+    /// Returns whether the next checkpoint has a `vrf_proof` other than zero. Rule C4.
+    pub fn needs_vrf_proof(&self) -> bool {
+        let distance = self.get_seed_height().checked_sub(self.parent.height + 1);
+        self.get_version() < 3 || distance.is_some_and(|it| it < SEEDING_HEIGHT_COUNT)
     }
 
     /// Returns the newest block that `checkpoint` makes final.
@@ -110,6 +124,7 @@ impl HeightContext {
     }
 
     /// Returns the child of `parent` at `pivot`, with its time, the due state root and no other optional field.
+    /// `vrf_proof` is ignored at a height that needs none.
     pub fn create_checkpoint(
         &self,
         pivot: BlockId,
@@ -117,6 +132,7 @@ impl HeightContext {
         round: u32,
         vrf_proof: Signature,
     ) -> Checkpoint {
+        let vrf_proof = if self.needs_vrf_proof() { vrf_proof } else { Signature::ZERO };
         let (version, time_ms) = (self.get_version(), self.get_parent_time_ms());
         let (defense, defense_end_ms) = self.compute_defense_fields(None, time_ms);
         Checkpoint {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use pawl_certificate::{Checkpoint, Hash, MemberIndex};
+use pawl_certificate::{Checkpoint, Hash, MemberIndex, Signature};
 use pawl_signer::{Evidence, Phase, Quorum, Statement};
 use pawl_store::StoreResult;
 
@@ -139,18 +139,20 @@ fn check_new_checkpoint(
         is_participation_valid = first.is_some() && !participation.signers.iter().all(is_credited);
         first_checkpoint_hash = first.map_or(Hash::ZERO, |first| first.checkpoint_hash);
     }
+    let needs_vrf_proof = view.context.needs_vrf_proof();
     let fields = [
         ("version, chain_id or committee_hash", view.is_child(checkpoint)),
         ("next_committee_hash", view.context.find_next_committee(checkpoint).is_some()),
         ("round", checkpoint.round == round),
+        ("vrf_proof", needs_vrf_proof || checkpoint.vrf_proof == Signature::ZERO),
         ("seed", checkpoint.seed == view.context.parent.compute_child_seed(&checkpoint.vrf_proof)),
         ("participation", is_participation_valid),
     ];
     if let Some((field, _)) = fields.into_iter().find(|(_, is_valid)| !is_valid) {
         return Ok(Err(Misbehavior::InvalidProposalField { round, field }));
     }
-    let (proposer, checkpoint) = (view.get_key(view.get_proposer(round)), checkpoint.clone());
-    Ok(Ok(Check::Proposal { proposer, checkpoint, first_checkpoint_hash }))
+    let vrf_key = needs_vrf_proof.then(|| view.get_key(view.get_proposer(round)));
+    Ok(Ok(Check::Proposal { vrf_key, checkpoint: checkpoint.clone(), first_checkpoint_hash }))
 }
 
 #[derive(Debug, Default)]

@@ -52,7 +52,8 @@ impl Proposer {
             return Ok(None);
         }
         // Requested before there is anything to propose, so that the proposal does not wait for it.
-        let Some(vrf_proof) = self.vrf_proof else {
+        let zero_proof = (!view.context.needs_vrf_proof()).then_some(Signature::ZERO);
+        let Some(vrf_proof) = zero_proof.or(self.vrf_proof) else {
             let purpose = InstanceRequest::VrfProof.at_height(view.height);
             outbox
                 .request_signature(view, purpose, || SignRequest::VrfProof { height: view.height });

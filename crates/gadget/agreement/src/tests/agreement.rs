@@ -181,8 +181,8 @@ fn unknown_invalid_or_early_proposal_is_never_prepared() {
         |checkpoint| checkpoint.required_block = Some(create_block(UNKNOWN_BRANCH, 1).hash),
         |checkpoint| {
             let genesis = Checkpoint::create_genesis(CHAIN_ID, checkpoint.committee_hash);
-            checkpoint.vrf_proof = Signature::ZERO;
-            checkpoint.seed = genesis.compute_child_seed(&Signature::ZERO);
+            checkpoint.vrf_proof = Signature([1; 96]);
+            checkpoint.seed = genesis.compute_child_seed(&checkpoint.vrf_proof);
         },
     ];
     let signers = Signers::new(&[1; 4], 100);
@@ -214,6 +214,36 @@ fn unknown_invalid_or_early_proposal_is_never_prepared() {
     assert_eq!(kinds, []);
     assert_eq!(list_signed(&node.advance_to(to_millis(99_999))), []);
     assert_eq!(list_signed(&node.advance_to(to_seconds(100))), [VoteKind::Prepare]);
+}
+
+#[test]
+fn only_the_32_heights_up_to_the_seed_height_have_a_vrf_proof() {
+    let mut network = Network::new(Signers::new(&[1; 4], 80), 1);
+    network.expect_checkpoints(90, to_seconds(200));
+    let checkpoints = network.certificates.iter().map(|it| &it.checkpoint);
+    let heights = checkpoints.filter(|it| it.vrf_proof != Signature::ZERO).map(|it| it.height);
+    assert_eq!(Vec::from_iter(heights), Vec::from_iter((9..=40).chain(89..=90)));
+}
+
+#[test]
+fn proposer_cannot_choose_the_vrf_proof() {
+    // Height 1 needs a proof only in the shorter term.
+    for term_length in [64, 66] {
+        let signers = Signers::new(&[1; 4], term_length);
+        let (proposer, valid) = (signers.get_proposer(1, 0), signers.create_checkpoint(0, 1));
+        let genesis = Checkpoint::create_genesis(CHAIN_ID, valid.committee_hash);
+        let input = Checkpoint::compute_vrf_input(&CHAIN_ID, 1);
+        let proofs = signers.keys.iter().map(|key| key.sign_message(&input.0));
+        let is_prepared = |&vrf_proof: &Signature| {
+            let seed = genesis.compute_child_seed(&vrf_proof);
+            let checkpoint = Checkpoint { vrf_proof, seed, ..valid.clone() };
+            let proposal = signers.create_proposal(&[], 0, &checkpoint, None);
+            let mut node = Node::new_active(&signers, (proposer + 1) % 4, 1);
+            !list_signed(&node.deliver_message(signers.get_key(proposer), proposal)).is_empty()
+        };
+        let prepared_proofs = Vec::from_iter(proofs.chain([Signature::ZERO]).filter(is_prepared));
+        assert_eq!(prepared_proofs, [valid.vrf_proof]);
+    }
 }
 
 #[test]

@@ -53,6 +53,8 @@ impl Generator<'_> {
         let context = self.network.nodes[0].election.get_context();
         let vrf_proof = self
             .draw_signature(&Checkpoint::compute_vrf_input(&CHAIN_ID, context.parent.height + 1));
+        let is_zero = !context.needs_vrf_proof() && self.random.random_bool(0.9);
+        let vrf_proof = if is_zero { Signature::ZERO } else { vrf_proof };
         let pivot_hash = self.draw_block_hash();
         Checkpoint {
             height: self.draw_height(),

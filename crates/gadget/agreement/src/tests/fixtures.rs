@@ -129,7 +129,10 @@ impl Signers {
     pub fn create_checkpoint(&self, round: u32, pivot_height: u64) -> Checkpoint {
         let genesis = Checkpoint::create_genesis(CHAIN_ID, self.committee.get_hash());
         let vrf_input = Checkpoint::compute_vrf_input(&CHAIN_ID, 1);
-        let vrf_proof = self.keys[self.get_proposer(1, round)].sign_message(&vrf_input.0);
+        let vrf_proof = match self.parameters.term_length / 2 <= 32 {
+            true => self.keys[self.get_proposer(1, round)].sign_message(&vrf_input.0),
+            false => Signature::ZERO,
+        };
         let pivot_hash = create_block(0, pivot_height).hash;
         let mut chain = create_eligible_chain(pivot_height as usize);
         let execution = chain.execute(&pivot_hash).unwrap();
