@@ -18,6 +18,9 @@ Both targets hold against the reference timers. Half the latency of a tuned GRAN
 Prepare, Commit and Sign are three even with votes to all. The earlier 1.83 s for GRANDPA came from three rounds; a round lasts 2.08 s, so the
 mean is half of that plus the 1.08 s from prevote to final.
 
+Those GRANDPA figures verify each vote singly. With one batch per phase its CPU per round fell from 18.5 to 7.8 ms, so the target of a third is missed: pawl has 79%, and at equal wait the two are level.
+Pawl's remaining cost is three pairings and three signatures, which the three phases require.
+
 ## Propose before the block is eligible
 
 A block is known a whole confirmation delay before it is eligible, yet the report and the proposal, two of eight network delays, started
