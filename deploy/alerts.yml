@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "The signer on {{ $labels.instance }} has stopped signing. Check the disk of its guard."
 
+      - alert: PawlNoSpareSigner
+        expr: pawl_signer_tolerated_failures == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Finality pauses if the largest member that {{ $labels.instance }} reaches stops. Bring members back, or spread the stake."
+
       - alert: PawlSignerNotSigning
         expr: pawl_signer_seats > 0 and pawl_checkpoint_height - pawl_signer_last_signed_height > 60
         for: 5m

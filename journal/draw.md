@@ -33,6 +33,10 @@ The first plan was only to omit small keys. Working through a Zipf table showed 
 | 25% | 1000, Zipf | 106 (4) | 102 (1) |
 | 25% | 300, equal | 112 (100) | 90 (0) |
 | 25% | 1000, equal | 107 (34) | 105 (17) |
+| 30% | 100, Zipf | 109 (1,187) | 103 (101) |
+| 30% | 1000, Zipf | 117 (6,607) | 117 (5,823) |
+| 30% | 300, equal | 124 (11,307) | 107 (1,335) |
+| 30% | 1000, equal | 128 (10,200) | 121 (9,101) |
 
 An attacker gains only where it can hide among honest keys of its own size, so the tables with large or few honest keys improve most.
 Classes of a whole octave would let keys of 0.4 seats hide among keys of 0.8; a quarter of an octave does not. The classes are shuffled too: in a fixed order, an attacker

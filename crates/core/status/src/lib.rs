@@ -61,6 +61,9 @@ pub struct Status {
     pub refused_peers: Vec<RefusedPeer>,
     pub unfinalized_block_count: u64,
     pub pending_transaction_count: usize,
+    /// The pending change of the version or the parameters, and those that this signer approves.
+    #[serde(default)]
+    pub changes: Vec<ChangeStatus>,
     pub signer: Option<SignerStatus>,
 }
 
@@ -90,6 +93,12 @@ pub struct SignerStatus {
     pub seats: Seats,
     /// The seats of this signer and of the members that it has a link to.
     pub reachable_seats: Seats,
+    /// Whether the members that it has a link to are a quorum without it.
+    #[serde(default)]
+    pub can_stop: bool,
+    /// How many of the reachable members can fail, largest first, before the rest are no quorum.
+    /// Null if they are none now, or if this signer has no seat and so no links to them.
+    pub tolerated_failure_count: Option<usize>,
     pub round: u32,
     pub last_signed_height: u64,
 }
@@ -99,6 +108,30 @@ pub struct RefusedPeer {
     /// The port is 0 if the peer dialed this node and its handshake failed.
     pub address: SocketAddr,
     pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeState {
+    /// This signer approves it, and no checkpoint has announced it.
+    Approved,
+    /// A checkpoint has announced it, and it applies from the next term.
+    Certified,
+    InForce,
+    /// It cannot follow the current version and parameters, as after another change of its revision.
+    Inapplicable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ChangeStatus {
+    /// As `pawl change` prints it.
+    pub hash: Hash,
+    pub version: u16,
+    pub revision: u32,
+    pub state: ChangeState,
+    pub reason: String,
+    /// In the state `approved`, the seats of this signer and of the linked members that approve it.
+    pub approving_seats: Option<Seats>,
 }
 
 /// An announced chain that does not pass through the checkpoint.

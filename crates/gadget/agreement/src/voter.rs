@@ -80,6 +80,10 @@ impl Voter {
     }
 
     /// Returns the wall clock and the approved changes, which the host sets.
+    pub fn get_policy(&self) -> &SignerPolicy {
+        &self.source.policy
+    }
+
     pub fn get_policy_mut(&mut self) -> &mut SignerPolicy {
         &mut self.source.policy
     }
@@ -177,7 +181,11 @@ impl Voter {
         let (state, record) = (self.get_state(), self.startup.get_record());
         VoterStatus {
             state,
-            reason: self.startup.explain_state(state),
+            reason: self.startup.explain_state(state).or_else(|| {
+                self.instance
+                    .policy_violation
+                    .map(|violation| format!("rejected a proposal: {violation}"))
+            }),
             round: self.instance.rounds.round,
             last_signed_height: record.map_or(0, |record| record.get_last_signed_height()),
         }

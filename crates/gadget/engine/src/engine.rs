@@ -9,16 +9,18 @@ use pawl_peers::{
     ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peers, Quota, SignedAddressRecord,
 };
 use pawl_signer::{SignRequest, SignResponse};
-use pawl_status::Status;
+use pawl_status::{ChangeState, Status};
 use pawl_store::StoreResult;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tracing::warn;
 
 use crate::{
     ChainBackend, ChainInput, CheckpointChain, Completion, Context, EngineError, GadgetConfig,
     GadgetGenesis, Input, Job, MESSAGE_COST, Message, Output, Persistence, Priority, StakeAction,
     Verdict, Verification, WritePosition,
     certificate_sync::CertificateSync,
+    change_status::classify_change,
     finalizer::Finalizer,
     guard_queue::SignPurpose,
     link_view::LinkView,
@@ -77,8 +79,17 @@ impl<B: ChainBackend> Gadget<B> {
         let height_context = checkpoints.election.get_context();
         backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
         let view = &LinkView(&checkpoints, &backend);
-        let links =
+        let mut links =
             LinkManager::open(now, config.links, store.clone(), scheme.clone(), view, &mut rng)?;
+        let mut approved_hashes = Vec::new();
+        for change in &config.approved_changes {
+            let hash = change.compute_hash(&genesis.chain_id);
+            if let (ChangeState::Inapplicable, reason) = classify_change(height_context, change) {
+                warn!(%hash, reason, "an approved change is not proposed");
+            }
+            approved_hashes.push(hash);
+        }
+        links.set_approved_changes(approved_hashes.into_iter().rev());
         // A killed process can leave writes that are readable and not yet durable.
         store.sync()?;
         let persistence = Persistence::new(get_write_position(&checkpoints, &backend));

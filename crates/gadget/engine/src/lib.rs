@@ -3,6 +3,7 @@
 
 mod backend;
 mod certificate_sync;
+mod change_status;
 mod checkpoint_chain;
 mod config;
 mod context;

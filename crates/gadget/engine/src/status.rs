@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use pawl_agreement::{Voter, VoterState};
-use pawl_certificate::BlockId;
+use pawl_certificate::{BlockId, Member};
 use pawl_status::{FinalityState, RefusedPeer, SignerState, SignerStatus, Status};
 
-use crate::{ChainSummary, CheckpointChain, Context, finalizer::Finalizer};
+use crate::{
+    ChainSummary, CheckpointChain, Context, change_status::list_changes, finalizer::Finalizer,
+};
 
 /// Finality is paused once a block has been eligible, and no checkpoint executed, for this long.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
@@ -86,6 +88,11 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             refused_peers,
             unfinalized_block_count: self.chain.unfinalized_block_count,
             pending_transaction_count: self.chain.pending_transaction_count,
+            changes: list_changes(
+                self.context,
+                self.voter.map(Voter::get_public_key),
+                self.voter.map_or(&[], |voter| &voter.get_policy().approved_changes),
+            ),
             signer,
         };
         if !checkpoints.certificates.is_trusted() {
@@ -219,16 +226,14 @@ fn create_signer_status<M: BorshSerialize + Clone>(
 ) -> SignerStatus {
     let Context { checkpoints, peers, .. } = context;
     let (status, public_key) = (voter.get_status(), voter.get_public_key());
-    let (mut seats, mut reachable_seats) = (0, 0);
-    for member in &checkpoints.get_committee().get_record().members {
-        if member.public_key == public_key {
-            seats = member.seats;
-        }
-        if member.public_key == public_key || !peers.get_signer_links(&member.public_key).is_empty()
-        {
-            reachable_seats += member.seats;
-        }
-    }
+    let committee = checkpoints.get_committee();
+    let is_reachable = |member: &Member| {
+        member.public_key == public_key || !peers.get_signer_links(&member.public_key).is_empty()
+    };
+    let members = &committee.get_record().members;
+    let reachable_seats = members.iter().filter(|it| is_reachable(it)).map(|it| it.seats).sum();
+    let seats =
+        committee.find_member(&public_key).map_or(0, |index| members[usize::from(index)].seats);
     SignerStatus {
         public_key,
         state: match status.state {
@@ -241,6 +246,10 @@ fn create_signer_status<M: BorshSerialize + Clone>(
         reason: status.reason,
         seats,
         reachable_seats,
+        can_stop: seats == 0 || reachable_seats - seats >= committee.get_quorum(),
+        tolerated_failure_count: committee
+            .count_tolerated_failures(is_reachable)
+            .filter(|_| seats > 0),
         round: status.round,
         last_signed_height: status.last_signed_height,
     }

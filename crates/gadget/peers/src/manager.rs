@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration};
 
-use pawl_certificate::{PublicKey, Seats, SignatureScheme};
+use pawl_certificate::{Hash, PublicKey, Seats, SignatureScheme};
 use pawl_store::{Store, StoreResult};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -21,6 +21,7 @@ use crate::{
     handshake::Handshakes,
     heartbeat::{Heartbeat, take_due_status},
     lease::{LeaseAuthority, LeaseContext, get_seats},
+    message::MAX_APPROVED_CHANGES,
     record_gossip::RecordGossip,
     topology::{LinkNeeds, create_subscription, reconcile_links},
 };
@@ -36,6 +37,7 @@ const SEARCH_LEASE_AGE: Duration = Duration::from_millis(3500);
 pub struct LinkManager {
     config: LinkConfig,
     instance_id: u64,
+    approved_changes: Vec<Hash>,
     rng: ChaCha8Rng,
     discovery: Discovery,
     directory: Directory,
@@ -66,6 +68,7 @@ impl LinkManager {
     ) -> StoreResult<Self> {
         Ok(Self {
             instance_id: rng.random(),
+            approved_changes: Vec::new(),
             rng: ChaCha8Rng::from_rng(rng),
             discovery: Discovery::new(now, &config, ChaCha8Rng::from_rng(rng)),
             directory: Directory::open(store, scheme, config.chain_id)?,
@@ -411,7 +414,13 @@ impl LinkManager {
             address_record: self.directory.get_own_record().cloned(),
             instance_id: self.instance_id,
             status: self.create_status(chain),
+            approved_changes: self.approved_changes.clone(),
         }))
+    }
+
+    /// Sets the hashes that each later `Hello` lists. It takes as many of the first as fit.
+    pub fn set_approved_changes(&mut self, hashes: impl Iterator<Item = Hash>) {
+        self.approved_changes = hashes.take(MAX_APPROVED_CHANGES).collect();
     }
 
     fn send_due_hellos<M: WireMessage>(

@@ -13,6 +13,7 @@ pub const WIRE_VERSION: u16 = 3;
 pub const MAX_ADDRESSES: usize = 16;
 /// Upper bound on the address records of one message; each can cost the receiver a pairing.
 pub const MAX_ADDRESS_RECORDS: usize = 64;
+pub(crate) const MAX_APPROVED_CHANGES: usize = 8;
 
 /// A message type that includes [`LinkMessage`].
 pub trait WireMessage: From<LinkMessage> + BorshSerialize + Clone {}
@@ -64,6 +65,9 @@ pub struct Hello {
     /// Random per start, so that a link to a restarted node replaces the one to its predecessor.
     pub instance_id: u64,
     pub status: PeerStatus,
+    /// The hashes of the changes that the sender's operator approves. Only the status reads them.
+    #[borsh(deserialize_with = "decode_list::<_, _, MAX_APPROVED_CHANGES>")]
+    pub approved_changes: Vec<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Copy)]

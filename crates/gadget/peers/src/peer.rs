@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use pawl_certificate::PublicKey;
+use pawl_certificate::{Hash, PublicKey};
 
 use crate::{Endpoint, Hello, NodeId, SignedAddressRecord, Subscription};
 
@@ -10,6 +10,7 @@ use crate::{Endpoint, Hello, NodeId, SignedAddressRecord, Subscription};
 pub struct Peer {
     pub node_id: NodeId,
     pub instance_id: u64,
+    pub approved_changes: Vec<Hash>,
     /// The address that was dialed, or else the one that the peer advertises.
     pub address: SocketAddr,
     /// The other end of the connection.
@@ -54,6 +55,7 @@ impl Peer {
         Self {
             node_id,
             instance_id: hello.instance_id,
+            approved_changes: hello.approved_changes.clone(),
             address: if is_outbound { remote_address } else { hello.advertised_address },
             remote_address,
             is_address_confirmed: is_outbound,

@@ -26,6 +26,7 @@ pub fn create_hello(chain_id: Hash, advertised_address: SocketAddr) -> Hello {
         advertised_address,
         is_relay: true,
         address_record: None,
+        approved_changes: Vec::new(),
         instance_id: 1,
         status: PeerStatus {
             checkpoint_height: 0,

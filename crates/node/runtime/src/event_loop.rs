@@ -10,7 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use pawl_finality::signer_policy::check_genesis_time;
 use pawl_gadget::{Completion, Input, MAX_PRIORITY_TIME, Output};
 use pawl_network::{Network, NetworkEvent};
 use pawl_peers::{ConnectionId, NodeId, decode_frame, encode_frame};
@@ -101,6 +102,11 @@ async fn select_in_order<T>(first: impl Future<Output = T>, second: impl Future<
 impl<C: HostedChain> EventLoop<C> {
     /// Returns `Ok` after SIGTERM or SIGINT, with all writes durable.
     pub async fn run_until_stopped(mut self) -> Result<()> {
+        let context = self.chain.get_gadget().get_checkpoints().get_election().get_context();
+        if context.parent.height == 0 {
+            let clock_ms = self.unix_time_origin.as_millis() as u64;
+            check_genesis_time(context.get_parent_time_ms(), clock_ms).context("genesis_file")?;
+        }
         let mut timer = pin!(sleep_until(self.clock_origin.into()));
         let (mut busy_duration, mut priority_duration) = (Duration::ZERO, Duration::ZERO);
         let mut deadline = self.finish_turn()?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_api::{FinalityState, SignerState, SignerStatus, Status};
+use pawl_api::{ChangeState, FinalityState, SignerState, SignerStatus, Status};
 use pawl_engine::Event;
 use pawl_network::Network;
 use prometheus_client::{
@@ -64,6 +64,12 @@ fn add_status(registry: &mut Registry, status: &Status) {
         ("unfinalized_blocks", "Blocks above the checkpoint", status.unfinalized_block_count),
         ("pending_transactions", "Mempool size", status.pending_transaction_count as u64),
         ("current", "1 while the node passes /ready", status.is_current().into()),
+        (
+            "inapplicable_changes",
+            "Approved changes that cannot follow the current parameters",
+            status.changes.iter().filter(|change| change.state == ChangeState::Inapplicable).count()
+                as u64,
+        ),
         ("defending", "1 during a defense window", status.is_defending.into()),
         ("requirement_open", "1 while a block is required", status.required_block.is_some().into()),
     ] {
@@ -87,8 +93,21 @@ fn add_signer_status(registry: &mut Registry, signer: &SignerStatus) {
         ("signer_reachable_seats", "Own and linked members' seats", signer.reachable_seats.into()),
         ("signer_round", "Round at the current height", signer.round.into()),
         ("signer_last_signed_height", "Newest checkpoint signed", signer.last_signed_height),
+        (
+            "signer_can_stop",
+            "1 if the linked members are a quorum without this one",
+            signer.can_stop.into(),
+        ),
     ] {
         add_gauge(registry, name, help, value as f64);
+    }
+    if let Some(count) = signer.tolerated_failure_count {
+        add_gauge(
+            registry,
+            "signer_tolerated_failures",
+            "Reachable members that can fail",
+            count as f64,
+        );
     }
 }
 

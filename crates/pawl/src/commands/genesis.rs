@@ -116,6 +116,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
             result.with_context(|| genesis_file.display().to_string())?;
             check_genesis_time(genesis.time_ms).context("time_ms")?;
+            ensure!(
+                genesis.version < 3 || genesis.time_ms > 0,
+                "time_ms is missing, so trust in this genesis would never expire"
+            );
             genesis
         }
     };

@@ -54,12 +54,21 @@ fn list_rows(status: &Status) -> Vec<(&'static str, String)> {
         status.is_defending.then(|| ("Defense", "active against a censoring miner".into())),
     );
     rows.extend(status.required_block.map(|hash| ("Required", hash.to_string())));
+    rows.extend(status.changes.iter().map(|change| {
+        let seats =
+            change.approving_seats.map(|seats| format!(", {seats} seats")).unwrap_or_default();
+        (
+            "Change",
+            format!("{} {}{seats}: {}", change.hash, format_state(change.state), change.reason),
+        )
+    }));
     if let Some(signer) = &status.signer {
         let reason = signer.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
         rows.extend([
             ("Signer", format!("{}{reason}", format_state(signer.state))),
             ("Public key", signer.public_key.to_string()),
             ("Seats", format!("{} held, {} reachable", signer.seats, signer.reachable_seats)),
+            ("Can stop", if signer.can_stop { "yes" } else { "no: finality would pause" }.into()),
             ("Last signed", format!("checkpoint {}", signer.last_signed_height)),
         ]);
     }

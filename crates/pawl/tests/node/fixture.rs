@@ -60,6 +60,7 @@ impl Fixture {
         let genesis = Genesis {
             name: "test".into(),
             parameters: Parameters { confirmation_delay_ms: 200, ..Parameters::default() },
+            time_ms: std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
             accounts: vec![GenesisAccount {
                 address: AccountKey::derive_test_key(0).get_address(),
                 balance: Amount(1 << 40),

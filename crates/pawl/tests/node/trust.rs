@@ -90,3 +90,18 @@ fn node_refuses_an_expired_genesis_until_its_checkpoint_is_confirmed() {
     confirm_genesis(&humantime::format_rfc3339(SystemTime::now()).to_string());
     fixture.start_node().wait_for_checkpoint(2);
 }
+
+#[test]
+fn genesis_without_a_time_or_from_the_future_is_refused() {
+    let fixture = Fixture::new();
+    let mut genesis: serde_json::Value =
+        serde_json::from_str(&fixture.read_file("genesis.json")).unwrap();
+    genesis["time_ms"] = (genesis["time_ms"].as_u64().unwrap() + 3_600_000).into();
+    fixture.write_file("genesis.json", &genesis.to_string());
+    for command in ["genesis check", START_NODE] {
+        fixture.expect_failure(command, "in the future");
+    }
+    genesis["time_ms"] = 0.into();
+    fixture.write_file("genesis.json", &genesis.to_string());
+    fixture.expect_failure("genesis check", "time_ms is missing");
+}

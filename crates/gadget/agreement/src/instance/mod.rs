@@ -24,7 +24,7 @@ use claims::{Claim, ClaimQueue};
 use collector::{VoteCollector, publish_quorum};
 use pacemaker::Pacemaker;
 use pawl_certificate::{Checkpoint, MemberIndex, Signature};
-use pawl_finality::{WorkChain, inclusion::InclusionMonitor};
+use pawl_finality::{WorkChain, inclusion::InclusionMonitor, signer_policy::PolicyViolation};
 use pawl_signer::{GuardRecord, Phase, Statement, VerifiedQuorum, Vote};
 use pawl_store::StoreResult;
 use proposer::Proposer;
@@ -52,6 +52,8 @@ pub(crate) struct Instance {
     pub started_at: Duration,
     pub rounds: RoundState,
     pub caster: VoteCaster,
+    /// The newest proposal of this height that this signer's clock or operator did not allow.
+    pub policy_violation: Option<PolicyViolation>,
     /// While present, messages are queued and no rule runs.
     restoration: Option<Box<Restoration>>,
     claims: ClaimQueue,
@@ -181,7 +183,13 @@ impl Instance {
             (inclusion, self.pacemaker.get_round_change_count()),
             outbox,
         )? {
-            self.rounds.candidate.as_mut().expect("the verdict is about it").verdict = verdict;
+            let candidate = self.rounds.candidate.as_mut().expect("the verdict is about it");
+            candidate.verdict = verdict;
+            if verdict == Verdict::Rejected {
+                let result =
+                    view.policy.check_checkpoint(view.context, &candidate.checkpoint, view.now);
+                self.policy_violation = result.err().or(self.policy_violation);
+            }
         }
         if let Some((vote, checkpoint)) = self.caster.select_vote(view, &self.rounds) {
             // A vote on a quorum does not need the blocks, but the certificate will.

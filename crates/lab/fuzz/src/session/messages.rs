@@ -15,6 +15,7 @@ impl Session {
             advertised_address: get_address(peer),
             is_relay: choices.is_likely(),
             address_record: (peer > 0).then(|| self.create_address_record(peer, choices)),
+            approved_changes: Vec::new(),
             instance_id: choices.vary_u64(0),
             status: self.create_status(choices),
         })))
