@@ -10,6 +10,7 @@ mod account;
 mod commands;
 mod genesis_review;
 mod parameter_assignment;
+mod work_chain;
 
 /// Stake-certified finality for a proof-of-work chain.
 #[derive(Parser)]

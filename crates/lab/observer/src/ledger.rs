@@ -2,21 +2,32 @@
 
 use pawl_certificate::{PublicKey, Receipt};
 use pawl_chain::{Action, Genesis, Transaction};
+use pawl_dag_sync::create_gadget_genesis;
+use pawl_gadget::GadgetGenesis;
 use pawl_history::{Event, Id, NodeIndex, RunHeader, Submission};
 
 use crate::to_id;
 
-/// `malicious_nodes` has the index and the signing key of each adversary.
+/// [`describe_run`] for the built-in chain.
 pub fn create_run_header(
     genesis: &Genesis,
     malicious_nodes: &[(usize, Option<PublicKey>)],
     clock_error_ms: u64,
 ) -> RunHeader {
+    describe_run(&create_gadget_genesis(genesis), malicious_nodes, clock_error_ms)
+}
+
+/// `malicious_nodes` has the index and the signing key of each adversary.
+pub fn describe_run(
+    genesis: &GadgetGenesis,
+    malicious_nodes: &[(usize, Option<PublicKey>)],
+    clock_error_ms: u64,
+) -> RunHeader {
     let parameters = &genesis.parameters;
-    let genesis_keys = genesis.stakes.iter().map(|stake| stake.registration.public_key);
+    let genesis_keys = genesis.stake_table.entries.iter().map(|entry| entry.public_key);
     let malicious_keys = malicious_nodes.iter().filter_map(|(_, key)| *key);
     RunHeader {
-        genesis_block: to_id(&genesis.compute_chain_id()),
+        genesis_block: to_id(&genesis.anchor.map_or(genesis.chain_id, |anchor| anchor.hash)),
         confirmation_delay_ms: parameters.confirmation_delay_ms,
         seat_count: parameters.seat_count,
         term_length: parameters.term_length,

@@ -6,7 +6,7 @@ mod ledger;
 mod node;
 
 pub use certificates::{describe_certificate, describe_committee};
-pub use ledger::{create_run_header, describe_credit, describe_transfer};
+pub use ledger::{create_run_header, describe_credit, describe_run, describe_transfer};
 pub use node::NodeObserver;
 use pawl_certificate::Hash;
 use pawl_history::Id;

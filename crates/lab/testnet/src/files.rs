@@ -51,7 +51,7 @@ pub fn remove_directory(path: &Path) -> Result<()> {
     }
 }
 
-/// Replaces `destination` by a durable copy of `source`, which holds only files.
+/// Replaces `destination` by a durable copy of `source`.
 pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     remove_directory(destination)?;
     let copy = || {
@@ -59,10 +59,14 @@ pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
         for entry in fs::read_dir(source)? {
             let entry = entry?;
             let path = destination.join(entry.file_name());
-            fs::copy(entry.path(), &path)?;
-            File::open(path)?.sync_all()?;
+            if entry.file_type()?.is_dir() {
+                copy_directory(&entry.path(), &path)?;
+            } else {
+                fs::copy(entry.path(), &path)?;
+                File::open(path)?.sync_all()?;
+            }
         }
-        pawl_disk::sync_directory(destination)
+        anyhow::Ok(pawl_disk::sync_directory(destination)?)
     };
     copy().with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))
 }

@@ -9,6 +9,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use pawl_certificate::{Amount, Committee, Hash, hash_value};
 use pawl_chain::{AccountKey, Genesis, GenesisAccount, GenesisStake, Parameters};
+use pawl_dag_sync::create_gadget_genesis;
+use pawl_gadget::GadgetGenesis;
 use pawl_node::{
     NodeConfig,
     config::{MinerConfig, RpcConfig, SignerConfig},
@@ -24,6 +26,7 @@ use crate::{
     files::{create_directory, write_bytes, write_json},
     hosts::{Hosts, get_listen_address},
     manifest::{MANIFEST_FILE, MANIFEST_VERSION, Manifest, ManifestNode},
+    work_chain::{HISTORY_BLOCKS_FILE, WorkChainLayout, count_work_chain_ports},
 };
 
 /// The genesis balance of each funded account.
@@ -62,12 +65,16 @@ pub struct Layout {
     pub hosts: Hosts,
     pub base_port: u16,
     pub checkpoint_interval: Option<Duration>,
+    /// `None` for the built-in chain.
+    pub work_chain: Option<WorkChainLayout>,
 }
 
 /// A layout with its genesis.
 pub struct Network {
     pub layout: Layout,
-    pub genesis: Genesis,
+    /// The content of the genesis file.
+    genesis_json: Vec<u8>,
+    pub genesis: GadgetGenesis,
     pub committee: Arc<Committee>,
     pub manifest: Manifest,
 }
@@ -99,10 +106,16 @@ pub fn get_node_directory(node_index: usize) -> PathBuf {
     Path::new("nodes").join(format_node_name(node_index))
 }
 
+/// Returns how many consecutive ports each host needs.
+pub fn count_ports(hosts: &Hosts, node_count: usize, has_work_chain: bool) -> usize {
+    let pawl_port_count = hosts.count_ports(node_count);
+    pawl_port_count + if has_work_chain { count_work_chain_ports(pawl_port_count) } else { 0 }
+}
+
 impl Layout {
     fn validate(&self) -> Result<()> {
-        let node_count = self.nodes.len();
-        let (base_port, port_count) = (self.base_port, self.hosts.count_ports(node_count));
+        let base_port = self.base_port;
+        let port_count = count_ports(&self.hosts, self.nodes.len(), self.work_chain.is_some());
         ensure!(
             base_port > 0 && usize::from(base_port) + port_count <= 1 << 16,
             "base port {base_port} does not leave the {port_count} ports that each host needs"
@@ -155,6 +168,8 @@ impl Layout {
             log_path: directory.join("node.log"),
             peer_address,
             rpc_url: format!("http://{rpc_address}"),
+            work_chain_rpc_url: (self.work_chain.as_ref())
+                .map(|_| self.create_enforcing_node(node_index).get_rpc_url()),
         }
     }
 
@@ -186,7 +201,10 @@ impl Layout {
             config.network.outbound_peer_count = count;
         }
         let hash_rate = node.blocks_per_s * self.parameters.difficulty as f64;
-        config.miner = (hash_rate > 0.0).then_some(MinerConfig { hash_rate });
+        config.work_chain =
+            self.work_chain.as_ref().map(|_| self.create_work_chain_config(node_index));
+        config.miner =
+            (hash_rate > 0.0 && self.work_chain.is_none()).then_some(MinerConfig { hash_rate });
         config.rpc = Some(RpcConfig {
             listen_address: get_listen_address(rpc_address),
             ..RpcConfig::default()
@@ -225,20 +243,30 @@ impl Layout {
 impl Network {
     pub fn derive(layout: Layout) -> Result<Self> {
         layout.validate()?;
-        let genesis = layout.create_genesis();
-        genesis.validate()?;
-        let chain_id = genesis.compute_chain_id();
-        let committee = genesis.create_committee(chain_id);
+        let (genesis_json, genesis) = match &layout.work_chain {
+            None => {
+                let genesis = layout.create_genesis();
+                genesis.validate()?;
+                (serde_json::to_vec(&genesis)?, create_gadget_genesis(&genesis))
+            }
+            Some(work_chain) => {
+                let genesis = layout.create_bitcoin_genesis(&work_chain.history);
+                genesis.validate()?;
+                (serde_json::to_vec(&genesis)?, genesis.create_gadget_genesis())
+            }
+        };
+        let (chain_id, committee) = (genesis.chain_id, genesis.create_committee());
         let node_indexes = (0..layout.nodes.len()).into_par_iter();
         let manifest = Manifest {
             version: MANIFEST_VERSION,
             chain_id,
             genesis_path: GENESIS_FILE.into(),
             committee_path: COMMITTEE_FILE.into(),
-            account_count: layout.account_count,
+            account_count: if layout.work_chain.is_some() { 0 } else { layout.account_count },
+            work_chain: layout.work_chain.as_ref().map(|it| layout.describe_work_chain(it)),
             nodes: node_indexes.map(|index| layout.describe_node(index)).collect(),
         };
-        Ok(Self { layout, genesis, committee: Arc::new(committee), manifest })
+        Ok(Self { layout, genesis_json, genesis, committee: Arc::new(committee), manifest })
     }
 
     /// Writes the files of one host's nodes, or of all. `directory` must be empty or missing.
@@ -246,7 +274,10 @@ impl Network {
         create_directory(directory)?;
         let mut entries = directory.read_dir().context("cannot list the network's directory")?;
         ensure!(entries.next().is_none(), "{} is not empty", directory.display());
-        write_bytes(&directory.join(GENESIS_FILE), serde_json::to_vec(&self.genesis)?)?;
+        write_bytes(&directory.join(GENESIS_FILE), &self.genesis_json)?;
+        if let Some(work_chain) = &self.layout.work_chain {
+            write_bytes(&directory.join(HISTORY_BLOCKS_FILE), &work_chain.blocks)?;
+        }
         write_json(&directory.join(COMMITTEE_FILE), self.committee.get_record())?;
         let nodes = self.manifest.nodes.par_iter().enumerate();
         nodes

@@ -21,3 +21,4 @@ pub mod runner;
 pub mod scenario;
 mod submitter;
 pub mod trace;
+pub mod work_chain;

@@ -9,6 +9,8 @@ use anyhow::{Result, ensure};
 use pawl_certificate::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::work_chain::WorkChainManifest;
+
 pub const MANIFEST_VERSION: u32 = 1;
 pub const MANIFEST_FILE: &str = "manifest.json";
 
@@ -23,6 +25,8 @@ pub struct Manifest {
     /// Test accounts 0 to `account_count - 1` are funded.
     pub account_count: u64,
     pub nodes: Vec<ManifestNode>,
+    #[serde(flatten)]
+    pub work_chain: Option<WorkChainManifest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +40,9 @@ pub struct ManifestNode {
     pub log_path: PathBuf,
     pub peer_address: SocketAddr,
     pub rpc_url: String,
+    /// That of its enforcing node, with the credentials.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub work_chain_rpc_url: Option<String>,
 }
 
 impl Manifest {

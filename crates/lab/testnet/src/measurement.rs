@@ -2,6 +2,7 @@
 
 use pawl_adversary::Release;
 use pawl_api::TransactionStatus;
+use pawl_certificate::BlockId;
 use pawl_history::{Id, NodeIndex};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,15 @@ pub enum Measurement {
         certified_pivot_height: u64,
         /// How long the node took for the input that caused it.
         processing_us: u64,
+    },
+    /// A node beside a work chain has reported a checkpoint with this pivot block.
+    PivotFinalized {
+        node: NodeIndex,
+        pivot: BlockId,
+    },
+    /// This many changes of the tip in one work-chain node's log were compared with those reports.
+    TipsChecked {
+        change_count: u64,
     },
     /// A new status of the stake transaction of `node`, as the exchange's node reports it.
     StakeStatus {
@@ -156,6 +166,12 @@ pub mod counter {
     pub const SKEWED_BLOCKS: &str = "skewed_blocks";
     pub const SERVED_BODIES: &str = "served_bodies";
     pub const REPLAYS: &str = "replays";
+    pub const BORDER_ADOPTIONS: &str = "border_adoptions";
+    pub const TEMPLATE_CHECKS: &str = "template_checks";
+    pub const WALLET_CHECKS: &str = "wallet_checks";
+    pub const EMPTY_BLOCKS: &str = "empty_blocks";
+    pub const INVALID_BLOCKS: &str = "invalid_blocks";
+    pub const PROBED_INVALID_BLOCKS: &str = "probed_invalid_blocks";
     pub const CONSUMER_STOPS: &str = "consumer_stops";
     pub const REPLAYED_CHECKPOINTS: &str = "replayed_checkpoints";
 

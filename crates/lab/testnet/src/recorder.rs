@@ -94,7 +94,10 @@ impl Recorder {
         // A sync of these would delay the node that they measure.
         self.measurements.needs_sync |= !matches!(
             measurement,
-            Measurement::Sample(_) | Measurement::View(_) | Measurement::TipChanged { .. }
+            Measurement::Sample(_)
+                | Measurement::View(_)
+                | Measurement::TipChanged { .. }
+                | Measurement::PivotFinalized { .. }
         );
         self.measurements.append_record(&MeasurementRecord { time_us, measurement });
     }

@@ -7,6 +7,7 @@ mod feed;
 mod flattened;
 pub mod limits;
 pub mod methods;
+pub mod work_chain;
 
 pub use account::*;
 pub use block::*;

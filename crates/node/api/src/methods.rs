@@ -38,6 +38,7 @@ macro_rules! define_methods {
         }
     )*};
 }
+pub(crate) use define_methods;
 
 define_methods! {
     /// Returns the node's finality, chain and signer state.

@@ -59,7 +59,8 @@ function createEdge(from, to, className) {
 function createBlock({ block, x, y }) {
   const size = block.is_pivot ? 16 : 10;
   const state = block.is_final ? `final at checkpoint ${block.checkpoint_height}` : "not final";
-  const title = `${block.hash}\nheight ${block.height}, transactions ${block.transaction_count}\n${state}`;
+  const transactions = "transaction_count" in block ? `, transactions ${block.transaction_count}` : "";
+  const title = `${block.hash}\nheight ${block.height}${transactions}\n${state}`;
   const attributes = { x: x - size / 2, y: y - size / 2, width: size, height: size, rx: 3, "data-hash": block.hash };
   return createSvgElement(
     "rect",
@@ -91,7 +92,7 @@ function drawBlocks(ranges, blocks) {
     epoch = [];
   }
   const edges = [...positions.values()].flatMap((position) => {
-    const { parent_hash, references, is_pivot } = position.block;
+    const { parent_hash, references = [], is_pivot } = position.block;
     const links = [[parent_hash, is_pivot ? "pivot" : ""], ...references.map((hash) => [hash, "reference"])];
     return links
       .filter(([hash]) => positions.has(hash))

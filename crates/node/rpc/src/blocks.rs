@@ -11,7 +11,7 @@ use crate::{
     view::NodeView,
 };
 
-const DEFAULT_DAG_HEIGHTS: usize = 100;
+pub(crate) const DEFAULT_DAG_HEIGHTS: usize = 100;
 /// No further epoch joins a result of `pawl_getDag` that has this many blocks.
 const MAX_DAG_BLOCKS: usize = 2000;
 

@@ -16,6 +16,7 @@
 //! # }
 //! ```
 
+mod bitcoin;
 mod blocks;
 mod engine_handle;
 mod feed;

@@ -13,6 +13,7 @@ use pawl_engine::{CheckpointId, EngineConfig, NodeId};
 use pawl_rpc::{AllowedHost, AllowedOrigin};
 use serde::{Deserialize, Serialize};
 
+pub use crate::work_chain_config::{WorkChainConfig, WorkNodeConfig};
 use crate::{BootstrapAddress, bootstrap::is_dialable, json_file::read_text_file};
 
 pub const CONFIG_VERSION: u32 = 1;
@@ -44,6 +45,8 @@ pub struct NodeConfig {
     pub trusted_checkpoint: Option<TrustedCheckpoint>,
     #[serde(default)]
     pub network: NetworkConfig,
+    /// Present if the genesis is that of a Bitcoin-family chain.
+    pub work_chain: Option<WorkChainConfig>,
     pub miner: Option<MinerConfig>,
     pub signer: Option<SignerConfig>,
     pub rpc: Option<RpcConfig>,
@@ -196,6 +199,7 @@ impl NodeConfig {
             data_directory: data_directory.into(),
             trusted_checkpoint: None,
             network: NetworkConfig::default(),
+            work_chain: None,
             miner: None,
             signer: None,
             rpc: None,
@@ -302,6 +306,13 @@ impl NodeConfig {
             "network.max_peer_bytes_per_second is {}, below {MIN_PEER_BYTES_PER_SECOND}",
             network.max_peer_bytes_per_second
         );
+        if let Some(work_chain) = &self.work_chain {
+            ensure!(
+                self.miner.is_none(),
+                "miner mines only the built-in chain; beside a work_chain, miners use its enforcing node"
+            );
+            work_chain.create_endpoints()?;
+        }
         let hash_rate = self.get_hash_rate();
         ensure!(
             hash_rate.is_finite() && hash_rate >= 0.0,
@@ -329,6 +340,8 @@ impl NodeConfig {
             );
             paths.extend(signer.password_file.as_mut().map(|path| ("signer.password_file", path)));
         }
+        let credential_paths = self.work_chain.iter_mut().flat_map(WorkChainConfig::iter_paths_mut);
+        paths.extend(credential_paths.map(|path| ("a file of work_chain", path)));
         for (field, path) in paths {
             *path = resolve_setting(base_directory, field, path)?;
             ensure!(

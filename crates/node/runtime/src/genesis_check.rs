@@ -22,8 +22,17 @@ pub(crate) fn verify_genesis_once(
     chain_id: Hash,
     store: &dyn Store,
 ) -> Result<()> {
+    verify_once(chain_id, store, || genesis.verify_registrations(&Bls::default()))
+}
+
+/// Calls `verify_registrations`, unless `store` records that it has passed for `chain_id`.
+pub(crate) fn verify_once<E: std::error::Error + Send + Sync + 'static>(
+    chain_id: Hash,
+    store: &dyn Store,
+    verify_registrations: impl FnOnce() -> Result<(), E>,
+) -> Result<()> {
     if store.load(Table::Metadata, VERIFIED_CHAIN_KEY)? != Some(chain_id) {
-        genesis.verify_registrations(&Bls::default()).context("genesis_file")?;
+        verify_registrations().context("genesis_file")?;
         let mut batch = Batch::default();
         batch.put(Table::Metadata, VERIFIED_CHAIN_KEY, &chain_id);
         store.write(batch)?;

@@ -6,10 +6,11 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use encoding_rs_io::DecodeReaderBytes;
+use pawl_bitcoin::BitcoinGenesis;
 use pawl_chain::Genesis;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 /// Upper bound on a config, keystore, password, registration, account or guard export file.
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -35,7 +36,30 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Parses a genesis of any size, without holding its text in memory.
 pub fn read_genesis_file(path: &Path) -> Result<Genesis> {
+    parse_json(path, open_text_file(path)).map_err(|error| match is_bitcoin_genesis_file(path) {
+        Ok(true) => anyhow!(
+            "{} is for a Bitcoin-family chain, whose node needs the section work_chain",
+            path.display()
+        ),
+        _ => error,
+    })
+}
+
+pub fn read_bitcoin_genesis_file(path: &Path) -> Result<BitcoinGenesis> {
+    ensure!(
+        is_bitcoin_genesis_file(path)?,
+        "{} is for the built-in chain, whose node has no section work_chain",
+        path.display()
+    );
     parse_json(path, open_text_file(path))
+}
+
+pub fn is_bitcoin_genesis_file(path: &Path) -> Result<bool> {
+    #[derive(serde::Deserialize)]
+    struct Genesis {
+        work_chain: Option<IgnoredAny>,
+    }
+    Ok(parse_json::<Genesis>(path, open_text_file(path))?.work_chain.is_some())
 }
 
 fn parse_json<T: DeserializeOwned>(path: &Path, reader: io::Result<impl Read>) -> Result<T> {

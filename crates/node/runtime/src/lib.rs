@@ -2,6 +2,7 @@
 
 #[cfg(target_env = "gnu")]
 mod allocator;
+mod bitcoin_node;
 mod bootstrap;
 mod change_file;
 pub mod config;
@@ -22,13 +23,17 @@ mod start_context;
 mod startup;
 mod suspend;
 mod timestamp;
+mod work_chain_config;
 
+pub use bitcoin_node::{NodeMonitor, run_monitored_node, run_node};
 pub use bootstrap::BootstrapAddress;
 pub use change_file::{ApprovedChange, read_change_file};
 pub use config::NodeConfig;
-pub use json_file::{read_genesis_file, read_json_file};
+pub use json_file::{
+    is_bitcoin_genesis_file, read_bitcoin_genesis_file, read_genesis_file, read_json_file,
+};
 pub use line_writer::{EXIT_FLUSH_TIMEOUT, LineWriter, STANDARD_ERROR};
 pub use logging::{format_state, initialize_logging};
 pub use start_context::StartContext;
-pub use startup::{run_node, run_wrapped_node};
+pub use startup::run_wrapped_node;
 pub use timestamp::parse_timestamp;

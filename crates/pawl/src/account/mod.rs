@@ -14,7 +14,9 @@ pub use key_file::{KeySource, create_key_file};
 pub use node_pool::NodeOptions;
 use pawl_certificate::{Address, Bls, StakeRegistration};
 use pawl_node::read_json_file;
-pub use submission::{SendOptions, send_action, track_transaction};
+pub use submission::{
+    SendOptions, WaitOptions, send_action, track_transaction, wait_for_relayed_transaction,
+};
 pub use tracking::TimeoutOptions;
 
 /// The file that `pawl key register` writes.

@@ -19,6 +19,7 @@ use super::{
     tracking::{Deadline, TimeoutOptions, TransactionTracker, WaitError, WaitLevel},
 };
 
+const RELAY_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(250);
 const FAILURE_REASON: &str = "failed and has no effect: another final transaction used its nonce";
 
 #[derive(clap::Args)]
@@ -35,9 +36,9 @@ pub struct WaitOptions {
 pub struct SendOptions {
     /// Use this nonce. Repeating a command with the same nonce cannot take effect twice
     #[arg(long, value_name = "N")]
-    nonce: Option<u64>,
+    pub nonce: Option<u64>,
     #[command(flatten)]
-    wait: WaitOptions,
+    pub wait: WaitOptions,
 }
 
 /// A signed transaction, and how its command is repeated safely.
@@ -205,6 +206,36 @@ pub async fn track_transaction(
         WaitError::Failed => anyhow!("transaction {hash} {FAILURE_REASON}"),
         WaitError::Unknown(reason) => anyhow!("transaction {hash} may still take effect: {reason}"),
     })
+}
+
+/// Waits for a transaction that another node has accepted, and that may yet have to reach these.
+pub async fn wait_for_relayed_transaction(
+    node: &NodeOptions,
+    hash: Hash,
+    options: &WaitOptions,
+) -> Result<()> {
+    if options.wait == WaitLevel::Accepted {
+        return Ok(());
+    }
+    let (pool, mut deadline) = (node.create_pool()?, options.timeout.start_timer());
+    let describe_state = || format!("transaction {hash} is sent, and may still take effect");
+    let status = deadline.run_step(async { Ok(pool.get_status().await?) }).await;
+    deadline.add_confirmation_delay(status.with_context(describe_state)?.confirmation_delay_ms);
+    let wait_for_level = async {
+        loop {
+            match TransactionTracker::new(&pool, hash, None)
+                .wait_for_level(options.wait, deadline)
+                .await
+            {
+                Ok(_) => return Ok(()),
+                Err(WaitError::Unknown(reason)) => return Err(anyhow!(reason)),
+                Err(WaitError::Refused(_) | WaitError::Failed) => {
+                    tokio::time::sleep(RELAY_POLL_INTERVAL).await
+                }
+            }
+        }
+    };
+    deadline.run_step(wait_for_level).await.with_context(describe_state)
 }
 
 /// Returns a new salt for a new payment, and the first attempt's salt for a retry. A retry has the

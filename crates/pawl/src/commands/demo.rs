@@ -19,6 +19,7 @@ use pawl_testnet::{
     runner::{PROOF_COMMITTEE_FILE, PROOF_FILE, Progress, Run, RunOptions},
     scenario::{Plan, Scenario},
     trace::{Phase, generate_trace},
+    work_chain::{WorkChain, WorkChainKind},
 };
 
 const SCENARIO: &str = include_str!("demo.toml");
@@ -32,7 +33,7 @@ const IDLE_TRAFFIC: Phase =
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Keep the network and some traffic running until Ctrl-C, and print a node's web address
+    /// Keep the network running until Ctrl-C, and print a node's web address
     #[arg(long)]
     keep_running: bool,
     /// Where to write the proof, the report and the nodes' files [default: a new temporary directory]
@@ -41,6 +42,12 @@ pub struct Arguments {
     /// The first port; each node takes two [default: free ports]
     #[arg(long)]
     base_port: Option<u16>,
+    /// Run beside unmodified regtest nodes of `litecoin` or `bitcoin` [default: the built-in chain]
+    #[arg(long, value_name = "CHAIN")]
+    work_chain: Option<WorkChainKind>,
+    /// The work chain's node [default: litecoind or bitcoind on PATH]
+    #[arg(long, value_name = "FILE", requires = "work_chain")]
+    node_binary: Option<PathBuf>,
 }
 
 /// Returns a function that shows the progress, and announces each stage when it starts.
@@ -91,6 +98,10 @@ fn print_result(report: &Report, directory: &Path) -> anyhow::Result<()> {
         report.credited_count, wait.p50, wait.p99
     );
     println!("Nothing credited was reverted.");
+    print_proof_paths(directory)
+}
+
+pub(super) fn print_proof_paths(directory: &Path) -> anyhow::Result<()> {
     let [committee, proof] = [PROOF_COMMITTEE_FILE, PROOF_FILE].map(|name| directory.join(name));
     let executable = std::env::current_exe()?;
     println!("\nCommittee record: {}", committee.display());
@@ -151,6 +162,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(directory) => std::path::absolute(directory)?,
         None => tempfile::Builder::new().prefix("pawl-demo-").tempdir()?.keep(),
     };
+    if let Some(chain) = arguments.work_chain.map(WorkChain::from) {
+        let binary = chain.resolve_binary(arguments.node_binary.as_deref())?;
+        super::work_chain_demo::run_demo(
+            chain,
+            binary,
+            &directory,
+            arguments.base_port,
+            arguments.keep_running,
+        )?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let mut run = Run::prepare(RunOptions {
         scenario: Scenario::parse_toml(SCENARIO, &[])?,
         seed: generate_seed(),
@@ -161,6 +183,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         network_directory: directory.join("network"),
         output_directory: directory.clone(),
         writes_digests: false,
+        node_binary: None,
     })?;
     let result = run_to_completion(run_demo(&mut run, &directory, arguments.keep_running));
     run.stop_nodes();

@@ -9,9 +9,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use pawl_bitcoin::{BitcoinGenesis, Network};
 use pawl_certificate::{Address, Amount, Bls};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
-use pawl_node::{read_genesis_file, signer_files::write_private_file};
+use pawl_node::{
+    is_bitcoin_genesis_file, read_bitcoin_genesis_file, read_genesis_file,
+    signer_files::write_private_file,
+};
 use unicode_normalization::UnicodeNormalization;
 
 use super::genesis_recover;
@@ -19,6 +23,7 @@ use crate::{
     account::RegistrationFile,
     genesis_review::{check_genesis_time, check_stake_sizes, print_fault_tolerance},
     parameter_assignment::assign_parameters,
+    work_chain::{self, WorkNodeOptions},
 };
 
 const DAY_SECONDS: u64 = 86_400;
@@ -27,6 +32,8 @@ const DAY_SECONDS: u64 = 86_400;
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    work_node: WorkNodeOptions,
 }
 
 #[derive(clap::Subcommand)]
@@ -35,7 +42,8 @@ enum Command {
     New(NewArguments),
     /// Write the genesis that continues a halted chain, and print its chain id
     Recover(genesis_recover::Arguments),
-    /// Validate a genesis file, with every proof in it, and print its chain id
+    /// Validate a genesis file, with every proof in it, and print its chain id. With --work-chain-url,
+    /// also check its anchor and its stake against that node
     Check {
         #[arg(default_value = "genesis.json")]
         genesis_file: PathBuf,
@@ -52,11 +60,19 @@ struct NewArguments {
     #[arg(long, value_parser = pawl_node::parse_timestamp)]
     time: Option<std::time::SystemTime>,
     /// A file from `pawl key register` and its initial stake. Repeat for each signer
-    #[arg(long = "stake", value_name = "FILE=AMOUNT", required = true, value_parser = parse_stake)]
+    #[arg(long = "stake", value_name = "FILE=AMOUNT", value_parser = parse_stake)]
+    #[arg(required_unless_present = "anchor_height", conflicts_with = "anchor_height")]
     stakes: Vec<(PathBuf, Amount)>,
     /// Initial balances: CSV with the columns `address` and `balance`, named in the first line
     #[arg(long, value_name = "FILE")]
-    balances_file: PathBuf,
+    #[arg(required_unless_present = "anchor_height", conflicts_with = "anchor_height")]
+    balances_file: Option<PathBuf>,
+    /// With --work-chain-url: the height of the block that is final from the start
+    #[arg(long, value_name = "HEIGHT", requires = "stake_files")]
+    anchor_height: Option<u64>,
+    /// With --anchor-height: a file from `pawl stake lock --before-genesis`. Repeat for each stake
+    #[arg(long = "stake-file", value_name = "FILE", requires = "anchor_height")]
+    stake_files: Vec<PathBuf>,
     /// The file to create
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
     output: PathBuf,
@@ -98,15 +114,18 @@ fn parse_stake(text: &str) -> Result<(PathBuf, Amount), String> {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let genesis = match arguments.command {
+        Command::New(new @ NewArguments { anchor_height: Some(anchor_height), .. }) => {
+            return create_bitcoin_genesis(&new, anchor_height, &arguments.work_node);
+        }
+        Command::Check { genesis_file } if is_bitcoin_genesis_file(&genesis_file)? => {
+            return check_bitcoin_genesis(&genesis_file, &arguments.work_node);
+        }
         Command::New(arguments) => {
             let genesis = build_genesis(&arguments)?;
             genesis.validate()?;
             check_genesis_time(genesis.time_ms).context("--time")?;
             check_stake_sizes(&genesis.get_stake_table(), genesis.parameters.seat_count)?;
-            let text = serde_json::to_string_pretty(&genesis)? + "\n";
-            write_private_file(&arguments.output, text.as_bytes())?;
-            fs::set_permissions(&arguments.output, fs::Permissions::from_mode(0o644))?;
-            eprintln!("Created {}. It holds no secret.", arguments.output.display());
+            write_genesis(&arguments.output, &genesis)?;
             genesis
         }
         Command::Recover(arguments) => genesis_recover::recover_genesis(&arguments)?,
@@ -137,9 +156,113 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn write_genesis(path: &Path, genesis: &impl serde::Serialize) -> Result<()> {
+    let text = serde_json::to_string_pretty(genesis)? + "\n";
+    write_private_file(path, text.as_bytes())?;
+    fs::set_permissions(path, fs::Permissions::from_mode(0o644))?;
+    eprintln!("Created {}. It holds no secret.", path.display());
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn create_bitcoin_genesis(
+    arguments: &NewArguments,
+    anchor_height: u64,
+    node: &WorkNodeOptions,
+) -> Result<ExitCode> {
+    let (client, identity) =
+        (node.create_client()?, (arguments.normalize_name(), arguments.select_time_ms()?));
+    let create_parameters = |network: Network| {
+        let block_interval_ms = work_chain::genesis::get_block_interval_ms(network);
+        arguments.create_parameters(Parameters { block_interval_ms, ..Parameters::default() })
+    };
+    let stake_files = &arguments.stake_files;
+    let genesis = work_chain::genesis::build_genesis(
+        &client,
+        identity,
+        anchor_height,
+        stake_files,
+        create_parameters,
+    )
+    .await?;
+    genesis.validate()?;
+    check_genesis_time(genesis.time_ms).context("--time")?;
+    check_stake_sizes(&genesis.create_gadget_genesis().stake_table, genesis.parameters.seat_count)?;
+    work_chain::genesis::check_against_chain(&client, &genesis).await?;
+    write_genesis(&arguments.output, &genesis)?;
+    Ok(print_bitcoin_genesis(&genesis))
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn check_bitcoin_genesis(path: &Path, node: &WorkNodeOptions) -> Result<ExitCode> {
+    let genesis = read_bitcoin_genesis_file(path)?;
+    let result = genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
+    result.with_context(|| path.display().to_string())?;
+    check_genesis_time(genesis.time_ms).context("time_ms")?;
+    match node.work_chain_url {
+        Some(_) => {
+            work_chain::genesis::check_against_chain(&node.create_client()?, &genesis).await?
+        }
+        None => eprintln!(
+            "The anchor and the stake outputs are not checked; --work-chain-url names a node for that."
+        ),
+    }
+    Ok(print_bitcoin_genesis(&genesis))
+}
+
+fn print_bitcoin_genesis(genesis: &BitcoinGenesis) -> ExitCode {
+    let BitcoinGenesis { name, work_chain, anchor, stakes, .. } = genesis;
+    let (stake, gadget_genesis) =
+        (stakes.iter().map(|it| it.amount.0).sum::<u64>(), genesis.create_gadget_genesis());
+    print_fault_tolerance(&gadget_genesis.create_committee());
+    eprintln!(
+        "Network {name}, on {work_chain} from block {} ({}): {stake} units in {} stakes. Chain id:",
+        anchor.height,
+        anchor.hash,
+        stakes.len()
+    );
+    println!("{}", gadget_genesis.chain_id);
+    ExitCode::SUCCESS
+}
+
+impl NewArguments {
+    /// A name that looks the same must yield the same chain id, however it was typed.
+    fn normalize_name(&self) -> String {
+        self.name.nfc().collect()
+    }
+
+    fn create_parameters(&self, defaults: Parameters) -> Result<Parameters> {
+        let to_milliseconds =
+            |duration: &Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
+        let parameters = Parameters {
+            difficulty: self.difficulty,
+            confirmation_delay_ms: to_milliseconds(&self.confirmation_delay),
+            inclusion_grace_ms: to_milliseconds(&self.inclusion_grace),
+            seat_count: self.seat_count,
+            cohort_count: self.cohort_count,
+            term_length: self.term_length,
+            evidence_terms: self.evidence_terms,
+            minimum_stake: self.minimum_stake,
+            ..defaults
+        };
+        assign_parameters(parameters, &self.assignments)
+    }
+
+    fn select_time_ms(&self) -> Result<u64> {
+        let time = match self.time {
+            Some(time) => time.duration_since(UNIX_EPOCH)?,
+            None => {
+                Duration::from_secs(UNIX_EPOCH.elapsed()?.as_secs() / DAY_SECONDS * DAY_SECONDS)
+            }
+        };
+        eprintln!("Using --time {}.", humantime::format_rfc3339(UNIX_EPOCH + time));
+        Ok(time.as_millis() as u64)
+    }
+}
+
 /// Sorts both lists, so that everyone who has the same inputs derives the same chain id.
 fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
-    let path = &arguments.balances_file;
+    let path = arguments.balances_file.as_ref().context("--balances-file is required")?;
     let accounts =
         read_balances(path).with_context(|| format!("balances file {}", path.display()))?;
     let mut stakes = Vec::new();
@@ -150,31 +273,12 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
         stakes.push(GenesisStake { owner, amount: *amount, registration });
     }
     stakes.sort_by_key(|stake| stake.registration.public_key);
-    let to_milliseconds = |duration: &Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
-    let parameters = Parameters {
-        difficulty: arguments.difficulty,
-        confirmation_delay_ms: to_milliseconds(&arguments.confirmation_delay),
-        inclusion_grace_ms: to_milliseconds(&arguments.inclusion_grace),
-        seat_count: arguments.seat_count,
-        cohort_count: arguments.cohort_count,
-        term_length: arguments.term_length,
-        evidence_terms: arguments.evidence_terms,
-        minimum_stake: arguments.minimum_stake,
-        ..Parameters::default()
-    };
-    let parameters = assign_parameters(parameters, &arguments.assignments)?;
-    let time = match arguments.time {
-        Some(time) => time.duration_since(UNIX_EPOCH)?,
-        None => Duration::from_secs(UNIX_EPOCH.elapsed()?.as_secs() / DAY_SECONDS * DAY_SECONDS),
-    };
-    eprintln!("Using --time {}.", humantime::format_rfc3339(UNIX_EPOCH + time));
     Ok(Genesis {
-        // A name that looks the same must yield the same chain id, however it was typed.
-        name: arguments.name.nfc().collect(),
-        parameters,
+        name: arguments.normalize_name(),
+        parameters: arguments.create_parameters(Parameters::default())?,
         accounts,
         stakes,
-        time_ms: time.as_millis() as u64,
+        time_ms: arguments.select_time_ms()?,
         ..Genesis::default()
     })
 }

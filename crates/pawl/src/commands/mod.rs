@@ -17,3 +17,5 @@ pub mod status;
 pub mod testnet;
 pub mod verify;
 pub mod wallet;
+#[cfg(feature = "lab")]
+mod work_chain_demo;

@@ -11,7 +11,16 @@ use pawl_api::{StakeInfo, StateSelector};
 use pawl_certificate::{Address, Amount, PublicKey};
 use pawl_chain::Action;
 
-use crate::account::{KeySource, NodeOptions, RegistrationFile, SendOptions, send_action};
+use crate::{
+    account::{
+        KeySource, NodeOptions, RegistrationFile, SendOptions, WaitOptions, send_action,
+        wait_for_relayed_transaction,
+    },
+    work_chain::{
+        WorkNodeOptions,
+        stake::{LockOptions, Staker},
+    },
+};
 
 /// The end of the year 9999, after which RFC 3339 has no date.
 const MAX_PRINTABLE_TIME_MS: u64 = 253_402_300_799_000;
@@ -24,13 +33,18 @@ pub struct Arguments {
     key_source: KeySource,
     #[command(flatten)]
     node: NodeOptions,
+    #[command(flatten)]
+    work_node: WorkNodeOptions,
+    /// With --work-chain-url: units per virtual byte [default: the node's estimate]
+    #[arg(long, global = true, value_name = "RATE", requires = "work_chain_url")]
+    fee_rate: Option<u32>,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
     /// Lock stake for a signing key, or add to it, and print the transaction hash
     Lock {
-        /// The number of units to move from the account's balance
+        /// The number of units to move from the account's balance, or from the node's wallet
         #[arg(long)]
         amount: Amount,
         /// The file that `pawl key register` wrote
@@ -38,6 +52,8 @@ enum Command {
         registration_file: PathBuf,
         #[command(flatten)]
         options: SendOptions,
+        #[command(flatten)]
+        lock: LockOptions,
     },
     /// Leave the draws, and print the transaction hash. Keep the signer running while it has seats
     Unlock {
@@ -51,13 +67,48 @@ enum Command {
     Show {
         /// The account [default: that of the key]
         address: Option<Address>,
+        /// With --work-chain-url: the file that `lock` or `renew` wrote
+        #[arg(long, value_name = "FILE", default_value = "stake.json")]
+        stake_file: PathBuf,
+    },
+    /// With --work-chain-url: print the wallet's owner address, for `pawl key register --owner`
+    Owner,
+    /// With --work-chain-url: lock the coins of an ended lock again, and print the transaction hash
+    Renew {
+        /// The file that `lock` or `renew` wrote
+        #[arg(long, value_name = "FILE")]
+        stake_file: PathBuf,
+        #[command(flatten)]
+        lock: LockOptions,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// With --work-chain-url: pay the coins of an ended lock to the wallet, and print the transaction hash
+    Withdraw {
+        /// The file that `lock` or `renew` wrote
+        #[arg(long, value_name = "FILE", default_value = "stake.json")]
+        stake_file: PathBuf,
+        #[command(flatten)]
+        wait: WaitOptions,
     },
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<ExitCode> {
+pub async fn run(
+    Arguments { command, key_source, node, work_node, fee_rate }: Arguments,
+) -> Result<ExitCode> {
+    if work_node.work_chain_url.is_some() {
+        run_with_wallet(command, &node, Staker::connect(&work_node, &node, fee_rate).await?)
+            .await?;
+        return Ok(ExitCode::SUCCESS);
+    }
     match command {
-        Command::Lock { amount, registration_file, options } => {
+        Command::Owner | Command::Renew { .. } | Command::Withdraw { .. } => {
+            bail!(
+                "this command needs --work-chain-url; on the built-in chain, use `pawl stake unlock`"
+            )
+        }
+        Command::Lock { amount, registration_file, options, .. } => {
             let key = key_source.load_key()?;
             let RegistrationFile { owner, registration } =
                 RegistrationFile::load(&registration_file)?;
@@ -74,11 +125,44 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
             };
             send_action(&node, &key, Action::UnlockStake { public_key }, &options).await?;
         }
-        Command::Show { address } => {
+        Command::Show { address, .. } => {
             show_stakes(&node, key_source.resolve_address(address)?).await?
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Runs `command` on a Bitcoin-family chain.
+async fn run_with_wallet(command: Command, node: &NodeOptions, staker: Staker<'_>) -> Result<()> {
+    let (hash, wait) = match command {
+        Command::Owner => return staker.print_owner().await,
+        Command::Show { address: None, stake_file } => return staker.show_stake(&stake_file).await,
+        Command::Show { .. } => {
+            bail!("this chain has no accounts; name the stake with --stake-file")
+        }
+        Command::Unlock { .. } => {
+            bail!("on this chain a lock ends at its time; then use `pawl stake withdraw`")
+        }
+        Command::Lock { amount, registration_file, options, lock } => {
+            ensure!(
+                options.nonce.is_none(),
+                "this chain has no nonces; repeat the command with the same --output"
+            );
+            let hash = staker.lock_stake(amount, &registration_file, &lock).await?;
+            (hash, (!lock.before_genesis).then_some(options.wait))
+        }
+        Command::Renew { stake_file, lock, wait } => {
+            (staker.renew_stake(&stake_file, &lock).await?, (!lock.before_genesis).then_some(wait))
+        }
+        Command::Withdraw { stake_file, wait } => {
+            (staker.withdraw_stake(&stake_file).await?, Some(wait))
+        }
+    };
+    node.print_result(&serde_json::json!({ "transaction_hash": hash }), &hash.to_string())?;
+    match wait {
+        Some(wait) => wait_for_relayed_transaction(node, hash, &wait).await,
+        None => Ok(()),
+    }
 }
 
 async fn find_locked_key(node: &NodeOptions, address: Address) -> Result<PublicKey> {

@@ -83,6 +83,7 @@ impl Network {
             nodes: (0..node_count).map(create_node).collect(),
             hosts,
             base_port: ports.base_port,
+            work_chain: None,
             checkpoint_interval: None,
         };
         let directory = TempDir::new().unwrap();

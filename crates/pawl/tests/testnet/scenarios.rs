@@ -204,6 +204,7 @@ fn full_scenarios_resolve_at_full_size() {
             hosts,
             base_port: 7400,
             start_unix_ms: 0,
+            history: None,
         };
         let (plan, _) = Plan::derive(settings).unwrap();
         let signers =

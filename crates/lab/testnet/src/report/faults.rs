@@ -71,6 +71,16 @@ fn list_counters(action: &Action, has_end: bool) -> Vec<(String, bool)> {
         }
         Action::ScaleHashRate { .. } => &[(counter::ADJUSTED_NODES, true)],
         Action::Mine { .. } => &[(counter::SERVED_BODIES, false), (counter::REPLAYS, false)],
+        Action::StockFork(_) => &[
+            (counter::BORDER_ADOPTIONS, true),
+            (counter::TEMPLATE_CHECKS, false),
+            (counter::WALLET_CHECKS, false),
+        ],
+        Action::EmptyBlocks { .. } => &[
+            (counter::EMPTY_BLOCKS, true),
+            (counter::INVALID_BLOCKS, false),
+            (counter::PROBED_INVALID_BLOCKS, false),
+        ],
         Action::PauseConsumer {} => &[(counter::CONSUMER_STOPS, true)],
         Action::RestartConsumer { .. } => {
             &[(counter::CONSUMER_STOPS, true), (counter::REPLAYED_CHECKPOINTS, false)]
@@ -159,7 +169,8 @@ impl Analysis<'_> {
             during: self.measure_interval(span),
             first_certificate_after_s: find_worst(Self::measure_first_certificate),
             backlog_credited_after_s: find_worst(Self::measure_backlog),
-            forks: matches!(action, Action::Mine { .. }).then(|| self.measure_forks(occurrences)),
+            forks: matches!(action, Action::Mine { .. } | Action::StockFork(_))
+                .then(|| self.measure_forks(occurrences)),
             stake: action.get_stake_change().map(|_| self.measure_stake(occurrences, &keys)),
             views: matches!(action, Action::Lag(_)).then(|| self.measure_views(occurrences)),
         }

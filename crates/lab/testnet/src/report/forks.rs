@@ -3,10 +3,12 @@
 use std::collections::HashSet;
 
 use pawl_adversary::Release;
+use pawl_certificate::Hash;
 use pawl_history::{Id, Percentiles};
 use serde::Serialize;
 
 use super::{Analysis, Extent, faults::Occurrences, observations::TipChange, to_seconds};
+use crate::scenario::compute_transaction_hash;
 
 /// Counts and extents over the distinct releases.
 #[derive(Debug, Serialize)]
@@ -90,6 +92,19 @@ impl Analysis<'_> {
         nodes.filter_map(|it| measure_recovery(it, &fork, release.fork_point.height)).collect()
     }
 
+    /// Returns the index of each fault that spends a coin or a nonce, and the hash of its public transaction.
+    fn list_fault_subjects(&self) -> Vec<(usize, Hash)> {
+        let (plan, network) = (self.plan, self.network);
+        if network.manifest.work_chain.is_some() {
+            let spends = plan.list_coin_spends(network).into_iter().flatten();
+            return spends
+                .map(|it| (it.fault_index, compute_transaction_hash(it.get_subject())))
+                .collect();
+        }
+        let transactions = plan.create_fault_transactions(&network.manifest.chain_id);
+        transactions.iter().map(|it| (it.fault_index, it.get_subject().get_hash())).collect()
+    }
+
     pub(super) fn measure_forks(&self, occurrences: &Occurrences<'_>) -> ForkReport {
         let observations = self.observations;
         let is_own =
@@ -114,9 +129,9 @@ impl Analysis<'_> {
         let dead_releases = releases.iter().filter(|release| !release.is_live);
         let recovery_times: Vec<_> =
             dead_releases.flat_map(|it| self.list_recovery_times(it)).collect();
-        let transactions = self.plan.create_fault_transactions(&self.network.manifest.chain_id);
-        let double_spends = transactions.iter().filter(|item| is_own(item.fault_index));
-        let double_spends = double_spends.map(|it| Id::from_bytes(&it.get_subject().get_hash().0));
+        let double_spends = self.list_fault_subjects();
+        let double_spends = double_spends.iter().filter(|(fault_index, _)| is_own(*fault_index));
+        let double_spends = double_spends.map(|(_, hash)| Id::from_bytes(&hash.0));
         let first_handoff_us = self.iter_handoff_times().next().unwrap_or(u64::MAX);
         let early_count = times_us.iter().filter(|&&time_us| time_us < first_handoff_us).count();
         let handoff_distances = (self.iter_handoff_times()).flat_map(|handoff_us| {

@@ -66,6 +66,8 @@ pub struct Report {
     pub deferred_transfer_count: u64,
     /// Unrecorded blocks and signatures, of which each restart explains at most one.
     pub unverified_count: usize,
+    /// The changes of tip, in the logs of work-chain nodes, that were compared with the checkpoints.
+    pub checked_tip_change_count: u64,
     /// The sampled proofs that verified, and the latency of the calls that returned them.
     pub proof_count: usize,
     pub proof_latency_ms: Percentiles,
@@ -117,7 +119,7 @@ pub(crate) fn create_run_header(plan: &Plan, network: &Network) -> RunHeader {
         malicious_nodes.map(|index| (index, network.manifest.nodes[index].public_key)).collect();
     let clock_error_ms =
         if plan.is_distributed() { HOST_CLOCK_ERROR_MS } else { PROCESS_CLOCK_ERROR_MS };
-    pawl_observer::create_run_header(&network.genesis, &malicious_nodes, clock_error_ms)
+    pawl_observer::describe_run(&network.genesis, &malicious_nodes, clock_error_ms)
 }
 
 impl Analysis<'_> {
@@ -226,6 +228,7 @@ impl Analysis<'_> {
             unfinalized_transfer_count: transfer_count.saturating_sub(final_count),
             deferred_transfer_count: observations.deferred_transfer_count,
             unverified_count: observations.promises.omissions.len(),
+            checked_tip_change_count: observations.checked_tip_change_count,
             proof_count: observations.proof_latencies_ms.len(),
             proof_latency_ms: Percentiles::from_samples(
                 observations.proof_latencies_ms.iter().copied(),

@@ -60,6 +60,7 @@ pub struct Observations {
     /// The exchange's credits of those.
     pub final_transfers: EventCounts,
     pub deferred_transfer_count: u64,
+    pub checked_tip_change_count: u64,
     pub samples: BTreeMap<NodeIndex, Vec<(u64, Sample)>>,
     pub proof_latencies_ms: Vec<f64>,
     pub disk_bytes: BTreeMap<NodeIndex, u64>,
@@ -224,10 +225,15 @@ impl Reader {
                 let total = &mut observations.deferred_transfer_count;
                 *total = total.saturating_add(deferred_count);
             }
+            Measurement::TipsChecked { change_count } => {
+                let total = &mut observations.checked_tip_change_count;
+                *total = total.saturating_add(change_count);
+            }
             Measurement::Failure { message } => observations.failures.push(message),
             Measurement::Note { message } => observations.notes.push(message),
             Measurement::Sample(_)
             | Measurement::ForkRefused { .. }
+            | Measurement::PivotFinalized { .. }
             | Measurement::StepDone { .. } => {}
         }
     }

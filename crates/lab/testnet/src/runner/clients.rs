@@ -23,7 +23,7 @@ const MAX_ENTRY_NODE_COUNT: usize = 512;
 const STAKE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns nodes spread evenly over the entry groups, without the adversaries.
-fn list_entry_nodes(shared: &Shared) -> Vec<usize> {
+pub(super) fn list_entry_nodes(shared: &Shared) -> Vec<usize> {
     let scenario = shared.plan.get_scenario();
     let nodes =
         scenario.traffic.entry_groups.iter().flat_map(|name| scenario.get_group_range(name));

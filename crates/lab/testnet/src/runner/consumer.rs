@@ -1,15 +1,22 @@
 //! The exchange of a scenario: it trusts only the genesis committee, and credits verified receipts.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
-use pawl_certificate::{Bls, Committee, Hash, Receipt};
+use pawl_certificate::{Address, Bls, Committee, Hash, Receipt};
 use pawl_client::{DepositStream, StreamCursor, VerifiedCheckpoint};
 use pawl_history::{Event, Id};
 use pawl_observer::{describe_certificate, describe_committee, describe_credit, to_id};
 use tokio::sync::mpsc;
 
-use super::{PROOF_COMMITTEE_FILE, PROOF_FILE, Shared, proof_sampler::sample_proofs};
+use super::{
+    PROOF_COMMITTEE_FILE, PROOF_FILE, Shared, proof_sampler::sample_proofs,
+    work_chain::list_watched_recipients,
+};
 use crate::{
     clock::{get_unix_time, sleep_until},
     files::write_json,
@@ -23,6 +30,8 @@ const MAX_NODE_COUNT: usize = 8;
 struct Consumer<'a> {
     shared: &'a Shared,
     scheme: Bls,
+    /// `None` credits every receipt.
+    recipients: Option<HashSet<Address>>,
     /// The checkpoints that are credited, by height. A replay must repeat them exactly.
     checkpoints: HashMap<u64, Id>,
     /// Every cursor since this process started, with the time at which it was reached.
@@ -55,7 +64,9 @@ impl Consumer<'_> {
         if std::mem::replace(&mut self.committee_hash, committee_hash) != committee_hash {
             events.push(Event::Committee(describe_committee(&verified.committee)));
         }
-        for receipt in &verified.receipts {
+        let is_watched =
+            |it: &&Receipt| self.recipients.as_ref().is_none_or(|set| set.contains(&it.recipient));
+        for receipt in verified.receipts.iter().filter(is_watched) {
             let transaction = to_id(&receipt.transaction_hash);
             if !journal.get_past().incomplete_credits.contains(&transaction) {
                 events.push(describe_credit(0, receipt, height));
@@ -121,6 +132,7 @@ async fn credit_deposits(
     let mut consumer = Consumer {
         shared,
         scheme: Bls::default(),
+        recipients: network.manifest.work_chain.as_ref().map(|_| list_watched_recipients(shared)),
         proof_samples,
         checkpoints: journal.get_past().checkpoints.clone(),
         cursors: Vec::new(),

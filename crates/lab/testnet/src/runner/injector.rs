@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use pawl_history::{Event, Id};
 use rustix::process::Signal;
 
-use super::{CLIENT_HOST_INDEX, RunOptions, Shared};
+use super::{CLIENT_HOST_INDEX, RunOptions, Shared, work_chain::WorkNodes};
 use crate::{
     clock::get_unix_time,
     files::{copy_directory, measure_directory, remove_directory},
@@ -21,7 +21,7 @@ use crate::{
     measurement::{Measurement, counter},
     process::{Process, read_last_error, set_core_count, stop_processes},
     recorder::Recorder,
-    scenario::{Action, DirectoryState, Plan, Restart},
+    scenario::{Action, DirectoryState, Fault, Plan, ProcessSelection, Restart},
 };
 
 /// A step that starts later than this has not injected the fault that the scenario describes.
@@ -31,7 +31,7 @@ const MAX_BLOCK_GAP_INTERVALS: f64 = 60.0;
 
 /// At equal times, steps run in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum StepKind {
+pub(super) enum StepKind {
     End,
     Snapshot,
     Start,
@@ -54,14 +54,14 @@ pub(super) struct Injector {
     processes: BTreeMap<usize, Process>,
     /// The nodes that a fault has killed or paused.
     stopped_nodes: BTreeSet<usize>,
+    work_nodes: Option<WorkNodes>,
 }
 
 fn list_steps(plan: &Plan) -> Vec<FaultStep> {
     let mut steps = Vec::new();
     for (fault_index, fault) in plan.faults.iter().enumerate() {
         let action = plan.get_action(fault);
-        let restart =
-            action.get_restart().filter(|it| [it.disk, it.guard].contains(&DirectoryState::Old));
+        let restart = action.get_restart().filter(Restart::needs_snapshot);
         let times = [
             (restart.map(|restart| restart.snapshot_at), StepKind::Snapshot),
             (Some(fault.start), StepKind::Start),
@@ -93,6 +93,11 @@ impl Injector {
             steps: VecDeque::new(),
             processes: BTreeMap::new(),
             stopped_nodes: BTreeSet::new(),
+            work_nodes: (shared.network.manifest.work_chain.as_ref())
+                .map(|_| {
+                    WorkNodes::new(shared.clone(), &options.network_directory, options.host_index)
+                })
+                .transpose()?,
         };
         for (step_index, step) in list_steps(&shared.plan).into_iter().enumerate() {
             if !shared.journal.get_past().step_indexes.contains(&step_index) {
@@ -106,6 +111,9 @@ impl Injector {
 
     /// Starts every node of this host that no fault holds down.
     pub async fn start_nodes(&mut self) -> Result<()> {
+        if let Some(work_nodes) = &mut self.work_nodes {
+            work_nodes.start_nodes().await?;
+        }
         for node_index in self.select_local_nodes(0..self.shared.plan.nodes.len()) {
             if !self.stopped_nodes.contains(&node_index) {
                 self.start_node(node_index)?;
@@ -117,6 +125,14 @@ impl Injector {
 
     pub fn stop_nodes(&mut self) {
         stop_processes(std::mem::take(&mut self.processes).into_values().collect());
+        self.work_nodes.iter_mut().for_each(WorkNodes::stop_nodes);
+    }
+
+    pub async fn check_work_nodes(&self) -> Result<()> {
+        match &self.work_nodes {
+            Some(work_nodes) => work_nodes.check_nodes(&self.list_live_nodes()).await,
+            None => Ok(()),
+        }
     }
 
     /// Returns the nodes that run and that no lasting partition cuts off.
@@ -147,7 +163,7 @@ impl Injector {
                 return Ok(Some(format!("{} ended unexpectedly ({status}): {line}", node.name)));
             }
         }
-        Ok(None)
+        self.work_nodes.as_mut().map_or(Ok(None), WorkNodes::find_unexpected_exit)
     }
 
     pub fn run_due_steps(&mut self) -> Result<()> {
@@ -186,6 +202,7 @@ impl Injector {
     }
 
     pub fn remove_chain_data(&self) -> Result<()> {
+        self.work_nodes.iter().try_for_each(WorkNodes::remove_chain_data)?;
         let nodes = self.select_local_nodes(0..self.shared.plan.nodes.len());
         let mut paths = nodes
             .into_iter()
@@ -233,7 +250,10 @@ impl Injector {
 
     fn update_stopped_nodes(&mut self, step: FaultStep) {
         let fault = &self.shared.plan.faults[step.fault_index];
-        if self.shared.plan.get_action(fault).stops_processes() {
+        let definition = self.shared.plan.get_definition(fault);
+        if definition.action.stops_processes()
+            && definition.target.process != ProcessSelection::Node
+        {
             match step.kind {
                 StepKind::Start => self.stopped_nodes.extend(&fault.nodes),
                 StepKind::End => {
@@ -280,9 +300,19 @@ impl Injector {
         fault_index: usize,
         nodes: &[usize],
     ) -> Result<Option<&'static str>> {
-        let action = self.shared.plan.get_action(&self.shared.plan.faults[fault_index]);
+        let Fault { action, target, .. } =
+            self.shared.plan.get_definition(&self.shared.plan.faults[fault_index]);
         if !action.stops_processes() || nodes.is_empty() {
             return Ok(None);
+        }
+        if let Some(work_nodes) =
+            self.work_nodes.as_mut().filter(|_| target.process != ProcessSelection::Pawl)
+        {
+            let counter =
+                work_nodes.act_on_nodes(kind, fault_index, action.get_restart(), nodes)?;
+            if target.process == ProcessSelection::Node {
+                return Ok(counter);
+            }
         }
         let mut nodes_iter = nodes.iter().copied();
         match (kind, action.get_restart()) {

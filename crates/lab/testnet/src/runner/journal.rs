@@ -181,11 +181,19 @@ impl Journal {
     }
 
     pub fn record_measurement(&self, measurement: Measurement) -> Result<()> {
+        self.record_measurement_at(get_unix_time(), measurement)
+    }
+
+    pub fn record_measurement_at(
+        &self,
+        unix_time: Duration,
+        measurement: Measurement,
+    ) -> Result<()> {
         let mut state = self.lock_state();
         if let Measurement::Failure { message } = &measurement {
             state.failures.push(message.clone());
         }
-        state.recorder.record_measurement(get_unix_time(), measurement);
+        state.recorder.record_measurement(unix_time, measurement);
         state.recorder.flush().context("cannot record a measurement")
     }
 

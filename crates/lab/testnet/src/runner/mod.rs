@@ -6,6 +6,7 @@ mod injector;
 mod journal;
 mod output;
 mod proof_sampler;
+mod work_chain;
 mod workspace;
 
 use std::{
@@ -60,6 +61,8 @@ pub struct RunOptions {
     pub network_directory: PathBuf,
     /// Whether the output has digests in place of most finality reports and signatures.
     pub writes_digests: bool,
+    /// The node of the scenario's `work_chain`. By default it is on `PATH`.
+    pub node_binary: Option<PathBuf>,
 }
 
 /// What the tasks of a run share.
@@ -110,9 +113,14 @@ impl Run {
             return Ok(());
         }
         let mut clients = JoinSet::new();
-        if host_index == CLIENT_HOST_INDEX {
+        let has_work_chain = shared.network.manifest.work_chain.is_some();
+        if has_work_chain {
+            work_chain::spawn_tasks(&shared, host_index, &mut clients);
+        } else if host_index == CLIENT_HOST_INDEX {
             clients.spawn(clients::submit_traffic(shared.clone()));
             clients.spawn(clients::watch_stake_changes(shared.clone()));
+        }
+        if host_index == CLIENT_HOST_INDEX {
             clients.spawn(consumer::consume_deposits(shared.clone()));
         }
         self.injector.start_nodes().await?;
@@ -134,12 +142,16 @@ impl Run {
         }
         self.end_run().await?;
         clients.shutdown().await;
+        self.injector.check_work_nodes().await?;
         let Progress { traffic_count: accepted_count, deferred_count, .. } =
             shared.journal.get_progress(&shared.plan);
         shared.journal.record_measurement(Measurement::TransfersDeferred { deferred_count })?;
         let transfer_count = shared.trace.len();
         if host_index == CLIENT_HOST_INDEX && accepted_count < transfer_count as u64 {
-            clients::record_unanswered_deposits(&shared)?;
+            match has_work_chain {
+                true => work_chain::record_unanswered_deposits(&shared)?,
+                false => clients::record_unanswered_deposits(&shared)?,
+            }
             let message = format!(
                 "nodes had accepted {accepted_count} of {transfer_count} transfers when the run ended"
             );

@@ -14,13 +14,14 @@ use super::{RunOptions, Shared, journal::Journal};
 use crate::{
     clock::get_unix_time,
     files::{create_directory, read_json, remove_directory, write_bytes},
-    layout::Network,
-    manifest::ManifestNode,
+    layout::{Layout, Network, count_ports},
+    manifest::Manifest,
     measurement::Measurement,
     node::PLAN_FILE,
     ports::{PortRange, reserve_ports},
     recorder::HISTORY_FILE,
     scenario::{Plan, RUN_VERSION, RunSettings},
+    work_chain::WorkChainLayout,
 };
 
 /// The first port of every host of a distributed run, unless another is given.
@@ -30,12 +31,17 @@ const DISTRIBUTED_BASE_PORT: u16 = 7400;
 const STARTUP_TIME: Duration = Duration::from_millis(1000);
 const STARTUP_CPU_TIME_PER_NODE: Duration = Duration::from_millis(250);
 const STARTUP_CPU_TIME_PER_RECORD: Duration = Duration::from_millis(2);
+/// A work-chain node validates the history, and two of them create a wallet.
+const STARTUP_CPU_TIME_PER_WORK_NODE: Duration = Duration::from_millis(2000);
 
-fn estimate_start_time(nodes: &[ManifestNode]) -> Result<Duration> {
+fn estimate_start_time(Manifest { nodes, work_chain, .. }: &Manifest) -> Result<Duration> {
     let core_count = std::thread::available_parallelism()?.get() as u32;
     let signer_count = nodes.iter().filter(|node| node.public_key.is_some()).count() as u32;
     let node_time = STARTUP_CPU_TIME_PER_NODE + STARTUP_CPU_TIME_PER_RECORD * signer_count;
-    Ok(get_unix_time() + STARTUP_TIME + node_time * nodes.len() as u32 / core_count)
+    let work_node_count = work_chain.as_ref().map_or(0, |_| nodes.len() as u32 + 3);
+    let cpu_time =
+        node_time * nodes.len() as u32 + STARTUP_CPU_TIME_PER_WORK_NODE * work_node_count;
+    Ok(get_unix_time() + STARTUP_TIME + cpu_time / core_count)
 }
 
 /// Writes the network under another name first, so that `directory` is complete if it exists.
@@ -45,8 +51,7 @@ fn create_network(options: &RunOptions, plan: &mut Plan, network: &Network) -> R
     remove_directory(&partial)?;
     network.write_files(&partial, Some(options.host_index))?;
     if options.start_unix_ms.is_none() {
-        plan.settings.start_unix_ms =
-            estimate_start_time(&network.manifest.nodes)?.as_millis() as u64;
+        plan.settings.start_unix_ms = estimate_start_time(&network.manifest)?.as_millis() as u64;
     }
     write_bytes(&partial.join(PLAN_FILE), serde_json::to_vec(plan)?)?;
     if plan.is_distributed() {
@@ -79,6 +84,32 @@ fn require_equal_settings(directory: &Path, settings: &RunSettings) -> Result<()
     Ok(())
 }
 
+/// Also sets `settings.history`: a resumed run reads it, and a new one mines it.
+fn create_layout(
+    options: &RunOptions,
+    settings: &mut RunSettings,
+    transfer_count: usize,
+    is_resumed: bool,
+) -> Result<Layout> {
+    let mut layout = settings.create_layout()?;
+    let Some(chain) = settings.scenario.work_chain else { return Ok(layout) };
+    ensure!(
+        !chain.has_mweb() || options.hosts.get_count() == 1,
+        "several hosts need work_chain.mweb = false, because each must mine the same history"
+    );
+    let binary = chain.resolve_binary(options.node_binary.as_deref())?;
+    if is_resumed {
+        let plan: Option<Plan> = read_json(&options.network_directory.join(PLAN_FILE)).ok();
+        let history = plan.and_then(|plan| plan.settings.history);
+        layout.work_chain = history.map(|history| WorkChainLayout { binary, ..history.into() });
+    } else {
+        let coin_count = settings.scenario.count_double_spends() + transfer_count;
+        layout.add_work_chain(chain, binary, coin_count)?;
+    }
+    settings.history = layout.work_chain.as_ref().map(|it| it.history.clone());
+    Ok(layout)
+}
+
 pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<PortRange>)> {
     let RunOptions { seed, ref hosts, host_index, .. } = *options;
     let host_count = hosts.get_count();
@@ -87,27 +118,30 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
         "--host-index is {host_index}, but there are {host_count} hosts"
     );
     let mut scenario = options.scenario.clone();
+    // Every host mines a work chain's history, which has a coin for each transfer.
     let trace = match scenario.take_trace()? {
-        _ if host_index != super::CLIENT_HOST_INDEX => Vec::new(),
+        _ if host_index != super::CLIENT_HOST_INDEX && scenario.work_chain.is_none() => Vec::new(),
         Some(trace) => trace,
         None => scenario.generate_traffic(seed)?,
     };
     let node_count = scenario.groups.values().map(|group| group.count).sum();
+    let port_count = count_ports(hosts, node_count, scenario.work_chain.is_some());
     let needs_ports = options.base_port.is_none() && host_count == 1;
-    let ports = needs_ports.then(|| reserve_ports(hosts.count_ports(node_count))).transpose()?;
+    let ports = needs_ports.then(|| reserve_ports(port_count)).transpose()?;
     let base_port = options.base_port.or(ports.as_ref().map(|ports| ports.base_port));
-    let settings = RunSettings {
+    let mut settings = RunSettings {
         version: RUN_VERSION,
         scenario,
         seed,
         hosts: hosts.clone(),
         base_port: base_port.unwrap_or(DISTRIBUTED_BASE_PORT),
         start_unix_ms: options.start_unix_ms.unwrap_or(0),
+        history: None,
     };
-    let (mut plan, network) = Plan::derive(settings)?;
-
     let directory = &options.network_directory;
     let is_resumed = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    let layout = create_layout(options, &mut settings, trace.len(), is_resumed)?;
+    let (mut plan, network) = Plan::derive_from_layout(settings, layout)?;
     if is_resumed {
         require_equal_settings(directory, &plan.settings)?;
     } else {

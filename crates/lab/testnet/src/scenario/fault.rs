@@ -5,6 +5,8 @@ use std::time::Duration;
 use pawl_adversary::{Behavior, Strategy};
 use serde::{Deserialize, Serialize};
 
+use super::{NodeDisk, ProcessSelection, StockFork};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
@@ -42,6 +44,7 @@ pub struct Target {
     pub seats: Option<u32>,
     /// Selects this many nodes at random.
     pub node_count: Option<usize>,
+    pub process: ProcessSelection,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +82,13 @@ pub enum Action {
         #[serde(default)]
         double_spend_count: u32,
     },
+    StockFork(StockFork),
+    /// The target's miners extend only their own blocks, which are empty, as far as certificates allow.
+    EmptyBlocks {
+        /// How often its pawl nodes also relay an invalid block on a lighter branch.
+        #[serde(default, with = "humantime_serde")]
+        invalid_block_interval: Option<Duration>,
+    },
     /// The target's signers deviate from the protocol.
     Misbehave {
         behaviors: Vec<Behavior>,
@@ -98,6 +108,7 @@ pub enum Action {
 pub struct Restart {
     pub disk: DirectoryState,
     pub guard: DirectoryState,
+    pub node_disk: NodeDisk,
     /// When the copy for `DirectoryState::Old` is taken.
     #[serde(with = "humantime_serde")]
     pub snapshot_at: Duration,
@@ -168,6 +179,12 @@ impl Branch {
     }
 }
 
+impl Restart {
+    pub fn needs_snapshot(&self) -> bool {
+        [self.disk, self.guard].contains(&DirectoryState::Old) || self.node_disk == NodeDisk::Old
+    }
+}
+
 impl Action {
     pub fn get_restart(&self) -> Option<Restart> {
         match self {
@@ -188,11 +205,15 @@ impl Action {
     }
 
     pub fn is_adversary(&self) -> bool {
-        matches!(self, Self::Mine { .. } | Self::Misbehave { .. })
+        matches!(self, Self::Mine { .. } | Self::Misbehave { .. } | Self::EmptyBlocks { .. })
     }
 
     pub fn is_on_consumer(&self) -> bool {
         matches!(self, Self::PauseConsumer {} | Self::RestartConsumer { .. })
+    }
+
+    pub fn has_target(&self) -> bool {
+        !self.is_on_consumer() && !matches!(self, Self::StockFork(_))
     }
 
     /// Returns whether it happens at one time, and so has no duration.

@@ -5,6 +5,7 @@ mod plan;
 mod schema;
 mod transactions;
 mod validation;
+mod work_chain;
 
 use std::path::Path;
 
@@ -13,6 +14,7 @@ pub use fault::*;
 pub use plan::*;
 pub use schema::*;
 pub use transactions::*;
+pub use work_chain::*;
 
 /// Copies the keys of `overrides` into `table`, descending into the tables that both have.
 fn merge_table(table: &mut toml::Table, overrides: toml::Table) {

@@ -12,6 +12,7 @@ use super::{Action, Fault, Group, Role, Scenario, Target, derive_attacker_key};
 use crate::{
     hosts::Hosts,
     layout::{Layout, Network, NodeLayout, create_funded_account},
+    work_chain::{ChainHistory, WorkChainLayout},
 };
 
 pub const RUN_VERSION: u32 = 1;
@@ -30,6 +31,9 @@ pub struct RunSettings {
     pub base_port: u16,
     /// When mining, traffic and the scenario's clock start.
     pub start_unix_ms: u64,
+    /// The blocks up to the anchor, for a scenario with a `work_chain`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<ChainHistory>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -118,10 +122,9 @@ impl Scenario {
     }
 }
 
-impl Plan {
-    /// Derives the network and the plan. Neither depends on `settings.start_unix_ms`.
-    pub fn derive(settings: RunSettings) -> Result<(Self, Network)> {
-        let RunSettings { ref scenario, seed, .. } = settings;
+impl RunSettings {
+    pub fn create_layout(&self) -> Result<Layout> {
+        let RunSettings { ref scenario, seed, .. } = *self;
         let faults = scenario.list_occurrences();
         let mut extra_accounts = Vec::new();
         for (fault_index, fault) in faults.iter().enumerate() {
@@ -131,9 +134,9 @@ impl Plan {
             }
         }
         let groups = scenario.groups.values();
-        let network = Network::derive(Layout {
+        Ok(Layout {
             seed,
-            unix_time: match settings.start_unix_ms {
+            unix_time: match self.start_unix_ms {
                 0 => std::time::UNIX_EPOCH.elapsed()?,
                 start_unix_ms => Duration::from_millis(start_unix_ms),
             },
@@ -141,10 +144,25 @@ impl Plan {
             account_count: scenario.chain.account_count,
             extra_accounts,
             nodes: groups.clone().flat_map(|group| scenario.create_node_layouts(group)).collect(),
-            hosts: settings.hosts.clone(),
-            base_port: settings.base_port,
+            hosts: self.hosts.clone(),
+            base_port: self.base_port,
             checkpoint_interval: scenario.chain.checkpoint_interval,
-        })?;
+            work_chain: self.history.clone().map(WorkChainLayout::from),
+        })
+    }
+}
+
+impl Plan {
+    /// Derives the network and the plan.
+    pub fn derive(settings: RunSettings) -> Result<(Self, Network)> {
+        let layout = settings.create_layout()?;
+        Self::derive_from_layout(settings, layout)
+    }
+
+    /// `layout` is that of `settings`, with what a work chain's nodes need to start.
+    pub fn derive_from_layout(settings: RunSettings, layout: Layout) -> Result<(Self, Network)> {
+        let (scenario, network) = (&settings.scenario, Network::derive(layout)?);
+        let (faults, groups) = (scenario.list_occurrences(), scenario.groups.values());
         let members = network.committee.get_record().members.iter();
         let seats: HashMap<_, _> = members.map(|it| (Some(it.public_key), it.seats)).collect();
         let positions = (0..).zip(groups).flat_map(|(group_index, group)| {
@@ -214,7 +232,7 @@ impl Plan {
     fn resolve_targets(&mut self, fault_index: usize) -> Result<()> {
         let fault = &self.faults[fault_index];
         let Fault { target, action, .. } = self.get_definition(fault);
-        if action.is_on_consumer() {
+        if !action.has_target() {
             return Ok(());
         }
         let nodes = self.select_nodes(&fault.name, target, &[]).context("target")?;

@@ -7,7 +7,7 @@ use pawl_chain::Parameters;
 use serde::{Deserialize, Serialize};
 
 use super::Fault;
-use crate::layout::DEFAULT_STAKE;
+use crate::{layout::DEFAULT_STAKE, work_chain::WorkChain};
 
 pub const SCENARIO_VERSION: u32 = 1;
 
@@ -26,6 +26,8 @@ pub struct Scenario {
     pub node_core_count: Option<NonZeroUsize>,
     #[serde(default)]
     pub chain: Chain,
+    /// Runs the scenario beside unmodified nodes of this chain, and not on the built-in one.
+    pub work_chain: Option<WorkChain>,
     #[serde(default)]
     pub sites: Sites,
     pub groups: BTreeMap<String, Group>,

@@ -29,6 +29,10 @@ impl Scenario {
         );
         require_range("chain.blocks_per_s", self.chain.blocks_per_s, 1000.0)?;
         self.validate_sites().context("sites")?;
+        ensure!(
+            self.work_chain.is_none() || self.sites.round_trips_ms.is_empty(),
+            "sites.round_trips_ms exists only on the built-in chain"
+        );
         for (name, group) in &self.groups {
             self.validate_group(group).with_context(|| format!("groups.{name}"))?;
         }
@@ -143,8 +147,8 @@ impl Scenario {
         let Fault { action, target, .. } = fault;
         self.validate_target(target).context("target")?;
         ensure!(
-            action.is_on_consumer() == (*target == Target::default()),
-            "target is required, except for an action on the consumer, which takes none"
+            action.has_target() != (*target == Target::default()),
+            "target is required, except for stock_fork and an action on the consumer, which take none"
         );
         ensure!(
             !action.is_instantaneous() || fault.duration.is_none(),
@@ -166,7 +170,9 @@ impl Scenario {
             last_end = last_end.saturating_add(repeat.interval.saturating_mul(count - 1));
         }
         ensure!(last_end < self.duration, "it ends at {last_end:?}, not before the run's duration");
-        self.validate_action(fault).context("action")
+        self.validate_work_chain_fault(fault)
+            .and_then(|()| self.validate_action(fault))
+            .context("action")
     }
 
     fn validate_action(&self, fault: &Fault) -> Result<()> {
@@ -176,9 +182,8 @@ impl Scenario {
         };
         match &fault.action {
             Action::Kill(restart) | Action::PowerLoss(restart) => {
-                let is_old = [restart.disk, restart.guard].contains(&DirectoryState::Old);
                 ensure!(
-                    !is_old || restart.snapshot_at <= fault.start,
+                    !restart.needs_snapshot() || restart.snapshot_at <= fault.start,
                     "snapshot_at is after start"
                 );
                 let keeps_guard = restart.guard == DirectoryState::Same;
@@ -203,7 +208,10 @@ impl Scenario {
                     ensure!(
                         matches!(
                             action,
-                            Some(Action::Mine { strategy: Strategy::PrivateFork(_), .. })
+                            Some(
+                                Action::Mine { strategy: Strategy::PrivateFork(_), .. }
+                                    | Action::StockFork(_)
+                            )
                         ),
                         "branch: there is no fault {name:?} that mines a private_fork"
                     );
@@ -219,6 +227,8 @@ impl Scenario {
                 ensure!(is_on_signers(&fault.target), "the target must be groups of signers");
             }
             Action::Pause {}
+            | Action::StockFork(_)
+            | Action::EmptyBlocks { .. }
             | Action::ClockSkew { .. }
             | Action::PauseConsumer {}
             | Action::RestartConsumer { .. } => {}

@@ -7,6 +7,7 @@ use pawl_testnet::{
     hosts::Hosts,
     layout::{DEFAULT_STAKE, Layout, MAX_NODE_COUNT, Network, NodeLayout},
     scenario::Chain,
+    work_chain::{WorkChain, WorkChainKind},
 };
 
 #[derive(clap::Args)]
@@ -49,7 +50,7 @@ pub struct Arguments {
     /// Number of test accounts to fund with 10^12 units each
     #[arg(long, default_value_t = Chain::default().account_count)]
     accounts: u64,
-    /// The first port; each node takes two, for peers and for RPC
+    /// The first port; each node takes two, for peers and for RPC, and its --work-chain node three
     #[arg(long, default_value_t = 7400)]
     base_port: u16,
     /// A file with one host name or address per line, over which the nodes are spread
@@ -58,6 +59,12 @@ pub struct Arguments {
     /// Determines the keys and the chain id [default: random]
     #[arg(long)]
     seed: Option<u64>,
+    /// Run beside unmodified regtest nodes of `litecoin` or `bitcoin` [default: the built-in chain]
+    #[arg(long, value_name = "CHAIN")]
+    work_chain: Option<WorkChainKind>,
+    /// The work chain's node [default: litecoind or bitcoind on PATH]
+    #[arg(long, value_name = "FILE", requires = "work_chain")]
+    node_binary: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -75,6 +82,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let chain = Chain {
         confirmation_delay: arguments.confirmation_delay,
         inclusion_grace: arguments.inclusion_grace,
+        blocks_per_s: if block_rate > 0.0 { block_rate } else { Chain::default().blocks_per_s },
         difficulty: arguments.difficulty,
         seat_count: arguments.seats,
         cohort_count: arguments.cohorts,
@@ -88,7 +96,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         blocks_per_s: block_rate / node_count as f64,
         ..NodeLayout::default()
     };
-    let network = Network::derive(Layout {
+    let mut layout = Layout {
         seed: arguments.seed.unwrap_or_else(pawl_testnet::layout::generate_seed),
         unix_time: std::time::UNIX_EPOCH.elapsed()?,
         parameters: chain.to_parameters(),
@@ -98,8 +106,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         hosts: Hosts::load(arguments.hosts.as_deref())?,
         base_port: arguments.base_port,
         checkpoint_interval: None,
-    })?;
-    network.write_files(directory, None)?;
+        work_chain: None,
+    };
+    if let Some(chain) = arguments.work_chain.map(WorkChain::from) {
+        let binary = chain.resolve_binary(arguments.node_binary.as_deref())?;
+        layout.add_work_chain(chain, binary, 0)?;
+    }
+    Network::derive(layout)?.write_files(directory, None)?;
     println!(
         "wrote {node_count} nodes, {signer_count} of them signers, to {}",
         directory.display()

@@ -34,6 +34,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let manifest = Manifest::load(&arguments.directory)?;
+    ensure!(
+        manifest.work_chain.is_none(),
+        "this network has no test accounts; pay with the wallet at the first node's work_chain_rpc_url"
+    );
     let trace = match &arguments.trace {
         Some(path) => {
             let output = arguments.output.as_ref().and_then(|output| output.canonicalize().ok());

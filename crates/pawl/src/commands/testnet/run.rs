@@ -32,7 +32,7 @@ pub struct Arguments {
     /// Replaces the scenario's traffic
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
-    /// The first port; each node takes two [default: free ports; 7400 on several hosts]
+    /// The first port; each node takes two, and its work-chain node three [default: free ports; 7400 on several hosts]
     #[arg(long)]
     base_port: Option<u16>,
     /// Replaces a value of the scenario, for example groups.relays.count=100
@@ -56,6 +56,9 @@ pub struct Arguments {
     /// Keep the nodes' chain data after the run
     #[arg(long)]
     keep_data: bool,
+    /// The node of the scenario's work chain [default: litecoind or bitcoind on PATH]
+    #[arg(long, value_name = "FILE")]
+    node_binary: Option<PathBuf>,
 }
 
 fn create_options(arguments: &Arguments) -> anyhow::Result<RunOptions> {
@@ -81,6 +84,7 @@ fn create_options(arguments: &Arguments) -> anyhow::Result<RunOptions> {
             .unwrap_or(output_directory.join("network")),
         output_directory,
         writes_digests: arguments.digest,
+        node_binary: arguments.node_binary.clone(),
     })
 }
 

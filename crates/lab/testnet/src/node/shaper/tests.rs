@@ -40,6 +40,7 @@ fn create_shaper(node_index: usize) -> Shaper {
         hosts,
         base_port: 7400,
         start_unix_ms: 0,
+        history: None,
     };
     let mut shaper = Shaper::new(&Plan::derive(settings).unwrap().0, node_index);
     let input = Input::Connected {

@@ -1,0 +1,125 @@
+//! Blocks and stake of a Bitcoin-family chain, as the RPC returns them. A hash has the digits that
+//! the chain's own node shows.
+
+use pawl_certificate::{Amount, BitcoinHeader, Hash, PublicKey, RawHeader, Seats};
+use pawl_status::RefusedFork;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockSelector,
+    methods::{Method, define_methods},
+};
+
+define_methods! {
+    /// Returns the work chain, the state of its nodes, and what new stake needs.
+    "pawl_getWorkChain" GetWorkChain {} -> WorkChainInfo;
+
+    /// Returns a block's header and whether it is final.
+    "pawl_getBlock" GetLinearBlock {
+        pub block: BlockSelector,
+        /// Returns an unfinalized block by hash or height even if the node may be behind.
+        pub allow_stale: Option<bool>,
+    } -> LinearBlockInfo;
+
+    /// Returns the headers of consecutive final blocks, in ascending order.
+    "pawl_getHeaders" GetLinearHeaders {
+        /// The first height, above the anchor's.
+        pub height: u64,
+        pub limit: Option<usize>,
+    } -> Vec<BitcoinHeader>;
+
+    /// Returns the pivot blocks of consecutive heights, and the refused forks.
+    "pawl_getDag" GetLinearChain {
+        /// The first height. By default the range ends at the tip.
+        pub height: Option<u64>,
+        /// The number of heights; 100 by default.
+        pub limit: Option<usize>,
+        /// Returns the node's own view even if it may be behind.
+        pub allow_stale: Option<bool>,
+    } -> LinearChainView;
+
+    /// Returns the final stake outputs of a signing key, or null.
+    "pawl_getLockedStake" GetLockedStake { pub public_key: PublicKey } -> Option<LockedStake>;
+
+    /// Passes a signed transaction to the enforcing node, and relays it. Repeating the call is safe.
+    "pawl_sendTransaction" SendRawTransaction {
+        /// The chain's own serialization, in hexadecimal.
+        pub transaction: String,
+    } -> crate::SentTransaction;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct WorkChainInfo {
+    /// Such as `litecoin` or `bitcoin-regtest`.
+    pub network: String,
+    pub anchor_hash: Hash,
+    pub anchor_height: u64,
+    /// The height of each node's tip. Null unless that node is configured and connected.
+    pub enforcing_height: Option<u64>,
+    pub border_height: Option<u64>,
+    pub final_only_height: Option<u64>,
+    /// The least amount of a stake output.
+    pub minimum_stake: Amount,
+    /// The least total with which a new key is drawn.
+    pub minimum_first_stake: Amount,
+    /// An output counts as stake only while its lock lasts at least this much longer.
+    pub lock_margin_ms: u64,
+    /// A new lock that is shorter than this ends before a draw reads it.
+    pub min_lock_duration_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LinearBlockInfo {
+    pub hash: Hash,
+    pub parent_hash: Hash,
+    pub height: u64,
+    /// Unix time as claimed by the miner.
+    pub timestamp_ms: u64,
+    pub raw_header: RawHeader,
+    pub is_final: bool,
+    pub is_pivot: bool,
+    /// The checkpoint that made it final; 0 for the anchor and its ancestors.
+    pub checkpoint_height: Option<u64>,
+    /// Unless final: the newest checkpoint, as of which it is not.
+    pub unfinalized_at_height: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LinearChainView {
+    /// In ascending order, without the anchor's ancestors.
+    pub blocks: Vec<LinearBlockInfo>,
+    /// The most recently refused forks, oldest first.
+    pub refused_forks: Vec<RefusedFork>,
+    /// The newest checkpoint, for which this answer holds.
+    pub checkpoint_height: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LockedStake {
+    pub public_key: PublicKey,
+    /// The total that counts as stake.
+    pub amount: Amount,
+    /// Seats in the current committee.
+    pub seats: Seats,
+    pub is_suspended: bool,
+    /// Whether the key has signed twice, and so is never drawn again.
+    pub is_excluded: bool,
+    /// The unspent ones.
+    pub outputs: Vec<LockedOutput>,
+    /// The newest checkpoint, for which this answer holds.
+    pub checkpoint_height: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LockedOutput {
+    pub transaction_hash: Hash,
+    pub output_index: u32,
+    pub amount: Amount,
+    /// The part of `amount` that counts as stake. Zero once the lock ends too soon.
+    pub staked_amount: Amount,
+    /// The compressed key that can spend it, in hexadecimal.
+    pub owner_key: String,
+    /// Unix time in seconds, after which the output can be spent.
+    pub lock_time: u32,
+}

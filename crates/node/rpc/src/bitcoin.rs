@@ -1,0 +1,381 @@
+//! The methods of a node that runs beside a Bitcoin-family chain.
+
+use std::{io, sync::Arc, time::Duration};
+
+use pawl_api::{limits::*, methods::*, work_chain::*, *};
+use pawl_bitcoin::{BitcoinBackend, BitcoinGenesis, FinalBlockReader, NodeRole, StakeOutput};
+use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient, get_tip};
+use pawl_certificate::{Amount, BitcoinHeader, BlockId, DepositProof, Hash, RawHeader};
+use pawl_finality::receipt_tables::load_position;
+use pawl_gadget::{CheckpointChain, EngineError, Gadget};
+use pawl_store::Store;
+use serde::de::IgnoredAny;
+use tokio::sync::Semaphore;
+
+use crate::{
+    RpcConfig, RpcServer, ServedEngine,
+    blocks::DEFAULT_DAG_HEIGHTS,
+    engine_handle::{EngineHandle, LookupKind, QueryResult},
+    freshness::{create_state_error, require_current},
+    history::{report_absence, report_corruption, resolve_limit},
+    methods::RegistryBuilder,
+    proofs,
+    view::NodeView,
+};
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Calls that wait for the enforcing node. More would fill its work queue, and delay validation.
+const MAX_NODE_CALLS: usize = 2;
+/// The node's `RPC_DESERIALIZATION_ERROR` and `RPC_VERIFY_ALREADY_IN_CHAIN`.
+const UNDECODABLE_CODE: i32 = -22;
+const ALREADY_MINED_CODE: i32 = -27;
+
+type BitcoinGadget = Gadget<BitcoinBackend>;
+
+impl ServedEngine for BitcoinGadget {
+    fn prepare_reads(&mut self, now: Duration) -> Result<Option<Status>, EngineError> {
+        if !self.prepare_query(now)? {
+            return Ok(None);
+        }
+        let mut status = self.create_status()?;
+        if self.get_backend().get_node_tip(NodeRole::Enforcing).is_none() {
+            status.reason = format!("the enforcing node is not connected; {}", status.reason);
+        }
+        Ok(Some(status))
+    }
+
+    fn get_checkpoint_chain(&self) -> &CheckpointChain {
+        self.get_checkpoints()
+    }
+
+    fn list_refused_forks(&self) -> Vec<RefusedFork> {
+        self.get_backend().get_refused_forks().to_vec()
+    }
+}
+
+/// The enforcing node, which holds the mempool.
+struct MempoolNode {
+    client: RpcClient,
+    permits: Semaphore,
+}
+
+impl RpcServer<BitcoinGadget> {
+    /// Binds the port. `store` is that of the gadget, and `client` reaches its enforcing node.
+    pub async fn start_beside_node(
+        config: &RpcConfig,
+        store: Arc<dyn Store>,
+        genesis: &BitcoinGenesis,
+        client: RpcClient,
+    ) -> io::Result<Self> {
+        let (network, anchor) = (genesis.work_chain, genesis.anchor);
+        let client = client.with_timeout(NODE_TIMEOUT);
+        let node = Arc::new(MempoolNode { client, permits: Semaphore::new(MAX_NODE_CALLS) });
+        let register_methods = move |builder: &mut RegistryBuilder| {
+            add_lookup(builder, LookupKind::Point, move |gadget, _, _: GetWorkChain| {
+                Ok(describe_work_chain(gadget, network.to_string(), anchor))
+            });
+            add_lookup(builder, LookupKind::Point, get_block);
+            add_lookup(builder, LookupKind::Scan, move |gadget, status, parameters| {
+                get_chain(gadget, status, anchor, parameters)
+            });
+            builder.add_method(move |handle: EngineHandle, parameters| async move {
+                handle.read_view(move |view| get_headers(view, anchor, parameters)).await
+            });
+            add_lookup(builder, LookupKind::Point, get_locked_stake);
+            add_node_method(builder, &node, |node, handle, it: GetTransaction| async move {
+                find_transaction(&node, &handle, it.transaction_hash).await
+            });
+            add_node_method(builder, &node, get_deposit_proof);
+            add_node_method(builder, &node, send_transaction);
+        };
+        Self::start_with_methods(config, store, register_methods).await
+    }
+}
+
+fn add_lookup<M: Method>(
+    builder: &mut RegistryBuilder,
+    kind: LookupKind,
+    answer: impl Fn(&BitcoinGadget, &Status, M) -> QueryResult<M::Output> + Copy + Send + Sync + 'static,
+) {
+    builder.add_method(move |handle: EngineHandle, parameters: M| async move {
+        handle.inspect_engine(kind, move |gadget, status| answer(gadget, status, parameters)).await
+    });
+}
+
+fn add_node_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + Send>(
+    builder: &mut RegistryBuilder,
+    node: &Arc<MempoolNode>,
+    answer: impl Fn(Arc<MempoolNode>, EngineHandle, M) -> F + Copy + Send + Sync + 'static,
+) {
+    let node = node.clone();
+    builder.add_method(move |handle, parameters| answer(node.clone(), handle, parameters));
+}
+
+fn describe_work_chain(gadget: &BitcoinGadget, network: String, anchor: BlockId) -> WorkChainInfo {
+    let get_height = |role| gadget.get_backend().get_node_tip(role).map(|tip| tip.height);
+    let election = gadget.get_checkpoints().get_election();
+    let parameters = &election.get_context().parameters;
+    let seat_share =
+        election.get_pending_stake().map(|it| it.compute_seat_share(parameters.seat_count));
+    let term_ms =
+        parameters.term_length.saturating_mul(parameters.get_block_interval().as_millis() as u64);
+    WorkChainInfo {
+        network,
+        anchor_hash: anchor.hash,
+        anchor_height: anchor.height,
+        enforcing_height: get_height(NodeRole::Enforcing),
+        border_height: get_height(NodeRole::Border),
+        final_only_height: get_height(NodeRole::FinalOnly),
+        minimum_stake: parameters.minimum_stake,
+        minimum_first_stake: parameters.minimum_stake.max(seat_share.unwrap_or(Amount(0))),
+        lock_margin_ms: parameters.stake.lock_time_ms,
+        min_lock_duration_ms: parameters.stake.lock_time_ms
+            + parameters.confirmation_delay_ms
+            + term_ms,
+    }
+}
+
+fn describe_block(status: &Status, block: pawl_bitcoin::BlockInfo) -> LinearBlockInfo {
+    let is_final = block.checkpoint_height.is_some();
+    LinearBlockInfo {
+        hash: block.id.hash,
+        parent_hash: block.header.get_parent_hash(),
+        height: block.id.height,
+        timestamp_ms: u64::from(block.header.decode().time) * 1000,
+        raw_header: RawHeader(block.header.0),
+        is_final,
+        is_pivot: block.is_pivot,
+        checkpoint_height: block.checkpoint_height,
+        unfinalized_at_height: (!is_final).then_some(status.checkpoint_height),
+    }
+}
+
+fn get_block(
+    gadget: &BitcoinGadget,
+    status: &Status,
+    GetLinearBlock { block: selector, allow_stale }: GetLinearBlock,
+) -> QueryResult<LinearBlockInfo> {
+    let backend = gadget.get_backend();
+    let block = match selector {
+        BlockSelector::Hash(hash) => backend.get_block(&hash)?,
+        BlockSelector::PivotHeight(height) => backend.get_pivot_block(height)?,
+        BlockSelector::Latest => {
+            backend.get_pivot_block(require_current(status).map(|_| status.tip_height)?)?
+        }
+        BlockSelector::Finalized => {
+            backend.get_pivot_block(require_current(status).map(|_| status.finalized_height)?)?
+        }
+    };
+    let Some(block) = block else {
+        let message =
+            "this node has no such block that is final or can become final, from the anchor on";
+        return Err(report_absence(status, ErrorCode::NotFound, message.into()));
+    };
+    if block.checkpoint_height.is_none() && allow_stale != Some(true) {
+        require_current(status)?;
+    }
+    Ok(describe_block(status, block))
+}
+
+fn get_headers(
+    view: &NodeView,
+    anchor: BlockId,
+    parameters: GetLinearHeaders,
+) -> QueryResult<Vec<BitcoinHeader>> {
+    let (first, newest) = (parameters.height, view.status.finalized_height);
+    let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
+    if first <= anchor.height {
+        let reason = format!("expected more than {}, the height of the anchor", anchor.height);
+        return Err(RpcError::for_parameter("height", reason).into());
+    }
+    if first > newest {
+        let message = format!("height {first} is not final; the newest is {newest}");
+        return Err(report_absence(&view.status, ErrorCode::NotFinal, message));
+    }
+    let reader = FinalBlockReader::new(view.snapshot.clone());
+    let load_header = |height| {
+        let block = reader
+            .get_by_height(height)?
+            .ok_or_else(|| report_corruption(format!("header {height}")))?;
+        Ok(BitcoinHeader { raw_header: RawHeader(block.header.0) })
+    };
+    (first..=newest).take(limit).map(load_header).collect()
+}
+
+fn get_chain(
+    gadget: &BitcoinGadget,
+    status: &Status,
+    anchor: BlockId,
+    GetLinearChain { height, limit, allow_stale }: GetLinearChain,
+) -> QueryResult<LinearChainView> {
+    let limit = resolve_limit(limit.or(Some(DEFAULT_DAG_HEIGHTS)), MAX_DAG_HEIGHTS)?;
+    if allow_stale != Some(true) {
+        require_current(status)?;
+    }
+    let first = height.unwrap_or((status.tip_height + 1).saturating_sub(limit as u64));
+    let mut blocks = Vec::new();
+    for height in (first..=status.tip_height).take(limit).filter(|it| *it >= anchor.height) {
+        let block = gadget.get_backend().get_pivot_block(height)?;
+        blocks.extend(block.map(|block| describe_block(status, block)));
+    }
+    let (refused_forks, checkpoint_height) =
+        (gadget.list_refused_forks(), status.checkpoint_height);
+    Ok(LinearChainView { blocks, refused_forks, checkpoint_height })
+}
+
+fn get_locked_stake(
+    gadget: &BitcoinGadget,
+    status: &Status,
+    GetLockedStake { public_key }: GetLockedStake,
+) -> QueryResult<Option<LockedStake>> {
+    let (checkpoint_height, backend) = (require_current(status)?, gadget.get_backend());
+    let (stake, outputs) =
+        (backend.get_stake(&public_key), backend.list_stake_outputs(&public_key));
+    if stake.is_none() && outputs.is_empty() {
+        return Ok(None);
+    }
+    let committee = &gadget.get_checkpoints().get_election().get_context().committee;
+    let member = committee.find_member(&public_key).and_then(|it| committee.get_member(it).ok());
+    let describe_output = |output: StakeOutput| LockedOutput {
+        transaction_hash: output.transaction_hash,
+        output_index: output.output_index,
+        amount: output.amount,
+        staked_amount: output.staked_amount,
+        owner_key: const_hex::encode_prefixed(output.lock.owner_key.0),
+        lock_time: output.lock.lock_time,
+    };
+    Ok(Some(LockedStake {
+        public_key,
+        amount: stake.map_or(Amount(0), |stake| stake.amount),
+        seats: member.map_or(0, |member| member.seats),
+        is_suspended: stake.is_some_and(|stake| stake.suspended_term.is_some()),
+        is_excluded: stake.is_some_and(|stake| stake.is_forfeited),
+        outputs: outputs.into_iter().map(describe_output).collect(),
+        checkpoint_height,
+    }))
+}
+
+fn report_unavailable(error: CallError) -> RpcError {
+    tracing::debug!(error = error.to_string(), "a client's call did not reach the enforcing node");
+    RpcError::new(ErrorCode::Syncing, "the enforcing node does not answer")
+}
+
+impl MempoolNode {
+    async fn run_calls<T>(
+        &self,
+        calls: impl Future<Output = Result<T, CallError>>,
+    ) -> Result<T, CallError> {
+        let _permit = self.permits.acquire().await;
+        calls.await
+    }
+
+    /// Returns whether the mempool has the transaction, and a tip that is not older than that answer.
+    async fn find_transaction(&self, hash: Hash) -> Result<(bool, BlockId), CallError> {
+        let result = self.client.call::<IgnoredAny>("getmempoolentry", [NodeHash(hash)]).await;
+        match result {
+            Ok(_) | Err(CallError::Refused { .. }) => {
+                Ok((result.is_ok(), get_tip(&self.client).await?))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn send_transaction(&self, digits: &str) -> Result<Hash, CallError> {
+        #[derive(serde::Deserialize)]
+        struct Decoded {
+            txid: NodeHash,
+        }
+        match self.client.call::<NodeHash>("sendrawtransaction", [digits]).await {
+            Err(CallError::Refused { code: ALREADY_MINED_CODE, .. }) => {
+                Ok(self.client.call::<Decoded>("decoderawtransaction", [digits]).await?.txid.0)
+            }
+            result => Ok(result?.0),
+        }
+    }
+}
+
+async fn find_transaction(
+    node: &MempoolNode,
+    handle: &EngineHandle,
+    hash: Hash,
+) -> Result<TransactionInfo, RpcError> {
+    let create_info = move |status| TransactionInfo {
+        transaction_hash: hash,
+        status,
+        block_hash: None,
+        checkpoint_height: None,
+        unfinalized_at_height: None,
+        halted_chain_id: None,
+    };
+    let read_position = move |view: &NodeView| {
+        Ok((load_position(&*view.snapshot, &hash)?, view.status.checkpoint_height))
+    };
+    // A transaction moves from the mempool to a block and then to a checkpoint. So a search in the
+    // opposite order is complete only if neither the tip nor the checkpoint has changed during it.
+    loop {
+        let (position, read_height) = handle.read_view(read_position).await?;
+        if let Some(position) = position {
+            let checkpoint_height = Some(position.checkpoint_height);
+            return Ok(TransactionInfo {
+                checkpoint_height,
+                ..create_info(TransactionStatus::Final)
+            });
+        }
+        let result = node.run_calls(node.find_transaction(hash)).await;
+        let (is_pending, node_tip) = result.map_err(report_unavailable)?;
+        let find_block = move |gadget: &BitcoinGadget, status: &Status| {
+            let unfinalized_at_height = Some(require_current(status)?);
+            let block_hash = gadget.get_backend().find_mining_block(&hash)?.map(|it| it.hash);
+            let info = match block_hash {
+                Some(_) => create_info(TransactionStatus::Mined),
+                None if status.checkpoint_height != read_height => return Ok(None),
+                None if is_pending => create_info(TransactionStatus::Pending),
+                None if gadget.get_backend().get_block(&node_tip.hash)?.is_none() => {
+                    let message = "the enforcing node has a block that this node has yet to read";
+                    return Err(RpcError::new(ErrorCode::Syncing, message).into());
+                }
+                None => {
+                    let message = format!("transaction {hash} is unknown, or precedes the anchor");
+                    return Err(report_absence(status, ErrorCode::NotFound, message));
+                }
+            };
+            Ok(Some(TransactionInfo { block_hash, unfinalized_at_height, ..info }))
+        };
+        if let Some(info) = handle.inspect_engine(LookupKind::Point, find_block).await? {
+            return Ok(info);
+        }
+    }
+}
+
+async fn get_deposit_proof(
+    node: Arc<MempoolNode>,
+    handle: EngineHandle,
+    parameters: GetDepositProof,
+) -> Result<DepositProof, RpcError> {
+    let hash = parameters.transaction_hash;
+    if find_transaction(&node, &handle, hash).await?.status != TransactionStatus::Final {
+        let message = format!("transaction {hash} is not final");
+        return Err(create_state_error(&handle.get_status().await?, ErrorCode::NotFinal, message));
+    }
+    // Every later snapshot has a final transaction, so this reads no mempool.
+    proofs::get_deposit_proof(handle, parameters).await
+}
+
+async fn send_transaction(
+    node: Arc<MempoolNode>,
+    handle: EngineHandle,
+    SendRawTransaction { transaction }: SendRawTransaction,
+) -> Result<SentTransaction, RpcError> {
+    let digits = transaction.strip_prefix("0x").unwrap_or(&transaction);
+    match node.run_calls(node.send_transaction(digits)).await {
+        Ok(transaction_hash) => Ok(SentTransaction { transaction_hash }),
+        Err(CallError::Refused { code: UNDECODABLE_CODE, message, .. }) => {
+            Err(RpcError::for_parameter("transaction", format!("not a transaction: {message}")))
+        }
+        Err(CallError::Refused { message, .. }) => {
+            let status = handle.get_status().await?;
+            Err(create_state_error(&status, ErrorCode::InapplicableTransaction, message))
+        }
+        Err(error) => Err(report_unavailable(error)),
+    }
+}

@@ -1,0 +1,155 @@
+//! A node beside unmodified Bitcoin-family nodes.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use pawl_api::Status;
+use pawl_bitcoin::{BitcoinBackend, BitcoinConfig, BitcoinMessage, NodeEvent};
+use pawl_bitcoin_driver::{Driver, SetupError};
+use pawl_certificate::Bls;
+use pawl_disk::DiskStore;
+use pawl_gadget::{EngineError, Gadget, Input, Output};
+use pawl_rpc::RpcServer;
+
+use crate::{
+    NodeConfig,
+    event_loop::{EventLoop, Signals},
+    genesis_check::verify_once,
+    hosted_chain::HostedChain,
+    read_bitcoin_genesis_file,
+    startup::{self, OpenedNode},
+    work_chain_config::get_section_name,
+};
+
+/// Sees what a node beside a Bitcoin-family chain does, before it takes effect.
+pub trait NodeMonitor {
+    fn observe_input(&mut self, input: &Input<BitcoinMessage>);
+
+    fn observe_output(&mut self, output: &Output<BitcoinMessage>);
+
+    /// Called after the gadget's last output of each turn, until it returns no output of its own.
+    fn finish_turn(&mut self, gadget: &Gadget<BitcoinBackend>) -> Option<Output<BitcoinMessage>>;
+}
+
+pub(crate) struct BitcoinNode {
+    gadget: Gadget<BitcoinBackend>,
+    driver: Driver,
+    monitor: Option<Box<dyn NodeMonitor>>,
+}
+
+/// Runs the node that the file at `config_path` describes, until SIGTERM, SIGINT or a fatal error.
+///
+/// It takes over the process: it installs signal handlers and a log subscriber, and a panic exits.
+pub fn run_node(config_path: &Path) -> Result<()> {
+    match NodeConfig::load(config_path)?.work_chain {
+        Some(_) => run_monitored_node(config_path, None),
+        None => startup::run_node(config_path),
+    }
+}
+
+/// As [`run_node`], for a config file with a `work_chain`.
+pub fn run_monitored_node(config_path: &Path, monitor: Option<Box<dyn NodeMonitor>>) -> Result<()> {
+    let config = NodeConfig::load(config_path)?;
+    #[cfg(target_env = "gnu")]
+    crate::allocator::set_allocator_thresholds();
+    crate::initialize_logging(&config.log);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(tokio::task::unconstrained(async {
+        start_bitcoin_node(config_path, config, monitor).await?.run_until_stopped().await
+    }))
+}
+
+pub(crate) async fn start_bitcoin_node(
+    config_path: &Path,
+    config: NodeConfig,
+    monitor: Option<Box<dyn NodeMonitor>>,
+) -> Result<EventLoop<BitcoinNode>> {
+    let signals = Signals::install()?;
+    let work_chain = config.work_chain.clone().context("the config file has no work_chain")?;
+    let genesis = read_bitcoin_genesis_file(&config.genesis_file).context("genesis_file")?;
+    genesis.validate().context("genesis_file")?;
+    let chain_id = genesis.compute_chain_id();
+    let open_store = |config: &NodeConfig| {
+        let store = DiskStore::open(&config.data_directory)?;
+        if config.chain_id.is_none() {
+            verify_once(chain_id, &store, || genesis.verify_registrations(&Bls::default()))?;
+        }
+        Ok(store)
+    };
+    let node = OpenedNode::open(config_path, config, signals, chain_id, open_store).await?;
+    let client = work_chain.enforcing_node.create_client()?;
+    let rpc = node
+        .start_rpc_server(async |config, store| {
+            RpcServer::start_beside_node(config, store, &genesis, client).await
+        })
+        .await?;
+    let backend_config = BitcoinConfig {
+        may_probe: node.config.signer.is_some() && !work_chain.serves_miners,
+        transaction_batch_delay: node.config.network.transaction_batch_delay,
+    };
+    let gadget_config = node.engine_config.clone().into_gadget_config(chain_id, &node.resources);
+    let gadget =
+        BitcoinBackend::open_gadget(gadget_config, &genesis, backend_config, Duration::ZERO)?;
+    let driver = Driver::start(genesis.work_chain, genesis.anchor, work_chain.create_endpoints()?);
+    node.into_event_loop(&genesis.name, BitcoinNode { gadget, driver, monitor }, rpc)
+}
+
+impl HostedChain for BitcoinNode {
+    type Backend = BitcoinBackend;
+    type Engine = Gadget<BitcoinBackend>;
+    type DriverEvent = Result<NodeEvent, SetupError>;
+
+    fn get_gadget(&mut self) -> &mut Gadget<BitcoinBackend> {
+        &mut self.gadget
+    }
+
+    fn get_served_engine(&mut self) -> &mut Gadget<BitcoinBackend> {
+        &mut self.gadget
+    }
+
+    fn handle_input(
+        &mut self,
+        now: Duration,
+        input: Input<BitcoinMessage>,
+    ) -> Result<(), EngineError> {
+        self.monitor.iter_mut().for_each(|monitor| monitor.observe_input(&input));
+        self.gadget.handle_input(now, input)
+    }
+
+    fn poll_output(&mut self) -> Option<Output<BitcoinMessage>> {
+        while let Some(command) = self.gadget.poll_command() {
+            self.driver.send_command(command);
+        }
+        let output = self.gadget.poll_output();
+        match (&mut self.monitor, &output) {
+            (Some(monitor), Some(output)) => monitor.observe_output(output),
+            (Some(monitor), None) => return monitor.finish_turn(&self.gadget),
+            (None, _) => {}
+        }
+        output
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.gadget.get_deadline()
+    }
+
+    async fn wait_for_driver_event(&mut self) -> Self::DriverEvent {
+        self.driver.wait_for_event().await
+    }
+
+    fn handle_driver_event(&mut self, now: Duration, event: Self::DriverEvent) -> Result<()> {
+        let event = event.map_err(|error| anyhow!("{}: {error}", get_section_name(error.role)))?;
+        Ok(self.gadget.handle_event(now, event)?)
+    }
+
+    fn report_status(&mut self, _: Duration) -> Result<Status, EngineError> {
+        Ok(self.gadget.create_status()?)
+    }
+
+    fn set_unix_time_origin(&mut self, origin: Duration) {
+        self.gadget.set_voter_time_origin(origin);
+    }
+
+    /// The config file of this kind of node has no miner.
+    fn set_hash_rate(&mut self, _: Duration, _: f64) {}
+}

@@ -1,0 +1,80 @@
+//! The genesis of a network that joins a chain which already has a history.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use pawl_bitcoin::{BitcoinGenesis, GenesisStake, Network};
+use pawl_bitcoin_driver::{NodeHash, RpcClient, identify_network};
+use pawl_certificate::{BlockId, PROTOCOL_VERSION, Parameters};
+use serde::Deserialize;
+
+use super::{StakeFile, find_output};
+
+/// Returns the interval that the chain's difficulty aims at. A regtest chain has none, and gets the default.
+pub fn get_block_interval_ms(network: Network) -> u64 {
+    match network {
+        Network::Litecoin | Network::LitecoinTestnet => 150_000,
+        Network::Bitcoin | Network::BitcoinTestnet4 => 600_000,
+        Network::LitecoinRegtest | Network::BitcoinRegtest => {
+            Parameters::default().block_interval_ms
+        }
+    }
+}
+
+/// Returns the genesis at the node's block `anchor_height`. `create_parameters` receives its network.
+pub async fn build_genesis(
+    client: &RpcClient,
+    (name, time_ms): (String, u64),
+    anchor_height: u64,
+    stake_files: &[PathBuf],
+    create_parameters: impl FnOnce(Network) -> Result<Parameters>,
+) -> Result<BitcoinGenesis> {
+    let work_chain = identify_network(client).await?;
+    let NodeHash(hash) =
+        client.call("getblockhash", [anchor_height]).await.context("--anchor-height")?;
+    let stakes = stake_files.iter().map(|path| Ok(StakeFile::load(path)?.stake));
+    let mut stakes = stakes.collect::<Result<Vec<_>>>()?;
+    // Everyone who has the same inputs derives the same chain id.
+    stakes.sort_by_key(|stake| (stake.transaction_hash, stake.output_index));
+    Ok(BitcoinGenesis {
+        version: PROTOCOL_VERSION,
+        name,
+        work_chain,
+        anchor: BlockId { height: anchor_height, hash },
+        time_ms,
+        parameters: create_parameters(work_chain)?,
+        stakes,
+    })
+}
+
+/// Checks that the node's chain has the anchor, and every stake unspent in the anchor or before it.
+pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Header {
+        height: u64,
+    }
+    let (actual, expected) = (identify_network(client).await?, genesis.work_chain);
+    ensure!(
+        actual == expected,
+        "{client} is on the network {actual}, but the genesis is for {expected}"
+    );
+    let BlockId { height: anchor_height, hash: expected } = genesis.anchor;
+    let NodeHash(actual) = client.call("getblockhash", [anchor_height]).await.context("anchor")?;
+    ensure!(
+        actual == expected,
+        "block {anchor_height} of {client} is {actual}, but the anchor is {expected}"
+    );
+    for stake @ GenesisStake { transaction_hash, output_index, .. } in &genesis.stakes {
+        let name = format!("stake output {transaction_hash}:{output_index}");
+        let output = find_output(client, stake).await?;
+        let output = output.with_context(|| format!("{name} is spent, or unknown to {client}"))?;
+        ensure!(output.confirmations > 0, "{name} is not mined yet");
+        let tip: Header = client.call("getblockheader", [output.bestblock]).await?;
+        let height = tip.height + 1 - output.confirmations;
+        ensure!(
+            height <= anchor_height,
+            "{name} is in block {height}, after the anchor at {anchor_height}"
+        );
+    }
+    Ok(())
+}

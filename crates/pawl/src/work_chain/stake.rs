@@ -1,0 +1,378 @@
+//! Locks, shows, renews and withdraws stake with a node's wallet.
+
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::{FeeRate, OutPoint, Transaction, consensus::encode::serialize_hex};
+use pawl_api::work_chain::{GetLockedStake, GetWorkChain, LockedStake};
+use pawl_bitcoin::{GenesisStake, StakeLock, StakeOutput, StakeOwner, convert_hash};
+use pawl_bitcoin_driver::{CallError, NodeHash};
+use pawl_certificate::{Amount, Hash, StakeRegistration};
+use pawl_node::{STANDARD_ERROR, signer_files::write_private_file};
+use serde::{Deserialize, de::IgnoredAny};
+
+use super::{StakeFile, WorkNodeOptions, find_output, wallet::Wallet};
+use crate::account::{NodeOptions, RegistrationFile};
+
+const DAY: Duration = Duration::from_secs(86_400);
+/// A longer lock is more likely a typing error than a wish, and nothing can shorten it.
+const MAX_LOCK_DURATION: Duration = DAY.saturating_mul(5 * 366);
+/// `RPC_VERIFY_ERROR` for spent inputs, and `RPC_VERIFY_ALREADY_IN_CHAIN`.
+const MINED_CODES: [i32; 2] = [-25, -27];
+
+/// What `lock` and `renew` take on a Bitcoin-family chain.
+#[derive(clap::Args)]
+pub struct LockOptions {
+    /// With --work-chain-url: how long the coins cannot move, such as 180days
+    #[arg(long, value_name = "DURATION", requires = "work_chain_url")]
+    duration: Option<humantime::Duration>,
+    /// With --work-chain-url: the file that records the stake. A command that is repeated with the
+    /// same file sends the same transactions again, and pays nothing more
+    #[arg(long, value_name = "FILE", default_value = "stake.json")]
+    output: PathBuf,
+    /// With --work-chain-url: lock stake for `pawl genesis new`, and call no pawl node
+    #[arg(long, requires = "work_chain_url")]
+    pub before_genesis: bool,
+}
+
+pub struct Staker<'a> {
+    wallet: Wallet,
+    pawl: &'a NodeOptions,
+    fee_rate: Option<FeeRate>,
+}
+
+fn format_time(unix_seconds: u32) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_seconds.into()))
+        .to_string()
+}
+
+impl<'a> Staker<'a> {
+    /// `fee_rate` is in units per virtual byte.
+    pub async fn connect(
+        node: &WorkNodeOptions,
+        pawl: &'a NodeOptions,
+        fee_rate: Option<u32>,
+    ) -> Result<Self> {
+        let wallet = Wallet::connect(node.create_client()?).await?;
+        Ok(Self { wallet, pawl, fee_rate: fee_rate.map(FeeRate::from_sat_per_vb_u32) })
+    }
+
+    pub async fn print_owner(&self) -> Result<()> {
+        let owner = self.wallet.ensure_owner_key().await?.compute_address();
+        self.pawl.print_result(&serde_json::json!({ "owner": owner }), &owner.to_string())
+    }
+
+    async fn select_fee_rate(&self) -> Result<FeeRate> {
+        match self.fee_rate {
+            Some(fee_rate) => Ok(fee_rate),
+            None => self.wallet.estimate_fee_rate().await,
+        }
+    }
+
+    /// Returns the lock time, unless the network would ignore such a lock of `amount`.
+    async fn check_lock(
+        &self,
+        registration: &StakeRegistration,
+        amount: Amount,
+        options: &LockOptions,
+    ) -> Result<u32> {
+        let duration = *options.duration.context("--duration is required with --work-chain-url")?;
+        ensure!(
+            duration <= MAX_LOCK_DURATION,
+            "--duration is above 5 years, and a lock cannot be shortened"
+        );
+        let lock_time =
+            (UNIX_EPOCH.elapsed()? + duration).as_secs().try_into().context("--duration")?;
+        if options.before_genesis {
+            return Ok(lock_time);
+        }
+        let (client, network) = (self.pawl.create_pool()?, self.wallet.get_network());
+        let chain = client.call(GetWorkChain {}).await.context(
+            "--rpc-url must be a pawl node beside this chain; before the genesis exists, pass --before-genesis",
+        )?;
+        let anchor =
+            self.wallet.client.call::<NodeHash>("getblockhash", [chain.anchor_height]).await;
+        ensure!(
+            anchor.is_ok_and(|hash| hash.0 == chain.anchor_hash),
+            "the wallet's {network} node lacks the anchor block of the pawl node's {} chain",
+            chain.network
+        );
+        let stake = client.call(GetLockedStake { public_key: registration.public_key }).await?;
+        ensure!(
+            !stake.as_ref().is_some_and(|it| it.is_excluded),
+            "this key has signed twice and is never drawn"
+        );
+        ensure!(
+            amount >= chain.minimum_stake,
+            "{amount} units are below the minimum stake of {}",
+            chain.minimum_stake
+        );
+        let total = stake.map_or(0, |stake| stake.amount.0);
+        ensure!(
+            total.saturating_add(amount.0) >= chain.minimum_first_stake.0 || total > 0,
+            "a new key is drawn only with one seat's share of the stake, which is {} units",
+            chain.minimum_first_stake
+        );
+        let min_duration = Duration::from_millis(chain.min_lock_duration_ms);
+        ensure!(
+            duration >= min_duration,
+            "stake that is locked for less than {} is never drawn; choose a longer --duration",
+            humantime::format_duration(Duration::from_secs(min_duration.as_secs() + 1))
+        );
+        Ok(lock_time)
+    }
+
+    /// Returns the hash of the transaction that creates the stake output.
+    pub async fn lock_stake(
+        &self,
+        amount: Amount,
+        registration_file: &Path,
+        options: &LockOptions,
+    ) -> Result<Hash> {
+        let RegistrationFile { owner: address, registration } =
+            RegistrationFile::load(registration_file)?;
+        if options.output.exists() {
+            let is_same =
+                |stake: &GenesisStake| stake.registration == registration && stake.amount == amount;
+            return self.repeat_lock(&options.output, |file| Ok(is_same(&file.stake))).await;
+        }
+        let lock_time = self.check_lock(&registration, amount, options).await?;
+        let keys = self.wallet.list_owner_keys().await?;
+        let key =
+            keys.into_iter().find(|key| key.compute_address() == address).with_context(|| {
+                format!(
+                    "owner in {} is {address}, not this wallet's; `pawl stake owner` prints that",
+                    registration_file.display()
+                )
+            })?;
+        let (owner, fee_rate) = (self.wallet.load_owner(key).await?, self.select_fee_rate().await?);
+        let total =
+            amount.0.saturating_add(owner.compute_lock_fee(&registration, lock_time, fee_rate).0);
+        let script = owner.create_funding_script(&registration);
+        let funding =
+            self.wallet.sign_payment(&script, bitcoin::Amount::from_sat(total), fee_rate).await?;
+        let file = create_stake_file(&owner, funding, registration, lock_time, fee_rate)?;
+        self.send_lock(&file, &options.output).await
+    }
+
+    /// Moves the coins of an ended lock into a new one, for the same key.
+    pub async fn renew_stake(&self, stake_file: &Path, options: &LockOptions) -> Result<Hash> {
+        let stake = StakeFile::load(stake_file)?.stake;
+        if options.output.exists() {
+            let is_renewal = |file: &StakeFile| {
+                let Some(first) = file.transactions.first() else { return Ok(false) };
+                let first: Transaction = bitcoin::consensus::encode::deserialize_hex(first)?;
+                Ok(first
+                    .input
+                    .iter()
+                    .any(|it| convert_hash(it.previous_output.txid) == stake.transaction_hash))
+            };
+            return self.repeat_lock(&options.output, is_renewal).await;
+        }
+        self.require_spendable(&stake).await.context(
+            "an absolute lock cannot be extended; to keep seats without a gap, `pawl stake lock` other coins for the same key",
+        )?;
+        let (owner, fee_rate) =
+            (self.wallet.load_owner(stake.lock.owner_key).await?, self.select_fee_rate().await?);
+        let lock_time = self.check_lock(&stake.registration, stake.amount, options).await?;
+        let script = owner.create_funding_script(&stake.registration);
+        let funding = owner.create_withdrawal(&convert_stake(&stake), script, fee_rate)?;
+        let file = create_stake_file(&owner, funding, stake.registration, lock_time, fee_rate)?;
+        // The fees may have taken the amount below a minimum.
+        self.check_lock(&file.stake.registration, file.stake.amount, options).await?;
+        self.send_lock(&file, &options.output).await
+    }
+
+    /// Pays the coins of an ended lock to the wallet, and returns the transaction's hash.
+    pub async fn withdraw_stake(&self, stake_file: &Path) -> Result<Hash> {
+        let stake = StakeFile::load(stake_file)?.stake;
+        self.require_spendable(&stake).await?;
+        let (owner, fee_rate) =
+            (self.wallet.load_owner(stake.lock.owner_key).await?, self.select_fee_rate().await?);
+        let script = self.wallet.create_receiving_script().await?;
+        let withdrawal = owner.create_withdrawal(&convert_stake(&stake), script, fee_rate)?;
+        Ok(self
+            .wallet
+            .client
+            .call::<NodeHash>("sendrawtransaction", [serialize_hex(&withdrawal)])
+            .await?
+            .0)
+    }
+
+    async fn get_median_time(&self) -> Result<u32> {
+        #[derive(Deserialize)]
+        struct ChainInfo {
+            mediantime: u32,
+        }
+        Ok(self.wallet.client.call::<ChainInfo>("getblockchaininfo", ()).await?.mediantime)
+    }
+
+    async fn require_spendable(&self, stake: &GenesisStake) -> Result<()> {
+        let GenesisStake { transaction_hash, output_index, lock, .. } = stake;
+        let output = find_output(&self.wallet.client, stake).await?;
+        ensure!(
+            output.is_some(),
+            "output {transaction_hash}:{output_index} is already spent, or was never sent"
+        );
+        let median_time = self.get_median_time().await?;
+        ensure!(
+            median_time > lock.lock_time,
+            "the stake is locked until {}, and the chain's median time is {}",
+            format_time(lock.lock_time),
+            format_time(median_time)
+        );
+        Ok(())
+    }
+
+    /// Writes `file` before it sends anything, so that no failure loses the coins.
+    async fn send_lock(&self, file: &StakeFile, path: &Path) -> Result<Hash> {
+        write_private_file(path, (serde_json::to_string_pretty(file)? + "\n").as_bytes())?;
+        STANDARD_ERROR.write_line(format_args!(
+            "Created {}. It holds no secret; keep it to withdraw the stake after {}.",
+            path.display(),
+            format_time(file.stake.lock.lock_time)
+        ));
+        self.send_transactions(file, path).await
+    }
+
+    async fn repeat_lock(
+        &self,
+        path: &Path,
+        is_same: impl Fn(&StakeFile) -> Result<bool>,
+    ) -> Result<Hash> {
+        let file = StakeFile::load(path)?;
+        ensure!(
+            is_same(&file)?,
+            "{} records another stake; choose a new file with --output",
+            path.display()
+        );
+        STANDARD_ERROR.write_line(format_args!(
+            "{} exists, so its stake, which is locked until {}, is sent again and nothing more is paid.",
+            path.display(),
+            format_time(file.stake.lock.lock_time)
+        ));
+        self.send_transactions(&file, path).await
+    }
+
+    async fn send_transactions(&self, file: &StakeFile, path: &Path) -> Result<Hash> {
+        let describe_retry =
+            || format!("the stake of {} may not be sent; repeat the command", path.display());
+        for transaction in &file.transactions {
+            match self.wallet.client.call::<IgnoredAny>("sendrawtransaction", [transaction]).await {
+                Err(CallError::Refused { code, .. }) if MINED_CODES.contains(&code) => {}
+                result => drop(result.with_context(describe_retry)?),
+            }
+        }
+        if find_output(&self.wallet.client, &file.stake)
+            .await
+            .with_context(describe_retry)?
+            .is_none()
+        {
+            bail!(
+                "the stake of {} is withdrawn, or the wallet has spent its coins elsewhere; choose a new file with --output",
+                path.display()
+            );
+        }
+        Ok(file.stake.transaction_hash)
+    }
+
+    /// Shows the output as the wallet's node sees it, and its key's stake if a pawl node answers.
+    pub async fn show_stake(&self, stake_file: &Path) -> Result<()> {
+        let stake = StakeFile::load(stake_file)?.stake;
+        let GenesisStake { transaction_hash, output_index, amount, lock, .. } = stake;
+        let public_key = stake.registration.public_key;
+        let confirmations =
+            find_output(&self.wallet.client, &stake).await?.map(|it| it.confirmations);
+        let is_spendable =
+            confirmations.is_some() && self.get_median_time().await? > lock.lock_time;
+        let state = match confirmations {
+            None => "spent, or never sent".into(),
+            Some(_) if is_spendable => "free to withdraw or renew".into(),
+            Some(count) => format!("locked, {count} confirmations"),
+        };
+        let mut lines = vec![
+            format!("Public key    {public_key}"),
+            format!("Output        {transaction_hash}:{output_index}"),
+            format!("Amount        {amount}"),
+            format!("Locked until  {}", format_time(lock.lock_time)),
+            format!("State         {state}"),
+        ];
+        let client = self.pawl.create_pool()?;
+        let answers = tokio::try_join!(
+            client.call(GetLockedStake { public_key }),
+            client.call(GetWorkChain {})
+        );
+        match &answers {
+            Ok((key_stake, chain)) => {
+                lines.extend(describe_key_stake(&stake, key_stake.as_ref(), chain.lock_margin_ms))
+            }
+            Err(error) => lines.push(format!("Counted       unknown: {error}")),
+        }
+        let value = serde_json::json!({
+            "stake": stake,
+            "confirmations": confirmations,
+            "is_spendable": is_spendable,
+            "key": answers.ok().and_then(|(key_stake, _)| key_stake),
+        });
+        self.pawl.print_result(&value, &lines.join("\n"))
+    }
+}
+
+fn describe_key_stake(
+    stake: &GenesisStake,
+    key_stake: Option<&LockedStake>,
+    margin_ms: u64,
+) -> Vec<String> {
+    let mut outputs = key_stake.iter().flat_map(|it| &it.outputs);
+    let output = outputs.find(|it| {
+        (it.transaction_hash, it.output_index) == (stake.transaction_hash, stake.output_index)
+    });
+    let end_time = stake.lock.lock_time.saturating_sub((margin_ms / 1000) as u32);
+    let counted = match output {
+        None => "no; the output is not final, or is spent".into(),
+        Some(output) if output.staked_amount.0 == 0 => "no longer".into(),
+        Some(output) => format!("{} units, until {}", output.staked_amount, format_time(end_time)),
+    };
+    let describe_key = |key: &LockedStake| {
+        let state = match key {
+            LockedStake { is_excluded: true, .. } => "; excluded for double signing",
+            LockedStake { is_suspended: true, .. } => "; suspended until its signer runs again",
+            _ => "",
+        };
+        format!("Key's stake   {} units, {} seats{state}", key.amount, key.seats)
+    };
+    [format!("Counted       {counted}")].into_iter().chain(key_stake.map(describe_key)).collect()
+}
+
+fn convert_stake(stake: &GenesisStake) -> StakeOutput {
+    let GenesisStake { transaction_hash, output_index, amount, lock, .. } = *stake;
+    let public_key = stake.registration.public_key;
+    StakeOutput { transaction_hash, output_index, public_key, amount, staked_amount: amount, lock }
+}
+
+/// `funding` pays the owner's funding script for `registration`.
+fn create_stake_file(
+    owner: &StakeOwner,
+    funding: Transaction,
+    registration: StakeRegistration,
+    lock_time: u32,
+    fee_rate: FeeRate,
+) -> Result<StakeFile> {
+    let script = owner.create_funding_script(&registration);
+    let output = (0..).zip(&funding.output).find(|(_, output)| output.script_pubkey == script);
+    let (index, output) =
+        output.context("the wallet's transaction does not pay the funding script")?;
+    let input = (OutPoint::new(funding.compute_txid(), index), Amount(output.value.to_sat()));
+    let lock = owner.create_lock(input, &registration, lock_time, fee_rate)?;
+    let stake = GenesisStake {
+        transaction_hash: convert_hash(lock.compute_txid()),
+        output_index: 0,
+        amount: Amount(lock.output[0].value.to_sat()),
+        lock: StakeLock { owner_key: owner.get_owner_key(), lock_time },
+        registration,
+    };
+    Ok(StakeFile { stake, transactions: vec![serialize_hex(&funding), serialize_hex(&lock)] })
+}

@@ -1,0 +1,179 @@
+//! A node's own wallet, which funds stake and holds its owner key.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::{
+    Amount, CompressedPublicKey, FeeRate, PrivateKey, ScriptBuf, Transaction,
+    bip32::{DerivationPath, Xpriv},
+    consensus::encode::deserialize_hex,
+    secp256k1::{Secp256k1, SecretKey},
+};
+use pawl_bitcoin::{Network, OwnerKey, StakeOwner};
+use pawl_bitcoin_driver::{CallError, RpcClient, identify_network};
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::json;
+
+/// The label of the wallet's address whose key owns stake.
+const OWNER_LABEL: &str = "pawl stake owner";
+/// `RPC_WALLET_INVALID_LABEL_NAME`.
+const UNKNOWN_LABEL_CODE: i32 = -11;
+const CONFIRMATION_TARGET: u32 = 6;
+/// Without an estimate, this multiple of the least rate that the node relays.
+const MIN_FEE_FACTOR: f64 = 10.0;
+
+pub struct Wallet {
+    pub client: RpcClient,
+    network: Network,
+}
+
+#[derive(Deserialize)]
+struct AddressInfo {
+    ismine: bool,
+    pubkey: Option<OwnerKey>,
+    hdkeypath: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct HexResult {
+    hex: String,
+}
+
+impl Wallet {
+    pub async fn connect(client: RpcClient) -> Result<Self> {
+        Ok(Self { network: identify_network(&client).await?, client })
+    }
+
+    pub fn get_network(&self) -> Network {
+        self.network
+    }
+
+    fn format_address(&self, script: &ScriptBuf) -> String {
+        self.network.format_address(script).expect("a witness program has an address")
+    }
+
+    /// Returns the keys of the addresses with the owner's label.
+    pub async fn list_owner_keys(&self) -> Result<Vec<OwnerKey>> {
+        let addresses: BTreeMap<String, IgnoredAny> =
+            match self.client.call("getaddressesbylabel", [OWNER_LABEL]).await {
+                Err(CallError::Refused { code: UNKNOWN_LABEL_CODE, .. }) => BTreeMap::new(),
+                result => result?,
+            };
+        let mut keys = Vec::new();
+        for address in addresses.keys() {
+            let info: AddressInfo = self.client.call("getaddressinfo", [address]).await?;
+            keys.extend(info.pubkey.filter(|_| info.ismine));
+        }
+        Ok(keys)
+    }
+
+    /// Returns the wallet's owner key, and creates it if there is none.
+    pub async fn ensure_owner_key(&self) -> Result<OwnerKey> {
+        if self.list_owner_keys().await?.is_empty() {
+            self.client.call::<IgnoredAny>("getnewaddress", (OWNER_LABEL, "bech32")).await?;
+        }
+        self.list_owner_keys().await?.first().copied().context("the wallet has no private keys")
+    }
+
+    /// Reads the secret of `key` from the wallet, which cannot sign a stake script itself.
+    pub async fn load_owner(&self, key: OwnerKey) -> Result<StakeOwner> {
+        #[derive(Deserialize)]
+        struct WalletInfo {
+            descriptors: bool,
+        }
+        let key_hash = CompressedPublicKey::from_slice(&key.0).context("owner_key")?.wpubkey_hash();
+        let address = self.format_address(&ScriptBuf::new_p2wpkh(&key_hash));
+        let info: AddressInfo = self.client.call("getaddressinfo", [&address]).await?;
+        ensure!(info.ismine, "this wallet lacks the stake's owner key, which is that of {address}");
+        let secret_keys = if self.client.call::<WalletInfo>("getwalletinfo", ()).await?.descriptors
+        {
+            self.derive_secret_keys(&info.hdkeypath.unwrap_or_default().parse()?).await?
+        } else {
+            vec![
+                PrivateKey::from_wif(
+                    &self.client.call::<String>("dumpprivkey", [&address]).await?,
+                )?
+                .inner,
+            ]
+        };
+        let mut owners = secret_keys.into_iter().map(StakeOwner::new);
+        let owner = owners.find(|owner| owner.get_owner_key() == key);
+        owner.with_context(|| {
+            format!("the key of {address} is not derived from one of the wallet's master keys")
+        })
+    }
+
+    /// Returns the key at `path` below each master key of a descriptor wallet.
+    async fn derive_secret_keys(&self, path: &DerivationPath) -> Result<Vec<SecretKey>> {
+        #[derive(Deserialize)]
+        struct Descriptor {
+            desc: String,
+        }
+        #[derive(Deserialize)]
+        struct Descriptors {
+            descriptors: Vec<Descriptor>,
+        }
+        let Descriptors { descriptors } = self.client.call("listdescriptors", [true]).await?;
+        let words =
+            descriptors.iter().flat_map(|it| it.desc.split(|c: char| !c.is_ascii_alphanumeric()));
+        let derive_key =
+            |master: Xpriv| Ok(master.derive_priv(&Secp256k1::signing_only(), path)?.private_key);
+        words.filter_map(|word| word.parse().ok()).map(derive_key).collect()
+    }
+
+    pub async fn create_receiving_script(&self) -> Result<ScriptBuf> {
+        let address: String = self.client.call("getnewaddress", ("", "bech32")).await?;
+        Ok(self.network.parse_address(&address)?)
+    }
+
+    pub async fn estimate_fee_rate(&self) -> Result<FeeRate> {
+        #[derive(Deserialize)]
+        struct Estimate {
+            feerate: Option<f64>,
+        }
+        #[derive(Deserialize)]
+        struct MempoolInfo {
+            mempoolminfee: f64,
+        }
+        let Estimate { feerate } =
+            self.client.call("estimatesmartfee", [CONFIRMATION_TARGET]).await?;
+        let MempoolInfo { mempoolminfee } = self.client.call("getmempoolinfo", ()).await?;
+        let coins_per_kilobyte =
+            feerate.map_or(MIN_FEE_FACTOR * mempoolminfee, |it| it.max(mempoolminfee));
+        let units_per_byte =
+            (coins_per_kilobyte * Amount::ONE_BTC.to_sat() as f64 / 1000.0).round();
+        FeeRate::from_sat_per_vb((units_per_byte as u64).max(1))
+            .context("the fee estimate is out of range")
+    }
+
+    /// Returns a signed transaction that pays `amount` to `script`, without sending it.
+    pub async fn sign_payment(
+        &self,
+        script: &ScriptBuf,
+        amount: Amount,
+        fee_rate: FeeRate,
+    ) -> Result<Transaction> {
+        #[derive(Deserialize)]
+        struct Signed {
+            hex: String,
+            complete: bool,
+        }
+        let outputs = json!({ self.format_address(script): amount.to_string_in(bitcoin::Denomination::Bitcoin) });
+        let unfunded: String =
+            self.client.call("createrawtransaction", (json!([]), outputs)).await?;
+        // A replacement would change the hash that the second transaction spends.
+        let options = json!({ "fee_rate": fee_rate.to_sat_per_vb_ceil(), "replaceable": false, "change_type": "bech32" });
+        let funded: HexResult = self.client.call("fundrawtransaction", (unfunded, options)).await?;
+        let signed: Signed = self.client.call("signrawtransactionwithwallet", [funded.hex]).await?;
+        ensure!(signed.complete, "the wallet cannot sign for all of its selected coins");
+        match deserialize_hex::<Transaction>(&signed.hex) {
+            Ok(transaction) if transaction.input.iter().all(|input| !input.witness.is_empty()) => {
+                Ok(transaction)
+            }
+            _ => bail!(
+                "the wallet selected coins that are not SegWit outputs, so a miner could change the \
+                 payment's hash; first send the amount to a bech32 address of this wallet"
+            ),
+        }
+    }
+}
