@@ -7,8 +7,7 @@ use std::{
 };
 
 use pawl_chain::Transaction;
-use pawl_peers::ConnectionId;
-use rand::seq::IteratorRandom;
+use pawl_peers::{ConnectionId, Peer};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror};
@@ -60,7 +59,11 @@ impl TransactionRelay {
         if transactions.is_empty() {
             return;
         }
-        for (connection, _) in context.peers.iter_relay().filter(|(it, _)| Some(*it) != source) {
+        let peers = context.peers.iter().filter(|(connection, peer)| match source {
+            Some(source) => peer.is_relay && *connection != source,
+            None => peer.carries_blocks(),
+        });
+        for (connection, _) in peers {
             self.queues.entry(connection).or_default().extend_from_slice(transactions);
         }
         self.batch_deadline.get_or_insert(context.now + self.batch_delay);
@@ -135,7 +138,7 @@ impl TransactionRelay {
         self.rebroadcast_at = context.now + REBROADCAST_INTERVAL;
         let stale = mirror.mempool.collect_stale_transactions(MAX_REBROADCAST_TRANSACTIONS);
         if !stale.is_empty()
-            && let Some((connection, _)) = context.peers.iter_relay().choose(&mut self.rng)
+            && let Some(connection) = context.peers.choose_peer(&mut self.rng, Peer::carries_blocks)
         {
             for message in create_messages(mirror, &stale) {
                 context.peers.send(connection, message);

@@ -49,6 +49,9 @@ pub(crate) struct Discovery {
 pub(crate) trait TargetView {
     fn get_committee(&self) -> &Committee;
 
+    /// Returns the address of `key`, unless that is this node's key or the address may not be dialed.
+    fn get_signer_address(&self, key: &PublicKey) -> Option<SocketAddr>;
+
     /// Returns `None` unless `key` is another member with a dialable address.
     fn get_member_state(&self, key: &PublicKey) -> Option<TargetState>;
 
@@ -182,10 +185,17 @@ impl Discovery {
         });
         // Other peers stand in for the members that do not relay.
         let relaying = members.iter().filter(|key| get_member_state(key) == TargetState::Connected);
-        let address_count = self.target_count - relaying.count().min(members.count_persistent());
+        let member_addresses =
+            Vec::from_iter(relaying.filter_map(|key| view.get_signer_address(&key)));
+        let address_count =
+            self.target_count - member_addresses.len().min(members.count_persistent());
+        addresses.retain(|address| !member_addresses.contains(address));
         addresses.fill_vacancies(address_count, get_address_state, |addresses| {
-            let is_unused =
-                |it: &&SocketAddr| !addresses.contains(it) && !own_addresses.contains(it);
+            let is_unused = |it: &&SocketAddr| {
+                !addresses.contains(it)
+                    && !own_addresses.contains(it)
+                    && !member_addresses.contains(it)
+            };
             known_addresses.iter().filter(is_unused).choose(rng).copied()
         });
     }

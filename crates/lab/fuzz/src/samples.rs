@@ -33,8 +33,15 @@ fn create_session() -> (Session, Vec<Message>) {
         session.run_steps(&steps);
         messages.extend(session.list_recent_messages());
     }
-    // Whether a session has this message depends on every choice that the engine makes.
+    // Whether a session has these messages depends on every choice that the engine makes.
     messages.push(Message::Link(LinkMessage::Full(vec![([192, 0, 2, 1], 7400).into()])));
+    let link_messages = [
+        LinkMessage::Ping,
+        LinkMessage::Subscription(Default::default()),
+        LinkMessage::Lease(Default::default()),
+    ];
+    messages.extend(link_messages.map(Message::Link));
+    messages.push(Message::Chain(pawl_engine::DagMessage::TransactionIds(vec![1])));
     (session, messages)
 }
 

@@ -21,7 +21,11 @@ pub struct Config {
     pub transaction_batching: Option<(Duration, usize)>,
     /// Replaces the engine's default.
     pub max_transaction_push_rate: Option<usize>,
+    /// Replaces the engine's default.
+    pub max_inbound_peer_count: Option<usize>,
     pub nodes: Vec<NodeConfig>,
+    /// The links that unstaked peers keep to each honest node, also in the healed phase.
+    pub sybil_link_count: usize,
     /// One-way delay by the sender's and the receiver's `site`.
     pub site_delays: Vec<Vec<Duration>>,
     /// The conditions at the start, which `Action::Heal` restores.
@@ -147,6 +151,8 @@ impl Config {
             voter: VoterConfig::default(),
             transaction_batching: None,
             max_transaction_push_rate: None,
+            max_inbound_peer_count: None,
+            sybil_link_count: 0,
             nodes: vec![NodeConfig::create_signer(100, 2.0 / signer_count as f64); signer_count],
             site_delays: vec![vec![Duration::from_millis(40)]],
             conditions: Conditions::default(),

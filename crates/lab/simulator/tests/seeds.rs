@@ -37,7 +37,7 @@ fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
         old_disk old_guard one_way_partition partition pause power_loss reordering \
         seconds_of_jitter signer_misbehavior stake_lock stake_unlock wall_clock_step \
         slow_cpu slow_disk slow_jobs crash_before_job_effect crash_before_job_completion \
-        crash_after_acceptance";
+        crash_after_acceptance sybil_link false_lease";
     for name in expected_faults.split(' ') {
         assert!(campaign.faults.get_count(name) > 0, "no seed injected {name}");
     }
@@ -48,6 +48,8 @@ fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
         "checkpoints_after_round_change",
         "checkpoints_with_requirement",
         "stale_answers_withheld",
+        "freshness_checks_with_faulty_keys",
+        "sybil_peers_dialed",
     ] {
         assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
     }

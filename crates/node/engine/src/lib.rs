@@ -23,7 +23,8 @@ pub use pawl_gadget::{
 };
 pub use pawl_peers::{
     AddressRecord, ConnectionId, Hello, LinkMessage, MAX_ADDRESS_RECORDS, MAX_ADDRESSES,
-    MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, NodeId, PeerStatus, SignedAddressRecord, WIRE_VERSION,
+    MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, NodeId, PeerStatus, SignedAddressRecord, Subscription,
+    WIRE_VERSION,
     lease::{Echo, LEASE_DURATION, LeaseMessage, RelayedLease},
 };
 pub use protocol::Protocol;

@@ -66,7 +66,12 @@ impl Session {
             8 => Message::Link(LinkMessage::GetAddressRecords(choices.choose_list(3, |choices| {
                 (get_key(choices.choose_index(KEY_COUNT)).get_public_key(), choices.vary_u64(0))
             }))),
-            9..14 => self.create_request(0, choices),
+            9 if choices.is_likely() => Message::Link(LinkMessage::Subscription(Subscription {
+                relay: choices.is_likely(),
+                finality: choices.is_likely(),
+            })),
+            9 => Message::Link(LinkMessage::Ping),
+            10..14 => self.create_request(0, choices),
             _ => choices
                 .choose_recent(&self.recent_messages)
                 .unwrap_or(Message::Link(LinkMessage::Full(Vec::new()))),

@@ -1,49 +1,131 @@
-//! Checks rule R5 against the time at which each checkpoint first became final on any node.
+//! Checks rule R5 against the time at which each checkpoint first became final.
+//!
+//! While every key attests truly, a current node has all that was final *on any node* 5 s ago. A faulty
+//! key can issue false leases. The node then has all that was final 5 s ago *on an honest peer* to
+//! which it has been subscribed for that long (rule S13), provided that neither had a fault meanwhile.
 
 use std::time::Duration;
 
 use pawl_api::Status;
+use pawl_engine::{LinkMessage, Message};
 
-use super::Simulation;
+use super::{Simulation, sybil_peers::create_false_echo};
 
 /// The bound in docs/rpc.md.
 const MAX_STALENESS: Duration = Duration::from_secs(5);
 
 /// For each checkpoint from height 1, the time of the first report.
-#[derive(Default)]
-pub(super) struct FinalityTimes(Vec<Duration>);
+#[derive(Clone, Default)]
+struct FinalityTimes(Vec<Duration>);
 
 impl FinalityTimes {
-    pub fn record_height(&mut self, now: Duration, height: u64) {
+    fn record_height(&mut self, now: Duration, height: u64) {
         self.0.resize(self.0.len().max(height as usize), now);
+    }
+
+    fn get_successor_time(&self, height: u64) -> Option<Duration> {
+        self.0.get(height as usize).copied()
+    }
+}
+
+pub(super) struct FreshnessChecker {
+    network_times: FinalityTimes,
+    node_times: Vec<FinalityTimes>,
+    /// For each node, the last probe at which it or its links had a fault.
+    fault_times: Vec<Duration>,
+}
+
+impl FreshnessChecker {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            network_times: FinalityTimes::default(),
+            node_times: vec![FinalityTimes::default(); node_count],
+            fault_times: vec![Duration::ZERO; node_count],
+        }
+    }
+
+    pub fn record_height(&mut self, now: Duration, height: u64) {
+        self.network_times.record_height(now, height);
     }
 }
 
 impl Simulation {
+    /// Samples each node's height, and whether it has a fault. Runs once a second.
+    pub(super) fn sample_freshness(&mut self) {
+        let (network, checker) = (&self.network, &mut self.freshness);
+        let has_network_fault = network.partition.is_some()
+            || network.filter.is_some()
+            || network.conditions.loss_probability > 0.0
+            || network.conditions.vote_loss.is_some()
+            || network.conditions.jitter > self.config.conditions.jitter;
+        for (index, node) in self.nodes.iter().enumerate() {
+            // A node that has lost its disk no longer has the later checkpoints.
+            checker.node_times[index].0.truncate(node.final_height as usize);
+            checker.node_times[index].record_height(self.now, node.final_height);
+            if has_network_fault
+                || !node.is_responsive()
+                || !network.node_lags[index].is_zero()
+                || node.hardware != self.config.hardware
+            {
+                checker.fault_times[index] = self.now;
+            }
+        }
+    }
+
+    /// Makes every lease and attestation of a malicious signer claim that no certificate exists.
+    pub(super) fn falsify_leases(&mut self, sender: usize, messages: &mut [Message]) {
+        if self.nodes[sender].is_honest || self.nodes[sender].key.is_none() {
+            return;
+        }
+        for message in messages {
+            if let Message::Link(LinkMessage::Lease(message)) = message
+                && let Some(echo) = &mut message.echo
+            {
+                *echo = create_false_echo(echo.sent_at_ms);
+                self.outcome.faults.increment("false_lease");
+            }
+        }
+    }
+
     /// Checks a status from which the honest `node` answers clients.
     pub(super) fn check_freshness(&mut self, node: usize, status: &Status) {
-        // Rule R5 relies on true attestations.
         let has_faulty_key = self.nodes.iter().any(|it| it.key.is_some() && !it.is_honest)
             || self.outcome.faults.get_count("old_guard") > 0;
         let height = status.checkpoint_height;
-        let superseded_at = self.finality_times.0.get(height as usize).filter(|_| !has_faulty_key);
-        let Some(&superseded_at) = superseded_at else { return };
+        let superseded_at = match has_faulty_key {
+            true => self.find_successor_time_of_peers(node, height),
+            false => self.freshness.network_times.get_successor_time(height),
+        };
+        let Some(superseded_at) = superseded_at else { return };
+        self.outcome.coverage.add_count("freshness_checks_with_faulty_keys", has_faulty_key.into());
         let clock_rate = 1.0 + self.config.nodes[node].clock_drift_ppm as f64 / 1e6;
-        let staleness = (self.now - superseded_at).mul_f64(clock_rate);
+        let staleness = self.now.saturating_sub(superseded_at).mul_f64(clock_rate);
         if !status.is_current() {
             self.outcome
                 .coverage
                 .add_count("stale_answers_withheld", (staleness > MAX_STALENESS).into());
             return;
         }
-        // `staleness_ms` is rounded down.
+        // `staleness_ms` is rounded down, and a false lease can make it too low.
         let reported = Duration::from_millis(status.staleness_ms.map_or(0, |value| value + 1));
-        if staleness > reported.min(MAX_STALENESS) {
+        if staleness > MAX_STALENESS || (staleness > reported && !has_faulty_key) {
             let description = format!(
                 "current at checkpoint {height} with a staleness of {staleness:?}; it reports \
                  {reported:?}, and the bound is {MAX_STALENESS:?}"
             );
             self.report_error("Freshness", node, description);
         }
+    }
+
+    /// Returns since when an honest peer has had the checkpoint after `height`, and could send it to `node`.
+    fn find_successor_time_of_peers(&self, node: usize, height: u64) -> Option<Duration> {
+        let FreshnessChecker { node_times, fault_times, .. } = &self.freshness;
+        let peers = self.transport.iter_subscriptions(node);
+        let times =
+            peers.filter(|(peer, _)| self.nodes[*peer].is_honest).filter_map(|(peer, time)| {
+                let successor_time = node_times[peer].get_successor_time(height)?;
+                Some(successor_time.max(time).max(fault_times[peer]).max(fault_times[node]))
+            });
+        times.min()
     }
 }

@@ -97,7 +97,7 @@ impl Simulation {
     fn observe_new_checkpoint(&mut self, certificate: &Certificate) {
         let checkpoint = &certificate.checkpoint;
         self.final_height = checkpoint.height;
-        self.finality_times.record_height(self.now, checkpoint.height);
+        self.freshness.record_height(self.now, checkpoint.height);
         if checkpoint.required_block.is_some() {
             self.outcome.defense_start.get_or_insert(self.now);
         }
@@ -191,7 +191,7 @@ impl Simulation {
         self.nodes[node].final_height = status.checkpoint_height;
         // A crash may have omitted the event.
         self.final_height = self.final_height.max(status.checkpoint_height);
-        self.finality_times.record_height(self.now, status.checkpoint_height);
+        self.freshness.record_height(self.now, status.checkpoint_height);
         // A client's query waits until the executed checkpoints are durable.
         if is_durable && self.nodes[node].is_honest {
             self.check_freshness(node, &status);

@@ -42,6 +42,8 @@ impl Simulation {
         config.bootstrap_addresses =
             honest_nodes.take(BOOTSTRAP_ADDRESS_COUNT).map(compute_address).collect();
         config.outbound_peer_count = settings.outbound_peer_count;
+        config.max_inbound_peer_count =
+            self.config.max_inbound_peer_count.unwrap_or(config.max_inbound_peer_count);
         config.voter = self.config.voter.clone();
         config.unix_time_origin = super::changes::START_TIME - machine.clock.origin;
         config.approved_changes = self.list_approved_changes(node);
@@ -209,6 +211,7 @@ impl Simulation {
             .and_then(|process| process.get_protocol_mut().poll_output())
         {
             self.print_trace(node, &output);
+            let Some(output) = self.intercept_sybil_output(node, output) else { continue };
             match output {
                 Output::Send { connection, mut messages } => {
                     if let Some(rewriter) = &mut self.network.rewriter
