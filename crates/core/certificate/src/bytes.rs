@@ -26,7 +26,7 @@ macro_rules! impl_text_serde {
 }
 
 macro_rules! define_hex_bytes {
-    ($(#[$documentation:meta])* $name:ident, $length:literal) => {
+    ($(#[$documentation:meta])* $name:ident, $length:literal $(, $check_text:ident)?) => {
         $(#[$documentation])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(BorshSerialize, BorshDeserialize)]
@@ -59,9 +59,11 @@ macro_rules! define_hex_bytes {
             type Err = String;
 
             fn from_str(text: &str) -> Result<Self, String> {
-                const_hex::decode_to_array(text).map(Self).map_err(|error| {
+                let value = const_hex::decode_to_array(text).map(Self).map_err(|error| {
                     format!("expected 0x and {} hexadecimal digits: {error}", 2 * $length)
-                })
+                })?;
+                $(value.$check_text(text)?;)?
+                Ok(value)
             }
         }
 
@@ -75,7 +77,7 @@ define_hex_bytes!(
 );
 define_hex_bytes!(
     /// An account: its Ed25519 public key.
-    Address, 32
+    Address, 32, check_case
 );
 define_hex_bytes!(
     /// A compressed BLS12-381 G1 point, not necessarily valid.
@@ -89,6 +91,31 @@ define_hex_bytes!(
     /// A block header of the Bitcoin family, as it is hashed.
     RawHeader, 80
 );
+
+impl Address {
+    /// Returns the text in which the case of the letters is a checksum: a letter is in upper case if
+    /// the digit at its position in `H("pawl/address-checksum", address)` is at least 8.
+    pub fn format_with_checksum(&self) -> String {
+        let hash = const_hex::encode(hash_value("pawl/address-checksum", self).0);
+        let apply_case = |(digit, hash_digit): (char, u8)| {
+            if hash_digit >= b'8' { digit.to_ascii_uppercase() } else { digit }
+        };
+        "0x".chars()
+            .chain(const_hex::encode(self.0).chars().zip(hash.bytes()).map(apply_case))
+            .collect()
+    }
+
+    /// Text whose letters all have one case has no checksum.
+    fn check_case(&self, text: &str) -> Result<(), String> {
+        let digits = &text[text.len() - 2 * self.0.len()..];
+        let is_mixed = digits.bytes().any(|it| it.is_ascii_uppercase())
+            && digits.bytes().any(|it| it.is_ascii_lowercase());
+        if is_mixed && !self.format_with_checksum().ends_with(digits) {
+            return Err("its checksum does not match, so a character is mistyped".into());
+        }
+        Ok(())
+    }
+}
 
 /// A number of currency units. A decimal string in JSON, where numbers lose precision above 2^53.
 #[derive(
@@ -153,5 +180,27 @@ impl io::Write for HashWriter {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checksum_refuses_every_mistyped_digit_and_is_optional() {
+        let address = Address(hash_value("test", &0u8).0);
+        let text = address.format_with_checksum();
+        for form in [text.clone(), text.to_lowercase(), text[2..].to_uppercase()] {
+            assert_eq!(form.parse(), Ok(address));
+        }
+        for index in 2..text.len() {
+            for digit in
+                "0123456789abcdefABCDEF".chars().filter(|digit| !text[index..].starts_with(*digit))
+            {
+                let mistyped = format!("{}{digit}{}", &text[..index], &text[index + 1..]);
+                assert!(mistyped.parse::<Address>().is_err(), "{mistyped}");
+            }
+        }
     }
 }

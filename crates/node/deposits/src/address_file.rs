@@ -1,17 +1,19 @@
 //! The file of deposit addresses, which may change while the service runs.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs,
-    io::BufRead,
+    hash::{BuildHasher, RandomState},
     mem,
     os::unix::fs::{FileTypeExt, MetadataExt},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use pawl_certificate::Address;
+
+use crate::spreadsheet::{Layout, read_file};
 
 /// Two writes within this time may leave a file with the same timestamps.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
@@ -31,24 +33,27 @@ pub(crate) struct AddressFile {
     version_time: Instant,
     /// Whether the file was read so long after `version_time` that any later write changes `version`.
     is_version_read: bool,
-    /// The complete lines of the last read, so that an append costs a comparison and not a parse.
-    parsed_bytes: Vec<u8>,
-    parsed_line_count: usize,
+    /// The last row that was read, with the length and hash of the file, so that an append costs no
+    /// parse of the earlier rows.
+    last_read: Option<(Layout, usize, u64)>,
+    hasher: RandomState,
     addresses: HashSet<Address>,
+    /// The addresses that a file has listed in the format of a Bitcoin-family chain.
+    texts: HashMap<Address, Box<str>>,
     /// The addresses that have entered the file since the last [`Self::take_new_addresses`].
     new_addresses: Vec<Address>,
 }
 
 impl AddressFile {
-    /// Reads one address per line. Empty lines, `#` comments and a header `address` are skipped.
     pub fn open(path: &Path) -> Result<Self> {
         let mut file = Self {
             path: path.into(),
             version: FileVersion::default(),
             version_time: Instant::now(),
             is_version_read: false,
-            parsed_bytes: Vec::new(),
-            parsed_line_count: 0,
+            last_read: None,
+            hasher: RandomState::new(),
+            texts: HashMap::new(),
             addresses: HashSet::new(),
             new_addresses: Vec::new(),
         };
@@ -77,50 +82,36 @@ impl AddressFile {
         }
         if !self.is_version_read {
             let is_stable = self.version_time.elapsed() > TIMESTAMP_RESOLUTION;
-            self.parse_contents(fs::read(&self.path)?)?;
+            self.parse_contents(&read_file(&self.path)?)?;
             self.is_version_read = is_stable;
         }
         Ok(())
     }
 
-    fn parse_contents(&mut self, mut bytes: Vec<u8>) -> Result<()> {
-        let (new_bytes, mut line_number) = match bytes.strip_prefix(self.parsed_bytes.as_slice()) {
-            Some(appended_bytes) => (appended_bytes, self.parsed_line_count),
-            None => (bytes.as_slice(), 0),
+    fn parse_contents(&mut self, bytes: &[u8]) -> Result<()> {
+        let hash_prefix = |length| bytes.get(..length).map(|it| self.hasher.hash_one(it));
+        // The first row decides the layout, and may have been incomplete.
+        let unchanged = self.last_read.filter(|(_, length, hash)| {
+            self.addresses.len() > 1 && hash_prefix(*length) == Some(*hash)
+        });
+        let mut layout = match unchanged {
+            Some((layout, ..)) => Some(layout),
+            None => Layout::detect(bytes)?,
         };
-        let (is_append, mut addresses) = (line_number > 0, Vec::<Address>::new());
-        for line in new_bytes.lines() {
-            line_number += 1;
-            let line = line.with_context(|| format!("line {line_number}"))?;
-            // Otherwise a comment could hide the addresses after it.
-            ensure!(
-                !line.trim_end().contains('\r'),
-                "line {line_number}: a carriage return is not followed by a line feed"
-            );
-            let text = line.split_once('#').map_or(&*line, |(text, _comment)| text);
-            let text = text.trim_matches(|c: char| c.is_whitespace() || "\"\u{feff}".contains(c));
-            if !text.is_empty() && !text.eq_ignore_ascii_case("address") {
-                let address = text.to_ascii_lowercase().parse().map_err(|reason| {
-                    anyhow!(
-                        "line {line_number}: {:?} is not one address: {reason}",
-                        format!("{text:.80}")
-                    )
-                })?;
-                addresses.push(address);
-            }
-        }
+        let listed = layout
+            .as_mut()
+            .map(|layout| layout.read_addresses(bytes))
+            .transpose()?
+            .unwrap_or_default();
+        self.last_read = layout.map(|layout| (layout, bytes.len(), self.hasher.hash_one(bytes)));
+        let addresses = listed.iter().map(|(address, _)| address);
         self.new_addresses
-            .extend(addresses.iter().filter(|&address| !self.addresses.contains(address)));
-        if !is_append {
+            .extend(addresses.clone().filter(|address| !self.addresses.contains(address)));
+        if unchanged.is_none() {
             self.addresses.clear();
         }
         self.addresses.extend(addresses);
-        // An unterminated line may still grow.
-        let complete_length =
-            bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
-        self.parsed_line_count = line_number - usize::from(complete_length < bytes.len());
-        bytes.truncate(complete_length);
-        self.parsed_bytes = bytes;
+        self.texts.extend(listed.into_iter().filter_map(|(address, text)| Some((address, text?))));
         Ok(())
     }
 
@@ -134,6 +125,11 @@ impl AddressFile {
 
     pub fn contains(&self, address: &Address) -> bool {
         self.addresses.contains(address)
+    }
+
+    /// Returns `address` as the file has it, unless that is in hexadecimal.
+    pub fn get_text(&self, address: &Address) -> Option<&str> {
+        self.texts.get(address).map(AsRef::as_ref)
     }
 
     pub fn count_addresses(&self) -> usize {
@@ -163,30 +159,9 @@ mod tests {
         assert_eq!(reload_list(format!("{a}\n{b}\n{c}\n")), Ok(vec![a, b, c]));
         assert!(reload_list(format!("{a}\n{b}\n{c}\nx\n")).unwrap_err().contains("line 4"));
         assert_eq!(reload_list(format!("{d}\n{b}\n{c}\n\n")), Ok(vec![d]));
-    }
-
-    #[test]
-    fn an_address_list_is_read_as_editors_save_it() {
-        let (file, [first, second]) =
-            (NamedTempFile::new().unwrap(), [0xab, 2].map(|byte| Address([byte; 32])));
-        let read_list = |text: String| {
-            fs::write(&file, text).unwrap();
-            AddressFile::open(file.path()).map_err(|error| format!("{error:#}"))
-        };
-        let upper_case = first.to_string().to_uppercase();
-        let list = read_list(format!(
-            "\u{feff}Address\r\n# note\r\n\r\n {upper_case}\t# a\r\n\"{second}\"\r\n{second}"
-        ))
-        .unwrap();
-        assert!(list.count_addresses() == 2 && list.contains(&first) && list.contains(&second));
-        for (text, expected) in [
-            (format!("{first}\n{second:.60}\n"), "line 2"),
-            (format!("{first},memo\n"), "line 1"),
-            (format!("# note\r{first}\r{second}\n{second}\n"), "carriage return"),
-            ("# note\n".into(), "no address"),
-        ] {
-            assert!(read_list(text).is_err_and(|error| error.contains(expected)), "{expected}");
-        }
+        assert_eq!(reload_list(format!("{d}\n{b}\n{a}\n")), Ok(vec![a]));
+        assert_eq!(reload_list(format!("{d}\n{b}\n")), Ok(vec![]));
+        assert!(!list.contains(&c) && !list.contains(&a) && list.count_addresses() == 2);
     }
 
     #[test]

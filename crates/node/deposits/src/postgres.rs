@@ -90,11 +90,12 @@ const ADDRESS_CHANGE_COLUMNS: &str = "
 const CONFLICT_COLUMNS: &str =
     "reason text NOT NULL, certificate text NOT NULL, detected_at timestamptz NOT NULL";
 
-const TABLES: [(&str, &str); 5] = [
+const TABLES: [(&str, &str); 6] = [
     ("pawl_cursor", CURSOR_COLUMNS),
     (CREDITS_TABLE, TRANSFER_COLUMNS),
     (INTERNAL_TRANSFERS_TABLE, TRANSFER_COLUMNS),
     ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
+    ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
     ("pawl_conflicts", CONFLICT_COLUMNS),
 ];
 

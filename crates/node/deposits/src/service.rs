@@ -61,6 +61,16 @@ impl ServiceConfig {
     }
 }
 
+/// A new row of `pawl_credits`.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Credit {
+    #[serde(flatten)]
+    pub deposit: Deposit,
+    /// The recipient as the address file has it, if that is in the format of a Bitcoin-family chain.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+}
+
 /// What a rescan must cover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RescanRequest {
@@ -76,7 +86,7 @@ pub enum RescanRequest {
 /// database blocks may outlive the call; exiting the process rolls its transaction back.
 pub fn run_service(
     config: ServiceConfig,
-    report_credits: impl FnMut(&[Deposit]) -> Result<()> + Send + 'static,
+    report_credits: impl FnMut(&[Credit]) -> Result<()> + Send + 'static,
 ) -> Result<()> {
     // The runtime's thread downloads while the worker writes.
     let runtime = runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;

@@ -53,11 +53,12 @@ const ADDRESS_CHANGE_COLUMNS: &str = "
     action TEXT NOT NULL,
     first_height INTEGER NOT NULL";
 
-const TABLES: [(&str, &str); 5] = [
+const TABLES: [(&str, &str); 6] = [
     ("pawl_cursor", CURSOR_COLUMNS),
     (CREDITS_TABLE, TRANSFER_COLUMNS),
     (INTERNAL_TRANSFERS_TABLE, TRANSFER_COLUMNS),
     ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
+    ("pawl_addresses", "recipient TEXT PRIMARY KEY, address TEXT NOT NULL"),
     (
         "pawl_conflicts",
         "reason TEXT NOT NULL, certificate TEXT NOT NULL, detected_at TEXT NOT NULL",

@@ -123,6 +123,10 @@ impl Startup<'_> {
     fn schedule_rescan(&self, request: RescanRequest, state: &mut State) -> Result<()> {
         let first_height = match request {
             RescanRequest::Complete => state.first_height,
+            // A late deposit of a partial rescan would count as a missing row.
+            RescanRequest::FromHeight(height) if state.missing_rows.current_chain > 0 => {
+                height.clamp(1, state.first_height)
+            }
             RescanRequest::FromHeight(height) => height.max(1),
         };
         let cursor = match state.rescan {

@@ -18,6 +18,8 @@ use crate::{
 
 /// Rows per operation, which bounds its duration and the size of its messages.
 const CHUNK_ROW_COUNT: usize = 10_000;
+/// Rows of a statement that has parameters for each.
+const STATEMENT_ROW_COUNT: usize = 250;
 
 pub(crate) const RESTORE_ADVICE: &str = "the database is inconsistent; restore a complete backup \
     (for SQLite, delete the -wal and -shm files first), or run with --rescan to write missing rows again";
@@ -278,6 +280,23 @@ impl Store {
             })
         };
         self.query_rows(&query, &[])?.iter().map(parse_row).collect()
+    }
+
+    /// Stores the text of each recipient that has none.
+    pub fn insert_address_texts(&mut self, texts: &[(Address, &str)]) -> Result<()> {
+        texts.chunks(STATEMENT_ROW_COUNT).try_for_each(|chunk| {
+            let rows = Vec::from_iter(
+                (1..)
+                    .zip(chunk)
+                    .map(|(number, (recipient, _))| format!("('{recipient}', ${number})")),
+            );
+            let statement = format!(
+                "INSERT INTO pawl_addresses VALUES {} ON CONFLICT DO NOTHING",
+                rows.join(",")
+            );
+            self.query_rows(&statement, &Vec::from_iter(chunk.iter().map(|(_, text)| *text)))
+                .map(drop)
+        })
     }
 
     pub fn insert_address_changes(

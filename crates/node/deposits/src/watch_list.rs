@@ -95,6 +95,9 @@ impl WatchList {
         addresses.dedup();
         let (address_count, first_height) = (addresses.len(), state.cursor.checkpoint_height + 1);
         store.insert_address_changes(&addresses, is_added, first_height)?;
+        let texts =
+            addresses.iter().filter_map(|address| Some((*address, self.file.get_text(address)?)));
+        store.insert_address_texts(&Vec::from_iter(texts))?;
         tracing::info!(address_count, is_added, first_height, "the watched addresses change");
         self.accept_log(store, state)
     }

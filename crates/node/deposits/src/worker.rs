@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    ServiceConfig,
+    Credit, ServiceConfig,
     address_file::AddressFile,
     metrics::Metrics,
     nodes::Nodes,
@@ -141,7 +141,7 @@ impl Worker {
     pub fn credit_deposits(
         mut self,
         mut shutdown: watch::Receiver<()>,
-        mut report_credits: impl FnMut(&[Deposit]) -> Result<()>,
+        mut report_credits: impl FnMut(&[Credit]) -> Result<()>,
     ) -> Result<()> {
         if let Err(error) = self.check_for_conflict() {
             return self.record_conflict(error);
@@ -178,7 +178,9 @@ impl Worker {
                 }
                 Ok(false) if batch.checkpoints.is_empty() => {}
                 Ok(_) => {
-                    let credits = self.store_batch(&batch)?;
+                    let deposits = self.store_batch(&batch)?;
+                    let credits =
+                        Vec::from_iter(deposits.into_iter().map(|it| self.create_credit(it)));
                     let report = || report_credits(&credits);
                     self.watchdog.run_operation(
                         "the reader of the output",
@@ -200,6 +202,14 @@ impl Worker {
         }
         self.watchdog
             .run_operation("a count of the rows", Duration::MAX, || self.row_audit.wait_for_count())
+    }
+
+    fn create_credit(&self, deposit: Deposit) -> Credit {
+        let text = self
+            .watch_list
+            .as_ref()
+            .and_then(|list| list.file.get_text(&deposit.receipt.recipient));
+        Credit { address: text.map(Into::into), deposit }
     }
 
     fn has_reached_end(&self) -> bool {

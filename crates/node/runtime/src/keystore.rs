@@ -42,8 +42,9 @@ pub struct Keystore {
     version: u32,
 }
 
+/// An encrypted secret of 32 bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Crypto {
+pub struct Crypto {
     kdf: KdfModule,
     checksum: Module<ChecksumFunction, ChecksumParameters>,
     cipher: Module<CipherFunction, CipherParameters>,
@@ -159,8 +160,8 @@ impl DerivedKey {
     }
 }
 
-impl Keystore {
-    pub fn encrypt_key(key: &BlsSecretKey, password: &str, cost: KdfCost) -> Self {
+impl Crypto {
+    pub fn encrypt_secret(secret: &[u8; 32], password: &str, cost: KdfCost) -> Self {
         let (dklen, salt) = (DERIVED_KEY_BYTES, rand::random::<[u8; 32]>().to_vec());
         let kdf = match cost {
             KdfCost::Standard => Kdf::Scrypt { dklen, n: 1 << 18, r: 8, p: 1, salt },
@@ -169,7 +170,7 @@ impl Keystore {
             }
         };
         let derived_key = DerivedKey::derive(&kdf, password).expect("both costs are within limits");
-        let (iv, mut message) = (rand::random(), key.to_bytes());
+        let (iv, mut message) = (rand::random(), *secret);
         derived_key.apply_cipher(&iv, &mut message);
         let checksum = Module {
             function: ChecksumFunction::Sha256,
@@ -181,8 +182,26 @@ impl Keystore {
             params: CipherParameters { iv },
             message,
         };
+        Self { kdf: KdfModule { kdf, message: String::new() }, checksum, cipher }
+    }
+
+    pub fn decrypt_secret(&self, password: &str) -> Result<Zeroizing<[u8; 32]>> {
+        let Self { kdf, checksum, cipher } = self;
+        let derived_key = DerivedKey::derive(&kdf.kdf, password)?;
+        ensure!(
+            derived_key.compute_checksum(&cipher.message) == checksum.message,
+            "wrong password: crypto.checksum does not match"
+        );
+        let mut secret = Zeroizing::new(cipher.message);
+        derived_key.apply_cipher(&cipher.params.iv, &mut secret);
+        Ok(secret)
+    }
+}
+
+impl Keystore {
+    pub fn encrypt_key(key: &BlsSecretKey, password: &str, cost: KdfCost) -> Self {
         Self {
-            crypto: Crypto { kdf: KdfModule { kdf, message: String::new() }, checksum, cipher },
+            crypto: Crypto::encrypt_secret(&Zeroizing::new(key.to_bytes()), password, cost),
             description: Some("pawl signing key".into()),
             pubkey: key.get_public_key().0,
             path: String::new(),
@@ -192,15 +211,9 @@ impl Keystore {
     }
 
     pub fn decrypt_key(&self, password: &str) -> Result<BlsSecretKey> {
-        let Self { version, crypto: Crypto { kdf, checksum, cipher }, .. } = self;
+        let Self { version, crypto, .. } = self;
         ensure!(*version == KEYSTORE_VERSION, "version is {version}, expected {KEYSTORE_VERSION}");
-        let derived_key = DerivedKey::derive(&kdf.kdf, password)?;
-        ensure!(
-            derived_key.compute_checksum(&cipher.message) == checksum.message,
-            "wrong password: crypto.checksum does not match"
-        );
-        let mut secret = Zeroizing::new(cipher.message);
-        derived_key.apply_cipher(&cipher.params.iv, &mut secret);
+        let secret = crypto.decrypt_secret(password)?;
         let key = BlsSecretKey::from_bytes(&*secret)?;
         ensure!(key.get_public_key().0 == self.pubkey, "pubkey does not match the secret key");
         Ok(key)

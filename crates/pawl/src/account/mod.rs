@@ -3,6 +3,7 @@
 mod key_file;
 mod node_pool;
 mod salt_log;
+mod signed_file;
 mod signing;
 mod submission;
 mod tracking;
@@ -10,12 +11,14 @@ mod tracking;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-pub use key_file::{KeySource, create_key_file};
+pub use key_file::KeySource;
 pub use node_pool::NodeOptions;
 use pawl_certificate::{Address, Bls, StakeRegistration};
 use pawl_node::read_json_file;
+pub use signed_file::SignedFile;
 pub use submission::{
-    SendOptions, WaitOptions, send_action, track_transaction, wait_for_relayed_transaction,
+    SendOptions, WaitOptions, send_action, send_signed_transaction, track_transaction,
+    wait_for_relayed_transaction,
 };
 pub use tracking::TimeoutOptions;
 

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use pawl_api::{
     StateSelector, TransactionInfo, TransactionStatus,
     methods::{GetRecovery, GetTransaction},
@@ -101,6 +101,36 @@ pub async fn send_action(
         deadline.run_step(sign_transaction).await.context("nothing was sent")?;
     deadline.add_confirmation_delay(delay_ms);
     send_payment(node, &pool, payment, options.wait.wait, deadline).await
+}
+
+/// Sends a `transaction` that was signed for `chain_id`, and prints its hash.
+pub async fn send_signed_transaction(
+    node: &NodeOptions,
+    chain_id: Hash,
+    transaction: Transaction,
+    options: &WaitOptions,
+) -> Result<()> {
+    let (pool, mut deadline) = (node.create_pool()?, options.timeout.start_timer());
+    let check_chain = async {
+        let status = pool.get_status().await?;
+        if status.chain_id != chain_id {
+            let links = pool.call(GetRecovery {}).await?.links;
+            ensure!(
+                links.iter().any(|link| link.point.chain_id == chain_id),
+                "the transaction is signed for chain {chain_id}, and the node serves {}",
+                status.chain_id
+            );
+        }
+        Ok(status.confirmation_delay_ms)
+    };
+    let delay_ms = deadline.run_step(check_chain).await.context("nothing was sent")?;
+    deadline.add_confirmation_delay(delay_ms);
+    let retry_advice = format!(
+        "submit this file again, or sign with `--nonce {}`, so that it takes effect at most once",
+        transaction.get_body().nonce
+    );
+    let payment = Payment { transaction, is_retry: true, retry_advice, salt_log: None };
+    send_payment(node, &pool, payment, options.wait, deadline).await
 }
 
 /// The attempts of a payment on the halted chains that the present one continues.

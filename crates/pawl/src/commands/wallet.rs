@@ -1,6 +1,6 @@
 //! `pawl wallet`.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use pawl_api::StateSelector;
@@ -9,8 +9,8 @@ use pawl_chain::{Action, has_small_order};
 use serde_json::json;
 
 use crate::account::{
-    KeySource, NodeOptions, SendOptions, TimeoutOptions, create_key_file, send_action,
-    track_transaction,
+    KeySource, NodeOptions, SendOptions, SignedFile, TimeoutOptions, WaitOptions, send_action,
+    send_signed_transaction, track_transaction,
 };
 
 #[derive(clap::Args)]
@@ -26,7 +26,15 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Create an account's key file, and print its address. Never overwrites a file
-    New,
+    ///
+    /// The file is encrypted with --password-file, and by default on a terminal
+    New {
+        /// Do not encrypt the file, even on a terminal
+        #[arg(long, conflicts_with = "password_file")]
+        unencrypted: bool,
+    },
+    /// Encrypt an existing key file
+    Encrypt,
     /// Print the account's address
     Address,
     /// Print an account's final and latest balance
@@ -36,17 +44,27 @@ enum Command {
     },
     /// Send a transfer, print its transaction hash, and wait until it is final
     Send {
-        /// The recipient's address
-        #[arg(long, value_name = "ADDRESS")]
-        to: Address,
-        /// The number of units
-        #[arg(long)]
-        amount: Amount,
-        /// Public text for the recipient, up to 128 bytes
-        #[arg(long, value_name = "TEXT", default_value = "", value_parser = parse_memo)]
-        memo: String,
+        #[command(flatten)]
+        transfer: TransferOptions,
         #[command(flatten)]
         options: SendOptions,
+    },
+    /// Sign a transfer without a node, and print the file for `pawl wallet submit`
+    Sign {
+        #[command(flatten)]
+        transfer: TransferOptions,
+        /// The chain id, as `pawl status` shows it
+        #[arg(long, value_name = "HASH")]
+        chain_id: Hash,
+        /// The account's next nonce, as `pawl wallet balance` shows it
+        #[arg(long, value_name = "N")]
+        nonce: u64,
+    },
+    /// Send a file of `pawl wallet sign`, and wait until it is final. Needs no key, and is safe to repeat
+    Submit {
+        file: PathBuf,
+        #[command(flatten)]
+        options: WaitOptions,
     },
     /// Wait until a transaction is final; exit 1 if it fails or the node does not know it
     Track {
@@ -54,6 +72,30 @@ enum Command {
         #[command(flatten)]
         timeout: TimeoutOptions,
     },
+}
+
+#[derive(clap::Args)]
+struct TransferOptions {
+    /// The recipient's address
+    #[arg(long, value_name = "ADDRESS")]
+    to: Address,
+    /// The number of units
+    #[arg(long)]
+    amount: Amount,
+    /// Public text for the recipient, up to 128 bytes
+    #[arg(long, value_name = "TEXT", default_value = "", value_parser = parse_memo)]
+    memo: String,
+}
+
+impl TransferOptions {
+    fn create_action(self) -> Result<Action> {
+        let Self { to, amount, memo } = self;
+        ensure!(
+            !has_small_order(&to),
+            "--to {to} is a point of small order, which no key owns; nothing was sent"
+        );
+        Ok(Action::Transfer { recipient: to, amount, memo })
+    }
 }
 
 fn parse_memo(text: &str) -> Result<String, String> {
@@ -65,34 +107,57 @@ fn parse_memo(text: &str) -> Result<String, String> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<ExitCode> {
-    let print_address =
-        |address: Address| node.print_result(&json!({ "address": address }), &address.to_string());
+    let print_address = |address: Address| {
+        let checksummed = address.format_with_checksum();
+        let value = json!({ "address": address, "checksummed_address": checksummed });
+        // Scripts compare a test account with the RPC's output, and nobody types it.
+        node.print_result(
+            &value,
+            &if key_source.is_test_account() { address.to_string() } else { checksummed },
+        )
+    };
+    let path = key_source.get_path().display();
     match command {
-        Command::New => {
-            let address = create_key_file(&key_source)?;
-            let path = key_source.get_path().display();
-            eprintln!("Created {path}. It is not encrypted and is the only copy of the key.");
+        Command::New { unencrypted } => {
+            let (address, is_encrypted) = key_source.create_file(unencrypted)?;
+            let state = if is_encrypted { "encrypted" } else { "not encrypted" };
+            eprintln!("Created {path}. It is {state} and is the only copy of the key.");
             print_address(address)?;
         }
-        Command::Address => print_address(key_source.load_key()?.get_address())?,
+        Command::Encrypt => {
+            key_source.encrypt_file()?;
+            eprintln!("Encrypted {path}. Earlier backups still hold the plain key.");
+        }
+        Command::Address => print_address(key_source.resolve_address(None)?)?,
         Command::Balance { address } => {
             let (address, client) = (key_source.resolve_address(address)?, node.create_pool()?);
             let finalized = client.get_account(address, StateSelector::Finalized).await?;
             let latest = client.get_account(address, StateSelector::Latest).await?;
             let text = format!(
-                "Address  {address}\nFinal    {}\nLatest   {} (can still be reverted)\nStaked   {}",
-                finalized.balance, latest.balance, finalized.stake
+                "Address  {address}\nFinal    {}\nLatest   {} (can still be reverted)\nStaked   {}\nNonce    {}",
+                finalized.balance, latest.balance, finalized.stake, latest.next_nonce
             );
             let value = json!({ "address": address, "finalized": finalized, "latest": latest });
             node.print_result(&value, &text)?;
         }
-        Command::Send { to, amount, memo, options } => {
-            ensure!(
-                !has_small_order(&to),
-                "--to {to} is a point of small order, which no key owns; nothing was sent"
-            );
-            let action = Action::Transfer { recipient: to, amount, memo };
+        Command::Send { transfer, options } => {
+            let action = transfer.create_action()?;
             send_action(&node, &key_source.load_key()?, action, &options).await?;
+        }
+        Command::Sign { transfer, chain_id, nonce } => {
+            let summary = format!(
+                "{} units to {} with nonce {nonce}",
+                transfer.amount,
+                transfer.to.format_with_checksum()
+            );
+            let action = transfer.create_action()?;
+            let file = SignedFile::sign_action(&key_source.load_key()?, chain_id, nonce, action);
+            node.print_result(&file, &serde_json::to_string_pretty(&file)?)?;
+            eprintln!("Signed transaction {}: {summary}.", file.transaction_hash);
+        }
+        Command::Submit { file, options } => {
+            let (chain_id, transaction) = SignedFile::load_transaction(&file)?;
+            send_signed_transaction(&node, chain_id, transaction, &options).await?;
         }
         Command::Track { transaction_hash, timeout } => {
             let info = track_transaction(&node, transaction_hash, &timeout).await?;

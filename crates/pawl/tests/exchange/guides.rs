@@ -38,7 +38,9 @@ fn run_script(commands: &str) {
 #[test]
 #[ignore = "needs curl, jq and sqlite3"]
 fn the_commands_of_the_guides_succeed() {
-    run_script(&["exchange.md", "rpc.md", "verify.md"].map(read_blocks).concat().concat());
+    run_script(
+        &["exchange.md", "rpc.md", "verify.md", "wallet.md"].map(read_blocks).concat().concat(),
+    );
 }
 
 #[test]

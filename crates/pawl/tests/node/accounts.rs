@@ -40,7 +40,7 @@ fn key_file_is_private_checked_and_never_overwritten() {
     assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
     fixture.expect_failure("wallet new", "cannot create account.json");
     assert_eq!(fixture.run_pawl("wallet address"), address);
-    fixture.edit_file("account.json", address.trim(), OWNER);
+    fixture.edit_file("account.json", &address.trim().to_lowercase(), OWNER);
     fixture.expect_failure("wallet address", "secret_key does not belong to address");
 }
 
@@ -102,4 +102,42 @@ fn account_pays_locks_stake_and_gets_it_back() {
     fixture.run_pawl(&add_url("stake unlock --wait"));
     wait_until("the release of the stake", || (get_balance() == "4999975").then_some(()));
     fixture.expect_failure(&add_url("stake unlock"), "has no locked stake");
+}
+
+#[test]
+fn encrypted_key_signs_offline_and_its_file_pays_once() {
+    let fixture = Fixture::new();
+    let (address, chain_id) = create_network(&fixture);
+    let set_mode = |mode| {
+        fs::set_permissions(fixture.get_path("account.json"), fs::Permissions::from_mode(mode))
+            .unwrap()
+    };
+    let sign =
+        format!("wallet sign --to {OWNER} --amount 7 --nonce 0 --chain-id {}", chain_id.trim());
+    set_mode(0o640);
+    fixture.expect_failure(&sign, "others can read it");
+    set_mode(0o600);
+    let plain: Value = serde_json::from_str(&fixture.read_file("account.json")).unwrap();
+    fixture.run_pawl("wallet encrypt --password-file password.txt");
+    assert!(
+        !fixture.read_file("account.json").contains(&plain["secret_key"].as_str().unwrap()[2..])
+    );
+    set_mode(0o644);
+    assert_eq!(fixture.run_pawl("wallet address").trim(), address.format_with_checksum());
+    fixture.expect_failure(&format!("{sign} --password-file balances.csv"), "wrong password");
+    for name in ["first.json", "second.json"] {
+        fixture
+            .write_file(name, &fixture.run_pawl(&format!("{sign} --password-file password.txt")));
+    }
+    fs::remove_file(fixture.get_path("account.json")).unwrap();
+
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let submit = |name| format!("wallet submit {name} --rpc-url {}", node.rpc_url);
+    assert_eq!(fixture.run_pawl(&submit("first.json")), fixture.run_pawl(&submit("first.json")));
+    fixture.expect_failure(&submit("second.json"), "a final one has its nonce");
+    fixture.edit_file("first.json", chain_id.trim(), OWNER);
+    fixture.expect_failure(&submit("first.json"), "is signed for chain");
+    let balance = fixture.run_pawl(&format!("wallet balance {OWNER} --rpc-url {}", node.rpc_url));
+    assert!(balance.contains("Final    8\n"), "{balance}");
 }

@@ -2,7 +2,7 @@
 
 use pawl_certificate::{Address, Receipt};
 use pawl_client::StreamCursor;
-use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
+use pawl_deposits::{Credit, RescanRequest, ServiceConfig, run_service};
 use pawl_fixtures::*;
 
 use crate::{Setup, assert_error, run_with, sort_receipts};
@@ -17,6 +17,7 @@ test_on_each_database!(
     a_later_record_skips_only_the_deposits_below_the_start_height,
     a_rescan_restores_the_rows_of_pruned_addresses,
     a_transfer_between_watched_addresses_is_no_credit,
+    a_bitcoin_address_is_stored_and_reported_as_it_is_listed,
 );
 
 fn addresses_can_be_added_while_running_and_rescanned(database: TestDatabase) {
@@ -178,4 +179,29 @@ fn a_transfer_between_watched_addresses_is_no_credit(database: TestDatabase) {
     let other_database = TestDatabase::create_sqlite();
     let config = ServiceConfig { address_file: None, ..setup.create_config(&other_database, 2) };
     assert_eq!(run_with(config, |_| {}).unwrap(), receipts);
+}
+
+fn a_bitcoin_address_is_stored_and_reported_as_it_is_listed(database: TestDatabase) {
+    let texts =
+        ["1BgGZ9tcN4rm9KBzDn7KprQz87SZ26SAMH", "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"];
+    let create_output = |(id, text)| Receipt {
+        recipient: pawl_bitcoin::parse_recipient(text).unwrap(),
+        ..create_receipt(id)
+    };
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint((0..).zip(texts).map(create_output).collect());
+    let setup = Setup::new(chain);
+    std::fs::write(&setup.address_file, format!("name,address\na,{}\nb,{}\n", texts[0], texts[1]))
+        .unwrap();
+    let check_credits = move |credits: &[Credit]| {
+        assert_eq!(
+            Vec::from_iter(credits.iter().flat_map(|credit| credit.address.as_deref())),
+            texts
+        );
+        Ok(())
+    };
+    run_service(setup.create_config(&database, 1), check_credits).unwrap();
+    let query =
+        "SELECT address FROM pawl_credits JOIN pawl_addresses USING (recipient) ORDER BY id";
+    assert_eq!(database.query_rows(query).concat(), texts);
 }

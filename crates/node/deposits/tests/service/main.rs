@@ -85,7 +85,7 @@ fn run_with(config: ServiceConfig, mut after_commit: impl FnMut(usize)) -> Resul
     });
     let mut receipts = Vec::new();
     for (commit_count, group) in (1..).zip(groups) {
-        receipts.extend(group.into_iter().map(|deposit| deposit.receipt));
+        receipts.extend(group.into_iter().map(|credit| credit.deposit.receipt));
         after_commit(commit_count);
         resume_sender.send(()).unwrap();
     }

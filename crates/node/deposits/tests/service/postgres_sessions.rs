@@ -70,3 +70,26 @@ fn a_first_host_that_accepts_and_stays_silent_is_skipped() {
     setup.run_until(&TestDatabase::open_postgres(format!("{url}?dbname={name}")), 3).unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(3));
 }
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn a_role_that_cannot_create_tables_uses_existing_ones() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(7)), TestDatabase::create_postgres());
+    let (_, role) = database.location.rsplit_once("dbname=").unwrap();
+    database.execute_sql(&format!(
+        "CREATE ROLE \"{role}\" LOGIN; REVOKE CREATE ON SCHEMA public FROM PUBLIC"
+    ));
+    let restricted = TestDatabase::open_postgres(format!(
+        "{}&user={role}&target_session_attrs=primary",
+        database.location
+    ));
+    assert_error(setup.run_until(&restricted, 2), "start once as a role that may create tables");
+    setup.run_until(&database, 2).unwrap();
+    database.execute_sql(&format!(
+        "GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO \"{role}\""
+    ));
+    setup.watch_recipients(&[0, 1, 2, 3, 4]);
+    setup.run_rescan(&restricted, 7).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(7));
+}

@@ -1,0 +1,381 @@
+//! Reads lists of addresses and balances, as editors and spreadsheets save them.
+//!
+//! No error quotes a field that does not resemble an address, because the wrong file may hold a password.
+
+use std::{fs::File, io::Read, path::Path};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::{ByteRecord, ReaderBuilder};
+use encoding_rs_io::DecodeReaderBytes;
+use pawl_certificate::{Address, Amount};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// A Base58 address has at least 26 characters, and a truncated one must not pass for a title.
+const MIN_ADDRESS_LENGTH: usize = 20;
+/// A longer header or first row is not examined.
+const MAX_LINE_BYTES: usize = 1 << 20;
+
+/// Returns the contents of `path`, in UTF-8 if it has a byte order mark.
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {
+    let (file, mut bytes) = (File::open(path)?, Vec::new());
+    bytes.reserve_exact(file.metadata()?.len() as usize);
+    DecodeReaderBytes::new(file).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Returns the text of `field` without surrounding white space, quotes and invisible characters.
+fn trim_field(field: &[u8]) -> &str {
+    let is_padding = |c: char| c.is_whitespace() || "\"'\u{feff}\u{200b}".contains(c);
+    // Only other columns, such as names, have text in a legacy encoding.
+    str::from_utf8(field).map_or("?", |text| text.trim_matches(is_padding))
+}
+
+fn resembles_address(text: &[u8]) -> bool {
+    let mut words = text.split(|byte| !byte.is_ascii_alphanumeric());
+    words.any(|word| {
+        (word.len() >= MIN_ADDRESS_LENGTH && word.iter().any(u8::is_ascii_digit))
+            || word.starts_with(b"0x")
+    })
+}
+
+fn is_comment(text: &[u8]) -> bool {
+    text.trim_ascii_start().starts_with(b"#")
+}
+
+/// An address, and its text if that is in the format of a Bitcoin-family chain.
+pub type ListedAddress = (Address, Option<Box<str>>);
+
+fn parse_address(text: &str) -> Result<ListedAddress> {
+    let digits = text.strip_prefix("0x").or(text.strip_prefix("0X"));
+    if let Some(digits) = digits
+        .or(Some(text)
+            .filter(|text| text.len() == 64 && text.bytes().all(|it| it.is_ascii_hexdigit())))
+    {
+        return Ok((
+            digits
+                .parse()
+                .map_err(|reason| anyhow!("{:?} is no address: {reason}", format!("{text:.80}")))?,
+            None,
+        ));
+    }
+    ensure!(resembles_address(text.as_bytes()), "expected an address");
+    Ok((pawl_bitcoin::parse_recipient(text).context("expected an address")?, Some(text.into())))
+}
+
+/// Where the data of a file starts, and how its rows are split.
+#[derive(Clone, Copy)]
+pub(crate) struct Layout {
+    /// `None` for one address per line.
+    delimiter: Option<u8>,
+    column_count: usize,
+    address_index: usize,
+    /// The next row to read.
+    offset: usize,
+    line_number: u64,
+}
+
+fn create_reader(bytes: &[u8], delimiter: Option<u8>) -> csv::Reader<&[u8]> {
+    let mut builder = ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).quoting(delimiter.is_some());
+    builder.delimiter(delimiter.unwrap_or(0x1f)).from_reader(bytes)
+}
+
+/// Yields each line of `bytes` with its offset and number, and its fields for each delimiter.
+fn iter_lines(bytes: &[u8]) -> impl Iterator<Item = (Layout, &[u8], [(u8, ByteRecord); 4])> {
+    let (mut offset, mut line_number) = (0, 1);
+    bytes.split_inclusive(|byte| b"\r\n".contains(byte)).map(move |line| {
+        let layout =
+            Layout { delimiter: None, column_count: 1, address_index: 0, offset, line_number };
+        (offset, line_number) =
+            (offset + line.len(), line_number + u64::from(line.ends_with(b"\n")));
+        let line = &line[..line.len().min(MAX_LINE_BYTES)];
+        let split_line = |delimiter| {
+            let record = create_reader(line, Some(delimiter)).byte_records().next();
+            (delimiter, record.and_then(Result::ok).unwrap_or_default())
+        };
+        (layout, line, DELIMITERS.map(split_line))
+    })
+}
+
+/// Returns the index of the one field of `record` that `is_match` selects.
+fn find_column(
+    record: &ByteRecord,
+    name: &str,
+    is_match: impl Fn(&str) -> bool,
+) -> Result<Option<usize>> {
+    let mut indexes = (0..record.len()).filter(|index| is_match(trim_field(&record[*index])));
+    let (first, second) = (indexes.next(), indexes.next());
+    ensure!(
+        second.is_none(),
+        "several columns could be `{name}`; give exactly one of them that name in a header"
+    );
+    Ok(first)
+}
+
+fn find_named_column(record: &ByteRecord, name: &str) -> Result<Option<usize>> {
+    find_column(record, name, |text| text.eq_ignore_ascii_case(name))
+}
+
+impl Layout {
+    /// Finds the header that names the column `address`, or else the first row with an address.
+    /// Earlier rows are titles.
+    pub fn detect(bytes: &[u8]) -> Result<Option<Self>> {
+        for (layout, line, records) in
+            iter_lines(bytes).filter(|(_, line, _)| !line.trim_ascii().is_empty())
+        {
+            let describe_line = || format!("line {}", layout.line_number);
+            let has_address = !is_comment(line) && resembles_address(line);
+            if has_address && parse_address(trim_field(remove_comment(line))).is_ok() {
+                return Ok(Some(layout));
+            }
+            for (delimiter, record) in records.iter().filter(|(_, record)| record.len() > 1) {
+                let index = match has_address {
+                    true => find_column(record, "address", |text| parse_address(text).is_ok()),
+                    // In `#,address`, the first column holds the row numbers.
+                    false if is_comment(line) && trim_field(&record[0]) != "#" => continue,
+                    false => find_named_column(record, "address"),
+                };
+                if let Some(address_index) = index.with_context(describe_line)? {
+                    return Ok(Some(Self {
+                        delimiter: Some(*delimiter),
+                        column_count: record.len(),
+                        address_index,
+                        ..layout
+                    }));
+                }
+            }
+            if has_address {
+                return Ok(Some(layout));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Passes each row from `offset` to `visit_row`, and leaves `offset` at the last one, which may still grow.
+    fn read_rows(
+        &mut self,
+        bytes: &[u8],
+        mut visit_row: impl FnMut(&ByteRecord) -> Result<()>,
+    ) -> Result<()> {
+        let (start, mut record) = (*self, ByteRecord::new());
+        let mut reader = create_reader(&bytes[start.offset..], start.delimiter);
+        let mut line_number = start.line_number;
+        while reader.read_byte_record(&mut record)? {
+            let offset =
+                start.offset + record.position().expect("the reader sets it").byte() as usize;
+            // The reader's position precedes the line breaks before the row.
+            let offset =
+                offset + bytes[offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
+            line_number +=
+                bytes[self.offset..offset].iter().filter(|byte| **byte == b'\n').count() as u64;
+            (self.offset, self.line_number) = (offset, line_number);
+            let hides_rows = |field: &[u8]| {
+                field
+                    .iter()
+                    .position(|byte| b"\r\n".contains(byte))
+                    .is_some_and(|index| resembles_address(&field[index..]))
+            };
+            ensure!(
+                !record.iter().any(hides_rows),
+                "line {line_number}: a quote is not closed before the next address"
+            );
+            visit_row(&record).map_err(|error| anyhow!("line {line_number}{error:#}"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for a row without data: an empty one, a comment or a header.
+    fn read_address(&self, record: &ByteRecord) -> Result<Option<ListedAddress>> {
+        let text = trim_field(remove_comment(record.get(self.address_index).unwrap_or_default()));
+        let result = parse_address(text);
+        let is_blank =
+            text.is_empty() && (self.delimiter.is_none() || !record.iter().any(resembles_address));
+        if result.is_err()
+            && (is_blank || text.eq_ignore_ascii_case("address") || is_comment(&record[0]))
+        {
+            return Ok(None);
+        }
+        result.map(Some).map_err(|error| anyhow!(": {error:#}"))
+    }
+
+    /// Returns the addresses from `offset`.
+    pub fn read_addresses(&mut self, bytes: &[u8]) -> Result<Vec<ListedAddress>> {
+        let (layout, mut addresses) = (*self, Vec::new());
+        self.read_rows(bytes, |record| layout.read_address(record).map(|it| addresses.extend(it)))?;
+        Ok(addresses)
+    }
+}
+
+fn remove_comment(text: &[u8]) -> &[u8] {
+    text.split(|byte| *byte == b'#').next().unwrap_or_default()
+}
+
+/// Returns the addresses of the file at `path`, in its order.
+pub fn read_address_list(path: &Path) -> Result<Vec<ListedAddress>> {
+    let bytes = read_file(path)?;
+    Layout::detect(&bytes)?.context("it holds no address")?.read_addresses(&bytes)
+}
+
+/// Accepts the number formats of spreadsheets that have one reading. `delimiter` is that of the file.
+fn parse_balance(text: &str, delimiter: u8) -> Result<Amount> {
+    let integer = [".0", ".00", ",0", ",00"].iter().find_map(|zeros| text.strip_suffix(zeros));
+    let (has_fraction, integer) = (integer.is_some(), integer.unwrap_or(text));
+    let Some(separator) = integer.chars().find(|c| ",.'\u{2019}_ \u{a0}\u{202f}".contains(*c))
+    else {
+        return integer.parse().map_err(anyhow::Error::msg);
+    };
+    let groups = Vec::from_iter(integer.split(separator));
+    let is_grouped = (1..=3).contains(&groups[0].len())
+        && !groups[0].starts_with('0')
+        && groups[1..].iter().all(|group| group.len() == 3);
+    // Where the comma is the decimal mark, spreadsheets separate fields with semicolons.
+    let may_be_decimal_mark = separator == '.' || (separator == ',' && delimiter != b',');
+    ensure!(
+        is_grouped && (groups.len() > 2 || has_fraction || !may_be_decimal_mark),
+        "{text:.40} is a fraction or ambiguous; write the number of units with digits only"
+    );
+    groups.concat().parse().map_err(anyhow::Error::msg)
+}
+
+/// Returns the rows of a file whose header names the columns `address` and `balance`, in its order.
+pub fn read_balance_list(path: &Path) -> Result<Vec<(Address, Amount)>> {
+    let bytes = read_file(path)?;
+    let header = Layout::detect(&bytes)?.and_then(|layout| {
+        let record =
+            create_reader(&bytes[layout.offset..], layout.delimiter).byte_records().next()?.ok()?;
+        Some((layout, layout.delimiter?, record))
+    });
+    let balance_index = header
+        .as_ref()
+        .map(|(.., record)| find_named_column(record, "balance"))
+        .transpose()?
+        .flatten();
+    let Some(((layout, delimiter, _), balance_index)) = header.zip(balance_index) else {
+        bail!(
+            "expected a header that names the columns `address` and `balance`, before the first address"
+        );
+    };
+    let mut rows = Vec::new();
+    layout.clone().read_rows(&bytes, |record| {
+        let balance = trim_field(record.get(balance_index).unwrap_or_default());
+        let Some((address, None)) = layout.read_address(record)? else {
+            let is_skipped = balance.is_empty()
+                || balance.eq_ignore_ascii_case("balance")
+                || is_comment(&record[0]);
+            ensure!(
+                is_skipped && (is_comment(&record[0]) || !record.iter().any(resembles_address)),
+                ": expected an address with 0x"
+            );
+            return Ok(());
+        };
+        // An amount such as 1,000 would otherwise be read as 1.
+        let has_extra_field =
+            record.iter().skip(layout.column_count).any(|field| !trim_field(field).is_empty());
+        ensure!(!has_extra_field, " has {} fields, not {}", record.len(), layout.column_count);
+        rows.push((address, parse_balance(balance, delimiter).context(", balance")?));
+        Ok(())
+    })?;
+    ensure!(!rows.is_empty(), "no account follows the header");
+    Ok(rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::NamedTempFile;
+
+    use super::*;
+
+    const ADDRESSES: [Address; 2] = [Address([0xab; 32]), Address([2; 32])];
+
+    /// Replaces `$A` and `$B` of `template` by the addresses, and reads it in UTF-8 and in UTF-16.
+    fn read_template<T: PartialEq + std::fmt::Debug>(
+        template: &str,
+        read: fn(&Path) -> Result<T>,
+    ) -> Result<T, String> {
+        let text = template
+            .replace("$A", &ADDRESSES[0].to_string())
+            .replace("$B", &ADDRESSES[1].to_string());
+        let utf16 = format!("\u{feff}{}", text.trim_start_matches('\u{feff}'))
+            .encode_utf16()
+            .flat_map(u16::to_le_bytes)
+            .collect();
+        let [first, second] = [text.into_bytes(), utf16].map(|bytes| {
+            let file = NamedTempFile::new().unwrap();
+            std::fs::write(&file, bytes).unwrap();
+            read(file.path()).map_err(|error| format!("{error:#}"))
+        });
+        assert_eq!(first, second);
+        first
+    }
+
+    #[test]
+    fn every_form_of_an_address_list_gives_the_same_addresses() {
+        for template in [
+            "$A\n$B",
+            "\u{feff}Address\r\n# note, \"open\r\n\r\n $A\t# a, $B\r\n\"$B\"\r\n",
+            "# note\r$A\r$B\r",
+            "# columns: name, address\n$A\n$B\n",
+            "Customer export\n\nname;Address;hash\nSoci\u{e9}t\u{e9} #5;$A;$B\n;;\nno wallet;;\n\"two\nlines\";$B;\n",
+            "sep=,\n#,address\n#1,$A\n#2,$B\n",
+            "Customer\tDeposit wallet\na\t$A\nb\t$B\n",
+            "address,\n$A,\naddress,\n$B,\n",
+        ] {
+            assert_eq!(
+                read_template(template, read_address_list),
+                Ok(ADDRESSES.map(|it| (it, None)).to_vec()),
+                "{template}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_row_that_may_hide_an_address_is_an_error_that_quotes_no_password() {
+        for (template, expected) in [
+            ("$A\r\n\r\n0x0202\r\n", "line 3"),
+            ("0x0202\n$B\n", "line 1"),
+            ("$A\n$B,$A\n", "line 2"),
+            ("$A,$B\n", "several columns"),
+            ("address,name\n,$A\n", "line 2"),
+            ("address,name\n$A,\"open\n$B,b\n", "line 2: a quote"),
+            ("# note\n", "no address"),
+            ("SECRET words\n", "no address"),
+            ("SECRET0123456789abcdefgh\n", "line 1"),
+        ] {
+            let error = read_template(template, read_address_list).unwrap_err();
+            assert!(error.contains(expected) && !error.contains("SECRET"), "{template}: {error}");
+        }
+    }
+
+    #[test]
+    fn a_balance_is_read_only_if_it_has_one_meaning() {
+        let expected = vec![(ADDRESSES[0], Amount(1000)), (ADDRESSES[1], Amount(2_000_000))];
+        for template in [
+            "address,balance\n$A,1000\n$B,2000000",
+            "Balances\r\n\r\nname,Balance , Address,\r\na,\"1,000\",$A,\r\n,,,\r\nb,\"2,000,000.00\",$B,\r\n",
+            "address;balance\n$A;1.000,00\n# note\n$B;2.000.000\n",
+            "address\tbalance\n$A\t1\u{a0}000\n$B\t2000000.0\n",
+        ] {
+            assert_eq!(
+                read_template(template, read_balance_list).as_ref(),
+                Ok(&expected),
+                "{template}"
+            );
+        }
+        for row in [
+            "$A;1.000",
+            "$A;1,000",
+            "$A;1.5",
+            "$A;1E+12",
+            "$A;",
+            ";5",
+            "$A;1;000",
+            "$A;-1",
+            "$A;12.34.567",
+        ] {
+            let error =
+                read_template(&format!("address;balance\n{row}\n"), read_balance_list).unwrap_err();
+            assert!(error.starts_with("line 2"), "{row}: {error}");
+        }
+        assert!(read_template("$A,1\n", read_balance_list).unwrap_err().contains("header"));
+    }
+}
