@@ -8,9 +8,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::{BitcoinGenesis, Network};
-use pawl_certificate::{Address, Amount, Bls};
+use pawl_certificate::{Amount, Bls};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{
     is_bitcoin_genesis_file, read_bitcoin_genesis_file, read_genesis_file,
@@ -63,7 +63,7 @@ struct NewArguments {
     #[arg(long = "stake", value_name = "FILE=AMOUNT", value_parser = parse_stake)]
     #[arg(required_unless_present = "anchor_height", conflicts_with = "anchor_height")]
     stakes: Vec<(PathBuf, Amount)>,
-    /// Initial balances: CSV with the columns `address` and `balance`, named in the first line
+    /// Initial balances: CSV with the columns `address` and `balance`, named in a header
     #[arg(long, value_name = "FILE")]
     #[arg(required_unless_present = "anchor_height", conflicts_with = "anchor_height")]
     balances_file: Option<PathBuf>,
@@ -285,39 +285,7 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
 
 /// Returns the accounts in ascending order of address.
 fn read_balances(path: &Path) -> Result<Vec<GenesisAccount>> {
-    let text = encoding_rs_io::DecodeReaderBytes::new(fs::File::open(path)?);
-    let mut reader =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(text);
-    let header = reader.headers()?.clone();
-    let find_column = |name: &str| {
-        let indexes: Vec<_> =
-            (0..header.len()).filter(|&index| header[index].eq_ignore_ascii_case(name)).collect();
-        match indexes[..] {
-            [index] => Ok(index),
-            _ => bail!(
-                "the first line must name the column `{name}` once, with commas between columns"
-            ),
-        }
-    };
-    let (address_index, balance_index) = (find_column("address")?, find_column("balance")?);
-    let mut accounts = Vec::new();
-    for record in reader.records() {
-        let record = record?;
-        if record.iter().all(str::is_empty) {
-            continue;
-        }
-        let line = record.position().map_or(0, csv::Position::line);
-        // An amount such as 1,000 would otherwise be read as 1.
-        let (actual, expected) = (record.len(), header.len());
-        ensure!(actual == expected, "line {line} has {actual} fields, not {expected}");
-        let describe = |name, reason| anyhow::anyhow!("line {line}, {name}: {reason}");
-        let address: Address =
-            record[address_index].parse().map_err(|reason| describe("address", reason))?;
-        let balance =
-            record[balance_index].parse().map_err(|reason| describe("balance", reason))?;
-        accounts.push(GenesisAccount { address, balance });
-    }
-    ensure!(!accounts.is_empty(), "no account follows the first line");
-    accounts.sort_by_key(|account| account.address);
-    Ok(accounts)
+    let mut rows = pawl_deposits::read_balance_list(path)?;
+    rows.sort_by_key(|(address, _)| *address);
+    Ok(rows.into_iter().map(|(address, balance)| GenesisAccount { address, balance }).collect())
 }
