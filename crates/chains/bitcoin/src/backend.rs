@@ -3,9 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::{BlockId, Checkpoint, Hash, Parameters, PublicKey};
-use pawl_finality::{
-    election::Handoff, pivot_time::PivotChain, receipt_tables::load_position, stake::Stake,
-};
+use pawl_finality::{election::Handoff, pivot_time::PivotChain, stake::Stake};
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, EngineError, Event, FinalizationEffects, Gadget,
     GadgetConfig, StakeStatus,
@@ -13,18 +11,19 @@ use pawl_gadget::{
 use pawl_peers::{ConnectionId, Quota};
 use pawl_status::RefusedFork;
 use pawl_store::{Batch, StoreResult, Table};
-use tracing::{info, warn};
+use tracing::info;
 
 use crate::{
     BitcoinGenesis, BitcoinMessage, BlockInfo, Context, NodeCommand, NodeEvent, NodeReport,
-    NodeRole, RawTransaction, Source, StakeOutput,
+    NodeRole, Source, StakeOutput,
     candidates::Candidates,
     certified::CertifiedBlocks,
     ledger::{Execution, Stakes},
     links::{BlockRelay, Downloader, answer_request, send_blocks},
     mirror::Mirror,
     nodes::{Enforcer, Feeder, HistoryReader, Recipient, Sessions, Step},
-    transactions::TransactionRelay,
+    stake_proofs::{StakeProofs, VERIFICATION_COST},
+    transactions::{DisplacedTransactions, TransactionRelay},
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -53,6 +52,7 @@ pub struct BitcoinBackend {
     pub(crate) execution: Option<Execution>,
     pub(crate) enforcer: Enforcer,
     pub(crate) transactions: TransactionRelay,
+    pub(crate) stake_proofs: StakeProofs,
     stakes: Stakes,
     sessions: Sessions,
     border: Feeder,
@@ -62,6 +62,7 @@ pub struct BitcoinBackend {
     candidates: Candidates,
     downloader: Downloader,
     relay: BlockRelay,
+    displaced: DisplacedTransactions,
     /// Messages that were within their senders' quotas.
     inbox: VecDeque<(ConnectionId, BitcoinMessage)>,
     is_signer: bool,
@@ -86,6 +87,7 @@ impl BitcoinBackend {
             let committee = gadget_genesis.create_committee();
             let seated_keys = committee.get_record().members.iter().map(|it| it.public_key);
             Ok(Self {
+                stake_proofs: StakeProofs::new(scheme.clone()),
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
                 enforcer: Enforcer::open(&*store, config.may_probe, now)?,
                 mirror: Mirror::open(store, genesis.anchor)?,
@@ -100,6 +102,7 @@ impl BitcoinBackend {
                 candidates: Candidates::default(),
                 downloader: Downloader::default(),
                 relay: BlockRelay::default(),
+                displaced: DisplacedTransactions::default(),
                 inbox: VecDeque::new(),
                 is_signer,
                 is_slice_due: false,
@@ -196,6 +199,7 @@ impl BitcoinBackend {
     /// Handles messages up to `SLICE_COST`, and lets each part take its next step.
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
         let Self {
+            displaced,
             mirror,
             sessions,
             certified,
@@ -208,7 +212,7 @@ impl BitcoinBackend {
         } = self;
         let (now, response_count) = (context.now, enforcer.count_responses());
         certified.update_base(context, mirror)?;
-        let step = &mut Step { context, mirror, sessions, certified, candidates, relay };
+        let step = &mut Step { context, mirror, sessions, certified, candidates, relay, displaced };
         let mut cost = Duration::ZERO;
         while cost < SLICE_COST
             && let Some((connection, message)) = self.inbox.pop_front()
@@ -229,6 +233,19 @@ impl BitcoinBackend {
                     answer_request(step.context, step.mirror, history, (connection, id), request)?;
                     cost += SLICE_COST;
                 }
+                BitcoinMessage::StakeProof(proof) => {
+                    let peers = &mut step.context.peers;
+                    if self.stake_proofs.is_new(&self.stakes, &proof)
+                        && peers.charge_quota(
+                            now,
+                            connection,
+                            Quota::Announcements,
+                            VERIFICATION_COST,
+                        )
+                    {
+                        self.stake_proofs.verify_proof(step.context, Some(connection), proof);
+                    }
+                }
                 BitcoinMessage::Transactions(list) => {
                     self.transactions.add_transactions(Source::Peer(connection), list)
                 }
@@ -240,7 +257,7 @@ impl BitcoinBackend {
         enforcer.run_step(step)?;
         for source in step.candidates.take_failed_sources() {
             match source {
-                Source::Peer(connection) => downloader.refuse_offers(now, connection),
+                Source::Peer(connection) => downloader.record_rejection(now, connection),
                 Source::Node(_) => self.border.record_rejection(now),
             }
         }
@@ -249,6 +266,7 @@ impl BitcoinBackend {
         let has_anchor =
             enforcer.has_active_block(step.mirror, step.mirror.final_chain.anchor.height);
         let oldest_height = step.mirror.final_chain.get_oldest_header_height();
+        step.displaced.request_block(step.mirror, history)?;
         let read = history.run_step(step, has_anchor)?;
         self.is_slice_due =
             read.is_some() || step.mirror.final_chain.get_oldest_header_height() < oldest_height;
@@ -259,7 +277,12 @@ impl BitcoinBackend {
             Some((Recipient::Node(NodeRole::Border), blocks)) => {
                 self.border.add_read_blocks(now, blocks)
             }
-            Some((Recipient::Node(_), blocks)) => self.final_only.add_read_blocks(now, blocks),
+            Some((Recipient::Node(NodeRole::Enforcing), blocks)) => {
+                step.displaced.add_read_blocks(step.mirror, blocks)?
+            }
+            Some((Recipient::Node(NodeRole::FinalOnly), blocks)) => {
+                self.final_only.add_read_blocks(now, blocks)
+            }
             None => {}
         }
         downloader.run_pass(step);
@@ -267,11 +290,13 @@ impl BitcoinBackend {
             self.wakeup_count += 1;
         }
         self.delete_blocks()?;
-        self.transactions.run_step(context, &mut self.sessions);
         let depth = self.mirror.tree.take_reorg_depth();
         if depth > 0 {
             context.emit_event(Event::Reorg { depth });
+            self.transactions.template.record_reorg();
         }
+        let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
+        self.transactions.run_step(context, &mut self.sessions, &self.mirror, is_synchronized)?;
         self.mirror.write_changes()
     }
 
@@ -282,23 +307,13 @@ impl BitcoinBackend {
             self.is_slice_due = true;
             return mirror.delete_flushed_bodies();
         }
-        if !(mirror.tree.has_dead_blocks()
-            && self.enforcer.is_synchronized(mirror)
-            && self.transactions.accepts_displaced())
+        if self.enforcer.is_synchronized(mirror)
+            && self.transactions.accepts_displaced()
+            && let Some(transactions) = self.displaced.take_block(mirror)?
         {
-            return Ok(());
+            self.is_slice_due = true;
+            self.transactions.add_displaced(transactions);
         }
-        self.is_slice_due = true;
-        let mut displaced = Vec::new();
-        for transaction in mirror.delete_dead_block()?.iter().flatten().skip(1) {
-            if !transaction.is_integration
-                && mirror.find_mining_block(&transaction.hash)?.is_none()
-                && load_position(&*mirror.store, &transaction.hash)?.is_none()
-            {
-                displaced.push(RawTransaction::encode(&transaction.body));
-            }
-        }
-        self.transactions.add_displaced(displaced);
         Ok(())
     }
 }
@@ -388,7 +403,9 @@ impl ChainBackend for BitcoinBackend {
             checkpoint.time_ms,
             batch,
         );
+        self.stakes.apply_updates(&checkpoint.stake_updates, batch);
         let stake_table = handoff.map(|handoff| self.stakes.start_term(&handoff, batch));
+        self.stake_proofs.remove_inapplicable(&self.stakes);
         Ok(FinalizationEffects { stake_table, reorg_depth: 0 })
     }
 
@@ -400,14 +417,19 @@ impl ChainBackend for BitcoinBackend {
         let tree = &mut self.mirror.tree;
         match input {
             ChainInput::Timer => return self.run_slice(context),
-            ChainInput::Tick if self.is_signer => tree.save_clock(),
-            ChainInput::Tick | ChainInput::CheckpointsChanged => {}
+            ChainInput::Tick => {
+                if self.is_signer {
+                    tree.save_clock();
+                }
+                self.stake_proofs.relay_proofs(context);
+            }
+            ChainInput::CheckpointsChanged => {}
             ChainInput::Received { connection, message } => {
                 self.queue_message(context, connection, message);
                 return Ok(());
             }
             ChainInput::PeerTip { connection, tip } => {
-                self.downloader.handle_tip(context.now, tree, connection, tip);
+                self.downloader.handle_tip(context, tree, connection, tip);
                 return Ok(());
             }
             ChainInput::LinkDialed(_) => return Ok(()),
@@ -424,9 +446,15 @@ impl ChainBackend for BitcoinBackend {
                 self.downloader.fetch_block(context, hash, connection)
             }
             ChainInput::SubmitStakeAction(action) => {
-                warn!(?action, "this protocol version cannot record a stake action")
+                let proof = action.into();
+                if self.stake_proofs.is_new(&self.stakes, &proof) {
+                    self.stake_proofs.verify_proof(context, None, proof);
+                }
             }
-            ChainInput::Verified(_) => unreachable!("this backend requests no verification"),
+            ChainInput::Verified(verdict) => {
+                let verdict = verdict.downcast().expect("only proofs are verified");
+                self.stake_proofs.handle_verdict(context, &self.stakes, verdict);
+            }
         }
         self.is_slice_due = true;
         Ok(())

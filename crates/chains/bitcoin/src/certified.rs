@@ -95,7 +95,9 @@ impl CertifiedBlocks {
                 || !was_paused
                     && peers.get_leases().is_valid(*now)
                     && !checkpoints.is_behind()
-                    && peers.iter().all(|(_, peer)| peer.certified_height <= height)
+                    && peers
+                        .iter()
+                        .all(|(id, it)| it.certified_height <= height || !peers.is_trusted(id))
         });
     }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Network, StakeLock};
 
-const MIN_VERSION: u16 = 2;
+const MIN_VERSION: u16 = 3;
 const MAX_NAME_BYTES: usize = 64;
 
 /// A stake output in the anchor block or one of its ancestors.

@@ -13,7 +13,6 @@ use crate::{
     BitcoinBackend, BlockTransaction, convert_hash,
     mirror::{Mirror, Validity},
     nodes::Enforcer,
-    transactions::TemplateTracker,
 };
 
 /// The transactions of an honest miner's block, if each has at most 900 virtual bytes.
@@ -28,7 +27,7 @@ pub(crate) fn get_resource(transaction: &BlockTransaction) -> Option<Resource> {
 
 struct InclusionView<'a> {
     mirror: &'a Mirror,
-    template: &'a TemplateTracker,
+    displaced: &'a [(Hash, Resource)],
     enforcer: RefCell<&'a mut Enforcer>,
 }
 
@@ -39,8 +38,8 @@ impl InclusionSource for BitcoinBackend {
 
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
         let Self { mirror, transactions, enforcer, .. } = self;
-        let (template, enforcer) = (&transactions.template, RefCell::new(enforcer));
-        Ok(Some(Box::new(InclusionView { mirror, template, enforcer })))
+        let Some(displaced) = transactions.template.get_displaced() else { return Ok(None) };
+        Ok(Some(Box::new(InclusionView { mirror, displaced, enforcer: RefCell::new(enforcer) })))
     }
 }
 
@@ -61,9 +60,8 @@ impl InclusionChain for InclusionView<'_> {
 
     fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>> {
         let mut resources = Vec::new();
-        for (hash, resource) in self.template.get_best_half() {
-            let blocks = self.mirror.list_containing_blocks(hash)?;
-            if !blocks.is_empty() && !blocks.iter().any(|block| self.mirror.tree.is_pivot(*block)) {
+        for (hash, resource) in self.displaced {
+            if self.mirror.find_mining_block(hash)?.is_none() {
                 resources.push(*resource);
             }
         }

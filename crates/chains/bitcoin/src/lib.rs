@@ -15,6 +15,7 @@ mod links;
 mod mirror;
 mod network;
 mod nodes;
+mod stake_proofs;
 mod stake_script;
 mod transactions;
 mod work_chain;
@@ -33,6 +34,7 @@ pub use ledger::{COINBASE_MATURITY, StakeOutput};
 pub use links::{BitcoinMessage, Request, Response};
 pub use mirror::{BlockInfo, FinalBlockReader};
 pub use network::Network;
+pub use stake_proofs::StakeProof;
 pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};
 
 type Context = pawl_gadget::Context<BitcoinMessage>;

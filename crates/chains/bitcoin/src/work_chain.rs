@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, StakeUpdate};
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
     pivot_time::{AttestedChain, PivotChain},
@@ -56,6 +56,10 @@ impl WorkChain for BitcoinBackend {
     fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult> {
         let execution = self.take_execution(pivot)?;
         Ok(self.execution.insert(execution).result)
+    }
+
+    fn list_stake_updates(&self, min_age: Duration) -> Vec<StakeUpdate> {
+        self.stake_proofs.list_updates(min_age)
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, StakeUpdate};
 use pawl_store::StoreResult;
 
 use crate::{inclusion::InclusionSource, pivot_time::AttestedChain};
@@ -56,6 +56,12 @@ pub trait WorkChain: InclusionSource {
 
     /// Executes up to `pivot`, which is live and within [`Self::limit_checkpoint`].
     fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult>;
+
+    /// Returns the updates whose proofs this node has held for `min_age`, in ascending order of their
+    /// keys. There are none on a chain that records evidence and resumptions in its blocks.
+    fn list_stake_updates(&self, _min_age: Duration) -> Vec<StakeUpdate> {
+        Vec::new()
+    }
 
     /// Returns whether the held block `hash` is final once `pivot` is.
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool>;

@@ -22,6 +22,8 @@ use crate::{
     mempool::{Mempool, ModelTransaction, SpendSet},
 };
 
+/// Bytes after the transactions are kept as an extension block if they start with this one.
+pub const EXTENSION_MARKER: u8 = 1;
 const MAX_REWARD: Amount = Amount::from_int_btc(100);
 /// `invalidateblock` returns only the transactions of this many blocks to the mempool.
 const MAX_RETURNED_BLOCKS: usize = 10;
@@ -159,6 +161,10 @@ impl ModelNode {
         self.index.blocks.len()
     }
 
+    pub fn has_transaction(&self, hash: &Hash) -> bool {
+        self.mempool.get_transaction(hash).is_some()
+    }
+
     /// Returns up to `limit` transactions of the mempool, oldest first.
     pub fn list_transactions(&self, limit: usize) -> Vec<Transaction> {
         let transactions = self.mempool.transactions.iter().take(limit);
@@ -254,7 +260,11 @@ impl ModelNode {
             id: BlockId { height: parent.id.height + 1, hash },
             parent_hash,
             sequence: index.blocks.len(),
-            raw: if length == raw.0.len() { raw.clone() } else { RawBlock(raw.0[..length].into()) },
+            raw: if raw.0.get(length).is_none_or(|byte| *byte == EXTENSION_MARKER) {
+                raw.clone()
+            } else {
+                RawBlock(raw.0[..length].into())
+            },
             transactions: block.txdata.iter().map(ModelTransaction::from).collect(),
             has_valid_reward: block.txdata[0].output.iter().map(|it| it.value).sum::<Amount>()
                 <= MAX_REWARD,

@@ -5,7 +5,7 @@ use std::{sync::Mutex, time::Instant};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use serde::Serialize;
 
-use crate::{Counters, Outcome, Scale, Scenario};
+use crate::{Counters, Outcome, Scale, Scenario, bitcoin::BitcoinScenario};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct FailedSeed {
@@ -59,10 +59,26 @@ pub fn run_campaign(
     scale: Scale,
     observe: impl Fn(u64, &Outcome) -> bool + Sync,
 ) -> Campaign {
+    run_seeds(seeds, |seed| Scenario::from_seed(seed, scale).run(|_| {}), observe)
+}
+
+/// As [`run_campaign`], with the scenarios of [`BitcoinScenario::from_seed`].
+pub fn run_bitcoin_campaign(
+    seeds: impl Iterator<Item = u64> + Send,
+    observe: impl Fn(u64, &Outcome) -> bool + Sync,
+) -> Campaign {
+    run_seeds(seeds, |seed| BitcoinScenario::from_seed(seed).run(), observe)
+}
+
+fn run_seeds(
+    seeds: impl Iterator<Item = u64> + Send,
+    run_seed: impl Fn(u64) -> Outcome + Sync,
+    observe: impl Fn(u64, &Outcome) -> bool + Sync,
+) -> Campaign {
     let campaign = Mutex::new(Campaign::default());
     seeds.par_bridge().all(|seed| {
         let started_at = Instant::now();
-        let outcome = Scenario::from_seed(seed, scale).run(|_| {});
+        let outcome = run_seed(seed);
         let run = (started_at.elapsed().as_secs_f64(), seed);
         let mut totals = campaign.lock().expect("adding an outcome cannot panic");
         totals.add_outcome(seed, &outcome);

@@ -1,6 +1,10 @@
 //! The result of a run.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+    time::Duration,
+};
 
 use pawl_history::Report;
 use serde::Serialize;
@@ -56,4 +60,13 @@ impl Outcome {
         let violations = self.report.violations.iter().map(ToString::to_string);
         self.errors.iter().cloned().chain(violations).collect()
     }
+}
+
+/// Returns the outcome of `run`, or one with its panic as an error.
+pub(crate) fn catch_panic(run: impl FnOnce() -> Outcome) -> Outcome {
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Outcome { errors: vec![format!("Panic: {text}")], ..Outcome::default() }
+    })
 }

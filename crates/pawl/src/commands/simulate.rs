@@ -11,7 +11,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use pawl_sim::{Campaign, Counters, Scale, Scenario, Trace, run_campaign};
+use pawl_sim::{
+    Campaign, Counters, Outcome, Scale, Scenario, Trace, bitcoin::run_bitcoin_campaign,
+    run_campaign,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,6 +27,9 @@ pub struct Arguments {
     /// Run 40 to 300 signers per seed, a quarter of the seeds with real signatures
     #[arg(long)]
     large: bool,
+    /// Run beside model nodes of the Bitcoin family instead of the built-in chain
+    #[arg(long, conflicts_with_all = ["large", "history", "trace"])]
+    bitcoin: bool,
     /// Threads to use [default: one per core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -61,7 +67,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&campaign)?);
     } else {
-        print_totals(&campaign, started_at.elapsed(), arguments.large);
+        print_totals(&campaign, started_at.elapsed(), &arguments);
     }
     Ok(if campaign.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -72,15 +78,17 @@ fn run_seeds(arguments: &Arguments, scale: Scale) -> anyhow::Result<Campaign> {
     let thread_count = arguments.threads.map_or(0, NonZeroUsize::get);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     let progress = ProgressBar::new(arguments.seed_count);
-    let campaign = pool.install(|| {
-        run_campaign(seeds, scale, |seed, outcome| {
-            progress.inc(1);
-            let failure = outcome.list_failures().into_iter().next();
-            if let Some(line) = failure.as_ref().and_then(|failure| failure.lines().next()) {
-                progress.suspend(|| eprintln!("seed {seed} failed: {line}"));
-            }
-            failure.is_none() || !arguments.fail_fast
-        })
+    let observe = |seed, outcome: &Outcome| {
+        progress.inc(1);
+        let failure = outcome.list_failures().into_iter().next();
+        if let Some(line) = failure.as_ref().and_then(|failure| failure.lines().next()) {
+            progress.suspend(|| eprintln!("seed {seed} failed: {line}"));
+        }
+        failure.is_none() || !arguments.fail_fast
+    };
+    let campaign = pool.install(|| match arguments.bitcoin {
+        true => run_bitcoin_campaign(seeds, observe),
+        false => run_campaign(seeds, scale, observe),
     });
     progress.finish_and_clear();
     Ok(campaign)
@@ -121,7 +129,7 @@ fn print_counters(title: &str, counters: &Counters) {
     }
 }
 
-fn print_totals(campaign: &Campaign, elapsed: Duration, is_large: bool) {
+fn print_totals(campaign: &Campaign, elapsed: Duration, arguments: &Arguments) {
     print_counters("Faults injected", &campaign.faults);
     print_counters("States reached", &campaign.coverage);
     print_counters("Messages sent", &campaign.messages);
@@ -140,12 +148,17 @@ fn print_totals(campaign: &Campaign, elapsed: Duration, is_large: bool) {
     );
     match campaign.failed_seeds.first() {
         None => println!("All promises held."),
+        Some(failed) if arguments.bitcoin => println!(
+            "{} failed. To repeat the first:\n  pawl simulate --bitcoin --first-seed {} --seed-count 1",
+            campaign.failed_seeds.len(),
+            failed.seed,
+        ),
         Some(failed) => println!(
             "{} failed. To replay the first:\n  pawl simulate --first-seed {} --seed-count 1{} \
              --history history.jsonl --trace",
             campaign.failed_seeds.len(),
             failed.seed,
-            if is_large { " --large" } else { "" },
+            if arguments.large { " --large" } else { "" },
         ),
     }
 }

@@ -24,13 +24,14 @@ use crate::{
 pub const COINBASE_MATURITY: u64 = 100;
 /// A block weighs at least 1 for this many bytes of its transactions.
 const BYTES_PER_WEIGHT: usize = 256;
-/// A version byte, a length byte and a program of 20 bytes.
-const MIN_WITNESS_SCRIPT_BYTES: usize = 22;
 
+/// The outputs that move coins into and out of Litecoin's extension block are none of these.
 fn is_address_script(script: &Script) -> bool {
     script.is_p2pkh()
         || script.is_p2sh()
-        || script.is_witness_program() && script.len() >= MIN_WITNESS_SCRIPT_BYTES
+        || script.is_p2wpkh()
+        || script.is_p2wsh()
+        || script.is_p2tr()
 }
 
 /// Yields the index and the output of each payment that has a receipt.

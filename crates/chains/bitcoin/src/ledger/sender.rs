@@ -20,8 +20,9 @@ fn is_public_key(bytes: &[u8]) -> bool {
 
 fn rebuild_script(TxIn { script_sig, witness, .. }: &TxIn) -> Option<ScriptBuf> {
     if script_sig.is_empty() {
-        // A single item is the signature of a Taproot key.
-        let item = witness.last().filter(|_| witness.len() > 1)?;
+        // A Taproot input has a single signature, or ends in an annex or a control block.
+        let is_taproot = |item: &[u8]| witness.len() == 1 || matches!(item, [0x50 | 0xc0.., ..]);
+        let item = witness.last().filter(|item| !is_taproot(item))?;
         return Some(match witness.len() == 2 && is_public_key(item) {
             true => ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(item)),
             false => Script::from_bytes(item).to_p2wsh(),
@@ -82,8 +83,9 @@ mod tests {
     }
 
     #[test]
-    fn taproot_key_spend_and_appended_key_have_no_sender() {
+    fn taproot_input_and_appended_key_have_no_sender() {
         assert_eq!(find_input_sender(ScriptBuf::new(), &[&[7; 64]]), Address::ZERO);
+        assert_eq!(find_input_sender(ScriptBuf::new(), &[&[0x51], &[0xc1; 33]]), Address::ZERO);
         let signed = ScriptBuf::builder().push_slice(SIGNATURE).push_slice(KEY);
         let malleated = signed.push_slice([3; 33]).push_opcode(OP_DROP).into_script();
         assert_eq!(find_input_sender(malleated, &[]), Address::ZERO);

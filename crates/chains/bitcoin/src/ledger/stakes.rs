@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Amount, Hash, Parameters, PublicKey, SignatureScheme, StakeRegistration, StakeTable, encode,
+    Amount, Hash, Parameters, PublicKey, SignatureScheme, StakeRegistration, StakeTable,
+    StakeUpdate, StakeUpdateKind, encode,
 };
 use pawl_finality::{
     election::Handoff,
@@ -121,12 +122,7 @@ impl Stakes {
         self.outputs.values()
     }
 
-    pub fn edit_stake(
-        &mut self,
-        key: &PublicKey,
-        batch: &mut Batch,
-        edit: impl FnOnce(&mut Stake),
-    ) {
+    fn edit_stake(&mut self, key: &PublicKey, batch: &mut Batch, edit: impl FnOnce(&mut Stake)) {
         if let Some(stake) = self.stakes.get_mut(key) {
             edit(stake);
             batch.put(Table::Stakes, &key.0, stake);
@@ -193,6 +189,16 @@ impl Stakes {
                     }
                 }
             }
+        }
+    }
+
+    /// Rule B17.
+    pub fn apply_updates(&mut self, updates: &[StakeUpdate], batch: &mut Batch) {
+        for StakeUpdate { public_key, kind } in updates {
+            self.edit_stake(public_key, batch, |stake| match kind {
+                StakeUpdateKind::Exclude => stake.is_forfeited = true,
+                StakeUpdateKind::Resume => stake.end_suspension(),
+            });
         }
     }
 

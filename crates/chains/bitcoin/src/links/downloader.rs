@@ -26,8 +26,10 @@ const OFFER_HEADER_COUNT: u16 = 512;
 const USUAL_FORK_DEPTH: u64 = 8;
 /// A block in a peer's status has usually been pushed already, or is in transit.
 const STATUS_DELAY: Duration = Duration::from_millis(300);
-/// How long a peer's offers are ignored after one was refused or rejected.
+/// How long a peer is ignored after one of its offers has failed.
 const REFUSAL_DELAY: Duration = Duration::from_secs(3);
+/// A link that is neither trusted nor a relay link is ignored while this many peers have offers.
+const MAX_OFFERING_PEERS: usize = 8;
 
 /// A block that a peer claims to have.
 struct Offer {
@@ -46,7 +48,8 @@ struct Offer {
 #[derive(Default)]
 struct PeerOffers {
     offers: VecDeque<Offer>,
-    ignored_until: Duration,
+    tips_ignored_until: Duration,
+    blocks_ignored_until: Duration,
 }
 
 enum Task {
@@ -102,15 +105,30 @@ impl Downloader {
         self.fetches.accept_response(connection, id)
     }
 
-    /// Drops the offers of a peer that led to nothing, and ignores its next ones for a while.
-    pub fn refuse_offers(&mut self, now: Duration, connection: ConnectionId) {
+    /// Drops the offers of a peer that led to nothing, and ignores the tips that its statuses repeat.
+    /// Its new blocks still count, since an honest peer may pass on a block that has just died.
+    fn refuse_offers(&mut self, now: Duration, connection: ConnectionId) {
         self.fetches.record_failure(now, connection);
         if let Some(peer) = self.peers.get_mut(&connection) {
-            *peer = PeerOffers { offers: VecDeque::new(), ignored_until: now + REFUSAL_DELAY };
+            (peer.offers, peer.tips_ignored_until) = (VecDeque::new(), now + REFUSAL_DELAY);
         }
     }
 
-    /// Returns the offer, unless it is a repetition or ignored.
+    /// Ignores for a while a peer whose block the node has rejected.
+    pub fn record_rejection(&mut self, now: Duration, connection: ConnectionId) {
+        self.refuse_offers(now, connection);
+        self.peers.entry(connection).and_modify(|it| it.blocks_ignored_until = now + REFUSAL_DELAY);
+    }
+
+    fn is_ignored(&self, context: &Context, connection: ConnectionId) -> bool {
+        let is_preferred = context.peers.is_trusted(connection)
+            || context.peers.get(connection).is_some_and(|peer| peer.is_relay);
+        let mut offering = self.peers.values().filter(|peer| !peer.offers.is_empty());
+        self.peers.get(&connection).is_some_and(|peer| context.now < peer.blocks_ignored_until)
+            || !is_preferred && offering.nth(MAX_OFFERING_PEERS - 1).is_some()
+    }
+
+    /// Returns the offer, unless it is a repetition.
     fn add_offer(
         &mut self,
         ready_at: Duration,
@@ -119,7 +137,7 @@ impl Downloader {
         height: Option<u64>,
     ) -> Option<&mut Offer> {
         let peer = self.peers.entry(connection).or_default();
-        if ready_at < peer.ignored_until || peer.offers.iter().any(|offer| offer.hash == hash) {
+        if peer.offers.iter().any(|offer| offer.hash == hash) {
             return None;
         }
         // The oldest offer stays, since it may be a long chain that is partly fetched.
@@ -140,13 +158,17 @@ impl Downloader {
 
     pub fn handle_tip(
         &mut self,
-        now: Duration,
+        context: &Context,
         tree: &BlockTree,
         connection: ConnectionId,
         tip: BlockId,
     ) {
-        if tip.height > tree.get_base().height && tree.find_block(&tip.hash).is_none() {
-            self.add_offer(now + STATUS_DELAY, connection, tip.hash, Some(tip.height));
+        if tip.height > tree.get_base().height
+            && tree.find_block(&tip.hash).is_none()
+            && self.peers.get(&connection).is_none_or(|it| context.now >= it.tips_ignored_until)
+            && !self.is_ignored(context, connection)
+        {
+            self.add_offer(context.now + STATUS_DELAY, connection, tip.hash, Some(tip.height));
         }
     }
 
@@ -168,8 +190,9 @@ impl Downloader {
     ) {
         step.relay.record_peer_block(connection, block.hash);
         let has_parent = step.mirror.tree.find_parent(&parent_hash).is_some();
-        if let Some(offer) =
-            self.add_offer(step.context.now, connection, block.hash, Some(block.height))
+        if !self.is_ignored(step.context, connection)
+            && let Some(offer) =
+                self.add_offer(step.context.now, connection, block.hash, Some(block.height))
         {
             offer.path.extend(has_parent.then_some(block.hash));
         }
@@ -190,11 +213,13 @@ impl Downloader {
         let (hash, source, now) =
             (header.compute_hash(), Source::Peer(connection), step.context.now);
         step.relay.record_peer_block(connection, hash);
-        // The offer finds the block's past if that is missing, and repeats a block that is dropped.
-        if step.mirror.tree.find_block(&hash).is_none()
-            && self.add_offer(now, connection, hash, Some(height)).is_some()
-            && step.candidates.count_blocks(source) < MAX_PUSHED_BLOCKS_PER_PEER
+        if step.mirror.tree.find_block(&hash).is_some() || self.is_ignored(step.context, connection)
         {
+            return;
+        }
+        // The offer finds the block's past if that is missing, and repeats a block that is dropped.
+        self.add_offer(now, connection, hash, Some(height));
+        if step.candidates.count_blocks(source) < MAX_PUSHED_BLOCKS_PER_PEER {
             step.candidates.add_block(source, block);
         }
     }
@@ -219,7 +244,11 @@ impl Downloader {
                 add_bodies(step, source, &hashes, blocks, is_certified)
             }
             (Task::Bodies { hashes, mut received, .. }, Response::BlockPart { bytes, is_last }) => {
-                let is_assembling = |task: &Task| matches!(task, Task::Bodies { received, .. } if !received.is_empty() && task.is_certified() == is_certified);
+                // One large block of each kind is assembled at a time, which bounds the memory.
+                let is_assembling = |task: &Task| {
+                    task.is_certified() == is_certified
+                        && matches!(task, Task::Bodies { received, .. } if !received.is_empty())
+                };
                 received.extend(&bytes);
                 if is_last {
                     add_bodies(step, source, &hashes, vec![RawBlock(received.into())], is_certified)

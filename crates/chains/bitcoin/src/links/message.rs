@@ -7,7 +7,7 @@ use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::{MESSAGE_COST, Message, RequestId, count_bytes};
 use pawl_peers::decode_list;
 
-use crate::{RawBlock, RawHeader, RawTransaction};
+use crate::{RawBlock, RawHeader, RawTransaction, StakeProof};
 
 /// More than the blocks of one checkpoint.
 pub const MAX_HEADERS: usize = 4096;
@@ -48,6 +48,8 @@ pub enum BitcoinMessage {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_TRANSACTIONS>")]
         Vec<RawTransaction>,
     ),
+    /// A proof that the sender has verified.
+    StakeProof(StakeProof),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

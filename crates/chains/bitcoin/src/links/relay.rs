@@ -41,8 +41,10 @@ impl BlockRelay {
             }
             None => BitcoinMessage::Block { height: id.height, block },
         };
-        context.peers.relay(&message.into(), |connection, _| {
-            source != Source::Peer(connection)
+        let is_own = matches!(source, Source::Node(_));
+        context.peers.broadcast(&message.into(), |connection, peer| {
+            (if is_own { peer.carries_blocks() } else { peer.is_relay })
+                && source != Source::Peer(connection)
                 && self.peer_blocks.get(&connection).is_none_or(|it| !it.contains(&id.hash))
         });
     }

@@ -166,7 +166,7 @@ impl Mirror {
     pub fn delete_dead_block(&mut self) -> StoreResult<Option<Vec<BlockTransaction>>> {
         let mut batch = Batch::default();
         let Some(BlockId { hash, .. }) = self.tree.pop_dead_block(&mut batch) else {
-            return self.store.write(batch).map(|()| None);
+            return Ok(None);
         };
         let transactions = self.load_transactions(&hash)?;
         for transaction in &transactions {

@@ -338,14 +338,12 @@ impl BlockTree {
         blocks
     }
 
-    pub fn has_dead_blocks(&self) -> bool {
-        !self.dead_blocks.is_empty()
-    }
-
     /// Returns the oldest block that has left the tree, and adds the deletion of its record to `batch`.
     pub fn pop_dead_block(&mut self, batch: &mut Batch) -> Option<BlockId> {
+        let block = self.dead_blocks.pop_first()?;
         self.write_changes(batch);
-        self.dead_blocks.pop_first().inspect(|it| batch.delete(Table::MirrorBlocks, &it.hash.0))
+        batch.delete(Table::MirrorBlocks, &block.hash.0);
+        Some(block)
     }
 
     pub fn take_reorg_depth(&mut self) -> u64 {

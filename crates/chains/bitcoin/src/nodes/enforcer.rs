@@ -263,6 +263,9 @@ impl Enforcer {
             };
             if let Some((id, transaction_count)) = step.mirror.insert_block(&block)? {
                 step.context.emit_event(Event::BlockReceived { hash: *hash, transaction_count });
+                if let Source::Peer(connection) = source {
+                    step.context.peers.record_delivery(step.context.now, connection);
+                }
                 newest = Some((id, block, source));
             }
         }
@@ -400,6 +403,7 @@ impl Enforcer {
             return None;
         }
         info!(%hash, height = common.height + 1, "invalidating a block that conflicts with a certificate");
+        step.displaced.add_branch(self.get_node_tip()?, common.height);
         // The mark must survive a crash of the node.
         (self.flush_at, self.state.invalidation) = (now, Some((hash, now + RETRY_DELAY)));
         Some(NodeRequest::InvalidateBlock(hash))

@@ -16,6 +16,7 @@ pub(crate) use session::Sessions;
 
 use crate::{
     Context, candidates::Candidates, certified::CertifiedBlocks, links::BlockRelay, mirror::Mirror,
+    transactions::DisplacedTransactions,
 };
 
 /// What one step of a node's state machine reads and changes.
@@ -26,4 +27,5 @@ pub(crate) struct Step<'a> {
     pub certified: &'a mut CertifiedBlocks,
     pub candidates: &'a mut Candidates,
     pub relay: &'a mut BlockRelay,
+    pub displaced: &'a mut DisplacedTransactions,
 }

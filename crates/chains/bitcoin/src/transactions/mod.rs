@@ -1,5 +1,6 @@
 //! Moves transactions between peers and nodes. Only what the enforcing node accepts is passed on (rule B16).
 
+mod displaced;
 mod queue;
 mod recent_set;
 mod template;
@@ -10,15 +11,17 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use displaced::DisplacedTransactions;
 use pawl_certificate::Hash;
 use pawl_peers::{ConnectionId, Quota};
+use pawl_store::StoreResult;
 use queue::{Queued, TransactionQueue};
 use recent_set::RecentSet;
 pub(crate) use template::TemplateTracker;
 
 use crate::{
     BitcoinMessage, Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source,
-    nodes::Sessions,
+    mirror::Mirror, nodes::Sessions,
 };
 
 const OWN_NODE: Source = Source::Node(NodeRole::Enforcing);
@@ -137,14 +140,21 @@ impl TransactionRelay {
         self.flush_at = Some(self.flush_at.map_or(flush_at, |time| time.min(flush_at)));
     }
 
-    pub fn run_step(&mut self, context: &mut Context, sessions: &mut Sessions) {
+    /// The template is read only if `is_synchronized`: the node's tip is that of `mirror`.
+    pub fn run_step(
+        &mut self,
+        context: &mut Context,
+        sessions: &mut Sessions,
+        mirror: &Mirror,
+        is_synchronized: bool,
+    ) -> StoreResult<()> {
         self.accepted.remove_expired(context.now);
         for role in [NodeRole::FinalOnly, NodeRole::Border, NodeRole::Enforcing] {
             if let Some((request, response)) = sessions.take_response(role, Lane::Transactions) {
-                self.handle_response(context, role, request, response);
+                self.handle_response(context.now, mirror, role, request, response)?;
             }
             if sessions.is_idle(role, Lane::Transactions)
-                && let Some(request) = self.select_request(context, role)
+                && let Some(request) = self.select_request(context, role, is_synchronized)
             {
                 sessions.send_request(role, Lane::Transactions, request);
             }
@@ -155,16 +165,17 @@ impl TransactionRelay {
         if self.flush_at.take_if(|time| *time <= context.now).is_some() {
             self.send_to_peers(context);
         }
+        Ok(())
     }
 
     fn handle_response(
         &mut self,
-        context: &Context,
+        now: Duration,
+        mirror: &Mirror,
         role: NodeRole,
         request: NodeRequest,
         response: NodeResponse,
-    ) {
-        let now = context.now;
+    ) -> StoreResult<()> {
         match (role, request, response) {
             (
                 NodeRole::Enforcing,
@@ -197,17 +208,23 @@ impl TransactionRelay {
                 }
             }
             (_, _, NodeResponse::Template(template)) => {
-                for (hash, transaction) in self.template.set_template(template) {
+                for (hash, transaction) in self.template.set_template(mirror, template)? {
                     self.relay_transaction(now, OWN_NODE, hash, Queued::new(transaction));
                 }
             }
             _ => {}
         }
+        Ok(())
     }
 
-    fn select_request(&mut self, context: &mut Context, role: NodeRole) -> Option<NodeRequest> {
+    fn select_request(
+        &mut self,
+        context: &mut Context,
+        role: NodeRole,
+        is_synchronized: bool,
+    ) -> Option<NodeRequest> {
         match role {
-            NodeRole::Enforcing if self.template.start_poll(context) => {
+            NodeRole::Enforcing if is_synchronized && self.template.start_poll(context) => {
                 Some(NodeRequest::GetTemplate)
             }
             NodeRole::Enforcing => {
@@ -260,12 +277,16 @@ impl TransactionRelay {
 
     fn send_to_peers(&mut self, context: &mut Context) {
         let holders = mem::take(&mut self.holders);
-        let connections =
-            Vec::from_iter(context.peers.iter_relay().map(|(connection, _)| connection));
+        let peers = context.peers.iter().filter(|(_, peer)| peer.carries_blocks());
+        let links = Vec::from_iter(peers.map(|(connection, peer)| (connection, peer.is_relay)));
         while !self.for_peers.is_empty() {
             let batch = self.for_peers.take_batch();
-            for &connection in &connections {
-                let unknown = batch.iter().filter(|it| !holders[&it.digest].contains(&connection));
+            for &(connection, is_relay) in &links {
+                // A link without a relay slot carries only what no peer has sent.
+                let unknown = batch.iter().filter(|it| match &holders[&it.digest] {
+                    holders if is_relay => !holders.contains(&connection),
+                    holders => holders.is_empty(),
+                });
                 let transactions = Vec::from_iter(unknown.map(|it| it.transaction.clone()));
                 if !transactions.is_empty() {
                     context.peers.send(connection, BitcoinMessage::Transactions(transactions));

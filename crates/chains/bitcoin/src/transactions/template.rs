@@ -1,30 +1,49 @@
 //! Follows the enforcing node's block template: the transactions that an honest miner would include.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_finality::inclusion::Resource;
+use pawl_store::StoreResult;
 
-use crate::{BlockTransaction, Context, RawTransaction, Template, inclusion::get_resource};
+use crate::{
+    BlockTransaction, Context, RawTransaction, Template, inclusion::get_resource, mirror::Mirror,
+};
 
 /// The template is read this many times per `inclusion_grace`, at most once per second.
 const POLLS_PER_GRACE: u32 = 10;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REBROADCASTS_PER_POLL: usize = 1024;
-/// A lower bound on the size of a block's transactions, without witnesses.
+/// A lower bound on the virtual size of a full block.
 const BLOCK_BYTES: usize = 900_000;
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    /// The number of earlier parents whose templates had the transaction.
+    miss_count: u32,
+    /// Whether a stored block has had it, so that every miner has it. That block may have died since.
+    was_mined: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct TemplateTracker {
     poll_at: Duration,
     parent_hash: Hash,
-    /// For each transaction of the template, the number of earlier parents whose templates had it.
-    miss_counts: BTreeMap<Hash, u32>,
-    /// The transactions in the best half of a block, in order, and what each consumes.
-    best_half: Vec<(Hash, Resource)>,
+    entries: BTreeMap<Hash, Entry>,
+    /// The transactions in the best half of a block that were mined, and what each consumes.
+    displaced: Vec<(Hash, Resource)>,
+    /// The number of reorgs so far, at the newest request, and at the request of the newest template.
+    reorg_count: u64,
+    requested_reorg_count: u64,
+    read_reorg_count: Option<u64>,
 }
 
 impl TemplateTracker {
+    /// A reorg returns transactions to the mempool, so the template is read again at once.
+    pub fn record_reorg(&mut self) {
+        (self.reorg_count, self.poll_at) = (self.reorg_count + 1, Duration::ZERO);
+    }
+
     /// Returns whether the template is to be read now.
     pub(super) fn start_poll(&mut self, context: &Context) -> bool {
         let is_due = context.now >= self.poll_at && !context.checkpoints.is_behind();
@@ -32,6 +51,7 @@ impl TemplateTracker {
             let grace =
                 context.checkpoints.get_election().get_context().parameters.get_inclusion_grace();
             self.poll_at = context.now + MIN_POLL_INTERVAL.max(grace / POLLS_PER_GRACE);
+            self.requested_reorg_count = self.reorg_count;
         }
         is_due
     }
@@ -39,36 +59,50 @@ impl TemplateTracker {
     /// Returns the transactions that other nodes may lack, at doubling intervals of blocks.
     pub(super) fn set_template(
         &mut self,
+        mirror: &Mirror,
         template: Option<Template>,
-    ) -> Vec<(Hash, RawTransaction)> {
-        let Some(Template { parent_hash, transactions }) = template else { return Vec::new() };
-        let has_new_parent = std::mem::replace(&mut self.parent_hash, parent_hash) != parent_hash;
-        let (old_counts, mut stale, mut byte_count) =
-            (std::mem::take(&mut self.miss_counts), Vec::new(), 0);
-        self.best_half.clear();
+    ) -> StoreResult<Vec<(Hash, RawTransaction)>> {
+        let Some(Template { parent_hash, transactions }) = template else { return Ok(Vec::new()) };
+        // The node has moved to a branch that the mirror has yet to follow, or is being probed.
+        if mirror.tree.find_block(&parent_hash).is_some_and(|block| !mirror.tree.is_pivot(block)) {
+            self.poll_at = Duration::ZERO;
+            return Ok(Vec::new());
+        }
+        self.read_reorg_count = Some(self.requested_reorg_count);
+        let has_new_parent = mem::replace(&mut self.parent_hash, parent_hash) != parent_hash;
+        let (old_entries, mut stale, mut byte_count) =
+            (mem::take(&mut self.entries), Vec::new(), 0);
+        self.displaced.clear();
         for raw in transactions {
-            let decoded = BlockTransaction::decode(&mut &raw.0[..]).ok();
-            let Some(transaction) = decoded.filter(|it| !it.is_integration) else { continue };
-            let hash = transaction.hash;
+            let Ok(transaction) = BlockTransaction::decode(&mut &raw.0[..]) else { continue };
+            let (hash, old_entry) = (transaction.hash, old_entries.get(&transaction.hash));
+            let mut entry = old_entry.copied().unwrap_or_default();
+            entry.miss_count += u32::from(has_new_parent && old_entry.is_some());
             byte_count += transaction.body.vsize();
             if byte_count <= BLOCK_BYTES / 2 {
-                self.best_half.extend(get_resource(&transaction).map(|resource| (hash, resource)));
+                entry.was_mined =
+                    entry.was_mined || !mirror.list_containing_blocks(&hash)?.is_empty();
+                let resource = get_resource(&transaction).filter(|_| entry.was_mined);
+                self.displaced.extend(resource.map(|resource| (hash, resource)));
             }
-            let count = old_counts.get(&hash).map_or(0, |count| count + u32::from(has_new_parent));
-            self.miss_counts.insert(hash, count);
-            if has_new_parent && count.is_power_of_two() && stale.len() < MAX_REBROADCASTS_PER_POLL
+            self.entries.insert(hash, entry);
+            if has_new_parent
+                && entry.miss_count.is_power_of_two()
+                && stale.len() < MAX_REBROADCASTS_PER_POLL
             {
                 stale.push((hash, raw));
             }
         }
-        stale
+        Ok(stale)
     }
 
     pub fn count_transactions(&self) -> usize {
-        self.miss_counts.len()
+        self.entries.len()
     }
 
-    pub fn get_best_half(&self) -> &[(Hash, Resource)] {
-        &self.best_half
+    /// Returns the candidates for rule B15's excluded transactions. `None` until the template has been
+    /// read since the last reorg.
+    pub fn get_displaced(&self) -> Option<&[(Hash, Resource)]> {
+        (self.read_reorg_count == Some(self.reorg_count)).then_some(&self.displaced)
     }
 }

@@ -9,6 +9,7 @@ use tracing::warn;
 
 use super::{
     fetcher::{BlockFetcher, FETCH_INTERVAL},
+    proposer::MAX_STAKE_UPDATES,
     rounds::{RoundState, Verdict},
 };
 use crate::{outbox::Outbox, view::View};
@@ -42,7 +43,9 @@ enum Rejection {
     RequirementOffBase(Hash),
     #[error("its defense window is {stated:?}, expected {expected:?}")]
     WrongDefense { stated: (Option<DefenseWindow>, u64), expected: (Option<DefenseWindow>, u64) },
-    #[error("stake_updates has an entry for which this signer holds no proof")]
+    #[error(
+        "stake_updates is unordered, too long, or has an entry for which this signer holds no proof"
+    )]
     UnprovenStakeUpdate,
     #[error("it states {stated:?}, but execution gives {actual:?}")]
     WrongExecution { stated: ExecutionResult, actual: ExecutionResult },
@@ -131,7 +134,7 @@ fn validate_checkpoint(
     if stated != expected {
         return Ok(Validity::Invalid(Rejection::WrongDefense { stated, expected }));
     }
-    if !checkpoint.stake_updates.is_empty() {
+    if !has_proven_updates(chain, checkpoint) {
         return Ok(Validity::Invalid(Rejection::UnprovenStakeUpdate));
     }
     // Rule I5.
@@ -165,6 +168,15 @@ fn validate_checkpoint(
         actual if actual == stated => Validity::Valid,
         actual => Validity::Invalid(Rejection::WrongExecution { stated, actual }),
     })
+}
+
+/// Rule B17.
+fn has_proven_updates(chain: &dyn WorkChain, checkpoint: &Checkpoint) -> bool {
+    let updates = &checkpoint.stake_updates;
+    // `any` consumes the ascending list, so this also checks the order.
+    let mut proven = chain.list_stake_updates(Duration::ZERO).into_iter();
+    updates.len() <= MAX_STAKE_UPDATES
+        && updates.iter().all(|update| proven.any(|it| it == *update))
 }
 
 /// Rules A12 and I5.

@@ -6,16 +6,12 @@ mod faults;
 mod hardware;
 mod network;
 
-use std::{
-    ops::Range,
-    panic::{AssertUnwindSafe, catch_unwind},
-    time::Duration,
-};
+use std::{ops::Range, time::Duration};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Action, Config, Outcome, Signatures, Simulation};
+use crate::{Action, Config, Outcome, Signatures, Simulation, outcome::catch_panic};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scale {
@@ -99,7 +95,7 @@ impl Scenario {
     /// Runs the faults and the healed phase, after `prepare` has seen the simulation.
     /// A panic becomes an error of the outcome.
     pub fn run(&self, prepare: impl FnOnce(&mut Simulation)) -> Outcome {
-        let result = catch_unwind(AssertUnwindSafe(|| {
+        let mut outcome = catch_panic(|| {
             let mut simulation = Simulation::new(self.config.clone());
             prepare(&mut simulation);
             for (time, action) in &self.actions {
@@ -107,11 +103,6 @@ impl Scenario {
             }
             simulation.run_until(self.duration);
             simulation.finish()
-        }));
-        let mut outcome = result.unwrap_or_else(|payload| {
-            let text = payload.downcast_ref::<String>().map(String::as_str);
-            let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
-            Outcome { errors: vec![format!("Panic: {text}")], ..Outcome::default() }
         });
         let properties = [
             ("runs_with_real_signatures", self.config.signatures == Signatures::Bls),

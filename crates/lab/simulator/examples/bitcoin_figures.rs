@@ -1,0 +1,45 @@
+//! Prints the waits beside model nodes, for each of the first seeds.
+//!
+//! Arguments: seeds, signers, block interval in ms, delay in s, grace in s, the censor's share, and
+//! the number of block intervals to run.
+
+use std::time::Duration;
+
+use pawl_sim::{
+    Config, NodeConfig,
+    bitcoin::{BitcoinConfig, BitcoinSimulation, MachineKind},
+};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+const DEPOSITS_PER_BLOCK: f64 = 3.0;
+
+fn main() {
+    let arguments = std::env::args().skip(1).map(|text| text.parse().expect("expected a number"));
+    let [seed_count, signer_count, interval_ms, delay_s, grace_s, censor_share, block_count]: [f64;
+        7] = Vec::from_iter(arguments).try_into().expect("expected 7 arguments");
+    let (rate, signers) = (1e3 / interval_ms, signer_count as usize);
+    let duration = Duration::from_secs_f64(block_count / rate);
+    let mut base = Config::with_equal_signers(signers, Duration::from_secs_f64(delay_s));
+    base.parameters.block_interval_ms = interval_ms as u64;
+    base.parameters.inclusion_grace_ms = (grace_s * 1e3) as u64;
+    base.nodes.iter_mut().for_each(|it| it.block_rate = rate * (1.0 - censor_share) / signer_count);
+    base.nodes
+        .push(NodeConfig { block_rate: rate * censor_share, ..NodeConfig::create_observer() });
+    (base.traffic.deposits_per_second, base.heal_timeout) = (DEPOSITS_PER_BLOCK * rate, duration);
+    let mut config = BitcoinConfig::from(base);
+    config.machines[signers].kind = MachineKind::Censor;
+    let run_seed = |seed| {
+        let mut config = config.clone();
+        config.base.seed = seed;
+        let mut simulation = BitcoinSimulation::new(config);
+        simulation.run_for(duration);
+        let outcome = simulation.finish();
+        // The last deposits become final after the censor has stopped.
+        let window = outcome.defense_start.unwrap_or(duration / 20)..duration * 9 / 10;
+        let window_us = window.start.as_micros() as u64..window.end.as_micros() as u64;
+        let (start, wait) = (outcome.defense_start, outcome.report.compute_excess_wait(window_us));
+        format!("seed {seed}: defense from {start:.0?}, wait {wait:.1?} {:?}", outcome.errors)
+    };
+    let lines: Vec<_> = (0..seed_count as u64).into_par_iter().map(run_seed).collect();
+    println!("{}", lines.join("\n"));
+}

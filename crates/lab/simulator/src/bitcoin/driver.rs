@@ -1,0 +1,159 @@
+//! The model nodes' processes, and the driver between each of them and its pawl process.
+
+use std::time::Duration;
+
+use pawl_bitcoin::{NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeRole, RawBlock};
+use pawl_bitcoin_model::ModelNode;
+use rand::RngExt;
+
+use super::{BitcoinSimulation, NodeDisk, ProcessStep, Task};
+
+/// The range of the time that a request takes.
+const MIN_REQUEST_TIME: Duration = Duration::from_micros(200);
+const MAX_REQUEST_TIME: Duration = Duration::from_millis(4);
+/// A node that is paused for longer loses its session.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+
+pub(super) struct NodeProcess {
+    pub model: ModelNode,
+    pub is_running: bool,
+    pub paused_until: Duration,
+    /// Counts the starts, each of which has an empty mempool.
+    pub start_count: u32,
+    /// The number of sessions so far. The newest is open if `is_connected`.
+    session: u64,
+    is_connected: bool,
+}
+
+impl NodeProcess {
+    pub fn new(blocks: &[RawBlock]) -> Self {
+        let mut model = ModelNode::default();
+        model.execute_request(NodeRequest::SubmitBlocks(blocks.to_vec()));
+        model.execute_request(NodeRequest::Flush);
+        let model = model.restart_after_crash();
+        Self {
+            model,
+            is_running: true,
+            paused_until: Duration::ZERO,
+            start_count: 0,
+            session: 0,
+            is_connected: false,
+        }
+    }
+
+    pub fn end_session(&mut self) {
+        self.is_connected = false;
+    }
+
+    pub fn is_responsive(&self, now: Duration) -> bool {
+        self.is_running && now >= self.paused_until
+    }
+}
+
+impl BitcoinSimulation {
+    fn send_report(&mut self, machine: usize, role: NodeRole, report: NodeReport) {
+        self.schedule_step(self.now, machine, ProcessStep::Event(NodeEvent { role, report }));
+    }
+
+    pub(super) fn connect_node(&mut self, machine: usize, role: NodeRole) {
+        let has_process = self.machines[machine].process.is_some();
+        let Some(node) = self.machines[machine].nodes.get_mut(&role) else { return };
+        if has_process && node.is_running && self.now < node.paused_until {
+            self.queue.push(node.paused_until, Task::ConnectNode { machine, role });
+        } else if has_process && node.is_running && !node.is_connected {
+            (node.is_connected, node.session) = (true, node.session + 1);
+            let session = node.session;
+            self.send_report(machine, role, NodeReport::Connected { session });
+        }
+    }
+
+    fn disconnect_node(&mut self, machine: usize, role: NodeRole) {
+        let node = self.machines[machine].nodes.get_mut(&role);
+        if node.is_some_and(|node| std::mem::take(&mut node.is_connected)) {
+            self.send_report(machine, role, NodeReport::Disconnected);
+        }
+    }
+
+    pub(super) fn stop_node(&mut self, machine: usize, role: NodeRole) {
+        self.disconnect_node(machine, role);
+        self.machines[machine].nodes.entry(role).and_modify(|node| node.is_running = false);
+    }
+
+    /// Does nothing if the node is running.
+    pub(super) fn start_node(&mut self, machine: usize, role: NodeRole, disk: NodeDisk) {
+        let Some(node) = self.machines[machine].nodes.get_mut(&role).filter(|it| !it.is_running)
+        else {
+            return;
+        };
+        node.model = match disk {
+            NodeDisk::Flushed => node.model.restart_after_crash(),
+            NodeDisk::Reindexed => node.model.restart_with_reindex(),
+            NodeDisk::Empty => ModelNode::default(),
+        };
+        (node.is_running, node.paused_until) = (true, Duration::ZERO);
+        node.start_count += 1;
+        if role == NodeRole::Enforcing {
+            self.checker.record_node_start(machine);
+        }
+        self.queue.push(self.now + RECONNECT_DELAY, Task::ConnectNode { machine, role });
+    }
+
+    pub(super) fn pause_node(&mut self, machine: usize, role: NodeRole, duration: Duration) {
+        let end = self.now + duration;
+        self.machines[machine]
+            .nodes
+            .entry(role)
+            .and_modify(|it| it.paused_until = it.paused_until.max(end));
+        if duration > REQUEST_TIMEOUT {
+            self.disconnect_node(machine, role);
+            self.queue.push(end, Task::ConnectNode { machine, role });
+        }
+    }
+
+    pub(super) fn send_command(&mut self, machine: usize, command: NodeCommand) {
+        let time = self.now + self.rng.random_range(MIN_REQUEST_TIME..MAX_REQUEST_TIME);
+        self.queue.push(time, Task::RunCommand { machine, command });
+    }
+
+    pub(super) fn run_command(&mut self, machine: usize, command: NodeCommand) {
+        let node = &self.machines[machine].nodes[&command.role];
+        if !node.is_connected || node.session != command.session {
+            return;
+        }
+        if self.now < node.paused_until {
+            return self.queue.push(node.paused_until, Task::RunCommand { machine, command });
+        }
+        let NodeCommand { role, lane, request, .. } = command;
+        self.outcome.messages.increment("node_requests");
+        match request {
+            NodeRequest::InvalidateBlock(_) => {
+                self.outcome.coverage.increment("blocks_invalidated")
+            }
+            NodeRequest::ReconsiderBlock(_) => {
+                self.outcome.coverage.increment("blocks_reconsidered")
+            }
+            _ => {}
+        }
+        let response = self.call_node(machine, role, |model| model.execute_request(request));
+        self.send_report(machine, role, NodeReport::Response { lane, response });
+    }
+
+    /// Calls a node, checks what that has done to its chain, and forwards its announcements.
+    pub(super) fn call_node<T>(
+        &mut self,
+        machine: usize,
+        role: NodeRole,
+        call: impl FnOnce(&mut ModelNode) -> T,
+    ) -> T {
+        let node = self.machines[machine].nodes.get_mut(&role).expect("the machine has that node");
+        let value = call(&mut node.model);
+        let (changes, reports, is_connected) =
+            (node.model.take_tip_changes(), node.model.take_reports(), node.is_connected);
+        self.check_tip_changes(machine, role, &changes);
+        for report in reports.into_iter().filter(|_| is_connected) {
+            self.send_report(machine, role, report);
+        }
+        value
+    }
+}

@@ -1,0 +1,161 @@
+//! Honest miners, the censor and the miner of private forks.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use pawl_bitcoin::{BitcoinMessage, NodeRole, RawBlock};
+use pawl_bitcoin_model::{BlockBuilder, EXTENSION_MARKER};
+use pawl_certificate::BlockId;
+use pawl_gadget::Input;
+use rand::RngExt;
+
+use super::{BitcoinSimulation, MachineKind, ProcessStep, Task};
+
+const MAX_BLOCK_TRANSACTIONS: usize = 4000;
+/// Keeps a pushed block below the size from which it would be announced.
+const MAX_PUSHED_TRANSACTIONS: usize = 100;
+
+#[derive(Default)]
+pub(super) struct Miners {
+    block_count: u32,
+    /// Each censor's newest block.
+    censor_tips: BTreeMap<usize, BlockId>,
+}
+
+impl BitcoinSimulation {
+    /// Draws the time to the next event of a Poisson process with a positive `rate`.
+    pub(super) fn draw_interval(&mut self, rate: f64) -> Duration {
+        Duration::from_secs_f64(-(1.0 - self.rng.random::<f64>()).ln() / rate)
+    }
+
+    pub(super) fn set_block_rate(&mut self, machine: usize, block_rate: f64) {
+        self.machines[machine].block_rate = block_rate;
+        self.machines[machine].mining_generation += 1;
+        self.schedule_block(machine);
+    }
+
+    fn schedule_block(&mut self, machine: usize) {
+        let (rate, generation) =
+            (self.machines[machine].block_rate, self.machines[machine].mining_generation);
+        if rate > 0.0 {
+            let time = self.now + self.draw_interval(rate);
+            self.queue.push(time, Task::MineBlock { machine, generation });
+        }
+    }
+
+    fn start_block(&mut self, parent: BlockId) -> BlockBuilder {
+        self.miners.block_count += 1;
+        BlockBuilder::new(parent, self.miners.block_count)
+    }
+
+    fn finish_block(&mut self, builder: BlockBuilder, is_valid: bool) -> (BlockId, RawBlock) {
+        let (id, block) = builder.mine_block();
+        self.checker.record_block(self.now, id, block.clone(), is_valid);
+        (id, block)
+    }
+
+    pub(super) fn mine_block(&mut self, machine: usize, generation: u32) {
+        if self.machines[machine].mining_generation != generation {
+            return;
+        }
+        self.schedule_block(machine);
+        let node = &self.machines[machine].nodes[&NodeRole::Enforcing];
+        // A node without its one peer gives no template.
+        let Some(gadget) = self.get_gadget(machine).filter(|_| node.is_responsive(self.now)) else {
+            return;
+        };
+        let (mut parent, mut transactions) =
+            (node.model.get_tip(), node.model.list_transactions(MAX_BLOCK_TRANSACTIONS));
+        if parent.height < self.genesis.anchor.height {
+            return;
+        }
+        let is_censor = self.config.machines[machine].kind == MachineKind::Censor;
+        if is_censor {
+            let context = gadget.get_checkpoints().get_election().get_context();
+            let required =
+                context.parent.required_block.and_then(|hash| self.checker.find_block(&hash));
+            let base = required
+                .filter(|it| node.model.is_candidate(&it.hash))
+                .unwrap_or(context.get_parent_pivot());
+            let own_tip = self.miners.censor_tips.get(&machine).copied();
+            let own_tip = own_tip.filter(|it| {
+                node.model.is_candidate(&it.hash) && self.checker.is_ancestor(base, *it)
+            });
+            (parent, transactions) = (own_tip.unwrap_or(base), Vec::new());
+        }
+        let builder = BlockBuilder { transactions, ..self.start_block(parent) };
+        let (id, block) = self.finish_block(builder, true);
+        self.miners.censor_tips.extend(is_censor.then_some((machine, id)));
+        self.call_node(machine, NodeRole::Enforcing, |node| node.submit_block(&block));
+    }
+
+    pub(super) fn release_fork(&mut self, depth: u64, lead: u64) {
+        let honest = (0..self.machines.len())
+            .filter(|it| self.config.machines[*it].kind == MachineKind::Honest);
+        let Some(tip) =
+            honest.map(|machine| self.get_node(machine, NodeRole::Enforcing).get_tip()).max()
+        else {
+            return;
+        };
+        let mut chain = self
+            .checker
+            .list_ancestors(tip, tip.height.saturating_sub(depth).max(self.genesis.anchor.height));
+        let (mut parent, mut blocks) = (chain.pop().unwrap_or(tip), Vec::new());
+        let mut transactions = self.create_double_spends(&chain);
+        while parent.height < tip.height + lead {
+            let builder = BlockBuilder {
+                transactions: std::mem::take(&mut transactions),
+                ..self.start_block(parent)
+            };
+            let block;
+            (parent, block) = self.finish_block(builder, true);
+            blocks.push(block);
+        }
+        for machine in 0..self.machines.len() {
+            let is_nonenforcing = self.config.machines[machine].kind == MachineKind::Nonenforcing;
+            let role = if is_nonenforcing { NodeRole::Enforcing } else { NodeRole::Border };
+            if self.machines[machine]
+                .nodes
+                .get(&role)
+                .is_some_and(|node| node.is_responsive(self.now))
+            {
+                self.call_node(machine, role, |node| {
+                    blocks.iter().for_each(|block| _ = node.submit_block(block))
+                });
+            }
+        }
+    }
+
+    pub(super) fn push_invalid_sibling(&mut self, machine: usize) {
+        let node = self.get_node(machine, NodeRole::Enforcing);
+        let (height, transactions) = (
+            node.get_tip().height.saturating_sub(1),
+            node.list_transactions(MAX_PUSHED_TRANSACTIONS),
+        );
+        let Some(hash) =
+            node.get_active_hash(height).filter(|_| height >= self.genesis.anchor.height)
+        else {
+            return;
+        };
+        let builder = BlockBuilder { transactions, ..self.start_block(BlockId { height, hash }) };
+        let (id, block) = self.finish_block(builder.with_excessive_reward(), false);
+        self.inject_message(machine, BitcoinMessage::Block { height: id.height, block });
+    }
+
+    pub(super) fn mine_large_block(&mut self, machine: usize, byte_count: usize) {
+        let builder = self.start_block(self.get_node(machine, NodeRole::Enforcing).get_tip());
+        let (_, block) = self.finish_block(builder, true);
+        let block = RawBlock([&block.0[..], &vec![EXTENSION_MARKER; byte_count]].concat().into());
+        self.call_node(machine, NodeRole::Enforcing, |node| node.submit_block(&block));
+    }
+
+    pub(super) fn inject_message(&mut self, machine: usize, message: BitcoinMessage) {
+        if let Some(&connection) = self.list_connections(machine).first() {
+            let messages = vec![message.into()];
+            self.schedule_step(
+                self.now,
+                machine,
+                ProcessStep::Input(Input::Received { connection, messages }),
+            );
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Random runs beside Bitcoin-family nodes: a seed draws a network, its adversaries and its faults.
+
+use std::time::Duration;
+
+use pawl_bitcoin::NodeRole;
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{BitcoinAction, BitcoinConfig, BitcoinSimulation, MachineKind, NodeDisk};
+use crate::{
+    Conditions, Config, Hardware, Medium, NodeConfig, Outcome, Partition, outcome::catch_panic,
+};
+
+#[derive(Clone, Debug)]
+pub struct BitcoinScenario {
+    pub config: BitcoinConfig,
+    pub actions: Vec<(Duration, BitcoinAction)>,
+    /// When the healed phase starts.
+    pub duration: Duration,
+}
+
+fn draw_item<T: Copy>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
+    *items.choose(rng).expect("there is at least one item")
+}
+
+fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> BitcoinConfig {
+    let (signer_count, delay_s) = (rng.random_range(4..=7), draw_item(rng, &[3, 6, 12]));
+    let mut base = Config::with_equal_signers(signer_count, Duration::from_secs(delay_s));
+    (base.seed, base.encodes_frames) = (seed, rng.random_bool(0.2));
+    base.parameters.term_length = rng.random_range(8..40);
+    base.parameters.max_epoch_blocks = draw_item(rng, &[8, 2048]);
+    base.parameters.stake.lock_time_ms = 60_000;
+    base.traffic.deposits_per_second = draw_item(rng, &[0.5, 3.0]);
+    base.site_delays = vec![vec![Duration::from_millis(draw_item(rng, &[1, 40, 150]))]];
+    let sync_latency = Duration::from_millis(draw_item(rng, &[0, 2, 30]));
+    base.hardware = Hardware { sync_latency, job_jitter: sync_latency, ..Hardware::UNLIMITED };
+    if rng.random_bool(0.3) {
+        let (loss_probability, duplication_probability, jitter) =
+            (0.03, 0.03, Duration::from_millis(100));
+        base.conditions = Conditions {
+            loss_probability,
+            duplication_probability,
+            jitter,
+            reorders: true,
+            ..Conditions::default()
+        };
+    }
+    // An exchange's node, a key that is staked later, a peer on the heaviest fork, and a censor.
+    base.nodes.extend([NodeConfig::create_observer(), NodeConfig::create_signer(0, 0.0)]);
+    base.nodes.extend([NodeConfig::create_observer(), NodeConfig::create_observer()]);
+    let mut config = BitcoinConfig::from(base);
+    config.anchor_height = draw_item(rng, &[1, 150, 700]);
+    config.machines[signer_count].has_final_only_node = true;
+    config.machines[rng.random_range(0..=signer_count)].has_border_node = true;
+    config.machines[signer_count + 2].kind = MachineKind::Nonenforcing;
+    config.machines[signer_count + 3].kind = MachineKind::Censor;
+    config.machines[0].lock_end = rng.random_bool(0.3).then_some(Duration::from_secs(100));
+    config
+}
+
+impl BitcoinScenario {
+    pub fn from_seed(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        // Stream 0 belongs to the simulation.
+        rng.set_stream(1);
+        let duration = Duration::from_secs(rng.random_range(60..150));
+        let mut scenario = Self { config: draw_config(seed, rng), actions: Vec::new(), duration };
+        for _ in 0..rng.random_range(2..16) {
+            scenario.add_fault(rng);
+        }
+        scenario.actions.retain(|(time, _)| *time < duration);
+        scenario.actions.sort_by_key(|(time, _)| *time);
+        // Each checkpoint covers a bounded part of a long fork, and takes up to 2 s.
+        let base = &mut scenario.config.base;
+        for (_, action) in &scenario.actions {
+            if let BitcoinAction::ReleaseFork { lead, .. } = action {
+                base.heal_timeout +=
+                    Duration::from_secs(2 * lead / u64::from(base.parameters.max_epoch_blocks));
+            }
+        }
+        scenario
+    }
+
+    fn add_fault(&mut self, rng: &mut ChaCha8Rng) {
+        use BitcoinAction::*;
+        let machine_count = self.config.machines.len();
+        let (censor, honest_count) = (machine_count - 1, machine_count - 2);
+        let (machine, start) =
+            (rng.random_range(0..honest_count), rng.random_range(Duration::ZERO..self.duration));
+        let duration = Duration::from_millis(draw_item(rng, &[100, 2000, 8000, 30_000]));
+        let role = draw_item(
+            rng,
+            &[NodeRole::Enforcing, NodeRole::Enforcing, NodeRole::Border, NodeRole::FinalOnly],
+        );
+        // Machine 1 keeps both its disks, so that every final block has a copy.
+        let may_lose_data = machine != 1;
+        let disk = if may_lose_data {
+            draw_item(rng, &[Medium::Intact, Medium::Backup, Medium::Empty])
+        } else {
+            Medium::Intact
+        };
+        let node_disks = [NodeDisk::Flushed, NodeDisk::Reindexed, NodeDisk::Empty];
+        let node_disk = draw_item(rng, &node_disks[..2 + usize::from(may_lose_data)]);
+        let stop_machine = |machine| {
+            [Kill { machine, is_power_loss: true }, KillNode { machine, role: NodeRole::Enforcing }]
+        };
+        let start_machine = |machine, disk, node_disk| {
+            [
+                Start { machine, disk },
+                StartNode { machine, role: NodeRole::Enforcing, disk: node_disk },
+            ]
+        };
+        let (at_start, at_end): (Vec<_>, Vec<_>) = match rng.random_range(0..13) {
+            0 | 1 => {
+                (vec![Kill { machine, is_power_loss: rng.random() }], vec![Start { machine, disk }])
+            }
+            2 => (
+                vec![KillNode { machine, role }],
+                vec![StartNode { machine, role, disk: node_disk }],
+            ),
+            3 => (stop_machine(machine).into(), start_machine(machine, disk, node_disk).into()),
+            4 => (
+                (0..machine_count).flat_map(stop_machine).collect(),
+                (0..machine_count)
+                    .flat_map(|it| start_machine(it, Medium::Intact, NodeDisk::Flushed))
+                    .collect(),
+            ),
+            5 => (vec![Pause { machine, duration }], vec![TakeBackup { machine }]),
+            6 => (vec![PauseNode { machine, role, duration }], vec![TakeBackup { machine }]),
+            7 => {
+                let sides = (0..machine_count).map(|_| rng.random_range(0..2)).collect();
+                let partition =
+                    Partition { sides, is_one_way: rng.random_bool(0.3), holds_frames: false };
+                (vec![SetPartition(Some(partition))], vec![SetPartition(None)])
+            }
+            8 | 9 => (
+                vec![ReleaseFork {
+                    depth: draw_item(rng, &[1, 5, 15, 60]),
+                    lead: draw_item(rng, &[1, 30, 700]),
+                }],
+                vec![],
+            ),
+            10 => (
+                vec![SetBlockRate { machine: censor, block_rate: 4.7 }],
+                vec![PushInvalidSibling { machine }],
+            ),
+            11 => (
+                vec![PushInvalidSibling { machine }],
+                vec![ReportDoubleSigner { machine, offender: 2 }],
+            ),
+            _ => {
+                let amount = 100 * self.config.base.parameters.minimum_stake.0;
+                (
+                    vec![LockStake {
+                        machine: honest_count - 1,
+                        amount,
+                        end: start + 4 * self.duration,
+                    }],
+                    vec![],
+                )
+            }
+        };
+        self.actions.extend(at_start.into_iter().map(|action| (start, action)));
+        self.actions.extend(at_end.into_iter().map(|action| (start + duration, action)));
+    }
+
+    /// Runs the faults and the healed phase. A panic becomes an error of the outcome.
+    pub fn run(&self) -> Outcome {
+        catch_panic(|| {
+            let mut simulation = BitcoinSimulation::new(self.config.clone());
+            for (time, action) in &self.actions {
+                simulation.schedule_action(*time, action.clone());
+            }
+            simulation.run_for(self.duration);
+            simulation.finish()
+        })
+    }
+}

@@ -1,0 +1,89 @@
+//! Crashes of pawl and of its nodes.
+
+use pawl_bitcoin::NodeRole;
+use pawl_sim::{
+    Medium,
+    bitcoin::{BitcoinAction::*, BitcoinSimulation, NodeDisk},
+};
+
+use crate::{create_config, finish_run, get_status, seconds};
+
+const ENFORCING: NodeRole = NodeRole::Enforcing;
+
+#[test]
+fn power_loss_of_all_machines_loses_no_final_block() {
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(3), 0));
+    simulation.run_for(seconds(30));
+    let before = get_status(&simulation, 0);
+    for machine in 0..4 {
+        simulation.apply_action(Kill { machine, is_power_loss: true });
+        simulation.apply_action(KillNode { machine, role: ENFORCING });
+        simulation.apply_action(StartNode { machine, role: ENFORCING, disk: NodeDisk::Flushed });
+    }
+    assert!(simulation.get_node(0, ENFORCING).get_tip().height < before.finalized_height);
+    (0..4).for_each(|machine| simulation.apply_action(Start { machine, disk: Medium::Intact }));
+    simulation.run_for(seconds(15));
+    for machine in 0..4 {
+        let hash = simulation.get_node(machine, ENFORCING).get_active_hash(before.finalized_height);
+        assert_eq!(hash, Some(before.finalized_hash));
+        assert!(get_status(&simulation, machine).checkpoint_height > before.checkpoint_height);
+    }
+    finish_run(simulation);
+}
+
+#[test]
+fn pivot_time_stands_still_while_the_node_is_down() {
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(20), 0));
+    simulation.run_for(seconds(10));
+    (0..4).for_each(|machine| simulation.apply_action(KillNode { machine, role: ENFORCING }));
+    simulation.run_for(seconds(60));
+    for machine in 0..4 {
+        simulation.apply_action(StartNode { machine, role: ENFORCING, disk: NodeDisk::Flushed });
+    }
+    simulation.run_for(seconds(8));
+    assert_eq!(get_status(&simulation, 0).certified_height, 0);
+    simulation.run_for(seconds(14));
+    assert!(get_status(&simulation, 0).checkpoint_height > 0);
+    finish_run(simulation);
+}
+
+#[test]
+fn empty_machine_gets_the_anchors_ancestors_and_the_blocks_that_only_nodes_keep() {
+    let mut config = create_config(seconds(60), 1);
+    config.base.nodes[..4].iter_mut().for_each(|node| node.block_rate = 0.02);
+    (config.anchor_height, config.base.traffic.deposits_per_second) = (5000, 0.2);
+    config.machines[4].has_final_only_node = true;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.apply_action(Kill { machine: 4, is_power_loss: false });
+    simulation.apply_action(KillNode { machine: 4, role: ENFORCING });
+    simulation.run_for(seconds(3595));
+    let stored_bytes = simulation.count_stored_bytes(0);
+    simulation.run_for(seconds(10));
+    assert!(simulation.count_stored_bytes(0) < stored_bytes, "the hourly flush frees the bodies");
+
+    let final_height = get_status(&simulation, 0).finalized_height;
+    simulation.apply_action(StartNode { machine: 4, role: ENFORCING, disk: NodeDisk::Empty });
+    simulation.apply_action(Start { machine: 4, disk: Medium::Empty });
+    simulation.run_for(seconds(30));
+    assert!(simulation.get_node(4, NodeRole::FinalOnly).get_tip().height >= final_height);
+    finish_run(simulation);
+}
+
+#[test]
+fn reindexed_node_leaves_the_heavier_branch_again() {
+    let mut config = create_config(seconds(3), 1);
+    config.base.nodes[4].block_rate = 20.0;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.schedule_action(seconds(10), Pause { machine: 4, duration: seconds(15) });
+    simulation.schedule_action(seconds(24), SetBlockRate { machine: 4, block_rate: 0.0 });
+    simulation.run_for(seconds(35));
+    let status = get_status(&simulation, 4);
+    simulation.apply_action(KillNode { machine: 4, role: ENFORCING });
+    simulation.apply_action(StartNode { machine: 4, role: ENFORCING, disk: NodeDisk::Reindexed });
+    let get_hash =
+        |it: &BitcoinSimulation| it.get_node(4, ENFORCING).get_active_hash(status.finalized_height);
+    assert_ne!(get_hash(&simulation), Some(status.finalized_hash));
+    simulation.run_for(seconds(1));
+    assert_eq!(get_hash(&simulation), Some(status.finalized_hash));
+    finish_run(simulation);
+}

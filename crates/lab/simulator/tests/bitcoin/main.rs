@@ -1,0 +1,57 @@
+//! pawl beside model nodes of the Bitcoin family. Every run also checks P1, P3, P5 and the receipts.
+
+mod chain;
+mod defense;
+mod faults;
+mod peers;
+mod stake;
+
+use std::time::Duration;
+
+use pawl_api::Status;
+use pawl_sim::{
+    Config, NodeConfig, Outcome,
+    bitcoin::{BitcoinConfig, BitcoinScenario, BitcoinSimulation, run_bitcoin_campaign},
+};
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Returns 4 signers that mine 2 blocks per second, followed by `observer_count` other machines.
+fn create_config(confirmation_delay: Duration, observer_count: usize) -> BitcoinConfig {
+    let mut config = Config::with_equal_signers(4, confirmation_delay);
+    config.nodes.extend(vec![NodeConfig::create_observer(); observer_count]);
+    config.into()
+}
+
+fn get_status(simulation: &BitcoinSimulation, machine: usize) -> Status {
+    assert_eq!(simulation.get_outcome().list_failures(), Vec::<String>::new());
+    simulation.get_gadget(machine).unwrap().create_status().unwrap()
+}
+
+fn finish_run(simulation: BitcoinSimulation) -> Outcome {
+    let outcome = simulation.finish();
+    assert_eq!(outcome.list_failures(), Vec::<String>::new());
+    assert_eq!(outcome.report.credited_count, outcome.report.deposit_count);
+    outcome
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    let campaign = run_bitcoin_campaign(0..8, |_, _| true);
+    assert!(campaign.failed_seeds.is_empty(), "{:#?}", campaign.failed_seeds);
+    for name in ["forks_refused", "blocks_invalidated", "handoffs", "unsynced_batches_lost"] {
+        assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
+    }
+}
+
+#[test]
+fn seed_determines_the_run() {
+    let scenario = BitcoinScenario { duration: seconds(20), ..BitcoinScenario::from_seed(1) };
+    let (first, second) = (scenario.run(), scenario.run());
+    assert_eq!(
+        (first.messages, first.report.excess_waits),
+        (second.messages, second.report.excess_waits)
+    );
+}

@@ -1,0 +1,98 @@
+//! Stake that is locked on the chain.
+
+use pawl_sim::{
+    Medium, NodeConfig,
+    bitcoin::{BitcoinAction, BitcoinConfig, BitcoinSimulation},
+};
+
+use crate::{create_config, finish_run, get_status, seconds};
+
+const STAKE: u64 = 100_000_000;
+
+/// Returns 5 signers and 3 keys without stake, with terms of about 12 s and a lock margin of 100 s.
+fn create_stake_config() -> BitcoinConfig {
+    let mut base = create_config(seconds(3), 0).base;
+    base.nodes.push(NodeConfig::create_signer(100, 0.0));
+    base.nodes.extend(vec![NodeConfig::create_signer(0, 0.0); 3]);
+    (base.parameters.term_length, base.parameters.stake.lock_time_ms) = (10, 100_000);
+    base.into()
+}
+
+fn list_seated_machines(simulation: &BitcoinSimulation) -> Vec<usize> {
+    get_status(simulation, 0);
+    let committee = simulation.get_gadget(0).unwrap().get_checkpoints().get_committee();
+    (0..8)
+        .filter(|it| committee.find_member(&simulation.get_public_key(*it).unwrap()).is_some())
+        .collect()
+}
+
+#[test]
+fn stake_is_drawn_only_while_its_lock_outlasts_the_margin() {
+    let mut config = create_stake_config();
+    (config.machines[3].lock_end, config.machines[4].lock_end) =
+        (Some(seconds(170)), Some(seconds(170)));
+    let minimum = config.base.parameters.minimum_stake.0;
+    let mut simulation = BitcoinSimulation::new(config);
+    // A second lock, a new key, a lock that ends too soon, and an amount that is too small.
+    for (machine, amount, end) in
+        [(3, STAKE, 1000), (5, STAKE, 1000), (6, STAKE, 99), (7, minimum - 1, 1000)]
+    {
+        simulation.apply_action(BitcoinAction::LockStake { machine, amount, end: seconds(end) });
+    }
+    simulation.run_for(seconds(60));
+    assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3, 4, 5]);
+    simulation.apply_action(BitcoinAction::Kill { machine: 0, is_power_loss: true });
+    simulation.apply_action(BitcoinAction::Start { machine: 0, disk: Medium::Intact });
+    simulation.run_for(seconds(60));
+    assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3, 5]);
+
+    let backend = simulation.get_gadget(0).unwrap().get_backend();
+    let list_staked_amounts = |machine| {
+        let outputs = backend.list_stake_outputs(&simulation.get_public_key(machine).unwrap());
+        let mut amounts = Vec::from_iter(outputs.iter().map(|it| it.staked_amount.0));
+        amounts.sort_unstable();
+        amounts
+    };
+    assert_eq!([3, 4, 6].map(list_staked_amounts), [vec![0, STAKE], vec![0], vec![]]);
+    finish_run(simulation);
+}
+
+#[test]
+fn evidence_excludes_a_key_for_good() {
+    let mut simulation = BitcoinSimulation::new(create_stake_config());
+    simulation.run_for(seconds(5));
+    simulation.apply_action(BitcoinAction::ReportDoubleSigner { machine: 7, offender: 2 });
+    simulation.run_for(seconds(10));
+    simulation.apply_action(BitcoinAction::LockStake {
+        machine: 2,
+        amount: STAKE,
+        end: seconds(1000),
+    });
+    simulation.run_for(seconds(60));
+    assert_eq!(list_seated_machines(&simulation), [0, 1, 3, 4]);
+    assert_eq!(finish_run(simulation).coverage.get_count("stake_updates"), 1);
+}
+
+#[test]
+fn suspended_key_resumes_through_a_checkpoint() {
+    let mut simulation = BitcoinSimulation::new(create_stake_config());
+    let key = simulation.get_public_key(4).unwrap();
+    let is_suspended = |simulation: &BitcoinSimulation| {
+        simulation
+            .get_gadget(0)
+            .unwrap()
+            .get_backend()
+            .get_stake(&key)
+            .unwrap()
+            .suspended_term
+            .is_some()
+    };
+    simulation
+        .schedule_action(seconds(5), BitcoinAction::Kill { machine: 4, is_power_loss: false });
+    simulation.run_for(seconds(50));
+    assert!(is_suspended(&simulation));
+    simulation.apply_action(BitcoinAction::Start { machine: 4, disk: Medium::Intact });
+    simulation.run_for(seconds(40));
+    assert!(!is_suspended(&simulation));
+    assert!(finish_run(simulation).coverage.get_count("stake_updates") > 0);
+}
