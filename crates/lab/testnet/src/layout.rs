@@ -33,7 +33,7 @@ use crate::{
 pub const ACCOUNT_BALANCE: u64 = 1_000_000_000_000;
 pub const DEFAULT_STAKE: u64 = 1_000_000_000;
 pub const MAX_NODE_COUNT: usize = 100_000;
-pub const MAX_ACCOUNT_COUNT: u64 = 1_000_000;
+pub const MAX_ACCOUNT_COUNT: u64 = 10_000_000;
 const DAY_SECONDS: u64 = 86_400;
 const BOOTSTRAP_ADDRESS_COUNT: usize = 4;
 pub const CONFIG_FILE: &str = "config.toml";
@@ -75,6 +75,8 @@ pub struct Network {
     /// The content of the genesis file.
     genesis_json: Vec<u8>,
     pub genesis: GadgetGenesis,
+    /// The funded test accounts, by index.
+    pub test_accounts: Vec<GenesisAccount>,
     pub committee: Arc<Committee>,
     pub manifest: Manifest,
 }
@@ -243,10 +245,12 @@ impl Layout {
 impl Network {
     pub fn derive(layout: Layout) -> Result<Self> {
         layout.validate()?;
+        let mut test_accounts = Vec::new();
         let (genesis_json, genesis) = match &layout.work_chain {
             None => {
                 let genesis = layout.create_genesis();
                 genesis.validate()?;
+                test_accounts = genesis.accounts[..layout.account_count as usize].to_vec();
                 (serde_json::to_vec(&genesis)?, create_gadget_genesis(&genesis))
             }
             Some(work_chain) => {
@@ -266,7 +270,14 @@ impl Network {
             work_chain: layout.work_chain.as_ref().map(|it| layout.describe_work_chain(it)),
             nodes: node_indexes.map(|index| layout.describe_node(index)).collect(),
         };
-        Ok(Self { layout, genesis_json, genesis, committee: Arc::new(committee), manifest })
+        Ok(Self {
+            layout,
+            genesis_json,
+            genesis,
+            test_accounts,
+            committee: Arc::new(committee),
+            manifest,
+        })
     }
 
     /// Writes the files of one host's nodes, or of all. `directory` must be empty or missing.

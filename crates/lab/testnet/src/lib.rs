@@ -21,4 +21,5 @@ pub mod runner;
 pub mod scenario;
 mod submitter;
 pub mod trace;
+mod wallet;
 pub mod work_chain;

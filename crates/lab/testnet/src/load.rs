@@ -11,7 +11,6 @@ use futures::future::try_join_all;
 use pawl_api::StateSelector;
 use pawl_certificate::{Address, Amount, Hash};
 use pawl_chain::{AccountKey, Action, Transaction};
-use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::{
@@ -19,8 +18,9 @@ use crate::{
     files::write_json_line,
     manifest::Manifest,
     rpc::FailoverClient,
-    submitter::{Outcome, Submission, Submitter},
+    submitter::{Outcome, Submitter},
     trace::Transfer,
+    wallet::Wallet,
 };
 
 /// How long the first queries wait for a network that is starting.
@@ -30,13 +30,6 @@ const QUERY_NOTICE_DELAY: Duration = Duration::from_secs(1);
 /// How long a transfer is retried while no node accepts it.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(60);
 const CONCURRENT_QUERY_COUNT: usize = 16;
-
-/// The keys of a trace's accounts, and each sender's next nonce.
-pub struct Wallet {
-    chain_id: Hash,
-    keys: HashMap<u64, AccountKey>,
-    nonces: HashMap<u64, u64>,
-}
 
 /// One line of the output of `pawl testnet load`.
 #[derive(Serialize)]
@@ -59,68 +52,34 @@ pub struct LoadSummary {
     pub max_acceptance_time: Duration,
 }
 
-impl Wallet {
-    /// Returns a wallet in which every nonce is zero.
-    pub fn new(chain_id: Hash, trace: &[Transfer]) -> Self {
-        let indexes = trace.iter().flat_map(|item| [item.sender_index, item.recipient_index]);
-        let indexes: BTreeSet<_> = indexes.collect();
-        let keys = indexes.into_par_iter().map(|index| (index, AccountKey::derive_test_key(index)));
-        let nonces = trace.iter().map(|transfer| (transfer.sender_index, 0)).collect();
-        Self { chain_id, keys: keys.collect(), nonces }
-    }
-
-    pub fn get_address(&self, account_index: u64) -> Address {
-        self.keys[&account_index].get_address()
-    }
-
-    /// Signs a transfer of the wallet's trace with its sender's next nonce.
-    pub fn sign_transfer(&mut self, transfer: &Transfer) -> Transaction {
-        let recipient = self.get_address(transfer.recipient_index);
-        let action =
-            Action::Transfer { recipient, amount: Amount(transfer.amount), memo: String::new() };
-        let nonce = self.nonces.entry(transfer.sender_index).or_default();
-        *nonce += 1;
-        self.keys[&transfer.sender_index].sign_transaction(&self.chain_id, *nonce - 1, action)
-    }
-
-    /// Signs each transfer shortly before it is due, `at_ms` after the Unix time `start`.
-    pub fn into_submissions(
-        mut self,
-        trace: &[Transfer],
-        start: Duration,
-    ) -> impl Iterator<Item = Submission> {
-        trace.iter().enumerate().map(move |(index, transfer)| Submission {
-            index,
-            unix_time: start + Duration::from_millis(transfer.at_ms),
-            transaction: self.sign_transfer(transfer),
-            entry_node_index: transfer.entry_node_index,
-        })
-    }
-
-    async fn fetch_nonces(&mut self, urls: &[&str]) -> Result<()> {
-        let mut nonces: Vec<_> = self.nonces.iter_mut().collect();
-        let chunk_size = nonces.len().div_ceil(CONCURRENT_QUERY_COUNT).max(1);
-        let (keys, chain_id) = (&self.keys, self.chain_id);
-        let fetch_chunk = async |(chunk_index, chunk): (usize, &mut [(&u64, &mut u64)])| {
-            let mut client = FailoverClient::new(urls, chunk_index)?;
-            let status =
-                client.call_any(QUERY_TIMEOUT, async |node| node.get_status().await).await?;
-            ensure!(
-                status.chain_id == chain_id,
-                "a node has the chain id {}, but the manifest has {chain_id}",
-                status.chain_id
-            );
-            for (account_index, nonce) in chunk {
-                let address = keys[account_index].get_address();
-                let account = client.call_any(QUERY_TIMEOUT, async |node| {
-                    node.get_account(address, StateSelector::Latest).await
-                });
-                **nonce = account.await?.next_nonce;
-            }
-            Ok(())
-        };
-        try_join_all(nonces.chunks_mut(chunk_size).enumerate().map(fetch_chunk)).await.map(drop)
-    }
+/// Returns the next nonce of each sender of `trace`, by index.
+async fn fetch_nonces(
+    chain_id: Hash,
+    trace: &[Transfer],
+    urls: &[&str],
+) -> Result<HashMap<u64, u64>> {
+    let senders = Vec::from_iter(BTreeSet::from_iter(trace.iter().map(|it| it.sender_index)));
+    let chunk_size = senders.len().div_ceil(CONCURRENT_QUERY_COUNT).max(1);
+    let fetch_chunk = async |(chunk_index, chunk): (usize, &[u64])| {
+        let mut client = FailoverClient::new(urls, chunk_index)?;
+        let status = client.call_any(QUERY_TIMEOUT, async |node| node.get_status().await).await?;
+        ensure!(
+            status.chain_id == chain_id,
+            "a node has the chain id {}, but the manifest has {chain_id}",
+            status.chain_id
+        );
+        let mut nonces = Vec::new();
+        for &account_index in chunk {
+            let address = AccountKey::derive_test_key(account_index).get_address();
+            let account = client.call_any(QUERY_TIMEOUT, async |node| {
+                node.get_account(address, StateSelector::Latest).await
+            });
+            nonces.push((account_index, account.await?.next_nonce));
+        }
+        Ok(nonces)
+    };
+    let chunks = try_join_all(senders.chunks(chunk_size).enumerate().map(fetch_chunk)).await?;
+    Ok(chunks.into_iter().flatten().collect())
 }
 
 /// Returns the recipient and amount of a transfer.
@@ -138,7 +97,6 @@ pub async fn submit_trace(
     output: &mut impl Write,
 ) -> Result<LoadSummary> {
     let urls: Vec<_> = manifest.nodes.iter().map(|node| node.rpc_url.as_str()).collect();
-    let mut wallet = Wallet::new(manifest.chain_id, trace);
     let report_wait = async {
         tokio::time::sleep(QUERY_NOTICE_DELAY).await;
         eprintln!(
@@ -146,10 +104,11 @@ pub async fn submit_trace(
         );
         std::future::pending().await
     };
-    tokio::select! {
-        result = wallet.fetch_nonces(&urls) => result?,
-        () = report_wait => {}
-    }
+    let nonces = tokio::select! {
+        result = fetch_nonces(manifest.chain_id, trace, &urls) => result?,
+        nonces = report_wait => nonces,
+    };
+    let wallet = Wallet { chain_id: manifest.chain_id, known_accounts: &[], nonces };
     let submitter = Submitter::new(&urls, SUBMIT_TIMEOUT)?;
     let mut summary =
         LoadSummary { accepted_count: 0, first_error: None, max_acceptance_time: Duration::ZERO };

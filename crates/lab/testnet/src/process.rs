@@ -133,7 +133,7 @@ pub fn run_to_completion<T>(future: impl Future<Output = Result<T>>) -> Result<T
     let raised = process::Rlimit { current: limit.maximum, ..limit };
     process::setrlimit(process::Resource::Nofile, raised).context("cannot raise the file limit")?;
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
     runtime?.block_on(future)
 }
 

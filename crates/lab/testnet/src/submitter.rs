@@ -3,7 +3,7 @@
 //! A lost transaction blocks all later nonces of its sender. So a node's acceptance is remembered
 //! until that node has had time to relay it, and is repeated elsewhere if the node fails before.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, iter, time::Duration};
 
 use anyhow::{Result, ensure};
 use pawl_api::{ErrorCode, RpcError, limits::MAX_SENT_TRANSACTIONS};
@@ -21,6 +21,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A node that still answers this long after an acceptance has relayed the transaction.
 const RELAY_TIME: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A submitter that is behind its schedule handles the responses after this many submissions.
+const MAX_STEP_SUBMISSIONS: usize = 8192;
+/// Per node.
+const MAX_CONCURRENT_REQUESTS: usize = 6;
 /// How often a transaction that cannot take effect is offered; the node may be behind.
 const MAX_INAPPLICABLE_COUNT: u32 = 40;
 
@@ -55,9 +59,10 @@ struct Attempt {
 
 struct Node {
     client: Client,
-    queue: Vec<Attempt>,
-    /// One request at a time bounds the connections, and batches what arrives meanwhile.
-    is_busy: bool,
+    queue: VecDeque<Attempt>,
+    /// Only a full request joins one that is in flight. That bounds the connections, and batches what
+    /// arrives meanwhile.
+    request_count: usize,
     /// The error that took it out of use.
     failure: Option<String>,
     /// Accepted transactions that may not have left the node, with their acceptance times.
@@ -94,8 +99,8 @@ impl Submitter {
         let create_node = |url: &&str| {
             Ok(Node {
                 client: Client::with_timeout(url, REQUEST_TIMEOUT)?,
-                queue: Vec::new(),
-                is_busy: false,
+                queue: VecDeque::new(),
+                request_count: 0,
                 failure: None,
                 unrelayed: VecDeque::new(),
                 has_probe_scheduled: false,
@@ -123,7 +128,8 @@ impl Submitter {
         let mut submissions = submissions.peekable();
         loop {
             let now = get_unix_time();
-            while let Some(submission) = submissions.next_if(|next| next.unix_time <= now) {
+            let due = iter::from_fn(|| submissions.next_if(|next| next.unix_time <= now));
+            for submission in due.take(MAX_STEP_SUBMISSIONS) {
                 let node_index = submission.entry_node_index % self.nodes.len();
                 self.open_count += 1;
                 let &TransactionBody { sender, nonce, .. } = submission.transaction.get_body();
@@ -167,7 +173,7 @@ impl Submitter {
         match indexes.find(|&index| self.nodes[index].failure.is_none()) {
             Some(node_index) => {
                 attempt.node_index = node_index;
-                self.nodes[node_index].queue.push(attempt);
+                self.nodes[node_index].queue.push_back(attempt);
                 self.ready_indexes.push(node_index);
             }
             None => {
@@ -221,12 +227,14 @@ impl Submitter {
         }
     }
 
-    /// Sends the node's queue, or a probe if it is empty, unless a request is in flight.
+    /// Sends the node's queue, or a probe if it is empty, unless too many requests are in flight.
     fn send_request(&mut self, request_time: Duration, node_index: usize) {
         let node = &mut self.nodes[node_index];
-        if std::mem::replace(&mut node.is_busy, true) {
+        let is_full = node.queue.len() >= MAX_SENT_TRANSACTIONS;
+        if node.request_count >= if is_full { MAX_CONCURRENT_REQUESTS } else { 1 } {
             return;
         }
+        node.request_count += 1;
         let batch_size = node.queue.len().min(MAX_SENT_TRANSACTIONS);
         let attempts: Vec<_> = node.queue.drain(..batch_size).collect();
         let client = node.client.clone();
@@ -241,13 +249,16 @@ impl Submitter {
             };
             Response { node_index, request_time, attempts, result }
         });
+        if node.queue.len() >= MAX_SENT_TRANSACTIONS {
+            self.ready_indexes.push(node_index);
+        }
     }
 
     fn handle_response(&mut self, response: Response) {
         let Response { node_index, request_time, attempts, result } = response;
         let now = get_unix_time();
         let node = &mut self.nodes[node_index];
-        node.is_busy = false;
+        node.request_count -= 1;
         match result {
             Ok(errors) if errors.len() == attempts.len() => {
                 node.failure = None;

@@ -1,6 +1,6 @@
 //! The payers and stakers of a scenario.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use itertools::Itertools;
@@ -12,10 +12,11 @@ use pawl_observer::describe_transfer;
 use super::{STATUS_TIMEOUT, Shared};
 use crate::{
     clock::sleep_until,
-    load::Wallet,
+    layout::Network,
     measurement::Measurement,
     scenario::Action,
     submitter::{Outcome, Submission, Submitter},
+    wallet::Wallet,
 };
 
 /// Upper bound on the entry nodes, and so on the connections of the payers.
@@ -32,6 +33,11 @@ pub(super) fn list_entry_nodes(shared: &Shared) -> Vec<usize> {
     (0..count).map(|index| nodes[index * nodes.len() / count]).collect()
 }
 
+fn create_wallet(network: &Network) -> Wallet<'_> {
+    let known_accounts = &network.test_accounts;
+    Wallet { chain_id: network.manifest.chain_id, known_accounts, nonces: HashMap::new() }
+}
+
 /// Submits the trace and the faults' public transactions, except those that the history has.
 pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
     let Shared { plan, network, trace, journal, .. } = &*shared;
@@ -46,7 +52,7 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
         Some(Submission { index, unix_time, transaction, entry_node_index: index })
     });
     let start = plan.to_unix_time(Duration::ZERO);
-    let submissions = Wallet::new(chain_id, trace)
+    let submissions = create_wallet(network)
         .into_submissions(trace, start)
         .merge_by(fault_submissions, |left, right| left.unix_time <= right.unix_time);
     let is_new = |submission: &Submission| {
@@ -91,8 +97,8 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
 /// Records the deposits of the trace that no node has answered, so that their wait is infinite.
 pub(super) fn record_unanswered_deposits(shared: &Shared) -> Result<()> {
     let Shared { plan, network, trace, journal, .. } = shared;
-    let submissions = Wallet::new(network.manifest.chain_id, trace)
-        .into_submissions(trace, plan.to_unix_time(Duration::ZERO));
+    let submissions =
+        create_wallet(network).into_submissions(trace, plan.to_unix_time(Duration::ZERO));
     let answered = journal.read_submissions()?;
     let describe_deposit = |submission: Submission| {
         let mut description = describe_transfer(0, &submission.transaction)?;
