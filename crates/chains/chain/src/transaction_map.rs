@@ -1,8 +1,8 @@
 //! Transactions by hash and by short id, in one hash table.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 
-use hashbrown::{HashTable, hash_table};
+use hashbrown::{DefaultHashBuilder, HashTable, hash_table};
 use pawl_certificate::Hash;
 
 use crate::Transaction;
@@ -22,13 +22,13 @@ impl<V> Entry<V> {
 
 /// It has no iterator, so no behavior depends on the hasher's random key.
 pub(crate) struct TransactionMap<V> {
-    hasher: RandomState,
+    hasher: DefaultHashBuilder,
     entries: HashTable<Entry<V>>,
 }
 
 impl<V> Default for TransactionMap<V> {
     fn default() -> Self {
-        Self { hasher: RandomState::new(), entries: HashTable::new() }
+        Self { hasher: DefaultHashBuilder::default(), entries: HashTable::new() }
     }
 }
 
@@ -66,7 +66,9 @@ impl<V> TransactionMap<V> {
     pub fn find_by_short_id(&self, short_id: u64) -> Option<&Transaction> {
         let candidates = self.entries.iter_hash(self.hasher.hash_one(short_id));
         let matches = candidates.filter(|entry| entry.short_id == short_id);
-        matches.map(|entry| &entry.transaction).min_by_key(|transaction| transaction.get_hash())
+        // A single match is returned without a read of its hash.
+        let transactions = matches.map(|entry| &entry.transaction);
+        transactions.min_by(|left, right| left.get_hash().cmp(&right.get_hash()))
     }
 
     /// Adds `transaction`, or replaces its value.

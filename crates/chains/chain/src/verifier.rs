@@ -1,8 +1,9 @@
 //! The checks of transactions and block bodies that read no state. They can run on any thread.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use ed25519_zebra::{VerificationKeyBytes, batch};
+use hashbrown::HashSet;
 use pawl_certificate::{
     FORMAT_VERSION, Hash, MAX_MEMO_BYTES, SignatureScheme, VerifyError, compute_resume_hash,
     hash_value,
@@ -16,7 +17,7 @@ pub const MAX_BLOCK_PAIRING_TRANSACTIONS: usize = 16;
 /// Signatures per batch. Bounds the verifier's memory; larger batches gain under 5%.
 const MAX_BATCH_SIGNATURES: usize = 1024;
 /// The estimated time to verify a sender's signature in a batch, and the BLS signatures of an action.
-const SIGNATURE_COST: Duration = Duration::from_micros(18);
+pub(crate) const SIGNATURE_COST: Duration = Duration::from_micros(18);
 const PAIRING_TRANSACTION_COST: Duration = Duration::from_millis(2);
 
 /// A block's body that is within the limits of rule L5.

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 use pawl_chain::{
     Transaction, TransactionBody, TransactionError,
     ledger::StateView,
-    mempool::{Admission, Origin, VerifiedSubmission},
+    mempool::{Admission, NEW_TRANSFER_COST, Origin, VerifiedSubmission},
 };
 use pawl_gadget::{Priority, SyncTicket, Verification};
 use pawl_peers::{ConnectionId, Quota};
@@ -43,6 +43,7 @@ struct QueuedBatch {
     source: Source,
     transactions: Vec<Transaction>,
     unverified_count: usize,
+    cost: Duration,
     verified: Option<VerifiedSubmission>,
     queued_at: Duration,
 }
@@ -60,6 +61,11 @@ impl AdmissionQueue {
     pub fn can_accept_batch(&self, connection: ConnectionId) -> bool {
         self.batches.len() < MAX_QUEUED_BATCHES
             && self.batches.iter().all(|it| it.source != Source::Peer(connection))
+    }
+
+    /// Returns whether a peer may be asked for more before its last batch is verified.
+    pub fn has_spare_capacity(&self, mirror: &Mirror) -> bool {
+        self.batches.len() < MAX_QUEUED_BATCHES && !mirror.load.is_saturated()
     }
 
     /// Returns whether `message` may leave the inbox.
@@ -96,9 +102,6 @@ impl AdmissionQueue {
         let submission = mempool.prepare_submission(ledger, &transactions, origin, check_load)?;
         let (id, cost, verifier) = (self.next_id, submission.estimate_cost(), verifier.clone());
         self.next_id += 1;
-        if let Source::Peer(connection) = source {
-            context.peers.charge_quota(context.now, connection, Quota::Transactions, cost);
-        }
         let unverified_count = submission.count_unverified();
         let verified = if unverified_count == 0 {
             Some(submission.verify(&verifier))
@@ -112,6 +115,7 @@ impl AdmissionQueue {
             source,
             transactions,
             unverified_count,
+            cost,
             verified,
             queued_at: context.now,
         });
@@ -138,7 +142,7 @@ impl AdmissionQueue {
         mirror: &mut Mirror,
         relay: &mut TransactionRelay,
     ) -> StoreResult<usize> {
-        let Some(QueuedBatch { id, source, transactions, verified: Some(verified), .. }) =
+        let Some(QueuedBatch { id, source, transactions, cost, verified: Some(verified), .. }) =
             self.batches.pop_front_if(|batch| batch.verified.is_some())
         else {
             return Ok(0);
@@ -147,10 +151,14 @@ impl AdmissionQueue {
         let needs_sync = results.iter().any(Result::is_ok);
         let added =
             transactions.iter().zip(&results).filter(|(_, it)| **it == Ok(Admission::Added));
-        let added = Vec::from_iter(added.map(|(transaction, _)| transaction.clone()));
+        let added = Vec::from_iter(added.map(|(transaction, _)| transaction.get_short_id()));
         let results = results.into_iter().map(|result| result.map(drop));
         if let Source::Peer(connection) = source {
-            relay.queue_transactions(context, &added, Some(connection));
+            // Rule S9. New transactions are free while this node has the capacity for them.
+            let free_count = if mirror.load.is_saturated() { 0 } else { added.len() };
+            let cost = cost.saturating_sub(NEW_TRANSFER_COST * free_count as u32);
+            context.peers.charge_quota(context.now, connection, Quota::Transactions, cost);
+            relay.queue_transactions(context, mirror, &added, Some(connection));
             let mut errors = results.filter_map(Result::err);
             if let Some(error) = errors.find(|error| matches!(error, TransactionError::Invalid(_)))
             {

@@ -193,7 +193,8 @@ impl DagBackend {
     fn record_update(&mut self, context: &mut Context) {
         self.latest_updated_at = Some(context.now);
         let restored = self.mirror.mempool.take_restored_transactions();
-        self.relay.queue_transactions(context, &restored, None);
+        let short_ids = Vec::from_iter(restored.iter().map(Transaction::get_short_id));
+        self.relay.queue_transactions(context, &self.mirror, &short_ids, None);
     }
 
     /// As [`Self::update_latest`], but at a high rate only every `MAX_LATEST_STATE_AGE`, and with at
@@ -391,7 +392,7 @@ impl DagBackend {
                 break;
             }
         }
-        self.fetcher.run_pass(context, &mut self.mirror, |it| self.admission.can_accept_batch(it));
+        self.fetcher.run_pass(context, &mut self.mirror, &self.admission);
         if self.is_mining_suspended || self.mirror.mempool.is_recovering() {
             Ok(())
         } else {

@@ -1,51 +1,80 @@
 //! The transactions that have been requested, so that gossip and block sync request each once.
 
-use std::{collections::HashMap, time::Duration};
+use std::{mem, time::Duration};
 
-const RETENTION: Duration = Duration::from_secs(4);
-/// 16 MiB. Beyond it, a transaction may be requested from several peers.
-const MAX_ENTRIES: usize = 1 << 18;
+use hashbrown::HashMap;
 
-#[derive(Clone, Copy)]
-struct Entry {
-    requested_at: Duration,
-    is_received: bool,
+/// An entry is kept for one or two generations.
+const GENERATION_TIME: Duration = Duration::from_secs(2);
+/// 8.5 MiB per generation. Beyond it, a transaction may be requested from several peers.
+const MAX_GENERATION_ENTRIES: usize = 7 << 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RequestState {
+    Unrequested,
+    Outstanding,
+    /// The transaction has arrived, also if the mempool has refused it.
+    Received,
 }
 
-/// By short id. No behavior depends on the order of the hash table.
+/// The time of each request in microseconds, by short id. `RECEIVED` replaces it.
+type Generation = HashMap<u64, u64>;
+
+const RECEIVED: u64 = u64::MAX;
+
+/// No behavior depends on the order of the hash tables.
 #[derive(Default)]
-pub(crate) struct RequestTracker(HashMap<u64, Entry>);
+pub(crate) struct RequestTracker {
+    current: Generation,
+    previous: Generation,
+    generation_started_at: Duration,
+}
 
 impl RequestTracker {
     pub fn record_request(&mut self, now: Duration, short_id: u64) {
-        if self.0.len() < MAX_ENTRIES {
-            self.0.insert(short_id, Entry { requested_at: now, is_received: false });
+        if self.current.len() < MAX_GENERATION_ENTRIES {
+            self.current.insert(short_id, now.as_micros() as u64);
         }
     }
 
+    fn find_entry(&mut self, short_id: u64) -> Option<&mut u64> {
+        self.current.get_mut(&short_id).or_else(|| self.previous.get_mut(&short_id))
+    }
+
     pub fn record_delivery(&mut self, short_id: u64) {
-        self.0.entry(short_id).and_modify(|entry| entry.is_received = true);
+        if let Some(entry) = self.find_entry(short_id) {
+            *entry = RECEIVED;
+        }
     }
 
     /// Lets another peer be asked at once, unless the transaction has arrived.
     pub fn cancel_request(&mut self, short_id: u64) {
-        if !self.is_received(short_id) {
-            self.0.remove(&short_id);
+        if self.find_entry(short_id).is_some_and(|entry| *entry != RECEIVED) {
+            self.current.remove(&short_id);
+            self.previous.remove(&short_id);
         }
     }
 
-    /// Returns whether the transaction has arrived recently, also if the mempool has refused it.
-    pub fn is_received(&self, short_id: u64) -> bool {
-        self.0.get(&short_id).is_some_and(|entry| entry.is_received)
+    /// A request counts as outstanding while it is younger than `timeout`.
+    pub fn get_state(&self, now: Duration, short_id: u64, timeout: Duration) -> RequestState {
+        match self.current.get(&short_id).or_else(|| self.previous.get(&short_id)) {
+            Some(&RECEIVED) => RequestState::Received,
+            Some(&time_us) if now < Duration::from_micros(time_us) + timeout => {
+                RequestState::Outstanding
+            }
+            _ => RequestState::Unrequested,
+        }
     }
 
-    /// Returns whether a request that is younger than `timeout` awaits its response.
     pub fn is_outstanding(&self, now: Duration, short_id: u64, timeout: Duration) -> bool {
-        self.0.get(&short_id).is_some_and(|it| !it.is_received && now < it.requested_at + timeout)
+        self.get_state(now, short_id, timeout) == RequestState::Outstanding
     }
 
     pub fn remove_expired(&mut self, now: Duration) {
-        self.0.retain(|_, entry| now < entry.requested_at + RETENTION);
-        self.0.shrink_to(2 * self.0.len());
+        if now >= self.generation_started_at + GENERATION_TIME {
+            let next = Generation::with_capacity(self.current.len());
+            self.previous = mem::replace(&mut self.current, next);
+            self.generation_started_at = now;
+        }
     }
 }

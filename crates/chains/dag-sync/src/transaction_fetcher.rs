@@ -2,17 +2,19 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    mem,
     time::Duration,
 };
 
 use pawl_chain::Transaction;
 use pawl_peers::{ConnectionId, Quota};
 
-use crate::{Context, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, message::SHORT_ID_COST};
+use crate::{
+    Context, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, admission::AdmissionQueue,
+    message::SHORT_ID_COST, request_tracker::RequestState,
+};
 
-/// Per peer: 128 KiB. Blocks bring the transactions of the ids that are dropped.
-const MAX_ANNOUNCED_IDS: usize = 16 * MAX_MESSAGE_TRANSACTIONS;
+/// Per peer: 512 KiB. Blocks bring the transactions of the ids that are dropped.
+pub(crate) const MAX_ANNOUNCED_IDS: usize = 64 * MAX_MESSAGE_TRANSACTIONS;
 /// A transaction is requested from a second peer after this long. It exceeds the queue delay of a
 /// saturated peer, so congestion causes no duplicates.
 const GOSSIP_HEDGE_DELAY: Duration = Duration::from_millis(1500);
@@ -20,14 +22,22 @@ const GOSSIP_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Requests per pass that are not full. Fewer and larger responses are cheaper to verify.
 const MAX_PARTIAL_REQUESTS: usize = 2;
+/// Full requests that one peer may owe: 80,000 transactions a second at a round trip of 100 ms.
+const MAX_PIPELINED_REQUESTS: usize = 8;
+/// An id that another peer owes is looked up again after this long.
+const RECHECK_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct PeerState {
     announced_ids: VecDeque<u64>,
-    /// The outstanding request, or empty.
-    requested_ids: Vec<u64>,
+    /// Ids that another peer owes, and when they return to `announced_ids`.
+    deferred_ids: Vec<u64>,
+    recheck_at: Duration,
+    /// The ids of each outstanding request, oldest first.
+    requests: VecDeque<Vec<u64>>,
     requested_at: Duration,
-    is_response_expected: bool,
+    /// The requests whose responses have not arrived. The others wait in the inbox.
+    expected_count: usize,
 }
 
 pub(crate) struct TransactionFetcher {
@@ -38,27 +48,45 @@ pub(crate) struct TransactionFetcher {
 }
 
 impl PeerState {
-    /// Moves the ids of one request to `requested_ids`. Returns the number of ids that it looked up.
-    fn select_ids(&mut self, now: Duration, mirror: &mut Mirror) -> u32 {
+    fn count_ids(&self) -> usize {
+        self.announced_ids.len() + self.deferred_ids.len()
+    }
+
+    /// Returns the ids of one request, and the number of ids that it looked up.
+    fn select_ids(&mut self, now: Duration, mirror: &mut Mirror) -> (Vec<u64>, u32) {
         let Mirror { dag, mempool, requests, .. } = mirror;
-        let (mut outstanding_ids, mut lookup_count) = (Vec::new(), 0);
-        self.requested_ids.clear();
-        while self.requested_ids.len() < MAX_MESSAGE_TRANSACTIONS
+        let (mut selected_ids, mut lookup_count) = (Vec::new(), 0);
+        while selected_ids.len() < MAX_MESSAGE_TRANSACTIONS
             && let Some(short_id) = self.announced_ids.pop_front()
         {
             lookup_count += 1;
-            if requests.is_received(short_id) || mempool.find_by_short_id(dag, short_id).is_some() {
-                continue;
-            }
-            if requests.is_outstanding(now, short_id, GOSSIP_HEDGE_DELAY) {
-                outstanding_ids.push(short_id);
-            } else {
-                requests.record_request(now, short_id);
-                self.requested_ids.push(short_id);
+            match requests.get_state(now, short_id, GOSSIP_HEDGE_DELAY) {
+                RequestState::Received => {}
+                RequestState::Outstanding => {
+                    if self.deferred_ids.is_empty() {
+                        self.recheck_at = now + RECHECK_DELAY;
+                    }
+                    self.deferred_ids.push(short_id);
+                }
+                RequestState::Unrequested if mempool.has_short_id(dag, short_id) => {}
+                RequestState::Unrequested => {
+                    requests.record_request(now, short_id);
+                    selected_ids.push(short_id);
+                }
             }
         }
-        self.announced_ids.extend(outstanding_ids);
-        lookup_count
+        (selected_ids, lookup_count)
+    }
+
+    /// Abandons the requests that have timed out, and takes back the deferred ids that are due.
+    fn apply_timeouts(&mut self, now: Duration) {
+        if now >= self.requested_at + RESPONSE_TIMEOUT {
+            self.requests.clear();
+            self.expected_count = 0;
+        }
+        if now >= self.recheck_at {
+            self.deferred_ids.drain(..).rev().for_each(|it| self.announced_ids.push_front(it));
+        }
     }
 }
 
@@ -72,22 +100,28 @@ impl TransactionFetcher {
         self.is_pass_needed.then_some(self.next_pass_at)
     }
 
+    /// The pass is due at once if a peer has announced a full request.
     pub fn schedule_pass(&mut self) {
-        self.is_pass_needed = self.peers.values().any(|peer| !peer.announced_ids.is_empty());
+        self.is_pass_needed = self.peers.values().any(|peer| peer.count_ids() > 0);
+        if self.peers.values().any(|peer| peer.announced_ids.len() >= MAX_MESSAGE_TRANSACTIONS) {
+            self.next_pass_at = Duration::ZERO;
+        }
     }
 
     pub fn add_announced_ids(&mut self, connection: ConnectionId, short_ids: &[u64]) {
-        let queue = &mut self.peers.entry(connection).or_default().announced_ids;
-        queue.extend(short_ids.iter().take(MAX_ANNOUNCED_IDS - queue.len()));
-        self.is_pass_needed = true;
+        let peer = self.peers.entry(connection).or_default();
+        let free_count = MAX_ANNOUNCED_IDS - peer.count_ids();
+        peer.announced_ids.extend(short_ids.iter().take(free_count));
+        self.schedule_pass();
     }
 
-    /// Returns whether a response from `connection` is the first since the last request.
+    /// Returns whether `connection` owes a response, and counts one.
     pub fn accept_response(&mut self, connection: ConnectionId) -> bool {
-        self.peers.get_mut(&connection).is_some_and(|it| mem::take(&mut it.is_response_expected))
+        let peer = self.peers.get_mut(&connection).filter(|peer| peer.expected_count > 0);
+        peer.map(|peer| peer.expected_count -= 1).is_some()
     }
 
-    /// Ends the request to `connection`.
+    /// Ends the oldest request to `connection`.
     pub fn finish_request(
         &mut self,
         mirror: &mut Mirror,
@@ -95,56 +129,69 @@ impl TransactionFetcher {
         transactions: &[Transaction],
     ) {
         let Some(peer) = self.peers.get_mut(&connection) else { return };
-        let requested_ids = mem::take(&mut peer.requested_ids);
         transactions.iter().for_each(|it| mirror.requests.record_delivery(it.get_short_id()));
-        requested_ids.iter().for_each(|short_id| mirror.requests.cancel_request(*short_id));
-        if transactions.len() == MAX_MESSAGE_TRANSACTIONS {
-            self.next_pass_at = Duration::ZERO;
+        let requested_ids = peer.requests.pop_front().unwrap_or_default();
+        if transactions.len() < requested_ids.len() {
+            requested_ids.iter().for_each(|short_id| mirror.requests.cancel_request(*short_id));
         }
         self.schedule_pass();
     }
 
     pub fn remove_peer(&mut self, mirror: &mut Mirror, connection: ConnectionId) {
-        self.finish_request(mirror, connection, &[]);
-        self.peers.remove(&connection);
+        let requests = self.peers.remove(&connection).into_iter().flat_map(|peer| peer.requests);
+        requests.flatten().for_each(|short_id| mirror.requests.cancel_request(short_id));
+        self.schedule_pass();
     }
 
-    /// If a pass is due, sends requests to the idle peers that were asked longest ago. With
-    /// `can_accept_batch`, a saturated node requests no more than it verifies.
+    /// If a pass is due, sends requests to the peers that were asked longest ago. A peer gets further
+    /// full requests while this node keeps up, and otherwise one when its last batch is verified.
     pub fn run_pass(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
-        can_accept_batch: impl Fn(ConnectionId) -> bool,
+        admission: &AdmissionQueue,
     ) {
         let now = context.now;
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
         (self.is_pass_needed, self.next_pass_at) = (false, now + self.pass_interval);
-        let mut idle_peers = Vec::from_iter(self.peers.iter_mut().filter(|(connection, peer)| {
-            can_accept_batch(**connection)
-                && !peer.announced_ids.is_empty()
-                && (peer.requested_ids.is_empty() || now >= peer.requested_at + RESPONSE_TIMEOUT)
-        }));
-        idle_peers.sort_by_key(|(_, peer)| peer.requested_at);
-        let mut partial_count = 0;
-        for (&connection, peer) in idle_peers {
-            if partial_count == MAX_PARTIAL_REQUESTS {
-                self.is_pass_needed = true;
-                break;
+        self.peers.values_mut().for_each(|peer| peer.apply_timeouts(now));
+        let mut peers = Vec::from_iter(self.peers.iter_mut().filter(|(_, it)| it.count_ids() > 0));
+        peers.sort_by_key(|(_, peer)| peer.requested_at);
+        let (mut partial_count, can_pipeline) = (0, admission.has_spare_capacity(mirror));
+        for (&connection, peer) in peers {
+            loop {
+                let is_idle = peer.requests.is_empty() && admission.can_accept_batch(connection);
+                let is_full = peer.announced_ids.len() >= MAX_MESSAGE_TRANSACTIONS;
+                if is_idle && !is_full && partial_count == MAX_PARTIAL_REQUESTS {
+                    self.is_pass_needed = true;
+                    break;
+                }
+                let is_pipelined =
+                    is_full && can_pipeline && peer.requests.len() < MAX_PIPELINED_REQUESTS;
+                if !(is_idle || is_pipelined)
+                    || !context.peers.charge_quota(
+                        now,
+                        connection,
+                        Quota::Transactions,
+                        Duration::ZERO,
+                    )
+                {
+                    break;
+                }
+                let (short_ids, lookup_count) = peer.select_ids(now, mirror);
+                let cost = SHORT_ID_COST * lookup_count;
+                context.peers.charge_quota(now, connection, Quota::Transactions, cost);
+                if short_ids.is_empty() {
+                    break;
+                }
+                partial_count += usize::from(!is_full);
+                (peer.requested_at, peer.expected_count) = (now, peer.expected_count + 1);
+                peer.requests.push_back(short_ids.clone());
+                context.peers.send(connection, DagMessage::GetTransactions(short_ids));
             }
-            if !context.peers.charge_quota(now, connection, Quota::Transactions, Duration::ZERO) {
-                continue;
-            }
-            let cost = SHORT_ID_COST * peer.select_ids(now, mirror);
-            context.peers.charge_quota(now, connection, Quota::Transactions, cost);
-            if !peer.requested_ids.is_empty() {
-                (peer.requested_at, peer.is_response_expected) = (now, true);
-                partial_count += usize::from(peer.requested_ids.len() < MAX_MESSAGE_TRANSACTIONS);
-                let request = DagMessage::GetTransactions(peer.requested_ids.clone());
-                context.peers.send(connection, request);
-            }
+            self.is_pass_needed |= !peer.deferred_ids.is_empty();
         }
     }
 }

@@ -1,30 +1,63 @@
 //! Sends transactions, or at a high rate their short ids, to the relay peers, in batches (rule S3).
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, HashSet},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
+use hashbrown::HashSet;
 use pawl_chain::Transaction;
 use pawl_peers::{ConnectionId, Peer};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror};
+use crate::{
+    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror,
+    transaction_fetcher::MAX_ANNOUNCED_IDS,
+};
 
-/// Transactions that stay pending are sent to one peer this often, this many at a time.
+/// Transactions that stay pending are announced to one peer this often.
 const REBROADCAST_INTERVAL: Duration = Duration::from_secs(3);
-const MAX_REBROADCAST_TRANSACTIONS: usize = 512;
-/// Upper bound on the pending transactions that are sent on a newly dialed relay link.
-const MAX_INITIAL_TRANSACTIONS: usize = 8192;
+/// Up to this many transactions of this node's clients are sent whole at any rate, since no peer has them.
+const MAX_FIRST_HOP_TRANSACTIONS: usize = 256;
+/// That excludes a peer that has missed its `Status`.
+const MAX_SILENCE: Duration = Duration::from_millis(2500);
+
+/// Short ids that wait for the batch timer or for another message to share a frame with.
+#[derive(Default)]
+struct LinkQueue {
+    client_ids: Vec<u64>,
+    relayed_ids: Vec<u64>,
+    /// Those that the peer has sent or announced since `relayed_ids` was last filtered.
+    known_ids: HashSet<u64>,
+}
+
+impl LinkQueue {
+    fn count_ids(&self) -> usize {
+        self.client_ids.len() + self.relayed_ids.len()
+    }
+
+    fn remove_known_ids(&mut self) {
+        if !self.known_ids.is_empty() {
+            self.relayed_ids.retain(|short_id| !self.known_ids.contains(short_id));
+            self.known_ids.clear();
+        }
+    }
+
+    fn into_messages(mut self, mirror: &Mirror) -> Vec<DagMessage> {
+        self.remove_known_ids();
+        let is_pushed = mirror.transaction_rate.allows_push(self.count_ids());
+        let Self { client_ids: mut short_ids, relayed_ids, .. } = self;
+        let is_first_hop_pushed =
+            short_ids.len() <= MAX_FIRST_HOP_TRANSACTIONS && !mirror.load.is_saturated();
+        let client_count = if is_first_hop_pushed { short_ids.len() } else { 0 };
+        short_ids.extend(relayed_ids);
+        create_messages(mirror, &short_ids, if is_pushed { short_ids.len() } else { client_count })
+    }
+}
 
 pub(crate) struct TransactionRelay {
     batch_delay: Duration,
     push_count: usize,
     rng: ChaCha8Rng,
-    /// Transactions that wait for the batch timer or for another message to share a frame with. A
-    /// link's `Status` empties its queue at least every 2 s.
-    queues: BTreeMap<ConnectionId, Vec<Transaction>>,
+    /// A link's `Status` empties its queue at least every 2 s.
+    queues: BTreeMap<ConnectionId, LinkQueue>,
     /// When the longest queues are sent.
     batch_deadline: Option<Duration>,
     /// From this time on, a client's transaction is sent at once.
@@ -49,39 +82,50 @@ impl TransactionRelay {
         self.batch_deadline
     }
 
-    /// Queues `transactions` on every relay link but `source`, and starts the batch timer.
-    pub fn queue_transactions(
-        &mut self,
-        context: &Context,
-        transactions: &[Transaction],
-        source: Option<ConnectionId>,
-    ) {
-        if transactions.is_empty() {
-            return;
-        }
-        let peers = context.peers.iter().filter(|(connection, peer)| match source {
-            Some(source) => peer.is_relay && *connection != source,
-            None => peer.carries_blocks(),
-        });
-        for (connection, _) in peers {
-            self.queues.entry(connection).or_default().extend_from_slice(transactions);
-        }
-        self.batch_deadline.get_or_insert(context.now + self.batch_delay);
-    }
-
     /// The first hop does not wait: until then only this node has the transaction. Under load it does,
     /// because a frame for each transaction would rule out batch verification.
     pub fn queue_client_transactions(
         &mut self,
         context: &mut Context,
         mirror: &Mirror,
-        transactions: &[Transaction],
+        short_ids: &[u64],
     ) {
-        self.queue_transactions(context, transactions, None);
-        if !transactions.is_empty() && context.now >= self.first_hop_at {
+        self.queue_transactions(context, mirror, short_ids, None);
+        if !short_ids.is_empty() && context.now >= self.first_hop_at {
             self.first_hop_at = context.now + self.batch_delay;
             self.send_longest_queues(context, mirror, usize::MAX);
         }
+    }
+
+    /// Queues `short_ids` on every relay link but `source`, and starts the batch timer. A queue that
+    /// fills a message is sent at once.
+    pub fn queue_transactions(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        short_ids: &[u64],
+        source: Option<ConnectionId>,
+    ) {
+        if short_ids.is_empty() {
+            return;
+        }
+        let peers = context.peers.iter().filter(|(connection, peer)| match source {
+            Some(source) => peer.is_relay && *connection != source,
+            None => peer.carries_blocks(),
+        });
+        for (connection, received_at) in
+            Vec::from_iter(peers.map(|(id, it)| (id, it.last_received_at)))
+        {
+            let queue = self.queues.entry(connection).or_default();
+            match source.is_none() && context.now < received_at + MAX_SILENCE {
+                true => queue.client_ids.extend_from_slice(short_ids),
+                false => queue.relayed_ids.extend_from_slice(short_ids),
+            }
+            if queue.count_ids() >= MAX_MESSAGE_TRANSACTIONS {
+                self.send_queue(context, mirror, connection);
+            }
+        }
+        self.batch_deadline.get_or_insert(context.now + self.batch_delay);
     }
 
     /// Drops from a link's queue the transactions that its peer has just sent or announced.
@@ -91,8 +135,10 @@ impl TransactionRelay {
         short_ids: impl Iterator<Item = u64>,
     ) {
         if let Some(queue) = self.queues.get_mut(&connection) {
-            let short_ids: HashSet<u64> = short_ids.collect();
-            queue.retain(|transaction| !short_ids.contains(&transaction.get_short_id()));
+            queue.known_ids.extend(short_ids);
+            if queue.known_ids.len() >= queue.relayed_ids.len() {
+                queue.remove_known_ids();
+            }
         }
     }
 
@@ -102,7 +148,7 @@ impl TransactionRelay {
 
     /// Empties the queue of `connection`.
     pub fn take_messages(&mut self, mirror: &Mirror, connection: ConnectionId) -> Vec<DagMessage> {
-        create_messages(mirror, &self.queues.remove(&connection).unwrap_or_default())
+        self.queues.remove(&connection).map_or_else(Vec::new, |queue| queue.into_messages(mirror))
     }
 
     pub fn handle_timer(&mut self, context: &mut Context, mirror: &Mirror) {
@@ -114,44 +160,60 @@ impl TransactionRelay {
     fn send_longest_queues(&mut self, context: &mut Context, mirror: &Mirror, link_count: usize) {
         self.batch_deadline = None;
         let mut queues =
-            Vec::from_iter(self.queues.iter().map(|(id, it)| (Reverse(it.len()), *id)));
+            Vec::from_iter(self.queues.iter().map(|(id, it)| (Reverse(it.count_ids()), *id)));
         queues.sort_unstable();
         for (_, connection) in queues.into_iter().take(link_count) {
-            for message in self.take_messages(mirror, connection) {
-                context.peers.send(connection, message);
-            }
+            self.send_queue(context, mirror, connection);
+        }
+    }
+
+    fn send_queue(&mut self, context: &mut Context, mirror: &Mirror, connection: ConnectionId) {
+        for message in self.take_messages(mirror, connection) {
+            context.peers.send(connection, message);
         }
     }
 
     /// Sends the pending transactions, which clients may have submitted while the node had no link.
     pub fn send_pending(context: &mut Context, mirror: &mut Mirror, connection: ConnectionId) {
-        let pending = mirror.mempool.collect_pending_transactions(MAX_INITIAL_TRANSACTIONS);
-        for message in create_messages(mirror, &pending) {
-            context.peers.send(connection, message);
-        }
+        let pending = mirror.mempool.collect_pending_transactions(MAX_ANNOUNCED_IDS);
+        send_transactions(context, mirror, connection, &pending);
     }
 
+    /// The peer requests what it lacks at its own pace, so a backlog leaves as fast as new transactions.
     pub fn rebroadcast_stale(&mut self, context: &mut Context, mirror: &mut Mirror) {
         if context.now < self.rebroadcast_at {
             return;
         }
         self.rebroadcast_at = context.now + REBROADCAST_INTERVAL;
-        let stale = mirror.mempool.collect_stale_transactions(MAX_REBROADCAST_TRANSACTIONS);
+        let stale = mirror.mempool.collect_stale_transactions(MAX_ANNOUNCED_IDS);
         if !stale.is_empty()
             && let Some(connection) = context.peers.choose_peer(&mut self.rng, Peer::carries_blocks)
         {
-            for message in create_messages(mirror, &stale) {
-                context.peers.send(connection, message);
-            }
+            send_transactions(context, mirror, connection, &stale);
         }
     }
 }
 
-fn create_messages(mirror: &Mirror, transactions: &[Transaction]) -> Vec<DagMessage> {
-    let is_pushed = mirror.transaction_rate.allows_push(transactions.len());
-    let create_message = |batch: &[Transaction]| match is_pushed {
-        true => DagMessage::Transactions(batch.to_vec()),
-        false => DagMessage::TransactionIds(batch.iter().map(Transaction::get_short_id).collect()),
-    };
-    transactions.chunks(MAX_MESSAGE_TRANSACTIONS).map(create_message).collect()
+fn send_transactions(
+    context: &mut Context,
+    mirror: &Mirror,
+    connection: ConnectionId,
+    transactions: &[Transaction],
+) {
+    let short_ids = Vec::from_iter(transactions.iter().map(Transaction::get_short_id));
+    let is_pushed = mirror.transaction_rate.allows_push(short_ids.len());
+    for message in create_messages(mirror, &short_ids, if is_pushed { short_ids.len() } else { 0 })
+    {
+        context.peers.send(connection, message);
+    }
+}
+
+/// Returns the transactions of the first `pushed_count` of `short_ids`, and announces the others.
+fn create_messages(mirror: &Mirror, short_ids: &[u64], pushed_count: usize) -> Vec<DagMessage> {
+    let (pushed_ids, announced_ids) = short_ids.split_at(pushed_count);
+    let find_transaction = |short_id: &u64| mirror.mempool.find_by_short_id(&mirror.dag, *short_id);
+    let pushed = Vec::from_iter(pushed_ids.iter().filter_map(find_transaction));
+    let pushed = pushed.chunks(MAX_MESSAGE_TRANSACTIONS).map(<[_]>::to_vec);
+    let announced = announced_ids.chunks(MAX_MESSAGE_TRANSACTIONS).map(<[_]>::to_vec);
+    pushed.map(DagMessage::Transactions).chain(announced.map(DagMessage::TransactionIds)).collect()
 }

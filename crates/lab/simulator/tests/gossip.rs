@@ -56,10 +56,9 @@ fn epoch_sync_does_not_fetch_known_transfers() {
 #[test]
 fn peers_that_announce_and_withhold_do_not_stall_deposits() {
     let mut simulation = create_simulation();
-    simulation.set_frame_filter(Some(Box::new(|_, sender, receiver, message| {
+    simulation.set_frame_filter(Some(Box::new(|_, sender, _, message| {
         let is_response = matches!(message, Message::Chain(DagMessage::RequestedTransactions(_)));
-        // The deposits that enter at a withholding node leave it through nodes 0 and 1.
-        (sender < 8 || receiver < 2 || !is_response).then_some(Duration::ZERO)
+        (sender < 8 || !is_response).then_some(Duration::ZERO)
     })));
     assert_bounds(&finish_simulation(simulation), 1.5, 10.0);
 }

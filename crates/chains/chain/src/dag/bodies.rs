@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::{Batch, Store, StoreError, StoreReader, StoreResult, Table};
 
 use super::{
-    recent_bodies::{Location, RecentBodies},
+    recent_bodies::{Location, RECENT_BODY_BYTES, RecentBodies},
     record::Index,
 };
 use crate::{Transaction, TransactionBody, transaction_map::TransactionMap};
@@ -37,6 +37,13 @@ type StoredTransaction = (TransactionBody, [u8; 64]);
 pub struct BodyStore {
     store: Arc<dyn Store>,
     recent: RecentBodies,
+}
+
+impl super::Dag {
+    /// Multiplies the memory for decoded bodies by `factor`.
+    pub fn scale_body_cache(&mut self, factor: f64) {
+        self.bodies.recent.byte_limit = (RECENT_BODY_BYTES as f64 * factor) as usize;
+    }
 }
 
 impl BodyStore {

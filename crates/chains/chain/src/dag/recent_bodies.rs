@@ -7,8 +7,8 @@ use crate::{Transaction, transaction_map::TransactionMap};
 
 /// Longer than concurrent blocks take to arrive, also in a congested network.
 const RETENTION: Duration = Duration::from_secs(30);
-/// About 80,000 distinct transfers.
-const MAX_BYTES: usize = 24 << 20;
+/// The default limit: about 80,000 distinct transfers.
+pub const RECENT_BODY_BYTES: usize = 24 << 20;
 /// Memory of an indexed transaction beyond its encoded size.
 const TRANSACTION_OVERHEAD_BYTES: usize = 150;
 
@@ -26,12 +26,19 @@ struct RecentBody {
     byte_count: usize,
 }
 
-#[derive(Default)]
 pub struct RecentBodies {
+    pub byte_limit: usize,
     bodies: BTreeMap<Index, RecentBody>,
     /// The transactions in the segments of `bodies`.
     locations: TransactionMap<Location>,
     byte_count: usize,
+}
+
+impl Default for RecentBodies {
+    fn default() -> Self {
+        let (bodies, locations) = Default::default();
+        Self { byte_limit: RECENT_BODY_BYTES, bodies, locations, byte_count: 0 }
+    }
 }
 
 impl RecentBodies {
@@ -71,10 +78,10 @@ impl RecentBodies {
         }
     }
 
-    /// Removes the oldest bodies while they exceed [`RETENTION`] or [`MAX_BYTES`].
+    /// Removes the oldest bodies while they exceed [`RETENTION`] or `byte_limit`.
     pub fn evict_bodies(&mut self, now: Duration) {
         while let Some((&index, oldest)) = self.bodies.first_key_value()
-            && (oldest.arrived_at + RETENTION < now || self.byte_count > MAX_BYTES)
+            && (oldest.arrived_at + RETENTION < now || self.byte_count > self.byte_limit)
         {
             self.remove_body(index);
         }

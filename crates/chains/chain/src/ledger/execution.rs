@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use hashbrown::DefaultHashBuilder;
 use indexmap::IndexMap;
 use pawl_certificate::{Address, Amount, PublicKey};
 use pawl_store::StoreResult;
@@ -46,7 +47,7 @@ pub(crate) enum SkipReason {
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct Changes {
     /// In the order of their first change, which is the same in every process.
-    pub accounts: IndexMap<Address, Account>,
+    pub accounts: IndexMap<Address, Account, DefaultHashBuilder>,
     pub stakes: BTreeMap<PublicKey, Stake>,
 }
 

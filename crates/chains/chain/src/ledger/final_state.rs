@@ -1,6 +1,6 @@
 //! The state after the newest executed checkpoint.
 
-use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use pawl_certificate::{Address, Announcement, PublicKey, StakeTable};
 use pawl_finality::{
@@ -45,6 +45,7 @@ impl FinalState {
         store: Arc<dyn Store>,
         genesis: &Genesis,
         seated_keys: &[PublicKey],
+        cache_bytes: usize,
     ) -> StoreResult<Self> {
         let metadata = Metadata::open(&store, genesis, seated_keys)?;
         let Announcement { version, parameters } = store
@@ -56,7 +57,7 @@ impl FinalState {
             version,
             parameters,
             store,
-            account_cache: RefCell::default(),
+            account_cache: RefCell::new(AccountCache::new(cache_bytes)),
             reader,
             metadata,
         })
@@ -71,6 +72,11 @@ impl FinalState {
             &Announcement { version, parameters: *parameters },
         );
         self.store.write(batch)
+    }
+
+    /// Called when the store has the batch of the last checkpoint.
+    pub fn adapt_cache(&mut self, now: Duration) -> StoreResult<()> {
+        self.account_cache.get_mut().adapt_to_load(now, &*self.store)
     }
 
     pub fn get_reader(&self) -> &FinalReader {
@@ -96,9 +102,7 @@ impl FinalState {
         };
         for (address, account) in changes.accounts {
             batch.put(Table::Accounts, &address.0, &account);
-            if let Some(cached) = self.account_cache.get_mut().get_mut(&address) {
-                *cached = account;
-            }
+            self.account_cache.get_mut().update_account(address, account);
         }
         for hash in stake_transaction_hashes {
             index_transaction(checkpoint_height, &hash, batch);
@@ -151,10 +155,10 @@ impl FinalState {
 impl State for FinalState {
     fn get_account(&self, address: &Address) -> StoreResult<Account> {
         let mut cache = self.account_cache.borrow_mut();
-        if let Some(account) = cache.get_mut(address) {
-            return Ok(*account);
+        if let Some(account) = cache.get_account(address) {
+            return Ok(account);
         }
-        self.reader.get_account(address).inspect(|account| cache.insert(*address, *account))
+        self.reader.get_account(address).inspect(|account| cache.insert_account(*address, *account))
     }
 
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {

@@ -31,8 +31,10 @@ use self::{
 };
 use crate::{Genesis, Parameters, Transaction, dag::Dag};
 
-/// The memory that a node gives the latest state: at least 1.2 million transfers.
-pub const LATEST_STATE_BYTES: usize = 256 << 20;
+/// The memory that a node gives the latest state by default: at least 5 million transfers.
+pub const LATEST_STATE_BYTES: usize = 1280 << 20;
+/// The cache of final accounts may take one part in this many of that memory, in addition.
+const CACHE_MEMORY_DIVISOR: usize = 4;
 /// A block is overdue for finality once its pivot time exceeds the delay by this much.
 const OVERDUE_MARGIN: Duration = Duration::from_secs(60);
 
@@ -78,7 +80,12 @@ impl Ledger {
         latest_state_bytes: usize,
     ) -> StoreResult<Self> {
         Ok(Self {
-            final_state: FinalState::open(store.clone(), genesis, seated_keys)?,
+            final_state: FinalState::open(
+                store.clone(),
+                genesis,
+                seated_keys,
+                latest_state_bytes / CACHE_MEMORY_DIVISOR,
+            )?,
             latest_state: LatestState::open(store, latest_state_bytes)?,
             candidate: None,
             tip: None,
@@ -134,7 +141,8 @@ impl Ledger {
         let (_, _, candidate) = self.candidate.take().expect("execute caches its result");
         let pivot_height = load_block_id(dag, pivot)?.height;
         changes.has_new_checkpoint = true;
-        if !latest_state.contains_epoch(pivot)? {
+        // A checkpoint that repeats its pivot block (rule I5) leaves the latest state as it is.
+        if *pivot != dag.get_checkpoint().hash && !latest_state.contains_epoch(pivot)? {
             changes.add_addresses(candidate.changes.accounts.keys().copied());
             latest_state.undo_blocks(changes, |block| {
                 Ok(dag.get_ancestor(pivot, block.height)? == Some(block.hash))
@@ -159,6 +167,7 @@ impl Ledger {
     /// Brings the latest state in line with the pivot chain, and returns what has changed since the
     /// last call. O(1) if nothing has.
     pub(crate) fn update_latest(&mut self, dag: &Dag) -> StoreResult<Option<LatestChanges>> {
+        self.final_state.adapt_cache(dag.get_time())?;
         let tip = dag.get_tip();
         if self.tip.replace(tip) == Some(tip) && !self.changes.has_new_checkpoint {
             return Ok(None);

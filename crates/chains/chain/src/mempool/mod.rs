@@ -9,6 +9,7 @@ mod pending_set;
 mod pool;
 mod query;
 mod rebroadcast;
+mod recipient_index;
 mod recovery_queue;
 mod selection;
 mod sender_queue;
@@ -21,7 +22,7 @@ use std::{mem, sync::Arc, time::Duration};
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreResult};
 pub use sharding::SelectionLimits;
-pub use submission::{AdmissionResult, Submission, VerifiedSubmission};
+pub use submission::{AdmissionResult, NEW_TRANSFER_COST, Submission, VerifiedSubmission};
 pub use transfer_search::TransferSearch;
 
 use self::{

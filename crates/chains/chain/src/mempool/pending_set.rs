@@ -4,15 +4,17 @@
 //! and *blocked* otherwise. A full mempool admits a transaction by evicting another. Rule L14.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, hash_map},
-    hash::BuildHasher,
+    cell::{Cell, OnceCell},
+    collections::BTreeMap,
 };
 
+use hashbrown::HashMap;
 use pawl_certificate::{Address, Hash, PublicKey};
 
 use super::{
     client_queue::WaitingTransaction,
     eviction::{EvictionIndex, Priority, Victim},
+    recipient_index::RecipientIndex,
     sender_queue::{Entry, SenderQueue},
 };
 use crate::{
@@ -25,8 +27,8 @@ use crate::{
 const ENTRY_OVERHEAD_BYTES: usize = 350;
 /// Upper bound on pending transactions that cost pairings: 32 blocks' worth.
 const MAX_PAIRING_TRANSACTIONS: usize = 512;
-/// Added to each amount in `credits`, so that a sum is 0 only if no transfer is left.
-const CREDIT_COUNT_UNIT: u128 = 1 << 96;
+/// The index by recipient is dropped after this many pivot tips without a lookup.
+const RECIPIENT_INDEX_RETENTION_TIPS: u32 = 256;
 
 /// Identifies equivalent transactions among those that use no nonce. Evidence sorts first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,11 +49,6 @@ fn compute_cost(transaction: &Transaction) -> usize {
     transaction.get_byte_count() + ENTRY_OVERHEAD_BYTES
 }
 
-/// A collision can only admit a blocked transaction, which a real transfer to its sender can too.
-fn get_credit_key(address: &Address) -> [u8; 16] {
-    *address.0.first_chunk().expect("an address has 32 bytes")
-}
-
 #[derive(Default)]
 pub(super) struct PendingSet {
     byte_limit: usize,
@@ -65,10 +62,10 @@ pub(super) struct PendingSet {
     by_hash: TransactionMap<()>,
     by_sender: HashMap<Address, SenderQueue>,
     by_effect: BTreeMap<Effect, Entry>,
-    /// The total amount of the pending transfers to each address.
-    credits: HashMap<[u8; 16], u128>,
-    /// For each pending transfer, a keyed hash of its recipient, and its short id.
-    by_recipient: BTreeSet<(u64, u64)>,
+    /// Built by the first lookup. Few nodes need it, and it doubles the cost of an insertion.
+    by_recipient: OnceCell<RecipientIndex>,
+    /// The pivot tips since the last lookup in `by_recipient`.
+    recipient_index_age: Cell<u32>,
     /// Exists from when the mempool is full until it is less than half full.
     eviction_index: Option<EvictionIndex>,
     /// The best rank of the blocked transactions that were evicted lately.
@@ -130,19 +127,24 @@ impl PendingSet {
 
     /// Returns the total amount of the pending transfers to `address`, if there are any.
     pub fn get_total_credit(&self, address: &Address) -> Option<u128> {
-        self.credits.get(&get_credit_key(address)).map(|sum| sum % CREDIT_COUNT_UNIT)
+        self.load_recipient_index().get_total_credit(address)
     }
 
     /// Yields the pending transfers to `recipient`. If short ids collide, one may be another transaction.
     pub fn iter_transfers_to(&self, recipient: &Address) -> impl Iterator<Item = &Transaction> {
-        let [first, last] = [0, u64::MAX].map(|id| self.get_recipient_key(recipient, id));
-        self.by_recipient.range(first..=last).map(|&(_, short_id)| {
+        self.load_recipient_index().iter_short_ids(recipient).map(|short_id| {
             self.find_by_short_id(short_id).expect("by_recipient lists only pending transfers")
         })
     }
 
-    fn get_recipient_key(&self, recipient: &Address, short_id: u64) -> (u64, u64) {
-        (self.credits.hasher().hash_one(recipient), short_id)
+    fn load_recipient_index(&self) -> &RecipientIndex {
+        self.recipient_index_age.set(0);
+        self.by_recipient.get_or_init(|| {
+            let mut index = RecipientIndex::default();
+            let entries = self.by_sender.values().flat_map(SenderQueue::iter_entries);
+            entries.for_each(|entry| index.insert_transaction(&entry.transaction));
+            index
+        })
     }
 
     /// Returns the pending transaction with the same sender and nonce, or the same effect.
@@ -241,7 +243,13 @@ impl PendingSet {
         self.peak_count = self.count_transactions().max(self.peak_count * 15 / 16);
         self.by_hash.shrink_table(self.peak_count);
         self.by_sender.shrink_to(compute_retained_capacity(self.peak_count));
-        self.credits.shrink_to(compute_retained_capacity(self.peak_count));
+        if let Some(index) = self.by_recipient.get_mut() {
+            index.shrink_table(self.peak_count);
+            *self.recipient_index_age.get_mut() += 1;
+            if self.recipient_index_age.get() == RECIPIENT_INDEX_RETENTION_TIPS {
+                self.by_recipient.take();
+            }
+        }
     }
 
     /// Changes the queue of `sender`, if it has one, and keeps the eviction index in line.
@@ -279,10 +287,8 @@ impl PendingSet {
             self.by_sender.entry(body.sender).or_insert_with(|| SenderQueue::new(account));
             self.update_queue(body.sender, |queue| queue.insert_entry(entry));
         }
-        if let Action::Transfer { recipient, amount, .. } = &body.action {
-            let sum = self.credits.entry(get_credit_key(recipient)).or_default();
-            *sum += CREDIT_COUNT_UNIT + u128::from(amount.0);
-            self.by_recipient.insert(self.get_recipient_key(recipient, transaction.get_short_id()));
+        if let Some(index) = self.by_recipient.get_mut() {
+            index.insert_transaction(&transaction);
         }
         self.byte_count += compute_cost(&transaction);
         self.pairing_count += usize::from(body.action.needs_pairing());
@@ -310,16 +316,8 @@ impl PendingSet {
         self.by_hash.remove(&transaction.get_hash());
         self.byte_count -= compute_cost(transaction);
         self.pairing_count -= usize::from(action.needs_pairing());
-        if let Action::Transfer { recipient, amount, .. } = action
-            && let hash_map::Entry::Occupied(mut sum) =
-                self.credits.entry(get_credit_key(recipient))
-        {
-            *sum.get_mut() -= CREDIT_COUNT_UNIT + u128::from(amount.0);
-            if *sum.get() == 0 {
-                sum.remove();
-            }
-            self.by_recipient
-                .remove(&self.get_recipient_key(recipient, transaction.get_short_id()));
+        if let Some(index) = self.by_recipient.get_mut() {
+            index.remove_transaction(transaction);
         }
     }
 

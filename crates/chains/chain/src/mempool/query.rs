@@ -31,11 +31,19 @@ impl Mempool {
     /// Returns a transaction whose hash starts with `short_id`, big-endian, and that is pending, in
     /// a recent block, or being verified.
     pub fn find_by_short_id(&self, dag: &Dag, short_id: u64) -> Option<Transaction> {
+        self.find_transaction(dag, short_id).cloned()
+    }
+
+    /// Returns whether [`Self::find_by_short_id`] finds a transaction.
+    pub fn has_short_id(&self, dag: &Dag, short_id: u64) -> bool {
+        self.find_transaction(dag, short_id).is_some()
+    }
+
+    fn find_transaction<'a>(&'a self, dag: &'a Dag, short_id: u64) -> Option<&'a Transaction> {
         let pending = self.pool.get_pending().find_by_short_id(short_id);
         pending
             .or_else(|| dag.find_recent_transaction(short_id))
             .or_else(|| self.submissions.verifying.find_by_short_id(short_id))
-            .cloned()
     }
 
     /// Rule L17.

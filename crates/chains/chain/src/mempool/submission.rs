@@ -1,8 +1,9 @@
 //! A batch of transactions from a client or a peer, on its way through three steps: the checks that
 //! read state, the signatures, and the insertion. The second step can run on any thread.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
+use hashbrown::HashMap;
 use pawl_store::{Batch, StoreResult};
 
 use super::{
@@ -14,7 +15,7 @@ use crate::{
     Transaction, TransactionBody, TransactionError,
     ledger::{Account, Ledger},
     transaction_map::TransactionMap,
-    verifier::{Verifier, check_format, estimate_cost},
+    verifier::{SIGNATURE_COST, Verifier, check_format, estimate_cost},
 };
 
 /// Upper bound on the transactions that cost pairings in one submission.
@@ -23,6 +24,8 @@ const MAX_PAIRING_TRANSACTIONS: usize = 64;
 const MAX_VERIFYING_TRANSACTIONS: usize = 1 << 16;
 /// The estimated time of the checks of a transaction that is not pending, which may read the store.
 const CHECK_COST: Duration = Duration::from_micros(3);
+/// What [`Submission::estimate_cost`] counts for one new transfer.
+pub const NEW_TRANSFER_COST: Duration = CHECK_COST.saturating_add(SIGNATURE_COST);
 /// The retry hint at [`MAX_VERIFYING_TRANSACTIONS`].
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 

@@ -98,3 +98,14 @@ fn version_1_is_upgraded_from_its_receipts() {
         assert_eq!(node.ledger.get_stake(&key, StateView::Final), Ok(Some(expected)));
     }
 }
+
+#[test]
+fn checkpoint_that_repeats_its_pivot_keeps_the_latest_state() {
+    let mut node = Node::new(Limits::default());
+    let pivot = node.extend(node.chain_id, 1, &[]);
+    node.finalize_tip();
+    node.extend(pivot, 1, &[node.sign_transfer(1, 0, 2, 1)]);
+    node.finalize(pivot, None);
+    // No update has executed the block again.
+    assert_eq!(node.get_balance(2, StateView::Latest), BALANCE + 1);
+}

@@ -62,3 +62,19 @@ fn repeated_hello_is_answered_within_the_quota() {
         .filter(|it| matches!(it, Message::Link(LinkMessage::Hello(_))));
     assert!((1..=4000).contains(&answers.count()));
 }
+
+#[test]
+fn backlog_is_announced_whole_on_an_inbound_link() {
+    let mut network = Network::new(0);
+    network.add_node(|config| config.hash_rate = 0.0);
+    let transfers = Vec::from_iter((0..3000).map(|nonce| network.create_transfer(nonce, 1)));
+    network.engines[0].submit_transactions(network.now, &transfers).unwrap();
+    network.run_for(4.0);
+    network.attach_peer(0, network.create_hello());
+    network.run_for(3.5);
+    let count_ids = |message: &Message| match message {
+        Message::Chain(DagMessage::TransactionIds(short_ids)) => short_ids.len(),
+        _ => 0,
+    };
+    assert_eq!(network.scripted_inbox.iter().map(count_ids).sum::<usize>(), transfers.len());
+}

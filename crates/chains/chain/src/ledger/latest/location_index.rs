@@ -1,10 +1,13 @@
 //! Finds a 32-byte key among the records of the memory layer, in 12 bytes per key.
 
-use std::hash::{BuildHasher, Hasher, RandomState};
+use std::hash::BuildHasher;
 
-use hashbrown::HashTable;
+use hashbrown::{DefaultHashBuilder, HashTable};
 
 use crate::transaction_map::compute_retained_capacity;
+
+/// Each grows by itself, so that no step rehashes millions of entries.
+const SHARD_COUNT: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Location {
@@ -28,21 +31,23 @@ fn compute_table_hash(fingerprint: u32) -> u64 {
 /// The records hold the full keys, so the caller confirms each candidate with `is_match`.
 #[derive(Default)]
 pub(super) struct LocationIndex {
-    hasher: RandomState,
-    entries: HashTable<Entry>,
+    hasher: DefaultHashBuilder,
+    shards: [HashTable<Entry>; SHARD_COUNT],
 }
 
 impl LocationIndex {
-    fn compute_fingerprint(&self, key: &[u8; 32]) -> u32 {
-        let mut hasher = self.hasher.build_hasher();
-        hasher.write(key);
-        hasher.finish() as u32
+    /// Returns the index of the shard, and the fingerprint.
+    fn hash_key(&self, key: &[u8; 32]) -> (usize, u32) {
+        let hash = self.hasher.hash_one(key);
+        ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
     }
 
     pub fn find(&self, key: &[u8; 32], is_match: impl Fn(Location) -> bool) -> Option<Location> {
-        let fingerprint = self.compute_fingerprint(key);
+        let (shard, fingerprint) = self.hash_key(key);
         let is_entry = |it: &Entry| it.fingerprint == fingerprint && is_match(it.location);
-        self.entries.find(compute_table_hash(fingerprint), is_entry).map(|entry| entry.location)
+        self.shards[shard]
+            .find(compute_table_hash(fingerprint), is_entry)
+            .map(|entry| entry.location)
     }
 
     /// Sets or removes the location of `key`, and returns the previous one.
@@ -52,10 +57,10 @@ impl LocationIndex {
         is_match: impl Fn(Location) -> bool,
         location: Option<Location>,
     ) -> Option<Location> {
-        let fingerprint = self.compute_fingerprint(key);
+        let (shard, fingerprint) = self.hash_key(key);
         let table_hash = compute_table_hash(fingerprint);
         let is_entry = |it: &Entry| it.fingerprint == fingerprint && is_match(it.location);
-        match (self.entries.find_entry(table_hash, is_entry), location) {
+        match (self.shards[shard].find_entry(table_hash, is_entry), location) {
             (Ok(entry), Some(new)) => Some(std::mem::replace(&mut entry.into_mut().location, new)),
             (Ok(entry), None) => Some(entry.remove().0.location),
             (Err(absent), Some(location)) => {
@@ -74,7 +79,9 @@ impl LocationIndex {
     }
 
     pub fn shrink_table(&mut self) {
-        let capacity = compute_retained_capacity(self.entries.len());
-        self.entries.shrink_to(capacity, |entry| compute_table_hash(entry.fingerprint));
+        for shard in &mut self.shards {
+            let capacity = compute_retained_capacity(SHARD_COUNT * shard.len()) / SHARD_COUNT;
+            shard.shrink_to(capacity, |entry| compute_table_hash(entry.fingerprint));
+        }
     }
 }
