@@ -51,6 +51,8 @@ pub(crate) struct Handshakes {
     pub identity: Identity,
     pub listener: TcpListener,
     limits: Limits,
+    /// Each holds its descriptor until the runtime drops it.
+    evicted_tasks: Vec<AbortHandle>,
     accept_retry: Option<Pin<Box<Sleep>>>,
     tasks: JoinSet<Handshake>,
     /// Oldest first.
@@ -65,6 +67,7 @@ impl Handshakes {
             identity: Identity::from_seed(seed).map_err(io::Error::other)?,
             listener: socket.listen(LISTEN_BACKLOG)?,
             limits,
+            evicted_tasks: Vec::new(),
             accept_retry: None,
             tasks: JoinSet::new(),
             inbound_tasks: VecDeque::new(),
@@ -94,7 +97,8 @@ impl Handshakes {
     }
 
     fn poll_listener(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        for _ in 0..MAX_ACCEPTS_PER_POLL {
+        self.evicted_tasks.retain(|task| !task.is_finished());
+        for _ in self.evicted_tasks.len()..MAX_ACCEPTS_PER_POLL {
             if let Some(retry) = &mut self.accept_retry {
                 ready!(retry.as_mut().poll(context));
                 self.accept_retry = None;
@@ -118,6 +122,7 @@ impl Handshakes {
             && let Some(oldest) = self.inbound_tasks.pop_front()
         {
             oldest.abort();
+            self.evicted_tasks.push(oldest);
         }
         let accept = self.identity.acceptor.accept(socket);
         let task = self.spawn_handshake(address, false, async { Ok(accept.await?.into()) });

@@ -1,4 +1,4 @@
-//! A data directory that release 0.1.0 wrote: its migration, and damage before and after that.
+//! Data that releases 0.1.0 and 0.2.0 wrote: its migration, and damage before and after that.
 
 #[path = "../../../core/disk/tests/stores/file_damage.rs"]
 mod file_damage;
@@ -16,6 +16,10 @@ use crate::fixture::{Fixture, Node, wait_until};
 /// The genesis, key, guard and data directory of a killed node that holds every seat, with 64
 /// checkpoints and 910 transfers. `answers.jsonl` has some of that node's answers.
 const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/node-0.1.0.tar.gz");
+/// The same from release 0.2.0, with 99 checkpoints, 500 transfers and a change of the delay. It also
+/// has that node's config, two proofs with their records, and the hash of a transfer that is pending.
+const SECOND_ARCHIVE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/node-0.2.0.tar.gz");
 const NOT_CURRENT_CODE: i64 = 1001;
 const INTERNAL_ERROR_CODE: i64 = -32603;
 const RECOVERY_ADVICE: &str = "start with an empty data_directory";
@@ -23,18 +27,23 @@ const RECOVERY_ADVICE: &str = "start with an empty data_directory";
 /// A method, its parameters, and the result or the error code.
 type Answer = (&'static str, Value, Value);
 
-/// The node does not mine, so its history stops growing.
-fn extract_fixture() -> Fixture {
+fn extract_archive(path: &str) -> Fixture {
     let fixture = Fixture::new();
     fs::remove_dir_all(fixture.get_path("guard")).unwrap();
     assert!(
         Command::new("tar")
-            .args(["-xzf", ARCHIVE_PATH])
+            .args(["-xzf", path])
             .current_dir(fixture.get_path(""))
             .status()
             .unwrap()
             .success()
     );
+    fixture
+}
+
+/// The node does not mine, so its history stops growing.
+fn extract_fixture() -> Fixture {
+    let fixture = extract_archive(ARCHIVE_PATH);
     fixture.edit_file("node.toml", "miner.hash_rate = 20000\n", "");
     fixture
 }
@@ -214,6 +223,24 @@ fn rewrite_rows(fixture: &Fixture) -> Vec<DirectoryImage> {
         images.push(DirectoryImage::read_files(&directory));
     }
     images
+}
+
+#[test]
+fn files_of_release_0_2_0_open_whole() {
+    let fixture = extract_archive(SECOND_ARCHIVE_PATH);
+    fixture.run_pawl("verify --committee record.json early-proof.json");
+    fixture.run_pawl("verify --committee committee.json late-proof.json");
+    check_recorded_answers(&fixture);
+    // That release refuses a manifest whose version is not 2.
+    assert_eq!(fs::read(fixture.get_path("data/chain.manifest")).unwrap()[..4], [3, 0, 0, 0]);
+
+    let node = fixture.start_node();
+    let parameters = json!({"transaction_hash": fixture.read_file("pending-transaction.txt")});
+    wait_until("the pending transfer to be final", || {
+        (query_node(&node, "pawl_getTransaction", &parameters)?["status"] == "final").then_some(())
+    });
+    // It signs across two handoffs.
+    node.wait_for_checkpoint(130);
 }
 
 #[test]

@@ -26,6 +26,8 @@ use super::{
 /// A run is merged with all newer ones once they are this many times its size. A row is then
 /// rewritten about once each time that the store grows fourfold.
 const MERGE_SIZE_RATIO: f64 = 2.5;
+/// All runs are merged once more than one part in this many of the store is garbage.
+const MAX_GARBAGE_DIVISOR: u64 = 4;
 
 /// Returns how many of the newest runs to merge. `sizes` is ordered from the newest run.
 fn count_runs_to_merge(sizes: impl Iterator<Item = u64>) -> usize {
@@ -37,6 +39,14 @@ fn count_runs_to_merge(sizes: impl Iterator<Item = u64>) -> usize {
         newer_bytes += size;
     }
     run_count
+}
+
+/// Returns whether deletions justify a merge of all `runs`. Deleted history is in the oldest run,
+/// which the size ratio alone would never rewrite in a store that has stopped growing.
+fn has_excess_garbage(runs: &[Arc<Run>]) -> bool {
+    let garbage_bytes: u64 = runs.iter().map(|run| run.count_garbage_bytes()).sum();
+    let disk_bytes: u64 = runs.iter().map(|run| run.count_disk_bytes()).sum();
+    garbage_bytes > disk_bytes / MAX_GARBAGE_DIVISOR
 }
 
 struct Catalog {
@@ -128,8 +138,11 @@ impl Compactor {
             let runs = self.shared.get_version().runs.clone();
             let idle_runs =
                 runs.iter().take_while(|run| !catalog.merging_runs.contains(&run.pointer.number));
-            let (inputs, older_runs) =
-                runs.split_at(count_runs_to_merge(idle_runs.map(|run| run.count_bytes())));
+            let input_count = match catalog.merging_runs.is_empty() && has_excess_garbage(&runs) {
+                true => runs.len(),
+                false => count_runs_to_merge(idle_runs.map(|run| run.count_bytes())),
+            };
+            let (inputs, older_runs) = runs.split_at(input_count);
             if inputs.is_empty() {
                 break;
             }

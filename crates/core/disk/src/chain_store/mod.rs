@@ -61,6 +61,14 @@ impl DiskStore {
         Self::open_with_memtable_bytes(data_directory, MEMTABLE_BYTES)
     }
 
+    /// Like [`Self::open`], but returns `None` in place of creating a store, and for one that needs
+    /// a migration.
+    pub fn open_existing(data_directory: &Path) -> StoreResult<Option<Self>> {
+        let has_store = data_directory.is_dir()
+            && DataDirectory::lock(data_directory)?.recover_content()? == Content::Store;
+        has_store.then(|| Self::open(data_directory)).transpose()
+    }
+
     /// Like [`Self::open`], with the range within which the memtable's size follows the write rate.
     pub fn open_with_memtable_bytes(
         data_directory: &Path,

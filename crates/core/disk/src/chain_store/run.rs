@@ -4,7 +4,12 @@
 //! extents of the roots, and the manifest that of the footer. So every read, also one that finds no
 //! row, is verified along a chain of checksums from the manifest.
 
-use std::{collections::BTreeMap, fs::File, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, Read},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::StoreResult;
@@ -63,6 +68,13 @@ pub(super) struct ValueFileUsage {
     pub live_bytes: u64,
 }
 
+impl ValueFileUsage {
+    /// Returns whether a merge copies the live values out of the file.
+    pub fn is_mostly_garbage(&self) -> bool {
+        self.live_bytes < self.file_bytes / 2
+    }
+}
+
 /// Each value file belongs to one run.
 pub(super) type ValueFiles = BTreeMap<FileReference, ValueFileUsage>;
 
@@ -70,6 +82,14 @@ pub(super) type ValueFiles = BTreeMap<FileReference, ValueFileUsage>;
 pub(super) struct Footer {
     pub trees: BTreeMap<TableId, Tree>,
     pub value_files: ValueFiles,
+    /// The size of the rows and values in older runs that this run's tombstones hide.
+    #[borsh(deserialize_with = "read_optional_count")]
+    pub hidden_bytes: u64,
+}
+
+/// A footer of format version 2 ends before this field.
+fn read_optional_count(reader: &mut impl Read) -> io::Result<u64> {
+    u64::deserialize_reader(&mut reader.chain(io::repeat(0)))
 }
 
 pub(super) struct Run {
@@ -96,6 +116,17 @@ impl Run {
     /// Excludes the value files.
     pub fn count_bytes(&self) -> u64 {
         self.pointer.footer.offset + u64::from(self.pointer.footer.length)
+    }
+
+    /// Includes the value files.
+    pub fn count_disk_bytes(&self) -> u64 {
+        self.count_bytes() + self.footer.value_files.values().map(|it| it.file_bytes).sum::<u64>()
+    }
+
+    /// Returns how much of the disk's space this run would free in merges with all older ones.
+    pub fn count_garbage_bytes(&self) -> u64 {
+        let files = self.footer.value_files.values().filter(|usage| usage.is_mostly_garbage());
+        self.footer.hidden_bytes + files.map(|it| it.file_bytes - it.live_bytes).sum::<u64>()
     }
 
     pub fn iter_files(&self) -> impl Iterator<Item = &FileReference> {

@@ -126,9 +126,12 @@ impl<'a> RunWriter<'a> {
             Value::Tombstone => {
                 let older_value =
                     find_value(self.older_runs, self.source, table, row.key, key_hash)?;
-                if matches!(older_value, Value::Tombstone) {
-                    return Ok(());
-                }
+                let value_bytes = match older_value {
+                    Value::Tombstone => return Ok(()),
+                    Value::Inline(bytes) => bytes.len(),
+                    Value::Pointer(pointer) => pointer.extent.length as usize,
+                };
+                self.footer.hidden_bytes += (2 * row.count_encoded_bytes() + value_bytes) as u64;
             }
         }
         self.tree.first_key.get_or_insert_with(|| row.key.to_vec());
@@ -140,7 +143,7 @@ impl<'a> RunWriter<'a> {
     fn retain_value(&mut self, pointer: ValuePointer) -> StoreResult<ValuePointer> {
         let input_file = self.input_files.get_key_value(&pointer.file);
         let (reference, usage) = input_file.expect("a row points to a file of its own run");
-        if usage.live_bytes >= MIN_VALUE_FILE_BYTES.max(usage.file_bytes / 2) {
+        if usage.live_bytes >= MIN_VALUE_FILE_BYTES && !usage.is_mostly_garbage() {
             let entry = self.footer.value_files.entry(reference.clone());
             entry.or_insert(ValueFileUsage { live_bytes: 0, ..*usage }).live_bytes +=
                 u64::from(pointer.extent.length);

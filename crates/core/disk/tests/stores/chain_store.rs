@@ -199,3 +199,32 @@ fn store_in_a_moved_directory_leaves_its_successor_intact() {
         workload.compare_rows(&store, &workload.reference, "reopened").unwrap();
     }
 }
+
+#[test]
+fn deleting_old_rows_frees_the_space_of_a_store_that_does_not_grow() {
+    const BATCH_COUNT: u32 = 40;
+    let directory = tempdir().unwrap();
+    let store = open_store(directory.path(), 1).unwrap();
+    let write_rows = |index: u32, is_deleted: bool| {
+        let mut batch = Batch::default();
+        let small_rows = (0..500).map(|row| (Table::TransactionIndex, row << 16 | index, 8));
+        for (table, key, length) in small_rows.chain([(Table::Bodies, index, 100_000)]) {
+            match is_deleted {
+                true => batch.delete(table, &key.to_be_bytes()),
+                false => batch.put(table, &key.to_be_bytes(), &vec![1_u8; length]),
+            }
+        }
+        store.write(batch).unwrap();
+        store.wait_for_compaction();
+        DirectoryImage::read_files(directory.path()).0.values().map(Vec::len).sum::<usize>()
+    };
+    let full_bytes = (0..BATCH_COUNT).fold(0, |_, index| write_rows(index, false));
+    for index in 0..3 * BATCH_COUNT {
+        write_rows(index, true);
+        let byte_count = write_rows(index + BATCH_COUNT, false);
+        assert!(byte_count < 2 * full_bytes, "{byte_count} of {full_bytes} at {index}");
+    }
+    let indexes = 3 * BATCH_COUNT..4 * BATCH_COUNT - 4;
+    let byte_count = indexes.fold(0, |_, index| write_rows(index, true));
+    assert!(byte_count < full_bytes / 4, "{byte_count} of {full_bytes}");
+}
