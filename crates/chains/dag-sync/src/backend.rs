@@ -1,12 +1,12 @@
 //! Dispatches the gadget's commands and events to the parts of the chain, in slices of bounded work.
 
-use std::{convert::Infallible, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, mem, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme, hash_value};
 use pawl_chain::{
     AccountKey, Action, Genesis, Parameters, Transaction,
-    dag::{BlockStatus, Dag},
-    ledger::{LATEST_STATE_BYTES, Ledger, StateView},
+    dag::{BlockStatus, Dag, is_window_complete, restore_window},
+    ledger::{LATEST_STATE_BYTES, Ledger, StateView, restore_ledger},
     mempool::{MEMPOOL_BYTES, Mempool},
     verifier::Verifier,
 };
@@ -14,7 +14,8 @@ use pawl_finality::election::Handoff;
 use pawl_finality::pivot_time::PivotChain;
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis,
-    MESSAGE_COST, StakeAction, StakeStatus, SyncTicket, count_bytes, estimate_response_cost,
+    MESSAGE_COST, Manifest, StakeAction, StakeStatus, SyncTicket, count_bytes,
+    estimate_response_cost,
 };
 use pawl_peers::{ConnectionId, Quota};
 use pawl_status::RefusedFork;
@@ -67,8 +68,13 @@ pub struct DagConfig {
 
 /// Returns the part of `genesis` that the gadget reads.
 pub fn create_gadget_genesis(genesis: &Genesis) -> GadgetGenesis {
+    convert_genesis(genesis, genesis.compute_chain_id())
+}
+
+/// As [`create_gadget_genesis`], without a pass over the accounts.
+pub fn convert_genesis(genesis: &Genesis, chain_id: Hash) -> GadgetGenesis {
     GadgetGenesis {
-        chain_id: genesis.compute_chain_id(),
+        chain_id,
         version: genesis.version,
         time_ms: genesis.time_ms,
         parameters: genesis.parameters,
@@ -79,6 +85,8 @@ pub fn create_gadget_genesis(genesis: &Genesis) -> GadgetGenesis {
 
 pub struct DagBackend {
     pub mirror: Mirror,
+    store: Arc<dyn Store>,
+    chain_id: Hash,
     inbox: Inbox,
     block_sync: BlockSync,
     admission: AdmissionQueue,
@@ -91,6 +99,8 @@ pub struct DagBackend {
     is_tick_due: bool,
     /// Whether dead blocks are discarded once the mempool has recovered their transactions.
     is_discard_due: bool,
+    /// The final epochs below this height may be deleted.
+    prunable_height: u64,
     latest_updated_at: Option<Duration>,
     pub(crate) is_catching_up: bool,
 }
@@ -110,7 +120,7 @@ impl DagBackend {
         let seated = Vec::from_iter(committee.get_record().members.iter().map(|it| it.public_key));
         let dag = Dag::open(store.clone(), chain_id, &parameters, now)?;
         let ledger = Ledger::open(store.clone(), genesis, &seated, LATEST_STATE_BYTES)?;
-        let mempool = Mempool::open(store, MEMPOOL_BYTES)?;
+        let mempool = Mempool::open(store.clone(), MEMPOOL_BYTES)?;
         let mut miner = Miner::new(parameters.difficulty, config.unix_time_origin, rng);
         miner.set_hash_rate(now, config.hash_rate);
         Ok(Self {
@@ -124,6 +134,9 @@ impl DagBackend {
                 requests: RequestTracker::default(),
                 transaction_rate: TransactionRate::new(config.max_transaction_push_rate, now),
             },
+            store,
+            chain_id,
+            prunable_height: 0,
             inbox: Inbox::default(),
             block_sync: BlockSync::default(),
             admission: AdmissionQueue::default(),
@@ -216,6 +229,7 @@ impl DagBackend {
         self.update_latest_slice(context)?;
         if !self.mirror.mempool.is_recovering() && mem::take(&mut self.is_discard_due) {
             self.mirror.dag.discard_dead_blocks(&self.block_sync.list_pinned_blocks())?;
+            self.mirror.dag.prune_epochs(self.prunable_height)?;
         }
         Ok(())
     }
@@ -453,7 +467,33 @@ impl ChainBackend for DagBackend {
     type DriverCommand = Infallible;
     type DriverEvent = Infallible;
 
-    const STATE_TABLES: &'static [Table] = &[Table::Accounts, Table::Stakes];
+    const STATE_TABLES: &'static [Table] = &[Table::Accounts, Table::Stakes, Table::WindowBlocks];
+    const HAS_SNAPSHOTS: bool = true;
+
+    fn is_snapshot_complete(manifest: &Manifest, first_keys: &BTreeMap<Table, Vec<u8>>) -> bool {
+        let first_key = first_keys.get(&Table::WindowBlocks).map(Vec::as_slice);
+        let (pivot, parameters) =
+            (manifest.handoff.checkpoint.get_pivot(), manifest.election.committee.parameters);
+        parameters.is_some_and(|it| is_window_complete(first_key, pivot, it.reference_depth))
+    }
+
+    fn restore_snapshot(store: &dyn Store, manifest: &Manifest) -> StoreResult<()> {
+        let handoff = &manifest.handoff.checkpoint;
+        restore_window(store, handoff.chain_id, (handoff.height, handoff.get_pivot()))?;
+        restore_ledger(store, handoff.height, manifest.election.committee.term)
+    }
+
+    fn reload_tables(&mut self, now: Duration) -> StoreResult<()> {
+        let Mirror { dag, ledger, mempool, parameters, .. } = &mut self.mirror;
+        *dag = Dag::open(self.store.clone(), self.chain_id, parameters, now)?;
+        ledger.reload_tables(self.store.clone(), LATEST_STATE_BYTES)?;
+        self.latest_updated_at = None;
+        mempool.reload_tables(self.store.clone(), MEMPOOL_BYTES)
+    }
+
+    fn prune_history(&mut self, pivot_height: u64) {
+        self.prunable_height = pivot_height + 1;
+    }
 
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
         self.mirror.dag.advance_clock(now)

@@ -20,7 +20,7 @@ mod transaction_relay;
 mod work_chain;
 
 pub use admission::{SubmissionId, SubmissionResults};
-pub use backend::{DagBackend, DagConfig, create_gadget_genesis};
+pub use backend::{DagBackend, DagConfig, convert_genesis, create_gadget_genesis};
 pub use message::{
     Announcement, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, MAX_MESSAGE_TRANSACTIONS, Request,
     Response,

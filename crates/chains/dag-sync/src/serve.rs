@@ -64,7 +64,11 @@ fn serve_epochs(
     dag: &Dag,
     max_blocks: usize,
 ) -> StoreResult<Option<Response>> {
-    if dag.get_ancestor(target, 0)?.is_none() {
+    let Some(summary) = dag.get_summary(target)? else { return Ok(None) };
+    let is_pruned = locator
+        .last()
+        .is_some_and(|it| it.height.saturating_add(1) < dag.get_first_retained_height());
+    if is_pruned || dag.get_ancestor(target, summary.header.height)?.is_none() {
         return Ok(None);
     }
     let mut common_height = None;
@@ -76,7 +80,7 @@ fn serve_epochs(
     }
     let Some(common_height) = common_height else { return Ok(Some(Response::NoCommonAncestor)) };
     let mut hashes = Vec::new();
-    for height in common_height + 1.. {
+    for height in (common_height + 1).max(dag.get_first_retained_height()).. {
         let Some(block) = dag.get_ancestor(target, height)? else { break };
         match dag.get_epoch(&block)? {
             Some(epoch) if hashes.len() + epoch.len() <= max_blocks => hashes.extend(epoch),

@@ -40,6 +40,9 @@ pub struct Status {
     pub finalized_height: u64,
     /// The newest verified certificate, whose blocks may not have arrived yet.
     pub certified_height: u64,
+    /// The oldest checkpoint whose receipts the node holds, or 0 if it has pruned none.
+    #[serde(default)]
+    pub first_retained_height: u64,
     /// Time since this process last finalized a checkpoint, or started.
     pub checkpoint_age_ms: u64,
     pub tip_hash: Hash,

@@ -67,6 +67,18 @@ impl dyn Store + '_ {
     pub fn load<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> StoreResult<Option<T>> {
         <dyn StoreReader>::load(self, table, key)
     }
+
+    /// Deletes every row of `table`, in several batches.
+    pub fn clear_table(&self, table: Table) -> StoreResult<()> {
+        let mut start = Vec::new();
+        while let rows @ [.., (last_key, _)] = &self.scan(table, &start, 64)?[..] {
+            let mut batch = Batch::default();
+            rows.iter().for_each(|(key, _)| batch.delete(table, key));
+            self.write(batch)?;
+            start.clone_from(last_key);
+        }
+        Ok(())
+    }
 }
 
 /// Decodes the value `bytes` that `table` has for `key`.

@@ -40,6 +40,8 @@ define_tables! {
     SideWeights,
     /// Arrival indices of the blocks that are not in the past of the pivot tip.
     UnmergedBlocks,
+    /// Pivot height and position in its epoch to a final block that a live block may depend on.
+    WindowBlocks,
 
     // Ledger.
     /// Address to final account.
@@ -78,6 +80,8 @@ define_tables! {
     StakeTables,
     /// End index and level to the root of a complete subtree of executed checkpoints.
     Accumulator,
+    /// Hash to a chunk of a snapshot of the final state.
+    SnapshotChunks,
 
     // Engine.
     /// Signing key to verified address record.

@@ -1,6 +1,6 @@
 //! What the engine needs of a proof-of-work chain.
 
-use std::{fmt::Debug, time::Duration};
+use std::{collections::BTreeMap, fmt::Debug, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
@@ -9,9 +9,9 @@ use pawl_certificate::{
 pub use pawl_finality::stake::StakeStatus;
 use pawl_finality::{WorkChain, election::Handoff};
 use pawl_peers::ConnectionId;
-use pawl_store::{Batch, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreResult, Table};
 
-use crate::{Context, Verdict};
+use crate::{Context, Manifest, Verdict};
 
 /// A synchronous view of a local mirror of the chain, and a state machine for all that takes time.
 ///
@@ -27,6 +27,29 @@ pub trait ChainBackend: WorkChain {
     /// The tables of the final state, which only [`Self::finalize_checkpoint`] changes. The state root
     /// covers their bytes, so every node must store the same ones. Rule M2.
     const STATE_TABLES: &'static [Table];
+
+    /// Whether a node can continue from those tables alone. Otherwise it stores no snapshot, and the
+    /// three functions that restore one are not called.
+    const HAS_SNAPSHOTS: bool = false;
+
+    /// Returns whether the snapshot whose tables start at `first_keys` suffices to continue from.
+    fn is_snapshot_complete(_manifest: &Manifest, _first_keys: &BTreeMap<Table, Vec<u8>>) -> bool {
+        false
+    }
+
+    /// Replaces the backend's other tables, after the state tables in `store` have become those of
+    /// `manifest`. A restart may repeat it. Rule N5.
+    fn restore_snapshot(_store: &dyn Store, _manifest: &Manifest) -> StoreResult<()> {
+        Ok(())
+    }
+
+    /// Reads the tables again after [`Self::restore_snapshot`]. [`Self::set_parameters`] follows.
+    fn reload_tables(&mut self, _now: Duration) -> StoreResult<()> {
+        Ok(())
+    }
+
+    /// Allows the deletion of the final blocks below `pivot_height`, in later steps. Rule N1.
+    fn prune_history(&mut self, _pivot_height: u64) {}
 
     /// Called with each new clock reading, which was taken after every earlier call returned. Rule T1.
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()>;

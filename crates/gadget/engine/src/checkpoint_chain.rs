@@ -9,7 +9,8 @@ use tracing::{error, warn};
 
 use crate::{
     ChainBackend, EngineError, GadgetConfig, GadgetGenesis,
-    state_root::{HashProgress, StateHasher, StateRootTracker, get_due_state_height},
+    snapshot::Archive,
+    state_root::{StateHasher, StateRootTracker, get_due_state_height},
 };
 
 /// How a valid certificate differs from what this node computes.
@@ -26,7 +27,7 @@ pub enum Divergence {
 }
 
 pub struct CheckpointChain {
-    store: Arc<dyn Store>,
+    pub(crate) store: Arc<dyn Store>,
     pub(crate) certificates: CertificateChain,
     pub(crate) election: Election,
     state_root: StateRootTracker,
@@ -56,14 +57,20 @@ impl CheckpointChain {
         certificates.add_committee(election.get_context().committee.clone())?;
         certificates.set_evidence_terms(election.get_context().parameters.evidence_terms);
         if let Some(checkpoint) = config.trusted_checkpoint {
+            let first_retained_height = certificates.get_first_retained_height();
+            if (1..first_retained_height).contains(&checkpoint.height)
+                && certificates.get_certificate(checkpoint.height)?.is_none()
+            {
+                return Err(EngineError::PrunedTrustedCheckpoint {
+                    trusted: checkpoint,
+                    first_retained_height,
+                });
+            }
             certificates.set_trusted_checkpoint(checkpoint, config.trust_confirmed_at)?;
         }
         certificates.set_unix_time(config.unix_time_origin + now);
-        let state_root = StateRootTracker::open(
-            store.clone(),
-            B::STATE_TABLES,
-            election.get_context().parent.height,
-        )?;
+        let state_root =
+            StateRootTracker::open::<B>(store.clone(), election.get_context().parent.height)?;
         let mut chain = Self { store, certificates, election, state_root, divergence: None };
         chain.update_expected_root();
         chain.check_trusted_history()?;
@@ -182,10 +189,14 @@ impl CheckpointChain {
         self.state_root.take_hasher()
     }
 
-    pub(crate) fn record_hash_progress(&mut self, progress: HashProgress) -> StoreResult<()> {
-        self.state_root.record_progress(progress)?;
+    pub(crate) fn record_hash_progress(&mut self, hasher: StateHasher) -> StoreResult<()> {
+        self.state_root.record_progress(hasher)?;
         self.update_expected_root();
         Ok(())
+    }
+
+    pub(crate) fn get_snapshot_archive(&self) -> &Archive {
+        &self.state_root.archive
     }
 
     fn update_expected_root(&mut self) {

@@ -12,6 +12,7 @@ use pawl_signer::GuardState;
 use pawl_store::Store;
 
 /// The part of a chain's genesis that the gadget reads.
+#[derive(Clone)]
 pub struct GadgetGenesis {
     pub chain_id: Hash,
     pub version: u16,
@@ -35,6 +36,7 @@ impl GadgetGenesis {
     }
 }
 
+#[derive(Clone)]
 pub struct GadgetConfig {
     pub links: LinkConfig,
     pub voter: VoterConfig,
@@ -44,6 +46,8 @@ pub struct GadgetConfig {
     pub trust_confirmed_at: Duration,
     /// The changes that this signer proposes and prepares (rule U3).
     pub approved_changes: Vec<Announcement>,
+    /// For how long the node keeps history. With it, an empty node starts from a snapshot (rules N1 and N3).
+    pub retention: Option<Duration>,
     /// The Unix time at which the monotonic clock reads zero.
     pub unix_time_origin: Duration,
     /// Must differ between nodes and between starts.

@@ -23,10 +23,12 @@ use crate::{
     change_status::classify_change,
     finalizer::Finalizer,
     guard_queue::SignPurpose,
+    history::History,
     link_view::LinkView,
     signing::{Signing, VoteVerdict, VoterInput},
+    snapshot::complete_installation,
     stake_actions::EvidenceVerdict,
-    state_root::HashProgress,
+    state_root::StateHasher,
     status::{StatusSource, find_attested_height},
     store_identity::check_identity,
 };
@@ -52,6 +54,7 @@ pub struct Gadget<B: ChainBackend> {
     links: LinkManager,
     certificate_sync: CertificateSync<B::Message>,
     finalizer: Finalizer,
+    history: History<B::Message>,
     signing: Option<Signing>,
     /// `unix_time_origin` at start-up. A later step of the wall clock must not make trust expire.
     initial_time_origin: Duration,
@@ -74,10 +77,12 @@ impl<B: ChainBackend> Gadget<B> {
         let (store, scheme) = (&config.store, &config.scheme);
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
         check_identity(&**store, genesis.chain_id)?;
+        complete_installation::<B>(&**store)?;
         let mut backend = open_backend(&mut rng)?;
         let checkpoints = CheckpointChain::open::<B>(genesis, &config, now)?;
         let height_context = checkpoints.election.get_context();
         backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
+        let history = History::new(&config, genesis, &checkpoints, B::HAS_SNAPSHOTS);
         let view = &LinkView(&checkpoints, &backend);
         let mut links =
             LinkManager::open(now, config.links, store.clone(), scheme.clone(), view, &mut rng)?;
@@ -114,6 +119,7 @@ impl<B: ChainBackend> Gadget<B> {
             backend,
             links,
             certificate_sync: CertificateSync::new(),
+            history,
             initial_time_origin: config.unix_time_origin,
             tick_at: now,
             is_slice_deferred: false,
@@ -161,6 +167,7 @@ impl<B: ChainBackend> Gadget<B> {
             Input::Completed(Completion::Verified(verdict)) => self.handle_verdict(verdict)?,
             Input::Completed(Completion::Signed(response)) => self.handle_signature(response)?,
         }
+        self.restore_snapshot()?;
         self.context.checkpoints.check_trusted_history()?;
         self.context.checkpoints.check_next_version()?;
         self.propagate_changes()?;
@@ -210,6 +217,7 @@ impl<B: ChainBackend> Gadget<B> {
         let deadlines = [
             is_due.then_some(*now),
             self.certificate_sync.get_deadline(),
+            self.history.get_deadline(),
             self.backend.get_deadline(),
             self.get_voter_deadline(),
         ];
@@ -303,6 +311,7 @@ impl<B: ChainBackend> Gadget<B> {
             chain: self.backend.create_summary()?,
             confirmation_delay: parameters.get_confirmation_delay(),
             term_length: parameters.term_length,
+            history_reason: self.history.describe_delay(&self.context),
         };
         Ok(source.create_status())
     }
@@ -318,6 +327,22 @@ impl<B: ChainBackend> Gadget<B> {
         Ok(())
     }
 
+    /// Once a snapshot is complete, continues from it as a restart would.
+    fn restore_snapshot(&mut self) -> Result<(), EngineError> {
+        let Self { context, backend, history, .. } = self;
+        let Some((checkpoints, root_certificate)) = history.install_snapshot::<B>(context)? else {
+            return Ok(());
+        };
+        backend.reload_tables(context.now)?;
+        let height_context = checkpoints.election.get_context();
+        backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
+        self.finalizer = Finalizer::new(self.signing.is_some(), &checkpoints, context.now);
+        context.checkpoints = checkpoints;
+        // It proves that the node is still behind.
+        self.certificate_sync.handle_certificate(context, None, root_certificate);
+        Ok(())
+    }
+
     fn get_voter_deadline(&self) -> Option<Duration> {
         self.signing.as_ref()?.get_deadline(&self.context.checkpoints)
     }
@@ -327,7 +352,7 @@ impl<B: ChainBackend> Gadget<B> {
         connection: ConnectionId,
         message: Message<B::Message>,
     ) -> StoreResult<()> {
-        let Self { context, backend, links, certificate_sync: sync, signing, .. } = self;
+        let Self { context, backend, links, certificate_sync: sync, signing, history, .. } = self;
         let (now, mut sender) = (context.now, None);
         if let Some(peer) = context.peers.get_mut(connection) {
             (peer.last_received_at, sender) = (now, peer.signer);
@@ -347,10 +372,10 @@ impl<B: ChainBackend> Gadget<B> {
                     links.handle_message(now, connection, message, &mut context.peers, view)?
                 {
                     sync.handle_status(context, connection, &status)?;
-                    backend.handle_input(
-                        context,
-                        ChainInput::PeerTip { connection, tip: status.tip },
-                    )?;
+                    if !history.advance_sync(context, true)? {
+                        let input = ChainInput::PeerTip { connection, tip: status.tip };
+                        backend.handle_input(context, input)?;
+                    }
                 }
             }
             Message::Certificate(certificate) => {
@@ -373,6 +398,8 @@ impl<B: ChainBackend> Gadget<B> {
                     self.run_voter(VoterInput::Message(sender, message))?;
                 }
             }
+            Message::Snapshot(message) => history.handle_message(context, connection, message)?,
+            Message::Chain(_) if sync.is_suspended => {}
             Message::Chain(message) => {
                 backend.handle_input(context, ChainInput::Received { connection, message })?;
             }
@@ -405,8 +432,12 @@ impl<B: ChainBackend> Gadget<B> {
             }
             Err(verdict) => verdict,
         };
-        let verdict = match verdict.downcast::<StoreResult<HashProgress>>() {
+        let verdict = match verdict.downcast::<StoreResult<StateHasher>>() {
             Ok(progress) => return self.context.checkpoints.record_hash_progress(progress?),
+            Err(verdict) => verdict,
+        };
+        let verdict = match verdict.downcast() {
+            Ok(verdict) => return self.history.handle_verdict(&mut self.context, verdict),
             Err(verdict) => verdict,
         };
         let input = match verdict.downcast() {
@@ -448,6 +479,13 @@ impl<B: ChainBackend> Gadget<B> {
         self.backend.advance_clock(now)?;
         let has_executed =
             self.finalizer.execute_certificates(&mut self.context, &mut self.backend)?;
+        let reported = &self.finalizer.get_reported().0;
+        self.history.prune_checkpoints(
+            &mut self.context,
+            &mut self.backend,
+            reported,
+            now >= self.tick_at,
+        )?;
         if now >= self.tick_at {
             self.handle_tick()?;
         }
@@ -513,6 +551,7 @@ impl<B: ChainBackend> Gadget<B> {
             });
             self.context.start_verification(job);
         }
+        self.certificate_sync.is_suspended = self.history.advance_sync(&mut self.context, false)?;
         self.certificate_sync.advance(&mut self.context)?;
         self.observe_revisions()?;
         let Self { context, backend, certificate_sync: sync, signing, finalizer, .. } = self;
@@ -523,6 +562,7 @@ impl<B: ChainBackend> Gadget<B> {
                 }
                 (LinkChange::Closed(connection), _) => {
                     sync.remove_peer(connection);
+                    self.history.remove_peer(connection);
                     backend.handle_input(context, ChainInput::LinkClosed(connection))?;
                 }
                 (LinkChange::Reachability { signer, is_reachable }, Some(signing)) => {

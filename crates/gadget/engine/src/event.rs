@@ -34,6 +34,10 @@ pub enum Event {
         certificate: Arc<Certificate>,
         committee: Arc<Committee>,
     },
+    /// The node continues from the durable state after this checkpoint, and reports no earlier one.
+    SnapshotInstalled {
+        height: u64,
+    },
     /// A signature left the guard. `round` is `None` for Sign.
     Signed {
         kind: VoteKind,

@@ -83,6 +83,11 @@ pub enum EngineError {
          correct the setting, or start with an empty data_directory"
     )]
     UntrustedHistory { trusted: CheckpointId, own: CheckpointId },
+    #[error(
+        "trusted_checkpoint {trusted} cannot be checked, because data_directory has no history \
+         before checkpoint {first_retained_height}; name a later checkpoint, or remove the setting"
+    )]
+    PrunedTrustedCheckpoint { trusted: CheckpointId, first_retained_height: u64 },
     #[error("{0}")]
     ExpiredHistory(ExpiredHistory),
     #[error(

@@ -12,13 +12,16 @@ mod event;
 mod fetch_table;
 mod finalizer;
 mod guard_queue;
+mod history;
 mod interface;
 mod job;
 mod link_view;
 mod message;
 mod persistence;
+mod pruner;
 mod replica;
 mod signing;
+mod snapshot;
 mod stake_actions;
 mod state_root;
 mod status;
@@ -42,6 +45,7 @@ pub use message::{
 };
 pub use pawl_peers::PAIRING_COST;
 pub use replica::Replica;
+pub use snapshot::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};
 
 pub use persistence::{Persistence, SyncTicket, WritePosition};
 pub use state_root::{compute_state_root, get_due_state_height};

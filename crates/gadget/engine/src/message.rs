@@ -7,6 +7,8 @@ use pawl_agreement::VoterMessage;
 use pawl_certificate::{Certificate, CommitteeRecord};
 use pawl_peers::{LinkMessage, decode_list};
 
+use crate::SnapshotMessage;
+
 /// Upper bound on the certificates of one response.
 pub const MAX_RESPONSE_CERTIFICATES: usize = 256;
 /// A response takes no further item beyond this size. With one more body of the maximum size it
@@ -39,6 +41,7 @@ pub enum Message<M> {
     },
     Voter(Arc<VoterMessage>),
     Chain(M),
+    Snapshot(SnapshotMessage),
 }
 
 /// Empty if the responder does not hold the requested height.

@@ -29,6 +29,8 @@ pub(crate) struct StatusSource<'a, M> {
     pub chain: ChainSummary,
     pub confirmation_delay: Duration,
     pub term_length: u64,
+    /// Why the node does not execute its peers' checkpoints, if that is due to a snapshot or to pruning.
+    pub history_reason: Option<String>,
 }
 
 impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
@@ -51,6 +53,11 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             is_partitioned = !peers.get_leases().is_valid(self.lease_time);
             if is_partitioned { self.describe_missing_lease(progress) } else { progress }
         };
+        if let Some(history_reason) = &self.history_reason
+            && (is_partitioned || finality == FinalityState::Syncing)
+        {
+            reason = history_reason.clone();
+        }
         let refused_peers = Vec::from_iter(peers.iter_refusals().map(|refusal| RefusedPeer {
             address: refusal.address,
             reason: refusal.reason.clone(),
@@ -75,6 +82,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             finalized_hash: finalized.hash,
             finalized_height: finalized.height,
             certified_height: checkpoints.get_certified_height(),
+            first_retained_height: checkpoints.certificates.get_first_retained_height(),
             checkpoint_age_ms: checkpoint_age.as_millis() as u64,
             tip_hash: self.tip.hash,
             tip_height: self.tip.height,

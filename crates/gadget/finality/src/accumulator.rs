@@ -17,7 +17,7 @@ fn create_key(end_index: u64, level: u32) -> [u8; 9] {
 
 /// Returns the roots of the largest complete subtrees that cover `start_index..end_index`, from the
 /// left. `start_index` is a multiple of the first one's size.
-fn load_peaks(
+pub fn load_peaks(
     store: &dyn StoreReader,
     mut start_index: u64,
     end_index: u64,
@@ -33,7 +33,7 @@ fn load_peaks(
     Ok(peaks)
 }
 
-fn fold_peaks(peaks: &[Hash]) -> Option<Hash> {
+pub fn fold_peaks(peaks: &[Hash]) -> Option<Hash> {
     peaks.iter().rev().copied().reduce(|right, left| hash_pair(&left, &right))
 }
 
@@ -48,6 +48,15 @@ pub fn load_path(store: &dyn StoreReader, height: u64, size: u64) -> StoreResult
         path.extend(fold_peaks(&load_peaks(store, start_index, end_index)?));
     }
     Ok(path)
+}
+
+/// Deletes the rows that only the paths of the checkpoints up to `height` need.
+pub(crate) fn prune_path(height: u64, batch: &mut Batch) {
+    let end_index = height + 1;
+    for level in 0..end_index.trailing_zeros() {
+        batch.delete(Table::Accumulator, &create_key(end_index, level));
+        batch.delete(Table::Accumulator, &create_key(end_index - (1 << level), level));
+    }
 }
 
 pub struct Accumulator {
@@ -85,6 +94,17 @@ impl Accumulator {
             store.write(batch)?;
         }
         Ok(accumulator)
+    }
+
+    /// Writes the `peaks` of the first `size` checkpoints, which suffice for the paths of later ones.
+    pub(crate) fn restore_peaks(size: u64, peaks: Vec<Hash>, batch: &mut Batch) -> Self {
+        let mut end_index = 0;
+        for peak in &peaks {
+            let level = (size - end_index).ilog2();
+            end_index += 1 << level;
+            batch.put(Table::Accumulator, &create_key(end_index, level), peak);
+        }
+        Self { size, peaks }
     }
 
     pub fn get_size(&self) -> u64 {

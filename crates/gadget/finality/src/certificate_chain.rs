@@ -11,6 +11,7 @@ use pawl_store::{Batch, Snapshot, Store, StoreError, StoreResult, Table};
 
 use crate::{
     history_reader::HistoryReader,
+    retention::load_first_retained_height,
     trusted_history::{CheckpointId, ExpiredHistory, TrustedHistory},
 };
 
@@ -100,6 +101,19 @@ impl CertificateBatch {
     }
 }
 
+/// Adds the rows with which a chain resumes from `handoff`, between the terms of `records`.
+pub fn write_restored_chain(
+    handoff: &Certificate,
+    records: [&CommitteeRecord; 2],
+    batch: &mut Batch,
+) {
+    batch.put(Table::Certificates, &handoff.checkpoint.height.to_be_bytes(), handoff);
+    batch.put(Table::Metadata, NEWEST_HEIGHT_KEY, &handoff.checkpoint.height);
+    for record in records {
+        batch.put(Table::Committees, &record.term.to_be_bytes(), record);
+    }
+}
+
 /// An append-only chain of certificates, with the committee record of each term.
 pub struct CertificateChain {
     store: Arc<dyn Store>,
@@ -111,6 +125,7 @@ pub struct CertificateChain {
     newest_committee: Arc<Committee>,
     /// The greatest height of a verified certificate that could not be appended yet.
     proven_height: u64,
+    first_retained_height: u64,
     conflict: Option<Conflict>,
     evidence_terms: u64,
     trusted_history: Option<TrustedHistory>,
@@ -134,6 +149,7 @@ impl CertificateChain {
             newest_committee: genesis_committee.clone(),
             conflict: store.load(Table::Metadata, CONFLICT_KEY)?,
             proven_height: 0,
+            first_retained_height: load_first_retained_height(&*store)?,
             evidence_terms: u64::MAX,
             trusted_history: None,
             confirmed_at: Duration::ZERO,
@@ -182,7 +198,10 @@ impl CertificateChain {
 
     /// Rule U6. Below the trusted checkpoint the chain relies on no signature, and version 1 has no time.
     pub fn get_expiry(&self) -> Option<ExpiredHistory> {
-        let (newest, record) = (self.get_newest(), self.newest_committee.get_record());
+        self.find_expiry(self.get_newest(), self.newest_committee.get_record())
+    }
+
+    fn find_expiry(&self, newest: &Checkpoint, record: &CommitteeRecord) -> Option<ExpiredHistory> {
         let trusting_period = Duration::from_millis(record.parameters?.stake.trusting_period_ms);
         let time = Duration::from_millis(newest.time_ms.max(record.time_ms));
         let age = self.unix_time.saturating_sub(time.max(self.confirmed_at));
@@ -191,6 +210,20 @@ impl CertificateChain {
                 newest: CheckpointId::from_checkpoint(newest),
                 trusting_period,
             })
+    }
+
+    /// Returns whether `checkpoint`, which `record` signed, is older than the trusting period.
+    pub fn is_expired(&self, checkpoint: &Checkpoint, record: &CommitteeRecord) -> bool {
+        self.find_expiry(checkpoint, record).is_some()
+    }
+
+    /// Returns the oldest checkpoint of the consecutive ones that are stored, or 0 if none is pruned.
+    pub fn get_first_retained_height(&self) -> u64 {
+        self.first_retained_height
+    }
+
+    pub fn set_first_retained_height(&mut self, height: u64) {
+        self.first_retained_height = height;
     }
 
     pub fn get_trusted_history(&self) -> Option<&TrustedHistory> {
@@ -425,8 +458,10 @@ impl CertificateChain {
         if height > next_height && !is_provable {
             return Ok(Err(Outcome::Ahead));
         }
-        if height < next_height
-            && self.get_certificate(height)?.is_some_and(|own| own.checkpoint == *checkpoint)
+        // A chain that differs at a pruned height also differs at the retained ones.
+        if height < self.first_retained_height
+            || height < next_height
+                && self.get_certificate(height)?.is_some_and(|own| own.checkpoint == *checkpoint)
         {
             return Ok(Err(Outcome::Known));
         }

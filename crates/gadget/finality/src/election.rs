@@ -137,6 +137,35 @@ struct Progress {
     credited_members: SignerSet,
 }
 
+/// What the election holds directly after a handoff.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct TermStartState {
+    /// The record of the term that starts.
+    pub committee: CommitteeRecord,
+    /// The stake that the next term's draw reads.
+    pub stake_table: StakeTable,
+    pub pending_announcement: Option<Announcement>,
+    /// Those of the tree whose root `committee` states.
+    pub accumulator_peaks: Vec<Hash>,
+}
+
+impl TermStartState {
+    /// Adds the rows from which [`Election::open`] resumes after `handoff`.
+    pub fn write_rows(&self, handoff: &Checkpoint, batch: &mut Batch) {
+        let Self { committee, stake_table, pending_announcement, accumulator_peaks } = self;
+        let progress = Progress { parent: Some(handoff.clone()), ..Progress::default() };
+        batch.put(Table::Metadata, PROGRESS_KEY, &progress);
+        batch.put(Table::Metadata, COMMITTEES_KEY, &(committee, None::<CommitteeRecord>));
+        batch.put(Table::StakeTables, &(committee.term + 1).to_be_bytes(), stake_table);
+        if let Some(announcement) = pending_announcement {
+            batch.put(Table::Metadata, ANNOUNCEMENT_KEY, announcement);
+        }
+        save_window(None, batch);
+        Accumulator::restore_peaks(handoff.height, accumulator_peaks.clone(), batch)
+            .append_checkpoint(&handoff.compute_hash(), batch);
+    }
+}
+
 /// Derives each term's committee from the executed checkpoints and the final stake.
 pub struct Election {
     store: Arc<dyn Store>,

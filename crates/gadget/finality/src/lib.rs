@@ -10,6 +10,7 @@ pub mod history_reader;
 pub mod inclusion;
 pub mod pivot_time;
 pub mod receipt_tables;
+pub mod retention;
 pub mod signer_policy;
 pub mod sortition;
 pub mod stake;

@@ -24,6 +24,8 @@ pub enum ErrorCode {
     Conflict = 1005,
     /// A scan found nothing in its time limit. Continue from `data.next_cursor`.
     ScanIncomplete = 1006,
+    /// The answer needs history from before `data.first_retained_height`. Ask a node that has it.
+    Pruned = 1007,
     /// The transaction is invalid in every state.
     InvalidTransaction = 1010,
     /// The transaction can never take effect, because another final one has its nonce.
@@ -53,6 +55,9 @@ pub struct ErrorData {
     /// With codes 1001 to 1005, 1011, 1013 and 1014: the newest checkpoint that the node reports final.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint_height: Option<u64>,
+    /// With code 1007: the oldest checkpoint that the node holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_retained_height: Option<u64>,
     /// With code 1006.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<Cursor>,

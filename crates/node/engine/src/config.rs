@@ -38,6 +38,8 @@ pub struct EngineConfig {
     pub trust_confirmed_at: Duration,
     /// The changes that this signer proposes and prepares (rule U3).
     pub approved_changes: Vec<Announcement>,
+    /// For how long, in certified time, the node keeps history. `None` keeps all of it (rule N1).
+    pub retention: Option<Duration>,
     /// Seeds mining times and peer selection. Must differ between nodes and between starts.
     pub random_seed: [u8; 32],
     /// Unix time at monotonic time zero. Used for block timestamps only.
@@ -59,6 +61,7 @@ impl EngineConfig {
             max_transaction_push_rate: 256,
             voter: VoterConfig::default(),
             trusted_checkpoint: None,
+            retention: None,
             approved_changes: Vec::new(),
             trust_confirmed_at: Duration::ZERO,
             random_seed,
@@ -84,6 +87,7 @@ impl EngineConfig {
             },
             voter: self.voter,
             trusted_checkpoint: self.trusted_checkpoint,
+            retention: self.retention,
             approved_changes: self.approved_changes,
             trust_confirmed_at: self.trust_confirmed_at,
             unix_time_origin: self.unix_time_origin,

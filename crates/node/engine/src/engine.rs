@@ -5,8 +5,9 @@ use std::{
     time::Duration,
 };
 
+use pawl_certificate::Hash;
 use pawl_chain::{Genesis, GenesisError, Transaction, dag::Dag, ledger::Ledger, mempool::Mempool};
-use pawl_dag_sync::{DagBackend, DagConfig, create_gadget_genesis};
+use pawl_dag_sync::{DagBackend, DagConfig, convert_genesis};
 use pawl_finality::{certificate_chain::CertificateChain, election::Election};
 use pawl_gadget::Gadget;
 use pawl_status::Status;
@@ -25,13 +26,25 @@ impl Engine {
     pub fn open(
         config: EngineConfig,
         genesis: &Genesis,
-        resources @ Resources { store, scheme, signer }: &Resources,
+        resources: &Resources,
         now: Duration,
     ) -> Result<Self, EngineError> {
         genesis.validate().map_err(|GenesisError { field, reason }| {
             EngineError::InvalidGenesis { field, reason }
         })?;
-        let gadget_genesis = create_gadget_genesis(genesis);
+        Self::open_validated(config, genesis, genesis.compute_chain_id(), resources, now)
+    }
+
+    /// As [`Self::open`], for a valid `genesis` with `chain_id`. It may lack its accounts if the store
+    /// has been opened with them before.
+    pub fn open_validated(
+        config: EngineConfig,
+        genesis: &Genesis,
+        chain_id: Hash,
+        resources @ Resources { store, scheme, signer }: &Resources,
+        now: Duration,
+    ) -> Result<Self, EngineError> {
+        let gadget_genesis = convert_genesis(genesis, chain_id);
         let dag_config = DagConfig {
             hash_rate: config.hash_rate,
             transaction_batch_delay: config.transaction_batch_delay,

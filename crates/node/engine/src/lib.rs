@@ -18,8 +18,9 @@ pub use pawl_dag_sync::{
 pub use pawl_finality::trusted_history::CheckpointId;
 pub use pawl_gadget::{
     CertificatePage, Completion, EngineError, Event, Job, JobRunner, MAX_PRIORITY_TIME,
-    MAX_RESPONSE_CERTIFICATES, PAIRING_COST, Priority, RequestId, Verdict, Verification,
-    compute_state_root, get_due_state_height,
+    MAX_RESPONSE_CERTIFICATES, Manifest, ManifestPage, PAIRING_COST, Priority, RequestId,
+    SnapshotMessage, SnapshotRequest, SnapshotResponse, Verdict, Verification, compute_state_root,
+    get_due_state_height,
 };
 pub use pawl_peers::{
     AddressRecord, ConnectionId, Hello, LinkMessage, MAX_ADDRESS_RECORDS, MAX_ADDRESSES,

@@ -8,12 +8,26 @@ use crate::{
     engine_handle::QueryResult,
     freshness::require_current,
     history::{report_absence, resolve_limit},
+    retention::{report_pruned, report_unknown},
     view::NodeView,
 };
 
 pub(crate) const DEFAULT_DAG_HEIGHTS: usize = 100;
 /// No further epoch joins a result of `pawl_getDag` that has this many blocks.
 const MAX_DAG_BLOCKS: usize = 2000;
+
+/// Fails if the epoch at the pivot `height` is pruned.
+fn require_retained_epoch(view: &NodeView, height: u64) -> QueryResult<()> {
+    match height < DagReader(&*view.snapshot).get_first_retained_height()? {
+        true => Err(report_pruned(&view.status, &format!("pivot height {height} is pruned"))),
+        false => Ok(()),
+    }
+}
+
+fn load_pivot_block(view: &NodeView, height: u64) -> QueryResult<StoredBlock> {
+    require_retained_epoch(view, height)?;
+    Ok(DagReader(&*view.snapshot).get_pivot_block(height)?)
+}
 
 fn describe_block(status: &Status, block: StoredBlock) -> BlockInfo {
     let StoredBlock { hash, header, is_pivot, checkpoint_height, transaction_count } = block;
@@ -32,23 +46,21 @@ fn describe_block(status: &Status, block: StoredBlock) -> BlockInfo {
 
 pub(crate) fn get_block(view: &NodeView, parameters: GetBlock) -> QueryResult<BlockInfo> {
     let (status, dag) = (&view.status, DagReader(&*view.snapshot));
-    let report_unknown = |message| report_absence(status, ErrorCode::NotFound, message);
     let Status { tip_height, finalized_height, .. } = *status;
     let block = match parameters.block {
-        BlockSelector::Hash(hash) => dag
-            .find_block(&hash)?
-            .ok_or_else(|| report_unknown(format!("block {hash} is unknown")))?,
-        BlockSelector::PivotHeight(height) if height > tip_height => {
-            return Err(report_unknown(format!(
-                "pivot height {height} is above the tip at {tip_height}"
-            )));
+        BlockSelector::Hash(hash) => {
+            dag.find_block(&hash)?.ok_or_else(|| report_unknown(status, format!("block {hash}")))?
         }
-        BlockSelector::PivotHeight(height) => dag.get_pivot_block(height)?,
+        BlockSelector::PivotHeight(height) if height > tip_height => {
+            let message = format!("pivot height {height} is above the tip at {tip_height}");
+            return Err(report_absence(status, ErrorCode::NotFound, message));
+        }
+        BlockSelector::PivotHeight(height) => load_pivot_block(view, height)?,
         BlockSelector::Latest => {
-            dag.get_pivot_block(require_current(status).map(|_| tip_height)?)?
+            load_pivot_block(view, require_current(status).map(|_| tip_height)?)?
         }
         BlockSelector::Finalized => {
-            dag.get_pivot_block(require_current(status).map(|_| finalized_height)?)?
+            load_pivot_block(view, require_current(status).map(|_| finalized_height)?)?
         }
     };
     let block = describe_block(status, block);
@@ -69,7 +81,7 @@ pub(crate) fn get_headers(view: &NodeView, parameters: GetHeaders) -> QueryResul
         let message = format!("pivot height {first} is not final; the newest is {newest}");
         return Err(report_absence(&view.status, ErrorCode::NotFinal, message));
     }
-    let load_header = |height| Ok(DagReader(&*view.snapshot).get_pivot_block(height)?.header);
+    let load_header = |height| Ok(load_pivot_block(view, height)?.header);
     (first..=newest).take(limit).map(load_header).collect()
 }
 
@@ -79,7 +91,10 @@ pub(crate) fn get_dag(view: &NodeView, parameters: GetDag) -> QueryResult<DagVie
         require_current(&view.status)?;
     }
     let Status { tip_height, checkpoint_height, .. } = view.status;
-    let first = parameters.height.unwrap_or((tip_height + 1).saturating_sub(limit as u64));
+    let first_retained = DagReader(&*view.snapshot).get_first_retained_height()?;
+    let default_first = (tip_height + 1).saturating_sub(limit as u64).max(first_retained);
+    let first = parameters.height.unwrap_or(default_first);
+    require_retained_epoch(view, first)?;
     let mut blocks = Vec::new();
     for height in (first..=tip_height).take(limit) {
         let epoch = DagReader(&*view.snapshot).get_epoch(height)?;

@@ -11,6 +11,7 @@ use crate::{
     engine_handle::{EngineHandle, QueryError, QueryResult},
     freshness::{create_state_error, require_current},
     receipt_cache::VerifiedReceipts,
+    retention::{report_pruned, require_retained},
     view::NodeView,
 };
 
@@ -47,6 +48,10 @@ fn require_final_height(status: &Status, height: u64) -> QueryResult<()> {
 pub(crate) fn load_certificate(view: &NodeView, height: u64) -> QueryResult<Certificate> {
     require_final_height(&view.status, height)?;
     let certificate = view.history.get_certificate(height)?;
+    // The last certificate of each term outlasts the rest of it.
+    if certificate.is_none() {
+        require_retained(&view.status, height)?;
+    }
     certificate.ok_or_else(|| report_corruption(format!("certificate {height}")))
 }
 
@@ -57,6 +62,7 @@ pub(crate) fn load_certificates(
     limit: usize,
 ) -> QueryResult<Vec<Certificate>> {
     require_final_height(&view.status, height)?;
+    require_retained(&view.status, height)?;
     let count = limit.min((view.status.checkpoint_height - height + 1) as usize);
     let certificates = view.history.scan_certificates(height, count)?;
     let (heights, end_height) =
@@ -72,6 +78,7 @@ pub(crate) fn load_receipts(
     certificate: &Certificate,
 ) -> QueryResult<Arc<VerifiedReceipts>> {
     let checkpoint = &certificate.checkpoint;
+    require_retained(&view.status, checkpoint.height)?;
     let read_receipts = || match checkpoint.receipt_count {
         0 => Ok(Vec::new()),
         _ => FinalReader::new(view.snapshot.clone()).get_receipts(checkpoint.height),
@@ -128,7 +135,10 @@ pub(crate) fn load_committee(view: &NodeView, term: u64) -> QueryResult<Committe
     }
     match view.history.get_committee(term)? {
         Some(committee) => Ok(committee.get_record().clone()),
-        None => Err(report_corruption(format!("the committee of term {term}"))),
+        None => {
+            require_retained(&view.status, term * view.status.term_length + 1)?;
+            Err(report_corruption(format!("the committee of term {term}")))
+        }
     }
 }
 
@@ -137,6 +147,12 @@ pub(crate) fn get_stake_table(
     GetStakeTable { term }: GetStakeTable,
 ) -> QueryResult<StakeTable> {
     view.history.get_stake_table(term)?.ok_or_else(|| {
+        if term <= view.status.term && view.status.first_retained_height > 0 {
+            return report_pruned(
+                &view.status,
+                &format!("the stake table for term {term} is pruned"),
+            );
+        }
         let message = format!("the stake table for term {term} is not final");
         report_absence(&view.status, ErrorCode::NotFinal, message)
     })

@@ -31,6 +31,7 @@ mod read_queue;
 mod receipt_cache;
 mod recovered_history;
 mod refusals;
+mod retention;
 mod routes;
 mod served_engine;
 mod server;

@@ -15,19 +15,25 @@ use crate::{
     freshness::require_current,
     history::{report_absence, resolve_limit},
     recovered_history,
+    retention::{report_unknown, require_complete_history},
 };
 
 fn load_transaction_state(queries: &Queries, hash: &Hash) -> QueryResult<TransactionState> {
-    let state = queries.mempool.get_transaction_state(queries.ledger, hash)?.ok_or_else(|| {
-        let message = format!("transaction {hash} is unknown");
-        report_absence(&queries.status, ErrorCode::NotFound, message)
-    })?;
+    let describe_transaction = || format!("transaction {hash}");
+    let state = queries.mempool.get_transaction_state(queries.ledger, hash)?;
+    let state = state.ok_or_else(|| report_unknown(&queries.status, describe_transaction()))?;
+    // A transaction counts as failed if its nonce is used and the index lacks it.
+    if matches!(state, TransactionState::Failed) {
+        require_complete_history(&queries.status, describe_transaction())?;
+    }
     Ok(state)
 }
 
 /// Returns whether `error` can mean that the current chain does not know a transaction.
 pub(crate) fn is_absence(error: &RpcError) -> bool {
-    [ErrorCode::NotFound, ErrorCode::Syncing].into_iter().any(|code| error.has_code(code))
+    [ErrorCode::NotFound, ErrorCode::Syncing, ErrorCode::Pruned]
+        .into_iter()
+        .any(|code| error.has_code(code))
 }
 
 fn get_transaction_status(state: TransactionState) -> TransactionStatus {

@@ -13,6 +13,7 @@ use crate::{
     history::{load_certificate, load_committee, load_receipts, report_absence, report_corruption},
     lookups::{is_absence, require_final_transaction},
     recovered_history,
+    retention::require_retained,
     view::NodeView,
 };
 
@@ -109,6 +110,7 @@ pub(crate) fn get_history_proof(
     view: &NodeView,
     GetHistoryProof { height, trusted_term }: GetHistoryProof,
 ) -> QueryResult<HistoryProof> {
+    require_retained(&view.status, height)?;
     let trusted = load_committee(view, trusted_term)?;
     if !(1..trusted.first_height).contains(&height) {
         let reason = format!(

@@ -7,6 +7,7 @@ use crate::{
     engine_handle::{EngineHandle, QueryError, QueryResult},
     freshness::create_state_error,
     recovered_history::find_position,
+    retention::require_complete_history,
     submission::SubmissionResults,
     view::NodeView,
 };
@@ -53,6 +54,9 @@ fn decide_refusal(view: &NodeView, transaction: &Transaction, error: RpcError) -
         && (reader.get_position(&hash)?.is_some() || find_position(view, &hash)?.is_some())
     {
         return Ok(());
+    }
+    if may_be_final && !error.has_code(ErrorCode::InvalidTransaction) {
+        require_complete_history(&view.status, format_args!("transaction {hash}"))?;
     }
     if error.has_code(ErrorCode::InvalidTransaction) && (view.is_trusted || !may_be_final) {
         return Err(error.into());

@@ -43,6 +43,8 @@ pub struct NodeConfig {
     pub chain_id: Option<Hash>,
     pub data_directory: PathBuf,
     pub trusted_checkpoint: Option<TrustedCheckpoint>,
+    /// Without it, the node keeps all history.
+    pub history: Option<HistoryConfig>,
     #[serde(default)]
     pub network: NetworkConfig,
     /// Present if the genesis is that of a Bitcoin-family chain.
@@ -52,6 +54,14 @@ pub struct NodeConfig {
     pub rpc: Option<RpcConfig>,
     #[serde(default)]
     pub log: LogConfig,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryConfig {
+    /// The node deletes older checkpoints, and starts from a snapshot if it is empty.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
 }
 
 /// A checkpoint that the node's history must contain.
@@ -198,6 +208,7 @@ impl NodeConfig {
             chain_id: None,
             data_directory: data_directory.into(),
             trusted_checkpoint: None,
+            history: None,
             network: NetworkConfig::default(),
             work_chain: None,
             miner: None,
@@ -236,6 +247,7 @@ impl NodeConfig {
         engine.trust_confirmed_at = (self.trusted_checkpoint)
             .and_then(|trusted| trusted.confirmed_at?.duration_since(UNIX_EPOCH).ok())
             .unwrap_or_default();
+        engine.retention = self.history.map(|history| history.retention);
         engine.hash_rate = self.get_hash_rate();
         if let Some(interval) = self.signer.as_ref().and_then(|signer| signer.checkpoint_interval) {
             engine.voter.checkpoint_interval = interval;

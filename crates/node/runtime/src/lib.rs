@@ -9,6 +9,7 @@ pub mod config;
 mod descriptors;
 mod event_loop;
 mod genesis_check;
+mod genesis_summary;
 mod hosted_chain;
 mod job_pool;
 mod json_file;

@@ -103,6 +103,7 @@ impl Logger {
                     warn!(height, %checkpoint_hash, "conflicting certificate of an old height ignored");
                 }
             }
+            Event::SnapshotInstalled { height } => info!(height, "snapshot installed"),
             Event::Conflict { reason } => error!(reason, "finality stopped by a conflict"),
         }
     }

@@ -140,6 +140,7 @@ impl Metrics {
             Event::BodiesRequested { .. }
             | Event::MemberIgnored { .. }
             | Event::ConflictIgnored { .. }
+            | Event::SnapshotInstalled { .. }
             | Event::Conflict { .. } => {}
         }
     }

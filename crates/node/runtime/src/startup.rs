@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Bls, Hash, PublicKey};
 use pawl_disk::{DiskStore, SqliteGuardStore, migrate_data_directory};
 use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Protocol, Resources};
@@ -24,22 +24,28 @@ use crate::{
     descriptors::SocketLimits,
     event_loop::{EventLoop, Signals},
     genesis_check::{require_chain_id, verify_genesis_once},
+    genesis_summary::GenesisSummary,
     hosted_chain::HostedChain,
     job_pool::JobPool,
     logging::{Logger, initialize_logging},
     metrics::Metrics,
     migration::verify_rows,
-    read_genesis_file,
     recovery::{import_history, remove_halted_approvals},
     signer_files::unlock_keystore,
     suspend::SuspensionClock,
 };
 
+/// Outside test networks. A mistyped unit, such as `6m` for months, would delete history for good.
+const MIN_RETENTION: Duration = Duration::from_secs(24 * 3600);
+
 /// Runs the node that the file at `config_path` describes, until SIGTERM, SIGINT or a fatal error.
 ///
 /// It takes over the process: it installs signal handlers and a log subscriber, and a panic exits.
 pub fn run_node(config_path: &Path) -> Result<()> {
-    run_wrapped_node(config_path, |engine, _| Ok(Box::new(engine)))
+    let config = NodeConfig::load(config_path)?;
+    run_event_loop(config, async |config| {
+        start_builtin_node(config_path, config, false, |engine, _| Ok(Box::new(engine))).await
+    })
 }
 
 /// As [`run_node`], but the event loop drives what `wrap_engine` returns.
@@ -49,7 +55,7 @@ pub fn run_wrapped_node(
 ) -> Result<()> {
     let config = NodeConfig::load(config_path)?;
     run_event_loop(config, async |config| {
-        start_builtin_node(config_path, config, wrap_engine).await
+        start_builtin_node(config_path, config, true, wrap_engine).await
     })
 }
 
@@ -68,39 +74,49 @@ fn run_event_loop<C: HostedChain>(
     }))
 }
 
+/// Unless it `needs_accounts`, `wrap_engine` may get a genesis without them.
 async fn start_builtin_node(
     config_path: &Path,
     mut config: NodeConfig,
+    needs_accounts: bool,
     wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
 ) -> Result<EventLoop<Box<dyn Protocol>>> {
     let signals = Signals::install()?;
-    let genesis = read_genesis_file(&config.genesis_file).context("genesis_file")?;
-    genesis.validate().context("genesis_file")?;
-    let chain_id = genesis.compute_chain_id();
-    remove_halted_approvals(&mut config, &genesis);
+    let existing_store = DiskStore::open_existing(&config.data_directory)?;
+    let summary_store = existing_store.as_ref().filter(|_| !needs_accounts);
+    let mut summary = GenesisSummary::load(&config.genesis_file, summary_store.map(|it| it as _))?;
+    let (genesis, chain_id) = (&summary.genesis, summary.chain_id);
+    remove_halted_approvals(&mut config, genesis);
     let open_store = |config: &NodeConfig| {
         let directory = &config.data_directory;
-        migrate_data_directory(directory, |rows| verify_rows(rows, &genesis, chain_id))?;
-        let store = DiskStore::open(directory)?;
+        let store = match existing_store {
+            Some(store) => store,
+            None => {
+                migrate_data_directory(directory, |rows| verify_rows(rows, genesis, chain_id))?;
+                DiskStore::open(directory)?
+            }
+        };
         if config.chain_id.is_none() {
-            verify_genesis_once(&genesis, chain_id, &store)?;
+            verify_genesis_once(genesis, chain_id, &store)?;
         }
         Ok(store)
     };
     let node = OpenedNode::open(config_path, config, signals, chain_id, open_store).await?;
     let rpc = node.start_rpc_server(RpcServer::start).await?;
+    let engine_config = node.engine_config.clone();
     let engine =
-        Engine::open(node.engine_config.clone(), &genesis, &node.resources, Duration::ZERO)?;
-    import_history(&node.config, &genesis, &*node.resources.store)?;
+        Engine::open_validated(engine_config, genesis, chain_id, &node.resources, Duration::ZERO)?;
+    import_history(&node.config, summary.recovery_link, &*node.resources.store)?;
     let context = StartContext {
         node_config: &node.config,
         engine_config: &node.engine_config,
-        genesis: &genesis,
+        genesis,
         public_key: node.get_public_key(),
         now: node.clock_origin.elapsed(),
     };
     let protocol = wrap_engine(engine, context)?;
-    node.into_event_loop(&genesis.name, protocol, rpc)
+    summary.save(&*node.resources.store)?;
+    node.into_event_loop(&summary.genesis.name, protocol, rpc)
 }
 
 /// The files and sockets that a node has beside any work chain.
@@ -195,9 +211,17 @@ impl OpenedNode {
     pub fn into_event_loop<C: HostedChain>(
         self,
         network_name: &str,
-        chain: C,
+        mut chain: C,
         rpc: Option<RpcServer<C::Engine>>,
     ) -> Result<EventLoop<C>> {
+        let parameters =
+            chain.get_gadget().get_checkpoints().get_election().get_context().parameters;
+        if let Some(retention) = self.engine_config.retention {
+            ensure!(
+                retention >= MIN_RETENTION || parameters.is_test_network,
+                "history.retention is {retention:?}, below one day; write it as in \"30days\""
+            );
+        }
         let listen_address = self.network.get_listen_address()?;
         info!(
             version = env!("CARGO_PKG_VERSION"),

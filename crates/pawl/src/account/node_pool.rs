@@ -87,7 +87,7 @@ fn rank_error(error: &ClientError) -> u8 {
             3
         }
         _ if has_any_code(&[NotFound, MempoolFull]) => 2,
-        _ if has_any_code(&[Syncing, Conflict, MissingRecoveryHistory]) => 1,
+        _ if has_any_code(&[Syncing, Conflict, MissingRecoveryHistory, Pruned]) => 1,
         _ => 0,
     }
 }

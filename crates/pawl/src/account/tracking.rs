@@ -199,7 +199,8 @@ impl<'a> TransactionTracker<'a> {
         let info = match self.pool.try_call(GetTransaction { transaction_hash: self.hash }).await {
             Ok(info) => info,
             Err(CallFailure { error, .. }) => {
-                let codes = [ErrorCode::NotFound, ErrorCode::MissingRecoveryHistory];
+                let codes =
+                    [ErrorCode::NotFound, ErrorCode::MissingRecoveryHistory, ErrorCode::Pruned];
                 match (codes.into_iter().any(|code| error.has_code(code)), self.transaction) {
                     // The node that accepted it may have been lost before the relay.
                     (true, Some(_)) => drop(self.send_transaction().await?),

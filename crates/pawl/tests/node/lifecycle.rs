@@ -106,6 +106,8 @@ fn corrupt_guard_stops_the_node() {
 fn full_disk_is_not_reported_as_a_corrupt_guard() {
     let fixture = Fixture::new();
     let height = fixture.start_node().wait_for_checkpoint(1).checkpoint_height;
+    // An existing store would fail first.
+    std::fs::rename(fixture.get_path("data"), fixture.get_path("saved-data")).unwrap();
     for arguments in [START_NODE, "key export-guard export.json"] {
         let script = format!("trap '' XFSZ; ulimit -f 0; exec timeout 60 \"$0\" {arguments}");
         let mut command = Command::new("bash");
@@ -115,6 +117,7 @@ fn full_disk_is_not_reported_as_a_corrupt_guard() {
         assert_eq!(output.status.code(), Some(1), "{log}");
         assert!(log.contains("Keep its files") && !log.contains("corrupt"), "{log}");
     }
+    std::fs::rename(fixture.get_path("saved-data"), fixture.get_path("data")).unwrap();
     fixture.start_node().wait_for_checkpoint(height + 1);
 }
 

@@ -9,5 +9,6 @@ mod lifecycle;
 mod logging;
 mod payments;
 mod peers;
+mod pruning;
 mod stored_data;
 mod trust;

@@ -72,7 +72,9 @@ impl<'a> PastQuery<'a> {
 impl Dag {
     /// Returns the jump link for a child of `parent`.
     pub(super) fn compute_jump(&self, parent: &Record) -> StoreResult<Link> {
-        let second_jump = self.get_record(parent.jump.index)?.jump;
+        let Some(second_jump) = self.find_dependency(parent.jump.index)?.map(|it| it.jump) else {
+            return Ok(parent.get_link());
+        };
         let first_distance = parent.header.height - parent.jump.height;
         let is_merged = first_distance == parent.jump.height - second_jump.height;
         Ok(if is_merged { second_jump } else { parent.get_link() })
@@ -94,15 +96,17 @@ impl Dag {
         Ok(block)
     }
 
-    /// Returns the oldest ancestor off the pivot chain of `block`, which is not a pivot block.
+    /// Returns the oldest stored ancestor off the pivot chain of `block`, which is not a pivot block.
     pub(super) fn find_side_root(&self, mut block: Arc<Record>) -> StoreResult<Arc<Record>> {
         loop {
-            let parent = self.get_record(block.parent)?;
-            if parent.is_pivot() {
+            let Some(parent) = self.find_dependency(block.parent)?.filter(|it| !it.is_pivot())
+            else {
                 return Ok(block);
-            }
-            let jump = self.get_record(block.jump.index)?;
-            block = if jump.is_pivot() { parent } else { jump };
+            };
+            block = self
+                .find_dependency(block.jump.index)?
+                .filter(|it| !it.is_pivot())
+                .unwrap_or(parent);
         }
     }
 
@@ -112,8 +116,11 @@ impl Dag {
             return Ok(BlockStatus::Final);
         }
         let is_live = block.is_pivot()
-            || block.epoch.is_some()
-                && self.find_side_root(block.clone())?.header.height > self.state.checkpoint.height;
+            || block.epoch.is_some() && {
+                let root = self.find_side_root(block.clone())?;
+                root.header.height > self.state.checkpoint.height
+                    && self.find_dependency(root.parent)?.is_some()
+            };
         Ok(if is_live { BlockStatus::Live } else { BlockStatus::Dead })
     }
 
@@ -145,7 +152,7 @@ impl Dag {
     }
 
     /// Returns `roots` and their past, without the blocks for which `is_excluded` holds, which must
-    /// then hold for their past too. `None` if more than `limit` blocks remain.
+    /// then hold for their past too. `None` if more than `limit` blocks remain, or one is pruned.
     pub(super) fn collect_past(
         &self,
         roots: &[Index],
@@ -159,7 +166,7 @@ impl Dag {
             if !visited.insert(index) {
                 continue;
             }
-            let block = self.get_record(index)?;
+            let Some(block) = self.find_dependency(index)? else { return Ok(None) };
             if is_excluded(&block)? {
                 continue;
             }
@@ -172,17 +179,22 @@ impl Dag {
         Ok(Some(past))
     }
 
-    /// Rules W5 and W6. Returns the epoch of a new block, without that block, or `None` if the
-    /// epoch exceeds `max_epoch_blocks`.
+    /// Rules W5 and W6. Returns the epoch of a new block, without that block, and the height of the
+    /// oldest epoch that it depends on. `None` if it exceeds `max_epoch_blocks` or needs a pruned block.
     pub(super) fn compute_epoch(
         &self,
         parent: Arc<Record>,
         references: &[Index],
-    ) -> StoreResult<Option<Vec<Index>>> {
+    ) -> StoreResult<Option<(Vec<Index>, u64)>> {
+        let mut oldest_height = parent.header.height;
         let mut parent_past = PastQuery::new(self, parent)?;
         let limit = self.get_max_epoch_blocks() - 1;
-        let members = self.collect_past(references, limit, |block| parent_past.contains(block))?;
-        members.map(|members| self.sort_epoch(&members)).transpose()
+        let members = self.collect_past(references, limit, |block| {
+            let merger = parent_past.find_merger(block)?;
+            oldest_height = merger.map_or(oldest_height, |it| it.height.min(oldest_height));
+            Ok(merger.is_some())
+        })?;
+        members.map(|members| Ok((self.sort_epoch(&members)?, oldest_height))).transpose()
     }
 
     /// Repeatedly emits the smallest hash among the members whose dependencies have been emitted.

@@ -40,7 +40,7 @@ impl Dag {
                 continue;
             }
             for dependency in block.iter_dependencies() {
-                if !self.get_record(dependency)?.is_final() {
+                if self.find_dependency(dependency)?.is_some_and(|block| !block.is_final()) {
                     let record = self.get_record_mut(dependency)?;
                     record.dependent_count -= 1;
                     if record.dependent_count == 0 {

@@ -10,11 +10,13 @@ mod pivot_time;
 mod reader;
 mod recent_bodies;
 mod record;
+mod retention;
 mod side_weights;
 mod tables;
 mod template;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::{cell::Cell, sync::Arc, time::Duration};
 
@@ -22,15 +24,20 @@ use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
 use pawl_finality::inclusion::ChildBlock;
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 
-pub use self::reader::{DagReader, StoredBlock};
 use self::{
     ancestry::PastQuery,
     bodies::BodyStore,
     cache::CachedTable,
     discard::DiscardProgress,
     record::{Clock, Index, MAX_MERGERS, Record, State},
+    retention::Retention,
     side_weights::SideWeights,
     tables::Limits,
+    window::Reach,
+};
+pub use self::{
+    reader::{DagReader, StoredBlock},
+    window::{is_window_complete, restore_window},
 };
 use crate::{Block, Parameters, Transaction, has_valid_work};
 
@@ -41,7 +48,7 @@ pub enum BlockStatus {
     Live,
     /// The checkpoint's pivot block, or in its past.
     Final,
-    /// Neither, or its epoch or that of an ancestor exceeds `max_epoch_blocks`.
+    /// Neither, or its epoch or that of an ancestor exceeds `max_epoch_blocks` or `reference_depth`.
     /// Kept only while it is in the past of a live or pinned block.
     Dead,
 }
@@ -65,6 +72,8 @@ pub enum BlockError {
     Invalid(String),
     #[error("block depends on unknown block {0}")]
     MissingDependency(Hash),
+    #[error("whether the block is live depends on a later checkpoint")]
+    Undecided,
 }
 
 /// The effect of one inserted block.
@@ -111,6 +120,7 @@ pub struct Dag {
     parameters: Parameters,
     limits: Limits,
     state: State,
+    retention: Retention,
     records: CachedTable<Index, Record>,
     indices: CachedTable<Hash, Index>,
     /// Height to block, from genesis to the tip.
@@ -146,6 +156,7 @@ impl Dag {
     /// Sets the parameters of the next checkpoint. Those that validate blocks never change.
     pub fn set_parameters(&mut self, parameters: &Parameters) {
         self.parameters = *parameters;
+        self.activate_window();
     }
 
     pub fn get_parameters(&self) -> &Parameters {
@@ -185,7 +196,16 @@ impl Dag {
             ..Record::new(index, hash, header.clone(), self.state.clock)
         };
         if parent.hash == self.state.checkpoint.hash || self.is_live(&parent)? {
-            record.epoch = self.compute_epoch(parent, &record.references)?;
+            record.epoch = match self.compute_epoch(parent, &record.references)? {
+                None => None,
+                Some((epoch, oldest_height)) => {
+                    match self.check_reach(header.height, oldest_height) {
+                        Reach::Allowed => Some(epoch),
+                        Reach::Stale => None,
+                        Reach::Undecided => return Ok(Err(BlockError::Undecided)),
+                    }
+                }
+            };
         }
         let is_live = record.epoch.is_some();
         self.link_record(record)?;
@@ -250,6 +270,7 @@ impl Dag {
                 self.get_record_mut(index)?.checkpoint_height = Some(checkpoint_height);
                 self.state.unfinalized_count -= 1;
             }
+            self.advance_window(height)?;
         }
         for height in heights {
             if self.side_weights.get(height - 1)? > 0 {
@@ -307,6 +328,7 @@ impl Dag {
     pub fn get_body(&self, hash: &Hash) -> StoreResult<Option<Arc<[Transaction]>>> {
         match self.find_record(hash)? {
             None => Ok(None),
+            Some(block) if !self.retention.has_body(&block) => Ok(None),
             Some(block) if block.transaction_count == 0 => Ok(Some(Arc::default())),
             Some(block) => self.bodies.load_body(block.index, block.transaction_count).map(Some),
         }
@@ -326,18 +348,20 @@ impl Dag {
         self.now
     }
 
-    /// Returns the pivot block at `height`, from genesis to the tip.
+    /// Returns the pivot block at `height`, from the oldest stored one to the tip.
     pub fn get_pivot_hash(&self, height: u64) -> StoreResult<Option<Hash>> {
-        if height > self.state.tip.height {
+        if !(self.retention.first_record_height..=self.state.tip.height).contains(&height) {
             return Ok(None);
         }
         Ok(Some(self.get_pivot_record(height)?.hash))
     }
 
     /// Returns the ancestor by parent edges at `height` (the block itself at its own height) of a
-    /// live block or a pivot block. `None` for any other block and for a greater height.
+    /// live block or a pivot block. `None` for any other block, and for a greater or pruned height.
     pub fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>> {
-        let block = self.find_chain_record(hash)?.filter(|block| height <= block.header.height);
+        let block = self.find_chain_record(hash)?.filter(|block| {
+            (self.retention.first_record_height..=block.header.height).contains(&height)
+        });
         block.map(|block| Ok(self.find_ancestor(block, height)?.hash)).transpose()
     }
 

@@ -34,7 +34,10 @@ impl<'a> PastSet<'a> {
     pub fn collect_addition(&self, index: Index) -> StoreResult<Option<Addition>> {
         let (mut dead_arrival_count, mut dependencies) = (0, Vec::new());
         let limit = self.dag.get_max_epoch_blocks() - 1 - self.members.len();
+        let window_start = self.dag.compute_window_start(self.dag.state.tip.height + 1);
+        let mut is_stale = false;
         let blocks = self.dag.collect_past(&[index], limit, |block| {
+            is_stale |= block.pivot_merger.is_some_and(|merger| merger.height < window_start);
             let is_excluded = block.pivot_merger.is_some() || self.members.contains(&block.index);
             if !is_excluded {
                 dead_arrival_count += usize::from(block.epoch.is_none());
@@ -45,7 +48,7 @@ impl<'a> PastSet<'a> {
         // Rule W11. A full epoch would keep other honest blocks from referencing this one.
         let is_flood =
             self.dead_arrival_count + dead_arrival_count > self.dag.get_max_epoch_blocks() / 4;
-        Ok(blocks.filter(|_| !is_flood).map(|blocks| Addition {
+        Ok(blocks.filter(|_| !is_flood && !is_stale).map(|blocks| Addition {
             blocks,
             dead_arrival_count,
             dependencies,

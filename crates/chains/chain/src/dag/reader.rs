@@ -8,6 +8,7 @@ use pawl_store::{StoreReader, StoreResult, Table};
 use super::{
     bodies::read_body,
     record::{Index, Record},
+    retention::Retention,
     tables::create_missing_error,
 };
 use crate::Transaction;
@@ -35,20 +36,26 @@ impl From<Record> for StoredBlock {
 pub struct DagReader<'a>(pub &'a dyn StoreReader);
 
 impl DagReader<'_> {
+    /// As [`super::Dag::get_first_retained_height`].
+    pub fn get_first_retained_height(&self) -> StoreResult<u64> {
+        Ok(Retention::load(self.0)?.first_body_height)
+    }
+
     pub fn find_block(&self, hash: &Hash) -> StoreResult<Option<StoredBlock>> {
-        let index = self.0.load(Table::BlockIndex, &hash.0)?;
-        index.map(|index| Ok(self.get_record(index)?.into())).transpose()
+        Ok(self.find_record(hash)?.map(StoredBlock::from))
     }
 
     pub fn find_body(&self, hash: &Hash) -> StoreResult<Option<Arc<[Transaction]>>> {
-        let Some(index) = self.0.load(Table::BlockIndex, &hash.0)? else { return Ok(None) };
-        match self.get_record(index)?.transaction_count {
+        let Some(Record { index, transaction_count, .. }) = self.find_record(hash)? else {
+            return Ok(None);
+        };
+        match transaction_count {
             0 => Ok(Some(Arc::default())),
             transaction_count => read_body(self.0, index, transaction_count).map(Some),
         }
     }
 
-    /// `height` must be at most that of the tip.
+    /// `height` must be retained, and at most that of the tip.
     pub fn get_pivot_block(&self, height: u64) -> StoreResult<StoredBlock> {
         Ok(self.get_pivot_record(height)?.into())
     }
@@ -57,6 +64,13 @@ impl DagReader<'_> {
     pub fn get_epoch(&self, height: u64) -> StoreResult<Vec<StoredBlock>> {
         let pivot = self.get_pivot_record(height)?;
         pivot.iter_epoch().map(|index| Ok(self.get_record(index)?.into())).collect()
+    }
+
+    /// Returns `None` also for a block of a pruned epoch.
+    fn find_record(&self, hash: &Hash) -> StoreResult<Option<Record>> {
+        let Some(index) = self.0.load(Table::BlockIndex, &hash.0)? else { return Ok(None) };
+        let (record, retention) = (self.get_record(index)?, Retention::load(self.0)?);
+        Ok(retention.has_body(&record).then_some(record))
     }
 
     fn get_pivot_record(&self, height: u64) -> StoreResult<Record> {

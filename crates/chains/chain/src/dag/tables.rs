@@ -11,11 +11,12 @@ use super::{
     cache::CachedTable,
     discard::DiscardProgress,
     record::{Index, Record, STATE_VERSION, State},
+    retention::Retention,
     side_weights::SideWeights,
 };
 use crate::Parameters;
 
-const STATE_KEY: &[u8] = b"dag/state";
+pub(super) const STATE_KEY: &[u8] = b"dag/state";
 
 /// Resource limits, which differ from the defaults in unit tests only.
 #[derive(Clone, Copy)]
@@ -67,6 +68,7 @@ impl Dag {
             )?,
             bodies: BodyStore::new(store.clone()),
             pending: Batch::default(),
+            retention: Retention::load(&*store)?,
             store,
             parameters: *parameters,
             limits,
@@ -84,8 +86,8 @@ impl Dag {
             dag.pivot_chain.put(0, 0);
             dag.write_changes()?;
         }
-        let genesis_hash = dag.get_record(0)?.hash;
-        if genesis_hash != chain_id {
+        dag.activate_window();
+        if let Some(genesis_hash) = dag.get_pivot_hash(0)?.filter(|hash| *hash != chain_id) {
             return Err(StoreError::mismatch(
                 "the chain id of the block DAG",
                 genesis_hash,
@@ -101,6 +103,14 @@ impl Dag {
 
     pub(super) fn get_record(&self, index: Index) -> StoreResult<Arc<Record>> {
         self.records.get(index)?.ok_or_else(|| create_missing_error("record", index))
+    }
+
+    /// Returns the record that a stored block names, unless it was final and has been pruned.
+    pub(super) fn find_dependency(&self, index: Index) -> StoreResult<Option<Arc<Record>>> {
+        match self.retention.first_body_height {
+            0 => self.get_record(index).map(Some),
+            _ => self.records.get(index),
+        }
     }
 
     pub(super) fn get_record_mut(&mut self, index: Index) -> StoreResult<&mut Record> {

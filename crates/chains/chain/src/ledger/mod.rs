@@ -21,6 +21,7 @@ use pawl_finality::election::Handoff;
 use pawl_finality::inclusion::Resource;
 pub use pawl_finality::{receipt_tables::FinalPosition, stake::Stake};
 use pawl_store::{Batch, Store, StoreError, StoreResult};
+pub use schema::restore_ledger;
 
 use self::{
     candidate::Candidate,
@@ -91,6 +92,18 @@ impl Ledger {
             tip: None,
             changes: LatestChanges::default(),
         })
+    }
+
+    /// Reads the state that [`restore_ledger`] has left in `store`.
+    pub fn reload_tables(
+        &mut self,
+        store: Arc<dyn Store>,
+        latest_state_bytes: usize,
+    ) -> StoreResult<()> {
+        let (version, parameters) = (self.get_version(), *self.get_parameters());
+        let genesis = Genesis { version, parameters, ..Genesis::default() };
+        *self = Self::open(store, &genesis, &[], latest_state_bytes)?;
+        Ok(())
     }
 
     /// Sets the version and the parameters that govern the next checkpoint.

@@ -8,7 +8,7 @@ use pawl_certificate::{PublicKey, Receipt};
 use pawl_finality::receipt_tables::index_receipts;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 
-use super::{Account, FinalReader, Stake};
+use super::{Account, FinalReader, Stake, latest::LatestState};
 use crate::{Genesis, InactiveStatus};
 
 const METADATA_KEY: &[u8] = b"ledger/final";
@@ -48,6 +48,14 @@ impl Metadata {
     pub fn add_to_batch(&self, batch: &mut Batch) {
         batch.put(Table::Metadata, METADATA_KEY, &(STORE_VERSION, self));
     }
+}
+
+/// Makes the accounts and stakes in `store` the final state at the start of `term`, and the latest one.
+pub fn restore_ledger(store: &dyn Store, checkpoint_height: u64, term: u64) -> StoreResult<()> {
+    let mut batch = Batch::default();
+    LatestState::delete_rows(store, &mut batch)?;
+    Metadata { checkpoint_height, term }.add_to_batch(&mut batch);
+    store.write(batch)
 }
 
 /// The metadata is written last, so a restart repeats an interrupted call.

@@ -83,6 +83,8 @@ pub struct Mempool {
     has_recovered_branches: bool,
     /// The insertions that a reorg has repeated.
     recovered_count: u64,
+    /// The insertions before [`Self::reload_tables`].
+    earlier_insertion_count: u64,
     /// The remaining work of an incomplete update.
     recovery_queue: Option<RecoveryQueue>,
 }
@@ -97,8 +99,17 @@ impl Mempool {
             rebroadcast: RebroadcastCursor::default(),
             has_recovered_branches: false,
             recovered_count: 0,
+            earlier_insertion_count: 0,
             recovery_queue: None,
         })
+    }
+
+    /// Starts again from the tables, as after a restart, but keeps the submissions that are being verified.
+    pub fn reload_tables(&mut self, store: Arc<dyn Store>, byte_limit: usize) -> StoreResult<()> {
+        let earlier_insertion_count = self.count_insertions();
+        let submissions = std::mem::take(&mut self.submissions);
+        *self = Self { submissions, earlier_insertion_count, ..Self::open(store, byte_limit)? };
+        Ok(())
     }
 
     /// Brings the latest state of `ledger`, and then the mempool, in line with the pivot chain. O(1)

@@ -73,6 +73,7 @@ impl Mempool {
     /// than those that a reorg has returned.
     pub fn count_insertions(&self) -> u64 {
         self.pool.get_pending().get_next_sequence() - self.recovered_count
+            + self.earlier_insertion_count
     }
 
     /// Returns the number of pending transactions that a block can take now.

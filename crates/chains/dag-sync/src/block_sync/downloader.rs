@@ -346,7 +346,9 @@ impl Downloader {
                     offers.charge_dead_block(context.now, connection);
                 }
                 Ok(_) => {}
-                Err(BlockError::MissingDependency(_)) => return Ok(Progress::Failed),
+                Err(BlockError::MissingDependency(_) | BlockError::Undecided) => {
+                    return Ok(Progress::Failed);
+                }
                 Err(error) => return Ok(Progress::Invalid(error.into())),
             }
             if let Some(body) = body {

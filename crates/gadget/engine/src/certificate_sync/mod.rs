@@ -18,7 +18,7 @@ use tracing::debug;
 
 use crate::{
     CertificatePage, Context, Event, FetchTable, MAX_RESPONSE_CERTIFICATES, Message, PAIRING_COST,
-    RETRANSMIT_DELAY, RequestId, count_bytes, estimate_response_cost,
+    RETRANSMIT_DELAY, RequestId, SnapshotMessage, count_bytes, estimate_response_cost,
 };
 
 /// Certificates are fetched at most this far ahead of execution.
@@ -43,6 +43,8 @@ pub(crate) struct CertificateSync<M> {
     disputed_heights: BTreeMap<ConnectionId, u64>,
     /// An upper bound on the certified heights that peers claim.
     claimed_height: u64,
+    /// Set while a snapshot is fetched in place of the certificates.
+    pub is_suspended: bool,
 }
 
 impl<M: BorshSerialize + Clone> CertificateSync<M> {
@@ -52,6 +54,7 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             imports: ImportQueue::default(),
             disputed_heights: BTreeMap::new(),
             claimed_height: 0,
+            is_suspended: false,
         }
     }
 
@@ -158,6 +161,12 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             let cost = estimate_response_cost(count_bytes(&page));
             context.peers.charge_quota(context.now, connection, Quota::Requests, cost);
             context.peers.send(connection, Message::Certificates { id, page });
+            let first_retained_height =
+                context.checkpoints.certificates.get_first_retained_height();
+            if height < first_retained_height {
+                let message = SnapshotMessage::Pruned { first_retained_height };
+                context.peers.send(connection, Message::Snapshot(message));
+            }
         }
         Ok(())
     }
@@ -222,7 +231,8 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             self.fail_fetch(context, connection, purpose);
         }
         self.schedule_disputes(context);
-        if !context.checkpoints.is_halted()
+        if !self.is_suspended
+            && !context.checkpoints.is_halted()
             && context.checkpoints.certificates.get_expiry().is_none()
         {
             self.schedule_fetch(context);

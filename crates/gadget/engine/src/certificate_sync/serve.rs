@@ -36,11 +36,16 @@ pub(super) fn load_page(
 ) -> StoreResult<CertificatePage> {
     let (chain, mut page, mut byte_count) =
         (&checkpoints.certificates, CertificatePage::default(), 0);
-    if !(1..=checkpoints.get_certified_height()).contains(&height) {
+    let heights = chain.get_first_retained_height().max(1)..=checkpoints.get_certified_height();
+    if !heights.contains(&height) {
         return Ok(page);
     }
     for certificate in chain.scan_certificates(height, MAX_RESPONSE_CERTIFICATES)? {
         let height = certificate.checkpoint.height;
+        // Snapshot sync stores handoffs ahead of the chain.
+        if !heights.contains(&height) {
+            break;
+        }
         if chain.is_first_of_term(height)
             && let Some(committee) = chain.get_committee(height)?
         {

@@ -1,6 +1,6 @@
 //! The Merkle root of the sorted final state. Rule M2.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Bound, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Hash, hash_value, merkle};
@@ -8,8 +8,8 @@ use pawl_store::{Entry, Snapshot, StoreResult, Table};
 
 /// 229 KB of accounts.
 const CHUNK_ROW_COUNT: usize = 4096;
-/// Bounds the time for which a job delays the node's exit.
-const MAX_CHUNKS_PER_JOB: usize = 64;
+/// Bounds the time for which the engine writes a job's chunks.
+const MAX_CHUNKS_PER_JOB: usize = 8;
 
 /// The value that a row had at the handoff. `None` if the row did not exist.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -69,54 +69,75 @@ fn compute_next_start(rows: &[Entry]) -> Option<Vec<u8>> {
     rows.get(CHUNK_ROW_COUNT - 1).map(|(key, _)| [key, &[0][..]].concat())
 }
 
-/// A computation in progress. It holds one chunk at a time, and 32 bytes for each earlier one.
+/// Returns the hash of the chunk that `bytes` encode.
+pub(crate) fn compute_chunk_hash(bytes: &[u8]) -> Hash {
+    struct Encoding<'a>(&'a [u8]);
+
+    impl BorshSerialize for Encoding<'_> {
+        fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+            writer.write_all(self.0)
+        }
+    }
+    hash_value("pawl/state-chunk", &Encoding(bytes))
+}
+
+pub(crate) fn compute_manifest_root(election_hash: Hash, chunk_hashes: &[Hash]) -> Hash {
+    let chunks_root = merkle::compute_root(chunk_hashes.to_vec());
+    hash_value("pawl/state", &(election_hash, chunk_hashes.len() as u32, chunks_root))
+}
+
+/// A computation in progress. It holds the chunks of one job, and 32 bytes for each earlier one.
 pub(crate) struct StateHasher {
     state: Arc<FrozenState>,
     election_hash: Hash,
     table_index: usize,
     start: Vec<u8>,
-    chunk_hashes: Vec<Hash>,
-}
-
-pub(crate) enum HashProgress {
-    Incomplete(StateHasher),
-    Complete(Hash),
+    pub(super) chunk_hashes: Vec<Hash>,
+    /// The hash and the encoding of each chunk of the last job.
+    pub(super) new_chunks: Vec<(Hash, Vec<u8>)>,
 }
 
 impl StateHasher {
     pub(super) fn new(state: Arc<FrozenState>, election_hash: Hash) -> Self {
-        Self { state, election_hash, table_index: 0, start: Vec::new(), chunk_hashes: Vec::new() }
+        let (start, chunk_hashes, new_chunks) = Default::default();
+        Self { state, election_hash, table_index: 0, start, chunk_hashes, new_chunks }
+    }
+
+    /// Returns `None` while chunks remain.
+    pub(super) fn get_root(&self) -> Option<Hash> {
+        (self.table_index == self.state.tables.len())
+            .then(|| compute_manifest_root(self.election_hash, &self.chunk_hashes))
     }
 
     /// Hashes all remaining chunks.
     pub fn compute_root(mut self) -> StoreResult<Hash> {
         loop {
-            match self.hash_chunks()? {
-                HashProgress::Incomplete(next) => self = next,
-                HashProgress::Complete(root) => return Ok(root),
+            match self.get_root() {
+                None => self = self.hash_chunks()?,
+                Some(root) => return Ok(root),
             }
         }
     }
 
     /// Reads and hashes the next chunks, on any thread.
-    pub fn hash_chunks(mut self) -> StoreResult<HashProgress> {
-        for _ in 0..MAX_CHUNKS_PER_JOB {
-            if self.table_index == self.state.tables.len() {
-                let chunk_count = self.chunk_hashes.len() as u32;
-                let manifest =
-                    (self.election_hash, chunk_count, merkle::compute_root(self.chunk_hashes));
-                return Ok(HashProgress::Complete(hash_value("pawl/state", &manifest)));
-            }
+    pub fn hash_chunks(mut self) -> StoreResult<Self> {
+        self.new_chunks.clear();
+        while self.new_chunks.len() < MAX_CHUNKS_PER_JOB
+            && self.table_index < self.state.tables.len()
+        {
             let rows = self.state.read_chunk(self.table_index, &self.start)?;
             if !rows.is_empty() {
-                self.chunk_hashes
-                    .push(hash_value("pawl/state-chunk", &(self.table_index as u8, &rows)));
+                let bytes = borsh::to_vec(&(self.table_index as u8, &rows));
+                let bytes = bytes.expect("writing to a vector cannot fail");
+                let hash = compute_chunk_hash(&bytes);
+                self.chunk_hashes.push(hash);
+                self.new_chunks.push((hash, bytes));
             }
             let next_start = compute_next_start(&rows);
             self.table_index += usize::from(next_start.is_none());
             self.start = next_start.unwrap_or_default();
         }
-        Ok(HashProgress::Incomplete(self))
+        Ok(self)
     }
 }
 

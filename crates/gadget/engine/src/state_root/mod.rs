@@ -2,17 +2,20 @@
 
 mod hasher;
 
-use std::{sync::Arc, task::Poll};
+use std::{mem, sync::Arc, task::Poll};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hasher::{FrozenState, UndoRow};
-pub(crate) use hasher::{HashProgress, StateHasher};
-use pawl_certificate::{Checkpoint, Hash, StateRoot, hash_value};
+pub(crate) use hasher::{StateHasher, compute_chunk_hash, compute_manifest_root};
+use pawl_certificate::{Announcement, Checkpoint, Hash, StakeTable, StateRoot, hash_value};
 use pawl_finality::election::{Election, HeightContext};
 use pawl_store::{Batch, Snapshot, Store, StoreError, StoreResult, Table};
 use tracing::debug;
 
-use crate::ChainBackend;
+use crate::{
+    ChainBackend,
+    snapshot::{Archive, ArchivedSnapshot, Manifest},
+};
 
 const FREEZE_KEY: &[u8] = b"state_root/v1/freeze";
 /// Followed by the height of the checkpoint whose changes the value undoes.
@@ -42,6 +45,8 @@ pub(crate) struct StateRootTracker {
     /// `None` if this node computes no root in the current term.
     freeze: Option<Freeze>,
     computation: Option<Computation>,
+    has_snapshots: bool,
+    pub archive: Archive,
 }
 
 fn create_undo_key(height: u64) -> Vec<u8> {
@@ -56,12 +61,30 @@ pub fn get_due_state_height(context: &HeightContext) -> Option<u64> {
     (is_due && record.version >= 2 && record.term > 0).then_some(handoff_height)
 }
 
-/// Rule M2. The newest checkpoint of `election` is a handoff.
-fn compute_election_hash(election: &Election) -> Hash {
+/// Rule M2.
+pub(crate) fn compute_election_hash(
+    handoff_hash: Hash,
+    stake_table: &StakeTable,
+    pending_announcement: Option<Announcement>,
+) -> Hash {
+    hash_value(
+        "pawl/election-state",
+        &(handoff_hash, stake_table.compute_hash(), pending_announcement),
+    )
+}
+
+/// Records that the root of the installed `manifest` needs no computation.
+pub(crate) fn write_restored_root(manifest: &Manifest, batch: &mut Batch) {
+    let (height, election_hash) = (manifest.get_height(), manifest.compute_election_hash());
+    let root = Some(compute_manifest_root(election_hash, &manifest.chunk_hashes));
+    batch.put(Table::Metadata, FREEZE_KEY, &Some(Freeze { height, election_hash, root }));
+}
+
+/// The newest checkpoint of `election` is a handoff.
+fn hash_election(election: &Election) -> Hash {
     let context = election.get_context();
     let stake_table = election.get_pending_stake().expect("a handoff sets the stake table");
-    let state = (context.parent_hash, stake_table.compute_hash(), context.pending_announcement);
-    hash_value("pawl/election-state", &state)
+    compute_election_hash(context.parent_hash, stake_table, context.pending_announcement)
 }
 
 /// Computes on the calling thread the root of `snapshot` and `election`, directly after a handoff.
@@ -70,19 +93,17 @@ pub fn compute_state_root<B: ChainBackend>(
     election: &Election,
 ) -> StoreResult<StateRoot> {
     let state = Arc::new(FrozenState::new(snapshot, B::STATE_TABLES, Vec::new()));
-    let root = StateHasher::new(state, compute_election_hash(election)).compute_root()?;
+    let root = StateHasher::new(state, hash_election(election)).compute_root()?;
     Ok(StateRoot { height: election.get_context().parent.height, root })
 }
 
 impl StateRootTracker {
     /// Restarts a computation that the previous process did not complete.
-    pub fn open(
-        store: Arc<dyn Store>,
-        tables: &'static [Table],
-        executed_height: u64,
-    ) -> StoreResult<Self> {
+    pub fn open<B: ChainBackend>(store: Arc<dyn Store>, executed_height: u64) -> StoreResult<Self> {
         let freeze = store.load::<Option<Freeze>>(Table::Metadata, FREEZE_KEY)?.flatten();
-        let mut tracker = Self { store, tables, freeze, computation: None };
+        let (tables, has_snapshots, archive) =
+            (B::STATE_TABLES, B::HAS_SNAPSHOTS, Archive::load(&*store)?);
+        let mut tracker = Self { store, tables, freeze, computation: None, has_snapshots, archive };
         tracker.start_computation(executed_height)?;
         Ok(tracker)
     }
@@ -140,10 +161,18 @@ impl StateRootTracker {
         // Rule M5.
         let is_newest_term = certified_height < context.committee.get_record().last_height;
         self.freeze = (context.get_version() >= 2 && is_newest_term).then(|| {
-            let election_hash = compute_election_hash(election);
+            let election_hash = hash_election(election);
             Freeze { height: context.parent.height, election_hash, root: None }
         });
         batch.put(Table::Metadata, FREEZE_KEY, &self.freeze);
+        // Rule N2.
+        if self.has_snapshots && self.freeze.is_some() && context.parent.version >= 3 {
+            let (height, pending_announcement) =
+                (context.parent.height, context.pending_announcement);
+            let snapshot =
+                ArchivedSnapshot { height, pending_announcement, chunk_hashes: Vec::new() };
+            self.archive.start_snapshot(snapshot, batch);
+        }
     }
 
     /// Takes the snapshot if a root is missing. The store holds the state at `executed_height`.
@@ -170,24 +199,27 @@ impl StateRootTracker {
         self.computation.as_mut()?.hasher.take()
     }
 
-    pub fn record_progress(&mut self, progress: HashProgress) -> StoreResult<()> {
+    pub fn record_progress(&mut self, mut hasher: StateHasher) -> StoreResult<()> {
         let (Some(freeze), Some(computation)) = (&mut self.freeze, &mut self.computation) else {
             unreachable!("a computation lasts until its job completes");
         };
-        match progress {
-            HashProgress::Incomplete(hasher) => computation.hasher = Some(hasher),
-            HashProgress::Complete(root) => {
+        let (chunks, mut batch) = (mem::take(&mut hasher.new_chunks), Batch::default());
+        if self.archive.is_collecting_chunks() {
+            self.archive.add_chunks(chunks, &mut batch);
+        }
+        match hasher.get_root() {
+            None => computation.hasher = Some(hasher),
+            Some(root) => {
                 debug!(height = freeze.height, %root, "computed the state root");
                 freeze.root = Some(root);
-                let mut batch = Batch::default();
                 batch.put(Table::Metadata, FREEZE_KEY, &self.freeze);
                 for height in &computation.undo_heights {
                     batch.delete(Table::Metadata, &create_undo_key(*height));
                 }
+                self.archive.finish_snapshot(hasher.chunk_hashes, &mut batch);
                 self.computation = None;
-                self.store.write(batch)?;
             }
         }
-        Ok(())
+        if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
     }
 }

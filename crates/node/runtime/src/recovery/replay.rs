@@ -7,7 +7,7 @@ use pawl_api::RecoveredEntry;
 use pawl_certificate::{Bls, Certificate, Checkpoint, Hash};
 use pawl_chain::{Block, Genesis, compute_transactions_root, dag::Dag};
 use pawl_dag_sync::{DagBackend, DagConfig, create_gadget_genesis};
-use pawl_finality::election::HeightContext;
+use pawl_finality::{election::HeightContext, retention::load_first_retained_height};
 use pawl_gadget::Replica;
 use pawl_store::{Store, Table};
 use rand::SeedableRng;
@@ -27,6 +27,11 @@ impl Replay {
     ) -> Result<Self> {
         let gadget_genesis = create_gadget_genesis(genesis);
         pawl_gadget::check_identity(&*source_store, gadget_genesis.chain_id)?;
+        let first_height = load_first_retained_height(&*source_store)?;
+        ensure!(
+            first_height == 0,
+            "the data directory has no history before checkpoint {first_height}; use that of a node without history.retention"
+        );
         let backend = DagBackend::open(
             &DagConfig::default(),
             (genesis, &gadget_genesis),

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use pawl_api::RecoveryInfo;
+use pawl_certificate::RecoveryLink;
 use pawl_chain::Genesis;
 use pawl_client::RecoveryHistory;
 use pawl_rpc::{load_recovery_info, store_recovered_entries, store_recovery_info};
@@ -35,14 +36,13 @@ pub(crate) fn remove_halted_approvals(config: &mut NodeConfig, genesis: &Genesis
 /// Copies the history of the halted chains into the `store` of a node that serves RPC, once.
 pub(crate) fn import_history(
     config: &NodeConfig,
-    genesis: &Genesis,
+    link: Option<RecoveryLink>,
     store: &dyn Store,
 ) -> Result<()> {
-    if genesis.recovery.is_none() || config.rpc.is_none() || load_recovery_info(store)?.has_history
-    {
+    let Some(link) = link.filter(|_| config.rpc.is_some()) else { return Ok(()) };
+    if load_recovery_info(store)?.has_history {
         return Ok(());
     }
-    let link = genesis.create_recovery_link().expect("recovery is set");
     let path = get_history_path(&config.genesis_file);
     if !path.try_exists()? {
         let file = path.display();

@@ -6,3 +6,4 @@ mod property;
 mod reference;
 mod template;
 mod validation;
+mod window;

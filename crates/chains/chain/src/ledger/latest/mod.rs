@@ -16,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use changes::{ExecutionCounts, LatestChanges};
 use pawl_certificate::{Address, BlockId, Hash, PublicKey};
-use pawl_store::{Batch, Store, StoreError, StoreResult};
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
 use self::{effects_log::EffectsLog, memory_layer::MemoryLayer, stored_layer::StoredLayer};
 use super::{Account, Stake, load_body};
@@ -81,6 +81,12 @@ pub(super) struct LatestState {
 }
 
 impl LatestState {
+    /// Deletes the stored effects, once `batch` is written.
+    pub fn delete_rows(store: &dyn Store, batch: &mut Batch) -> StoreResult<()> {
+        stored_layer::delete_layer(batch);
+        store.clear_table(Table::LatestEffects)
+    }
+
     pub fn open(store: Arc<dyn Store>, memory_limit: usize) -> StoreResult<Self> {
         let mut memory = MemoryLayer::default();
         let log = EffectsLog::open(store.clone(), |effects| memory.push_back(effects))?;

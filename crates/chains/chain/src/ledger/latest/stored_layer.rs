@@ -20,7 +20,6 @@ const MAX_LISTED_TRANSACTIONS: usize = 32_768;
 const METADATA_KEY: &[u8] = b"ledger/stored-layer";
 const TABLES: [Table; 4] =
     [Table::LatestRecords, Table::LatestBlocks, Table::LatestAccounts, Table::LatestTransactions];
-const DELETION_BATCH_ROWS: usize = 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Record {
@@ -41,8 +40,8 @@ impl StoredLayer {
         if let Some((positions, stakes)) = store.load(Table::Metadata, METADATA_KEY)? {
             return Ok(Self { store, positions, stakes });
         }
-        // Version 1 of the ledger kept rows of another format in these tables.
-        TABLES.into_iter().try_for_each(|table| delete_rows(&*store, table))?;
+        // The tables may hold rows of version 1 of the ledger, or from before a snapshot.
+        TABLES.into_iter().try_for_each(|table| store.clear_table(table))?;
         let layer = Self { store, positions: 0..0, stakes: StakeOverlay::default() };
         layer.write_batch(Batch::default())?;
         Ok(layer)
@@ -180,13 +179,7 @@ fn delete_record(position: u64, effects: &BlockEffects, batch: &mut Batch) {
     batch.delete(Table::LatestRecords, &position.to_be_bytes());
 }
 
-fn delete_rows(store: &dyn Store, table: Table) -> StoreResult<()> {
-    let mut start = Vec::new();
-    while let rows @ [.., (last_key, _)] = &store.scan(table, &start, DELETION_BATCH_ROWS)?[..] {
-        let mut batch = Batch::default();
-        rows.iter().for_each(|(key, _)| batch.delete(table, key));
-        store.write(batch)?;
-        start = last_key.clone();
-    }
-    Ok(())
+/// Deletes the layer, which the next `open` creates again.
+pub(super) fn delete_layer(batch: &mut Batch) {
+    batch.delete(Table::Metadata, METADATA_KEY);
 }

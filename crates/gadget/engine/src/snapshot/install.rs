@@ -1,0 +1,126 @@
+//! Replaces the genesis state by a snapshot whose chunks are stored. Rule N5.
+//!
+//! The first batch stores the manifest and the last one deletes it, so a restart repeats an
+//! interrupted installation before anything reads the tables.
+
+use std::collections::{BTreeMap, HashSet};
+
+use pawl_certificate::Hash;
+use pawl_finality::{
+    certificate_chain::write_restored_chain, retention::save_first_retained_height,
+};
+use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table, Write, decode_value};
+use tracing::info;
+
+use super::{Archive, ArchivedSnapshot, Manifest};
+use crate::{ChainBackend, state_root::write_restored_root};
+
+const INSTALLATION_KEY: &[u8] = b"snapshot/v1/installation";
+const SCAN_ROW_COUNT: usize = 4096;
+
+/// Returns the index of the chunk's table, and its rows.
+fn load_chunk(store: &dyn Store, hash: &Hash) -> StoreResult<(usize, Vec<Entry>)> {
+    let bytes: Option<Vec<u8>> = store.load(Table::SnapshotChunks, &hash.0)?;
+    let bytes = bytes
+        .ok_or_else(|| StoreError::corrupt_row(Table::SnapshotChunks, &hash.0, "it is missing"))?;
+    let (table_index, rows): (u8, _) = decode_value(Table::SnapshotChunks, &hash.0, &bytes)?;
+    Ok((table_index.into(), rows))
+}
+
+/// Returns false, and changes nothing, if the backend cannot continue from this snapshot.
+pub(crate) fn install_snapshot<B: ChainBackend>(
+    store: &dyn Store,
+    manifest: &Manifest,
+) -> StoreResult<bool> {
+    let mut first_keys = BTreeMap::new();
+    for hash in &manifest.chunk_hashes {
+        let (index, mut rows) = load_chunk(store, hash)?;
+        first_keys.entry(B::STATE_TABLES[index]).or_insert(rows.swap_remove(0).0);
+    }
+    if !B::is_snapshot_complete(manifest, &first_keys) {
+        return Ok(false);
+    }
+    let mut batch = Batch::default();
+    batch.put(Table::Metadata, INSTALLATION_KEY, manifest);
+    store.write(batch)?;
+    complete_installation::<B>(store).map(|()| true)
+}
+
+/// Completes the installation that `store` records, if any.
+pub(crate) fn complete_installation<B: ChainBackend>(store: &dyn Store) -> StoreResult<()> {
+    let Some(manifest) = store.load::<Manifest>(Table::Metadata, INSTALLATION_KEY)? else {
+        return Ok(());
+    };
+    let height = manifest.get_height();
+    info!(height, chunk_count = manifest.chunk_hashes.len(), "installing a snapshot");
+    // For each table, the least key above the rows that are installed.
+    let mut starts = vec![Vec::new(); B::STATE_TABLES.len()];
+    for hash in &manifest.chunk_hashes {
+        let (index, rows) = load_chunk(store, hash)?;
+        let end = [&rows[rows.len() - 1].0[..], &[0]].concat();
+        replace_rows(store, B::STATE_TABLES[index], &starts[index], Some(&end), rows)?;
+        starts[index] = end;
+    }
+    for (table, start) in B::STATE_TABLES.iter().zip(starts) {
+        replace_rows(store, *table, &start, None, Vec::new())?;
+    }
+    B::restore_snapshot(store, &manifest)?;
+    delete_other_chunks(store, &manifest.chunk_hashes)?;
+
+    let (Manifest { handoff, election, chunk_hashes, .. }, mut batch) =
+        (&manifest, Batch::default());
+    election.write_rows(&handoff.checkpoint, &mut batch);
+    write_restored_chain(handoff, [&manifest.previous_committee, &election.committee], &mut batch);
+    write_restored_root(&manifest, &mut batch);
+    let (mut archive, pending_announcement) = (Archive::default(), election.pending_announcement);
+    archive.start_snapshot(
+        ArchivedSnapshot { height, pending_announcement, chunk_hashes: Vec::new() },
+        &mut batch,
+    );
+    archive.finish_snapshot(chunk_hashes.clone(), &mut batch);
+    save_first_retained_height(height + 1, &mut batch);
+    batch.delete(Table::Metadata, INSTALLATION_KEY);
+    store.write(batch)
+}
+
+/// Makes `rows` the content of `table` from `start` up to `end`. It writes only the differences.
+fn replace_rows(
+    store: &dyn Store,
+    table: Table,
+    start: &[u8],
+    end: Option<&[u8]>,
+    rows: Vec<Entry>,
+) -> StoreResult<()> {
+    let (mut rows, mut batch) = (BTreeMap::from_iter(rows), Batch::default());
+    let mut next_start = Some(start.to_vec());
+    while let Some(start) = next_start.filter(|start| end.is_none_or(|end| **start < *end)) {
+        let page = store.scan(table, &start, SCAN_ROW_COUNT)?;
+        next_start = page.get(SCAN_ROW_COUNT - 1).map(|(key, _)| [key, &[0][..]].concat());
+        for (key, value) in
+            page.into_iter().take_while(|(key, _)| end.is_none_or(|end| **key < *end))
+        {
+            match rows.get(&key) {
+                None => batch.delete(table, &key),
+                Some(restored) if *restored == value => drop(rows.remove(&key)),
+                Some(_) => {}
+            }
+        }
+    }
+    let create_write =
+        |(key, value): Entry| Write { table, key: key.into(), value: Some(value.into()) };
+    batch.writes.extend(rows.into_iter().map(create_write));
+    store.write(batch)
+}
+
+/// Deletes the chunks of the downloads that were abandoned.
+pub(super) fn delete_other_chunks(store: &dyn Store, retained: &[Hash]) -> StoreResult<()> {
+    let retained = HashSet::<&[u8]>::from_iter(retained.iter().map(|hash| &hash.0[..]));
+    let (mut start, mut batch) = (Vec::new(), Batch::default());
+    while let Some((key, _)) = store.scan(Table::SnapshotChunks, &start, 1)?.pop() {
+        if !retained.contains(&key[..]) {
+            batch.delete(Table::SnapshotChunks, &key);
+        }
+        start = [&key[..], &[0]].concat();
+    }
+    store.write(batch)
+}

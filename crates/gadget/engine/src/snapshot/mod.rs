@@ -1,0 +1,13 @@
+//! Snapshots of the final state: their storage, their exchange and their installation. Rules N2 to N5.
+
+mod archive;
+mod install;
+mod manifest;
+mod serve;
+mod sync;
+
+pub(crate) use archive::{Archive, ArchivedSnapshot};
+pub(crate) use install::{complete_installation, install_snapshot};
+pub use manifest::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};
+pub(crate) use serve::answer_request;
+pub(crate) use sync::{PageVerdict, SnapshotSync};

@@ -1,0 +1,322 @@
+//! Downloads a snapshot for a node that has executed no checkpoint. Rules N3 and N4.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use borsh::BorshSerialize;
+use pawl_certificate::{Certificate, Committee, CommitteeRecord, Hash, SignatureScheme};
+use pawl_finality::trusted_history::CheckpointId;
+use pawl_peers::ConnectionId;
+use pawl_store::{Batch, Store, StoreResult, Table};
+use tracing::info;
+
+use super::{
+    Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse,
+    install::delete_other_chunks,
+    manifest::{MAX_REQUEST_CHUNKS, ManifestError},
+};
+use crate::{
+    Context, FetchTable, GadgetConfig, Message, PAIRING_COST, Priority, RequestId, Verification,
+    state_root::compute_chunk_hash,
+};
+
+/// Certificates and blocks are not fetched for this long after the first request and after each
+/// progress. A node that gets no snapshot then executes the whole history.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A response is large, and is far more often late than lost.
+const RETRANSMIT_DELAY: Duration = Duration::from_secs(5);
+/// The number of peers that are asked at once. A request counts for `SLOT_TIMEOUT`.
+const MAX_PARALLEL_REQUESTS: usize = 8;
+const SLOT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The result of verifying the page that a connection sent.
+pub(crate) struct PageVerdict(ConnectionId, ManifestPage, Result<Arc<Committee>, ManifestError>);
+
+struct Download {
+    manifest: Box<Manifest>,
+    /// A requested chunk moves to the back, so that another peer is asked if it does not arrive.
+    missing_hashes: VecDeque<Hash>,
+}
+
+pub(crate) struct SnapshotSync<M> {
+    store: Arc<dyn Store>,
+    scheme: Arc<dyn SignatureScheme>,
+    trusted_checkpoint: Option<CheckpointId>,
+    /// The newest committee that is shown to be genuine. `None` until `trusted_checkpoint` has arrived.
+    trusted_committee: Option<Arc<Committee>>,
+    term_length: u64,
+    /// The height of the newest manifest that has been verified.
+    manifest_height: u64,
+    download: Option<Download>,
+    fetches: FetchTable<SnapshotRequest, M>,
+    is_verifying: bool,
+    /// `None` before the first request.
+    progress_at: Option<Duration>,
+}
+
+impl<M: BorshSerialize + Clone> SnapshotSync<M> {
+    pub fn new(config: &GadgetConfig, genesis_committee: Arc<Committee>) -> Self {
+        let trusted_checkpoint = config.trusted_checkpoint.filter(|it| it.height > 0);
+        Self {
+            store: config.store.clone(),
+            scheme: config.scheme.clone(),
+            trusted_checkpoint,
+            term_length: genesis_committee.get_record().last_height,
+            trusted_committee: trusted_checkpoint.is_none().then_some(genesis_committee),
+            manifest_height: 0,
+            download: None,
+            fetches: FetchTable::default(),
+            is_verifying: false,
+            progress_at: None,
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.fetches.get_deadline()
+    }
+
+    pub fn schedule_pass(&mut self) {
+        self.fetches.schedule_pass(Duration::ZERO);
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.fetches.remove_peer(connection);
+    }
+
+    /// Returns whether the node should leave its peers' certificates and blocks alone.
+    pub fn is_progressing(&self, now: Duration) -> bool {
+        self.progress_at.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
+    }
+
+    pub fn describe_progress(&self) -> String {
+        match &self.download {
+            None => "looking for a snapshot".into(),
+            Some(Download { manifest, missing_hashes }) => format!(
+                "fetching the snapshot of checkpoint {}: {} of {} chunks remain",
+                manifest.get_height(),
+                missing_hashes.len(),
+                manifest.chunk_hashes.len()
+            ),
+        }
+    }
+
+    /// Deletes what was downloaded, once the node has started to execute the history.
+    pub fn abandon_download(self) -> StoreResult<()> {
+        delete_other_chunks(&*self.store, &[])
+    }
+
+    /// Returns the manifest once all its chunks are stored.
+    pub fn take_snapshot(&mut self) -> Option<Box<Manifest>> {
+        self.download.take_if(|it| it.missing_hashes.is_empty()).map(|it| it.manifest)
+    }
+
+    /// Starts, repeats and abandons requests.
+    pub fn advance(&mut self, context: &mut Context<M>) {
+        if !self.fetches.start_pass(context.now) {
+            return;
+        }
+        self.fetches.check_timeouts(context);
+        let now = context.now;
+        let mut peers =
+            Vec::from_iter(context.peers.iter().map(|(id, peer)| (id, peer.certified_height)));
+        peers.sort_by_key(|(connection, _)| self.fetches.get_turn_order(context, *connection));
+        for (connection, peer_height) in peers {
+            let recent_fetches =
+                self.fetches.iter().filter(|(_, it)| now < it.requested_at + SLOT_TIMEOUT);
+            if recent_fetches.count() < MAX_PARALLEL_REQUESTS
+                && self.fetches.is_available(now, connection)
+                && let Some(request) = self.select_request(peer_height)
+            {
+                self.progress_at.get_or_insert(now);
+                self.fetches.start_fetch(context, connection);
+                let create_message = |id| {
+                    Message::Snapshot(SnapshotMessage::Request { id, request: request.clone() })
+                };
+                self.fetches.send_request(
+                    context,
+                    connection,
+                    request.clone(),
+                    RETRANSMIT_DELAY,
+                    create_message,
+                );
+            }
+        }
+    }
+
+    /// Returns what to ask of a peer that claims `peer_height`.
+    fn select_request(&mut self, peer_height: u64) -> Option<SnapshotRequest> {
+        // Such a peer has a later snapshot, and is about to delete this one.
+        if peer_height >= self.manifest_height.saturating_add(self.term_length.saturating_mul(2)) {
+            return Some(match &self.trusted_committee {
+                Some(committee) => {
+                    SnapshotRequest::Manifest { trusted_term: committee.get_record().term }
+                }
+                None => SnapshotRequest::Checkpoint { height: self.trusted_checkpoint?.height },
+            })
+            .filter(|_| !self.is_verifying);
+        }
+        let missing_hashes = &mut self
+            .download
+            .as_mut()
+            .filter(|_| peer_height > self.manifest_height)?
+            .missing_hashes;
+        let hashes = Vec::from_iter(missing_hashes.iter().take(MAX_REQUEST_CHUNKS).copied());
+        missing_hashes.rotate_left(hashes.len());
+        (!hashes.is_empty()).then_some(SnapshotRequest::Chunks(hashes))
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context<M>,
+        connection: ConnectionId,
+        id: RequestId,
+        response: SnapshotResponse,
+    ) -> StoreResult<()> {
+        let Some(request) = self.fetches.take_fetch(connection, id) else { return Ok(()) };
+        match (request, response) {
+            (_, SnapshotResponse::Unavailable) => {
+                self.fetches.record_failure(context.now, connection)
+            }
+            (SnapshotRequest::Checkpoint { .. }, SnapshotResponse::Checkpoint(checkpoint)) => {
+                self.receive_trusted_checkpoint(context, connection, *checkpoint)?;
+            }
+            (SnapshotRequest::Manifest { trusted_term }, SnapshotResponse::Manifest(page)) => {
+                self.start_verification(context, connection, trusted_term, page);
+            }
+            (SnapshotRequest::Chunks(hashes), SnapshotResponse::Chunks(chunks)) => {
+                self.receive_chunks(context, connection, &hashes, chunks)?;
+            }
+            _ => context
+                .peers
+                .disconnect(connection, "a snapshot response does not match its request"),
+        }
+        Ok(())
+    }
+
+    fn receive_trusted_checkpoint(
+        &mut self,
+        context: &mut Context<M>,
+        connection: ConnectionId,
+        (certificate, record): (Certificate, CommitteeRecord),
+    ) -> StoreResult<()> {
+        let checkpoint = &certificate.checkpoint;
+        let is_genuine = |committee: &Committee| {
+            Some(CheckpointId::from_checkpoint(checkpoint)) == self.trusted_checkpoint
+                && checkpoint.chain_id == context.checkpoints.get_chain_id()
+                && certificate.clone().verify(&*self.scheme, committee).is_ok()
+        };
+        let Some(committee) = Committee::new(record).ok().filter(is_genuine) else {
+            context.peers.disconnect(connection, "its history lacks trusted_checkpoint");
+            return Ok(());
+        };
+        // Rule U6. Certificate sync then reports the expiry.
+        if self.trusted_committee.is_some()
+            || context.checkpoints.certificates.is_expired(checkpoint, committee.get_record())
+        {
+            self.fetches.record_failure(context.now, connection);
+            return Ok(());
+        }
+        self.store_history(&[(certificate, committee.get_record().clone())])?;
+        (self.trusted_committee, self.progress_at) = (Some(Arc::new(committee)), Some(context.now));
+        Ok(())
+    }
+
+    /// Stores verified certificates and records, which later nodes ask for.
+    fn store_history(&self, handoffs: &[(Certificate, CommitteeRecord)]) -> StoreResult<()> {
+        let mut batch = Batch::default();
+        for (certificate, record) in handoffs {
+            batch.put(
+                Table::Certificates,
+                &certificate.checkpoint.height.to_be_bytes(),
+                certificate,
+            );
+            batch.put(Table::Committees, &record.term.to_be_bytes(), record);
+        }
+        self.store.write(batch)
+    }
+
+    fn start_verification(
+        &mut self,
+        context: &mut Context<M>,
+        connection: ConnectionId,
+        trusted_term: u64,
+        page: ManifestPage,
+    ) {
+        let is_current =
+            |it: &Arc<Committee>| it.get_record().term == trusted_term && !self.is_verifying;
+        let Some(trusted) = self.trusted_committee.clone().filter(is_current) else { return };
+        let (scheme, cost) = (self.scheme.clone(), PAIRING_COST * (page.handoffs.len() as u32 + 1));
+        self.is_verifying = true;
+        context.start_verification(Verification::new(Priority::Chain, cost, move || {
+            let result = page.verify(&*scheme, trusted);
+            PageVerdict(connection, page, result)
+        }));
+    }
+
+    pub fn handle_verdict(
+        &mut self,
+        context: &mut Context<M>,
+        PageVerdict(connection, page, result): PageVerdict,
+    ) -> StoreResult<()> {
+        self.is_verifying = false;
+        self.schedule_pass();
+        match result {
+            Ok(committee) => self.trusted_committee = Some(committee),
+            Err(error) => {
+                context.peers.disconnect(connection, format!("invalid snapshot manifest: {error}"));
+                return Ok(());
+            }
+        }
+        self.store_history(&page.handoffs)?;
+        if let Some(manifest) = page.manifest.filter(|it| it.get_height() > self.manifest_height) {
+            self.start_download(manifest)?;
+        } else if page.handoffs.is_empty() {
+            self.fetches.record_failure(context.now, connection);
+            return Ok(());
+        }
+        self.progress_at = Some(context.now);
+        Ok(())
+    }
+
+    /// Keeps the chunks that an earlier process or manifest has brought.
+    fn start_download(&mut self, manifest: Box<Manifest>) -> StoreResult<()> {
+        let mut missing_hashes = VecDeque::new();
+        for hash in &manifest.chunk_hashes {
+            if !self.store.contains_prefix(Table::SnapshotChunks, &hash.0)? {
+                missing_hashes.push_back(*hash);
+            }
+        }
+        self.manifest_height = manifest.get_height();
+        let (chunk_count, missing_count) = (manifest.chunk_hashes.len(), missing_hashes.len());
+        info!(height = self.manifest_height, chunk_count, missing_count, "fetching a snapshot");
+        self.download = Some(Download { manifest, missing_hashes });
+        Ok(())
+    }
+
+    fn receive_chunks(
+        &mut self,
+        context: &mut Context<M>,
+        connection: ConnectionId,
+        hashes: &[Hash],
+        chunks: Vec<Vec<u8>>,
+    ) -> StoreResult<()> {
+        let Some(Download { missing_hashes, .. }) = &mut self.download else { return Ok(()) };
+        let mut batch = Batch::default();
+        for (hash, chunk) in hashes.iter().zip(chunks) {
+            if compute_chunk_hash(&chunk) != *hash {
+                context
+                    .peers
+                    .disconnect(connection, format!("snapshot chunk {hash} has another hash"));
+                break;
+            }
+            if let Some(index) = missing_hashes.iter().rposition(|missing| missing == hash) {
+                missing_hashes.remove(index);
+                batch.put(Table::SnapshotChunks, &hash.0, &chunk);
+            }
+        }
+        match batch.writes.is_empty() {
+            true => self.fetches.record_failure(context.now, connection),
+            false => self.progress_at = Some(context.now),
+        }
+        self.store.write(batch)
+    }
+}

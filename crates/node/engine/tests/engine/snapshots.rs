@@ -1,0 +1,253 @@
+//! Pruning and snapshot sync. Rules N1 to N6.
+
+use std::time::Duration;
+
+use pawl_certificate::{Address, Amount, Hash, hash_value};
+use pawl_chain::GenesisAccount;
+use pawl_engine::*;
+use pawl_status::FinalityState;
+use pawl_store::{MemoryStore, Store, StoreReader, Table};
+
+use crate::network::*;
+
+const TERM_LENGTH: u64 = 8;
+
+fn set_retention(config: &mut EngineConfig) {
+    config.retention = Some(Duration::from_secs(1));
+}
+
+/// Returns a network whose state has `account_chunk_count` chunks of accounts, after 80 checkpoints.
+fn create_network(account_chunk_count: u32, configure: fn(&mut EngineConfig)) -> Network {
+    let mut network = Network::new(0);
+    let parameters = &mut network.genesis.parameters;
+    (parameters.term_length, parameters.reference_depth) = (TERM_LENGTH, 16);
+    parameters.is_test_network = true;
+    network.genesis.accounts.extend((4096..account_chunk_count * 4096).map(|index| {
+        GenesisAccount { address: Address(hash_value("test", &index).0), balance: Amount(1) }
+    }));
+    network.add_node(configure);
+    run_to_height(&mut network, 80);
+    network
+}
+
+/// Sends a transfer each second.
+fn run_to_height(network: &mut Network, height: u64) {
+    while network.get_status(0).checkpoint_height < height {
+        assert!(network.now < Duration::from_secs(1000), "checkpoint {height} was not reached");
+        let queries = network.engines[0].query(network.now).unwrap();
+        let sender = network.genesis.accounts[0].address;
+        let nonce = queries.mempool.get_next_nonce(queries.ledger, &sender).unwrap();
+        let transfer = network.create_transfer(nonce, 1);
+        network.engines[0].submit_transactions(network.now, &[transfer]).unwrap();
+        network.run_for(1.0);
+    }
+}
+
+fn count_rows(network: &Network, index: usize, table: Table) -> usize {
+    network.stores[index].scan(table, &[], usize::MAX).unwrap().len()
+}
+
+/// Runs for three terms, in which node `index` must compute the certified state roots.
+fn expect_node_to_follow(network: &mut Network, index: usize) {
+    let height = network.get_status(0).checkpoint_height + 3 * TERM_LENGTH;
+    run_to_height(network, height);
+    let status = network.get_status(index);
+    assert!(status.is_current() && status.checkpoint_height >= height - 2, "{status:?}");
+}
+
+/// Returns the least height that node `index` has executed.
+fn find_first_execution(network: &Network, index: usize) -> Option<u64> {
+    network.events.iter().find_map(|(node, event)| match event {
+        Event::Finalized { certificate, .. } if *node == index => {
+            Some(certificate.checkpoint.height)
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn pruned_node_keeps_a_constant_number_of_rows_and_every_handoff() {
+    let mut network = create_network(1, set_retention);
+    run_to_height(&mut network, 320);
+    let first_height = network.get_status(0).first_retained_height;
+    assert!((320 - 4 * TERM_LENGTH..=324 - 3 * TERM_LENGTH).contains(&first_height));
+    for table in Table::ALL.iter().copied() {
+        let handoff_count = match table {
+            Table::Certificates | Table::Committees => 320 / TERM_LENGTH as usize,
+            _ => 0,
+        };
+        let row_count = count_rows(&network, 0, table);
+        assert!(
+            (handoff_count..handoff_count + 120).contains(&row_count),
+            "{table:?}: {row_count}"
+        );
+    }
+}
+
+#[test]
+fn node_without_a_retention_prunes_nothing_and_executes_the_whole_history() {
+    let mut network = create_network(1, |_| {});
+    network.add_node(|_| {});
+    expect_node_to_follow(&mut network, 1);
+    assert_eq!(find_first_execution(&network, 1), Some(1));
+    assert_eq!([0, 1].map(|index| network.get_status(index).first_retained_height), [0, 0]);
+}
+
+#[test]
+fn empty_node_starts_from_the_snapshot_of_a_restored_node() {
+    let mut network = create_network(2, set_retention);
+    network.add_node(set_retention);
+    expect_node_to_follow(&mut network, 1);
+    network.partition_index = 1;
+    network.add_node(|config| {
+        set_retention(config);
+        config.bootstrap_addresses = vec![get_address(1)];
+    });
+    network.run_for(2.0);
+    network.partition_index = 0;
+    network.run_for(30.0);
+    expect_node_to_follow(&mut network, 2);
+    assert!(find_first_execution(&network, 1) > Some(80 - 2 * TERM_LENGTH));
+    assert!(find_first_execution(&network, 2) > Some(80));
+}
+
+#[test]
+fn snapshot_is_linked_to_a_trusted_checkpoint_before_or_after_it() {
+    let mut network = create_network(1, |_| {});
+    // The newest certified snapshot is that of checkpoint 72, and checkpoint 77 states its root.
+    for (index, height) in (1..).zip([3, 16, 72, 74, 80, 81]) {
+        while network.get_status(0).checkpoint_height < height {
+            network.run_for(0.1);
+        }
+        let certificate = network.engines[0].get_certificates().get_certificate(height).unwrap();
+        let trusted = CheckpointId::from_checkpoint(&certificate.unwrap().checkpoint);
+        network.add_node(|config| {
+            set_retention(config);
+            config.trusted_checkpoint = Some(trusted);
+        });
+        network.run_for(0.01);
+        assert_eq!(network.get_status(index).first_retained_height, 73, "trusted height {height}");
+    }
+    network.add_node(|config| {
+        set_retention(config);
+        config.trusted_checkpoint = Some(CheckpointId { height: 74, hash: Hash([1; 32]) });
+    });
+    (1..=6).for_each(|index| expect_node_to_follow(&mut network, index));
+    assert_eq!(network.get_status(7).checkpoint_height, 0);
+
+    let store = MemoryStore::clone(&network.stores[1]);
+    let trusted = Some(CheckpointId { height: 5, hash: Hash([1; 32]) });
+    let result = network.open_node(store, |config| config.trusted_checkpoint = trusted);
+    assert!(matches!(result, Err(EngineError::PrunedTrustedCheckpoint { .. })));
+}
+
+#[test]
+fn node_that_needs_pruned_history_says_so() {
+    let mut network = create_network(1, set_retention);
+    network.add_node(|_| {});
+    network.run_for(3.0);
+    let status = network.get_status(1);
+    assert_eq!((status.checkpoint_height, status.finality), (0, FinalityState::Syncing));
+    assert!(status.reason.contains("its peers have pruned checkpoint 1;"), "{}", status.reason);
+}
+
+/// Adds a node whose only peer is the scripted one, which claims the height of node 0.
+fn add_isolated_node(network: &mut Network, store: MemoryStore) -> usize {
+    let configure = |config: &mut EngineConfig| {
+        set_retention(config);
+        config.bootstrap_addresses.clear();
+    };
+    network.open_node(store, configure).unwrap();
+    let (index, mut hello) = (network.engines.len() - 1, network.create_hello());
+    network.attach_peer(index, hello.clone());
+    hello.status.checkpoint_height = network.get_status(0).checkpoint_height;
+    network.send_message(index, Message::Link(LinkMessage::Status(hello.status)));
+    index
+}
+
+fn take_snapshot_message(network: &mut Network) -> SnapshotMessage {
+    let mut messages = network.scripted_inbox.drain(..).filter_map(|message| match message {
+        Message::Snapshot(message) => Some(message),
+        _ => None,
+    });
+    messages.next().expect("no snapshot message was sent")
+}
+
+/// Answers the request of node `index` with that of node 0, after `alter`. Returns the request.
+fn forward_request(
+    network: &mut Network,
+    index: usize,
+    alter: impl FnOnce(&mut SnapshotResponse),
+) -> SnapshotRequest {
+    let message = take_snapshot_message(network);
+    network.send_message(0, Message::Snapshot(message.clone()));
+    let (SnapshotMessage::Request { request, .. }, SnapshotMessage::Response { id, mut response }) =
+        (message, take_snapshot_message(network))
+    else {
+        panic!("expected a request and a response");
+    };
+    alter(&mut response);
+    network.send_message(index, Message::Snapshot(SnapshotMessage::Response { id, response }));
+    request
+}
+
+#[test]
+fn altered_manifest_costs_the_link() {
+    let alterations: [fn(&mut ManifestPage, &mut Manifest); _] = [
+        |page, _| drop(page.handoffs.pop()),
+        |page, _| page.handoffs[2].0.signature = page.handoffs[1].0.signature,
+        |_, manifest| manifest.handoff.signature = manifest.root_certificate.signature,
+        |_, manifest| manifest.root_certificate.signature = manifest.handoff.signature,
+        |_, manifest| manifest.previous_committee.seed = Hash::ZERO,
+        |_, manifest| manifest.election.committee.seed = Hash::ZERO,
+        |_, manifest| manifest.election.stake_table.entries[0].amount.0 += 1,
+        |_, manifest| manifest.election.accumulator_peaks.reverse(),
+        |_, manifest| manifest.chunk_hashes.truncate(2),
+        |_, manifest| manifest.chunk_hashes.swap(0, 1),
+    ];
+    let mut network = create_network(1, |_| {});
+    network.attach_peer(0, network.create_hello());
+    for (case, alter) in alterations.into_iter().enumerate() {
+        let index = add_isolated_node(&mut network, MemoryStore::default());
+        forward_request(&mut network, index, |response| {
+            let SnapshotResponse::Manifest(page) = response else { panic!("{response:?}") };
+            let mut manifest = page.manifest.take().unwrap();
+            alter(page, &mut manifest);
+            page.manifest = Some(manifest);
+        });
+        let reason = network.disconnect_reason.take().unwrap_or_default();
+        assert!(reason.starts_with("invalid snapshot manifest"), "case {case}: {reason}");
+    }
+}
+
+#[test]
+fn altered_chunk_costs_the_link_and_a_restart_keeps_the_others() {
+    let mut network = create_network(5, |_| {});
+    network.attach_peer(0, network.create_hello());
+    let index = add_isolated_node(&mut network, MemoryStore::default());
+    forward_request(&mut network, index, |_| {});
+    forward_request(&mut network, index, |_| {});
+    let request = forward_request(&mut network, index, |response| {
+        let SnapshotResponse::Chunks(chunks) = response else { panic!("{response:?}") };
+        *chunks[1].last_mut().unwrap() ^= 1;
+    });
+    assert!(network.disconnect_reason.take().unwrap().contains("has another hash"));
+    assert!(network.get_status(index).reason.contains("2 of 7 chunks remain"));
+
+    let store = MemoryStore::clone(&network.stores[index]);
+    let index = add_isolated_node(&mut network, store);
+    forward_request(&mut network, index, |_| {});
+    let SnapshotRequest::Chunks(hashes) = request else { panic!("{request:?}") };
+    assert_eq!(
+        forward_request(&mut network, index, |_| {}),
+        SnapshotRequest::Chunks(hashes[1..].to_vec())
+    );
+    let status = network.get_status(index);
+    assert!(status.checkpoint_height == 72 && !status.is_current(), "{status:?}");
+    let root = compute_state_root::<DagBackend>(
+        network.stores[index].create_snapshot(),
+        network.engines[index].get_election(),
+    );
+    let certificate = network.engines[0].get_certificates().get_certificate(77).unwrap().unwrap();
+    assert_eq!(root.ok(), certificate.checkpoint.state_root);
+}

@@ -1,0 +1,103 @@
+//! The answers of a node that has pruned its history.
+
+use pawl_certificate::{Amount, encode};
+use pawl_chain::{AccountKey, Action};
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, OWNER, wait_until};
+
+const PRUNED_CODE: i64 = 1007;
+
+fn set_retention(fixture: &Fixture, retention: &str) {
+    fixture.edit_file(
+        "node.toml",
+        "log.format",
+        &format!("history.retention = '{retention}'\nlog.format"),
+    );
+}
+
+#[test]
+fn pruned_history_is_never_reported_as_absent() {
+    let fixture = Fixture::new();
+    let mut genesis: Value = serde_json::from_str(&fixture.read_file("genesis.json")).unwrap();
+    genesis["parameters"]["term_length"] = 4.into();
+    genesis["parameters"]["is_test_network"] = true.into();
+    fixture.write_file("genesis.json", &genesis.to_string());
+    let node = fixture.start_node();
+    let chain_id = node.wait_for_checkpoint(1).chain_id;
+    let create_transfer = |amount| {
+        let action = Action::Transfer {
+            recipient: OWNER.parse().unwrap(),
+            amount: Amount(amount),
+            memo: String::new(),
+        };
+        let transaction = AccountKey::derive_test_key(0).sign_transaction(&chain_id, 0, action);
+        json!({"transaction": const_hex::encode_prefixed(encode(&transaction))})
+    };
+    let transaction =
+        node.call_method("pawl_sendTransaction", &create_transfer(1)).unwrap()["result"].take();
+    let page = wait_until("the deposit", || {
+        let page = node.call_method("pawl_getDeposits", &json!({"limit": 1}))?["result"].take();
+        page["deposits"][0].is_object().then_some(page)
+    });
+    let deposit_height = page["deposits"][0]["checkpoint_height"].as_u64().unwrap();
+    let block = node.call_method("pawl_getBlock", &json!({"block": 1})).unwrap()["result"].take();
+    drop(node);
+
+    set_retention(&fixture, "1ms");
+    let node = fixture.start_node();
+    wait_until("the pruning", || {
+        (node.get_status().first_retained_height > deposit_height + 8).then_some(())
+    });
+    let requests = [
+        ("pawl_getBlock", json!({"block": 1})),
+        ("pawl_getBlock", json!({"block": block["hash"]})),
+        ("pawl_getHeaders", json!({"height": 1})),
+        ("pawl_getDag", json!({"height": 1})),
+        ("pawl_getDeposits", json!({})),
+        ("pawl_getDeposits", json!({"cursor": page["next_cursor"]})),
+        ("pawl_getCheckpoints", json!({"height": 4, "wait_ms": 30_000})),
+        ("pawl_getCertificate", json!({"height": 1})),
+        ("pawl_getCertificates", json!({"height": 4})),
+        ("pawl_getReceipts", json!({"height": 4})),
+        ("pawl_getHistoryProof", json!({"height": 4, "trusted_term": 2})),
+        ("pawl_getStakeTable", json!({"term": 0})),
+        ("pawl_getTransaction", transaction.clone()),
+        ("pawl_getDepositProof", transaction),
+        ("pawl_sendTransaction", create_transfer(1)),
+        ("pawl_sendTransaction", create_transfer(2)),
+    ];
+    // Blocks are deleted after their checkpoints.
+    wait_until("a pruned block", || {
+        node.call_method(requests[0].0, &requests[0].1)?.get("error").cloned()
+    });
+    for (method, parameters) in requests {
+        let error = node.call_method(method, &parameters).unwrap()["error"].take();
+        assert_eq!(error["code"], PRUNED_CODE, "{method} {parameters}: {error}");
+        assert!(error["data"]["first_retained_height"].as_u64() > Some(deposit_height));
+    }
+    assert!(node.call_method("pawl_getDag", &json!({})).unwrap()["result"].is_object());
+
+    // A proof verifies from the genesis record, through the retained handoffs.
+    drop(node);
+    fixture.edit_file("node.toml", "'1ms'", "'1h'");
+    let node = fixture.start_node();
+    let command =
+        format!("wallet send --test-account 0 --to {OWNER} --amount 5 --rpc-url {}", node.rpc_url);
+    let parameters =
+        json!({"transaction_hash": fixture.run_pawl(&command).trim(), "trusted_term": 0});
+    for (name, method, parameters) in [
+        ("proof.json", "pawl_getDepositProof", parameters),
+        ("record.json", "pawl_getCommittee", json!({"height": 1})),
+    ] {
+        fixture.write_file(name, &node.call_method(method, &parameters).unwrap().to_string());
+    }
+    fixture.run_pawl("verify --committee record.json proof.json");
+}
+
+#[test]
+fn retention_below_a_day_is_refused() {
+    let fixture = Fixture::new();
+    set_retention(&fixture, "6m");
+    fixture.expect_failure("node --config node.toml", "history.retention is 360s, below one day");
+}
