@@ -79,6 +79,8 @@ pub struct NodeConfig {
     pub outbound_peer_count: usize,
     /// How much faster than simulated time the node's monotonic clock runs.
     pub clock_drift_ppm: i64,
+    /// With it the node prunes, and starts from a snapshot if its disk is empty.
+    pub retention: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -115,6 +117,7 @@ impl NodeConfig {
             site: 0,
             outbound_peer_count: 3,
             clock_drift_ppm: 0,
+            retention: None,
         }
     }
 

@@ -50,6 +50,8 @@ fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
         "stale_answers_withheld",
         "freshness_checks_with_faulty_keys",
         "sybil_peers_dialed",
+        "pruned_nodes",
+        "snapshots_installed",
     ] {
         assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
     }

@@ -36,6 +36,7 @@ fn get_message_name(message: &Message<BitcoinMessage>) -> &'static str {
         Message::Certificate(_) => "certificate",
         Message::Voter(_) => "voter",
         Message::Link(LinkMessage::Status(_)) => "status",
+        Message::Snapshot(_) => "snapshot",
         Message::Link(_) => "link_management",
     }
 }

@@ -5,6 +5,7 @@ mod changes;
 mod faults;
 mod hardware;
 mod network;
+mod pruning;
 
 use std::{ops::Range, time::Duration};
 
@@ -87,6 +88,7 @@ impl Scenario {
         generator.add_slow_hardware();
         generator.add_proposer_guard_losses();
         generator.add_protocol_changes();
+        generator.add_pruned_nodes();
         let Generator { config, mut actions, duration, .. } = generator;
         actions.sort_by_key(|&(time, _)| time);
         Self { config, actions, duration }

@@ -235,7 +235,10 @@ impl Simulation {
         }
         (0..self.nodes.len()).any(|other| {
             let replica = &mut self.nodes[other];
-            let is_candidate = other != node && replica.is_honest && replica.final_height >= height;
+            let is_candidate = other != node
+                && replica.is_honest
+                && replica.final_height >= height
+                && self.config.nodes[other].retention.is_none();
             is_candidate
                 && replica.get_engine().is_some_and(|engine| {
                     blocks

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use pawl_adversary::get_spender_address;
 use pawl_certificate::{Address, Hash, Receipt};
-use pawl_chain::{ledger::StateView, mempool::TransactionState};
+use pawl_chain::{
+    ledger::{Ledger, StateView},
+    mempool::TransactionState,
+};
 use pawl_observer::describe_credit;
 
 use super::Simulation;
@@ -41,6 +44,13 @@ fn is_deposit(receipt: &Receipt) -> bool {
         && ![receipt.sender, receipt.recipient].contains(&get_spender_address())
 }
 
+fn find_wrong_balance(ledger: &Ledger, balances: &BTreeMap<Address, u64>) -> Option<String> {
+    balances.iter().find_map(|(address, &expected)| {
+        let actual = ledger.get_account(address, StateView::Final).map(|account| account.balance.0);
+        (actual != Ok(expected)).then(|| format!("{address} has {actual:?}, expected {expected}"))
+    })
+}
+
 impl Simulation {
     /// Lets the consumers of `node` credit what it reports final.
     pub(super) fn credit_deposits(&mut self, node: usize) {
@@ -51,11 +61,16 @@ impl Simulation {
                 continue;
             }
             let Some(pages) = self.call_process(node, |process, _| {
-                let ledger = process.get_engine().get_ledger();
-                Ok(ledger.scan_receipts(cursor + 1, (height - cursor) as usize)?)
+                let engine = process.get_engine();
+                let is_retained =
+                    cursor + 1 >= engine.get_certificates().get_first_retained_height();
+                let scan_receipts =
+                    || engine.get_ledger().scan_receipts(cursor + 1, (height - cursor) as usize);
+                Ok(is_retained.then(scan_receipts).transpose()?)
             }) else {
                 return;
             };
+            let Some(pages) = pages else { continue };
             let consumer = &mut self.consumers[index];
             (consumer.cursor, consumer.advanced_at) = (height, self.now);
             for (checkpoint_height, receipts) in pages.into_iter().filter(|page| page.0 <= height) {
@@ -72,6 +87,9 @@ impl Simulation {
     /// Credits the whole ledger of `node` as a new consumer, and compares the credits with that
     /// node's final balances and transaction index.
     pub(super) fn audit_ledger(&mut self, node: usize) {
+        if self.config.nodes[node].retention.is_some() {
+            return self.audit_pruned_ledger(node);
+        }
         self.consumers.push(Consumer::new(node));
         self.credit_deposits(node);
         let Some((engine, consumer)) = self.nodes[node].get_engine().zip(self.consumers.last())
@@ -88,12 +106,7 @@ impl Simulation {
         for receipt in unreported.iter().flat_map(|page| &page.1).filter(|it| is_deposit(it)) {
             *balances.entry(receipt.recipient).or_default() += receipt.amount.0;
         }
-        let wrong_balance = balances.iter().find_map(|(address, &expected)| {
-            let actual =
-                ledger.get_account(address, StateView::Final).map(|account| account.balance.0);
-            (actual != Ok(expected))
-                .then(|| format!("{address} has {actual:?}, expected {expected}"))
-        });
+        let wrong_balance = find_wrong_balance(ledger, &balances);
         let wrong_state = consumer.credited.iter().find_map(|(hash, &height)| {
             match engine.get_mempool().get_transaction_state(ledger, hash) {
                 Ok(Some(TransactionState::Final { checkpoint_height, .. }))
@@ -105,6 +118,27 @@ impl Simulation {
             }
         });
         if let Some(difference) = wrong_balance.or(wrong_state) {
+            self.report_error("LedgerAudit", node, difference);
+        }
+    }
+
+    /// Compares the final balances of `node`, which lacks old receipts, with the first consumer's credits.
+    fn audit_pruned_ledger(&mut self, node: usize) {
+        let Some((engine, consumer)) = self.nodes[node].get_engine().zip(self.consumers.first())
+        else {
+            return;
+        };
+        let first_height = engine.get_certificates().get_first_retained_height();
+        self.outcome.coverage.add_count("pruned_nodes", (first_height > 0).into());
+        let (ledger, mut balances) = (engine.get_ledger(), consumer.balances.clone());
+        let later = ledger.scan_receipts(consumer.cursor + 1, usize::MAX).unwrap_or_default();
+        for receipt in later.iter().flat_map(|page| &page.1).filter(|it| is_deposit(it)) {
+            *balances.entry(receipt.recipient).or_default() += receipt.amount.0;
+        }
+        let last_credit_height = consumer.credited.values().copied().max().unwrap_or(0);
+        if engine.get_checkpoints().get_executed().height >= last_credit_height
+            && let Some(difference) = find_wrong_balance(ledger, &balances)
+        {
             self.report_error("LedgerAudit", node, difference);
         }
     }

@@ -51,6 +51,9 @@ impl Simulation {
                     "reorgs_of_10_or_more_blocks"
                 });
             }
+            Event::SnapshotInstalled { .. } => {
+                self.outcome.coverage.increment("snapshots_installed")
+            }
             Event::ForkRefused(_) if is_honest => self.outcome.coverage.increment("forks_refused"),
             Event::Finalized { certificate, committee } => {
                 self.nodes[node].final_height = certificate.checkpoint.height;
