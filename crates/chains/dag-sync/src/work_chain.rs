@@ -70,6 +70,10 @@ impl InclusionSource for DagBackend {
         self.mirror.dag.get_next_arrival_index()
     }
 
+    fn is_saturated(&self) -> bool {
+        DagBackend::is_saturated(self)
+    }
+
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
         // Executing blocks that are about to be final would double the cost of catching up.
         if self.is_catching_up {

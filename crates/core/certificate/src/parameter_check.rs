@@ -54,10 +54,7 @@ impl Parameters {
         let Self { seat_count, cohort_count, limits, defense, stake, .. } = *self;
         let before_version_3 = |range| if version < 3 { range } else { 0..=0 };
         let from_version_3 = |range| if version < 3 { 0..=0 } else { range };
-        let (old, new) = (
-            "version 3 has block_interval_ms and defense_window_ms instead",
-            "it requires version 3",
-        );
+        let (old, new) = ("version 3 has defense_window_ms in its place", "it requires version 3");
         let (old, new) = if version < 3 { ("", new) } else { (old, "") };
         check_bounds([
             ("difficulty", self.difficulty, 1..=u64::MAX, ""),
@@ -91,14 +88,14 @@ impl Parameters {
             (
                 "defense.lateness_block_count",
                 defense.lateness_block_count.into(),
-                before_version_3(1..=MAX_COUNT),
-                old,
+                u64::from(version < 3)..=MAX_COUNT,
+                "",
             ),
             (
                 "defense.min_block_count",
                 defense.min_block_count.into(),
-                before_version_3(1..=MAX_COUNT),
-                old,
+                u64::from(version < 3)..=MAX_COUNT,
+                "",
             ),
             ("defense.late_delay_count", defense.late_delay_count.into(), 1..=MAX_COUNT, ""),
             (

@@ -156,7 +156,7 @@ impl Parameters {
     }
 
     /// Returns these parameters as a chain of `version` has them: without the fields that it lacks,
-    /// and with the default of those that it adds. `defense` gets the default of `version`, if that differs.
+    /// and with the default of those that it adds.
     pub fn to_version(self, version: u16) -> Self {
         let Self { revision, limits, stake, .. } = Self::DEFAULT;
         let with_fields_of = |source: Self| Self {
@@ -170,7 +170,14 @@ impl Parameters {
         match (version, self.is_within_version(2)) {
             (..=1, _) => Self { revision, limits, stake, ..with_fields_of(Self::VERSION_1) },
             (2, false) => with_fields_of(Self::VERSION_1),
-            (3.., true) => with_fields_of(Self::DEFAULT),
+            (3.., true) => Self {
+                defense: DefenseParameters {
+                    initial_window_heights: 0,
+                    max_window_heights: 0,
+                    ..self.defense
+                },
+                ..with_fields_of(Self::DEFAULT)
+            },
             _ => self,
         }
     }
@@ -227,6 +234,11 @@ mod tests {
     fn conversion_fills_in_defaults() {
         assert_eq!(Parameters::DEFAULT.to_version(1), Parameters::VERSION_1);
         assert_eq!(Parameters::DEFAULT.to_version(2), Parameters::VERSION_1);
-        assert_eq!(Parameters::VERSION_1.to_version(3), Parameters::DEFAULT);
+        let upgraded = Parameters::VERSION_1.to_version(3);
+        assert_eq!(upgraded, Parameters { defense: upgraded.defense, ..Parameters::DEFAULT });
+        assert_eq!(
+            (upgraded.defense.lateness_percent, upgraded.defense.max_window_heights),
+            (50, 0)
+        );
     }
 }

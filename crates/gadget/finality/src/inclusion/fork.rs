@@ -1,58 +1,79 @@
 //! Tells a fork that much of the hash power is on from one that a small miner can make.
 
-use std::time::Duration;
-
 use pawl_certificate::Hash;
 use pawl_store::StoreResult;
 
-use super::{InclusionChain, tree::BlockTree};
+use super::InclusionChain;
 
 /// This many side blocks contest a pivot chain of any length.
-const MAX_COUNTED_BLOCKS: u64 = 4096;
+const MAX_CONTESTING_BLOCKS: u64 = 4096;
+/// Upper bound on the blocks that one search for a branch visits.
+const MAX_VISITED_BLOCKS: usize = 1 << 14;
 
-/// Returns whether the subtrees of `side_roots`, which are children of the pivot block at `fork_height`,
-/// have half as many blocks as the pivot chain above it.
-fn is_contested(
-    chain: &dyn InclusionChain,
-    fork_height: u64,
-    mut side_roots: Vec<Hash>,
-) -> StoreResult<bool> {
-    let length = chain.get_pivot_chain().get_height_range().1.saturating_sub(fork_height);
-    let mut missing_count = length.div_ceil(2).clamp(1, MAX_COUNTED_BLOCKS) as usize;
-    while missing_count > side_roots.len()
-        && let Some(hash) = side_roots.pop()
-    {
-        missing_count -= 1;
-        side_roots.extend(chain.list_children(&hash, missing_count)?.iter().map(|it| it.hash));
-    }
-    Ok(missing_count <= side_roots.len())
+/// Returns the number of side blocks that contest the pivot chain above `fork_height`.
+fn count_contesting_blocks(chain: &dyn InclusionChain, fork_height: u64) -> usize {
+    let length = chain.get_pivot_chain().get_height_range().1 - fork_height;
+    length.div_ceil(2).min(MAX_CONTESTING_BLOCKS) as usize
 }
 
-/// Returns whether the side branches of the base together contest the pivot chain.
+/// Returns `blocks` and their descendants, breadth first, until that list has `limit` blocks.
+fn list_subtrees(
+    chain: &dyn InclusionChain,
+    mut blocks: Vec<Hash>,
+    limit: usize,
+) -> StoreResult<Vec<Hash>> {
+    let mut index = 0;
+    while index < blocks.len() && blocks.len() < limit {
+        let children = chain.list_children(&blocks[index], limit - blocks.len())?;
+        blocks.extend(children.iter().map(|child| child.hash));
+        index += 1;
+    }
+    Ok(blocks)
+}
+
+/// Returns the pivot child of the pivot block `parent`, which is below the tip, and up to `limit` others.
+fn split_children(
+    chain: &dyn InclusionChain,
+    (parent_hash, parent_height): (Hash, u64),
+    limit: usize,
+) -> StoreResult<(Hash, Vec<Hash>)> {
+    let pivot_child = chain.get_pivot_chain().get_timed_block(parent_height + 1)?.0.hash;
+    let children = chain.list_children(&parent_hash, limit + 1)?.into_iter().map(|it| it.hash);
+    Ok((pivot_child, children.filter(|hash| *hash != pivot_child).collect()))
+}
+
+/// Returns whether the side branches of `base` together contest the pivot chain.
 pub(super) fn is_base_contested(
     chain: &dyn InclusionChain,
-    (base_hash, base_height): (Hash, u64),
+    base: (Hash, u64),
 ) -> StoreResult<bool> {
-    let pivot_chain = chain.get_pivot_chain();
-    if pivot_chain.get_height_range().1 <= base_height {
+    if chain.get_pivot_chain().get_height_range().1 <= base.1 {
         return Ok(false);
     }
-    let pivot_child = pivot_chain.get_timed_block(base_height + 1)?.0.hash;
-    let children = chain.list_children(&base_hash, MAX_COUNTED_BLOCKS as usize + 1)?;
-    let side_roots = children.iter().map(|child| child.hash).filter(|hash| *hash != pivot_child);
-    is_contested(chain, base_height, side_roots.collect())
+    let block_count = count_contesting_blocks(chain, base.1);
+    let (_, side_roots) = split_children(chain, base, block_count)?;
+    Ok(list_subtrees(chain, side_roots, block_count)?.len() >= block_count)
 }
 
-/// Rule I7. Returns whether the side block at `index` displaces a pivot time that exceeds the greatest
-/// lateness by `max_displaced_time`, although its branch does not contest the pivot chain.
-pub(super) fn is_too_deep(
+/// Returns whether `hash` is on a side branch that contests the pivot chain, and that forks from `base`
+/// or a later block below `end_height`. It executes no block.
+pub(super) fn is_on_contesting_branch(
     chain: &dyn InclusionChain,
-    tree: &BlockTree,
-    index: usize,
-    max_displaced_time: Duration,
+    hash: &Hash,
+    (mut parent_hash, base_height): (Hash, u64),
+    end_height: u64,
 ) -> StoreResult<bool> {
-    let side_root = tree.find_side_root(index);
-    let fork_height = tree.root_height + side_root.parent_index as u64;
-    Ok(tree.get_displaced_time(side_root) > max_displaced_time + tree.max_lateness
-        && !is_contested(chain, fork_height, vec![side_root.block.hash])?)
+    let mut free_count = MAX_VISITED_BLOCKS;
+    for height in (base_height..end_height).take(MAX_VISITED_BLOCKS) {
+        let side_roots;
+        (parent_hash, side_roots) = split_children(chain, (parent_hash, height), free_count)?;
+        for side_root in side_roots {
+            let branch = list_subtrees(chain, vec![side_root], free_count)?;
+            if branch.contains(hash) {
+                return Ok(branch.len() >= count_contesting_blocks(chain, height));
+            }
+            free_count = free_count.saturating_sub(branch.len());
+        }
+    }
+    Ok(false)
 }

@@ -33,6 +33,8 @@ const SIGNER_EVIDENCE_LEVEL: f64 = 0.75;
 /// Updates per margin, without and with evidence or defense.
 const IDLE_UPDATES: u32 = 2;
 const ALERT_UPDATES: u32 = 8;
+/// After this many round changes, a signer gives up its own fork for one that contests it.
+const DEADLOCK_ROUND_CHANGES: u32 = 3;
 
 /// What the monitor knows of the newest executed checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,7 +149,9 @@ impl InclusionMonitor {
     ) -> StoreResult<Result<(), Objection>> {
         let key = (required, round_change_count);
         let Some(previous) = self.snapshot else { return Ok(Err(Objection::NoEvidence)) };
-        if let Some((_, result)) = self.last_check.filter(|it| it.0 == key) {
+        if let Some((_, result)) =
+            self.last_check.filter(|it| it.0 == key && previous.context == context)
+        {
             return Ok(result);
         }
         let stored_block_count = chain.count_stored_blocks();
@@ -254,12 +258,10 @@ impl InclusionMonitor {
         let pivot_chain = chain.get_pivot_chain();
         let is_pivot = height <= pivot_chain.get_height_range().1
             && pivot_chain.get_timed_block(height)?.0.hash == required;
-        let side_depth = thresholds.margin * SIGNER_DEPTH;
-        let depth =
-            if is_pivot { thresholds.margin * PROPOSER_DEPTH } else { side_depth + tolerance };
+        let depth = thresholds.margin * if is_pivot { PROPOSER_DEPTH } else { SIGNER_DEPTH };
         let mut tree = BlockTree::from_pivot_chain(&*chain, &self.tracker, base, depth)?;
-        if height <= tree.root_height {
-            return Ok(if is_pivot { Ok(()) } else { Err(Objection::DeepFork) });
+        if is_pivot && height <= tree.root_height {
+            return Ok(Ok(()));
         }
         let mut work_count = 0;
         if tree.needs_side_blocks(&thresholds) || !is_pivot {
@@ -267,10 +269,13 @@ impl InclusionMonitor {
         }
         work_count += tree.count_items();
         let result = match tree.nodes.iter().position(|it| it.block.hash == required) {
-            Some(index) if is_pivot || !fork::is_too_deep(&*chain, &tree, index, side_depth)? => {
-                choice::check_block(&tree, index, &thresholds, tolerance)
+            Some(index) => choice::check_block(&tree, index, &thresholds, tolerance),
+            None if round_change_count >= DEADLOCK_ROUND_CHANGES
+                && fork::is_on_contesting_branch(&*chain, &required, base, tree.root_height)? =>
+            {
+                Ok(())
             }
-            _ => Err(Objection::DeepFork),
+            None => Err(Objection::DeepFork),
         };
         self.record_work(context, now, work_count);
         Ok(result)

@@ -36,23 +36,26 @@ impl Thresholds {
         let grace = parameters.get_inclusion_grace().max(MIN_MARGIN);
         let (delay, margin) = (parameters.get_confirmation_delay(), (grace / 15).max(MIN_MARGIN));
         let defense = parameters.defense;
-        // Version 3 has no block counts of its own.
-        let counts =
-            if defense.min_block_count == 0 { DefenseParameters::VERSION_1 } else { defense };
         let blocks_per_delay = delay.div_duration_f64(parameters.get_block_interval()) as u64;
         let scale = blocks_per_delay.clamp(MIN_BLOCKS_PER_DELAY, MAX_BLOCKS_PER_DELAY);
-        let scale_count = |count: u32| (u64::from(count) * scale).div_ceil(MAX_BLOCKS_PER_DELAY);
+        let resolve_count = |get_count: fn(&DefenseParameters) -> u32| {
+            let default_count = u64::from(get_count(&DefenseParameters::VERSION_1));
+            match u64::from(get_count(&defense)) {
+                count if count != 0 && count != default_count => count,
+                _ => default_count * scale / MAX_BLOCKS_PER_DELAY,
+            }
+        };
         Self {
             delay,
             grace,
             margin,
             repeated_lateness: Interval {
                 duration: grace,
-                block_count: scale_count(counts.min_block_count),
+                block_count: resolve_count(|it| it.min_block_count),
             },
             single_lateness: Interval {
                 duration: (delay * defense.lateness_percent / 100).max(margin),
-                block_count: scale_count(counts.lateness_block_count),
+                block_count: resolve_count(|it| it.lateness_block_count),
             },
             max_late_time: delay.max(margin) * defense.late_delay_count,
         }

@@ -107,7 +107,14 @@ impl Entry {
         let is_increasing = duration > self.lateness.duration + observation.elapsed.duration / 2;
         let max_count = if is_increasing { u64::MAX } else { self.lateness.block_count };
         let lateness = Interval { duration, block_count: self.age.block_count.min(max_count) };
-        let increase = lateness.saturating_sub(mem::replace(&mut self.lateness, lateness));
+        let previous = mem::replace(&mut self.lateness, lateness);
+        let increase = lateness.saturating_sub(previous);
+        // A reorg that is undone explains no later lateness.
+        self.max_increase.duration =
+            self.max_increase.duration.saturating_sub(previous.saturating_sub(lateness).duration);
+        if self.max_increase.duration.is_zero() {
+            self.max_increase.block_count = 0;
+        }
         if increase.duration > self.max_increase.duration {
             self.max_increase = increase;
         }

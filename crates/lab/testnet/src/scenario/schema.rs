@@ -65,6 +65,8 @@ pub struct Chain {
     pub evidence_terms: u64,
     #[serde(with = "humantime_serde")]
     pub lock_time: Duration,
+    /// As in `DefenseParameters`.
+    pub lateness_block_count: u32,
     pub account_count: u64,
 }
 
@@ -83,6 +85,7 @@ impl Default for Chain {
             term_length: defaults.term_length,
             evidence_terms: defaults.evidence_terms,
             lock_time: Duration::from_millis(defaults.stake.lock_time_ms),
+            lateness_block_count: defaults.defense.lateness_block_count,
             account_count: 10_000,
         }
     }
@@ -104,6 +107,10 @@ impl Chain {
             stake: pawl_certificate::StakeParameters {
                 lock_time_ms: to_ms(self.lock_time),
                 ..Default::default()
+            },
+            defense: pawl_certificate::DefenseParameters {
+                lateness_block_count: self.lateness_block_count,
+                ..Parameters::DEFAULT.defense
             },
             ..Parameters::default()
         };
