@@ -41,6 +41,9 @@ The floor per faulty proposer is one round trip if it is silent, and two if it f
 
 A restarted signer has links before it has the blocks, so it was a silent proposer, or a collector that was busy catching up. Its `Query` now makes the others skip it for 10 s.
 
+That exposed an older race. A skipped proposer that was alive still got reports, and proposed together with its successor. Half of the members then voted in each round, and once 150 were locked on the first
+checkpoint, the height cost a timeout. Withholding the reports would cost a timeout whenever only a minority skips. A report now says whether it skips its recipient.
+
 ## CPU
 
 - Invalid shares are isolated on up to eight threads.

@@ -14,6 +14,8 @@ pub enum VoterMessage {
     Report {
         height: u64,
         eligible: BlockId,
+        /// Whether the sender times out the recipient's round without waiting (rule A10).
+        is_skipped: bool,
     },
     Proposal(Box<Proposal>),
     /// A Prepare, Commit or Timeout vote. A timeout and a retransmission carry the sender's highest

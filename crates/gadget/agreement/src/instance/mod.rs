@@ -127,7 +127,9 @@ impl Instance {
             self.claims.add_claim(view, &self.rounds, member, claim);
         }
         match message {
-            VoterMessage::Report { eligible, .. } => self.proposer.add_report(member, eligible),
+            VoterMessage::Report { eligible, is_skipped, .. } => {
+                self.proposer.add_report(member, eligible, is_skipped);
+            }
             VoterMessage::Sign { vote, .. } => self.collector.add_sign_vote(view, member, *vote),
             VoterMessage::Quorum(evidence) if evidence.quorum.statement.phase == Phase::Commit => {
                 self.caster.add_sign_recipient(member);

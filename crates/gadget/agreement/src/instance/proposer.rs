@@ -35,8 +35,8 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub fn add_report(&mut self, member: MemberIndex, block: BlockId) {
-        self.reports.add_report(member, block);
+    pub fn add_report(&mut self, member: MemberIndex, block: BlockId, is_skipped: bool) {
+        self.reports.add_report(member, block, is_skipped);
     }
 
     pub fn set_vrf_proof(&mut self, proof: Signature) {
@@ -66,6 +66,9 @@ impl Proposer {
             return Ok(None);
         };
         let parent = &view.context.parent;
+        if self.reports.may_be_skipped(view) {
+            return Ok(None);
+        }
         let Some(pivot) = self.select_pivot(view, chain, round, pacemaker, outbox)? else {
             return Ok(None);
         };

@@ -1,6 +1,6 @@
 //! The blocks that members have reported to a proposer. Rule A4.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_certificate::{BlockId, Hash, MemberIndex, Seats};
 use pawl_finality::{BlockState, WorkChain};
@@ -13,12 +13,29 @@ use crate::{outbox::Outbox, view::View};
 pub(super) struct ReportTable {
     /// Each member's newest report.
     reports: BTreeMap<MemberIndex, BlockId>,
+    /// The members whose newest report skips this proposer.
+    skipping_members: BTreeSet<MemberIndex>,
     fetcher: BlockFetcher,
 }
 
 impl ReportTable {
-    pub fn add_report(&mut self, member: MemberIndex, block: BlockId) {
+    pub fn add_report(&mut self, member: MemberIndex, block: BlockId, is_skipped: bool) {
         self.reports.insert(member, block);
+        if is_skipped {
+            self.skipping_members.insert(member);
+        } else {
+            self.skipping_members.remove(&member);
+        }
+    }
+
+    /// Returns whether a quorum may be skipping this proposer. Its proposal would then race the next
+    /// one, and could lock half of the members on each.
+    pub fn may_be_skipped(&self, view: &View) -> bool {
+        let get_seats = |member: &MemberIndex| view.get_seats(*member);
+        let skipping_seats: Seats = self.skipping_members.iter().map(get_seats).sum();
+        skipping_seats > view.get_max_faulty_seats()
+            && self.reports.keys().map(get_seats).sum::<Seats>() - skipping_seats
+                <= view.get_max_faulty_seats()
     }
 
     /// Returns the newest block that is the reported block, or an ancestor of it, for a quorum.

@@ -101,11 +101,10 @@ pub(super) fn retransmit_state(
     for message in messages.into_iter().flatten() {
         outbox.send_to_others(view, members, message);
     }
-    let (height, cursor) = (view.height, pacemaker.get_cursor());
-    if let Some(eligible) = cursor.reported_block {
-        let mut proposers =
-            view.list_proposers(height, rounds.get_first_open_round(), cursor.awaited_round);
-        proposers.retain(|proposer| members.contains(proposer));
-        outbox.send_to_others(view, &proposers, VoterMessage::Report { height, eligible });
+    let first_round = rounds.get_first_open_round();
+    for (proposer, report) in pacemaker.get_cursor().list_reports(view, view.height, first_round) {
+        if members.contains(&proposer) {
+            outbox.send_to_others(view, &[proposer], report);
+        }
     }
 }

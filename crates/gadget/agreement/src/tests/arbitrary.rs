@@ -110,6 +110,7 @@ impl Generator<'_> {
             SignVote { checkpoint: checkpoint.clone(), signature: self.draw_signature(&hash) };
         match self.random.random_range(0..12) {
             0 => VoterMessage::Report {
+                is_skipped: self.random.random_bool(0.2),
                 height: self.draw_height(),
                 eligible: checkpoint.get_pivot(),
             },

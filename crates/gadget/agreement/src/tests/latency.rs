@@ -131,3 +131,19 @@ fn timer_adapts_to_proposers_that_are_all_slower_than_the_links() {
     let rounds = Vec::from_iter(network.signatures.keys().filter(|it| it.2 > 18).map(|it| it.3));
     assert!(rounds.iter().all(|round| *round <= Some(0)));
 }
+
+#[test]
+fn proposer_that_a_quorum_skips_does_not_race_its_successor() {
+    let mut network = Network::with_equal_seats(30, 1);
+    network.jitter = to_millis(40);
+    network.expect_checkpoints(15, to_seconds(30));
+    network.start_nodes(1..=9);
+    network.run_for(to_seconds(1));
+    let heights = network.get_height() + 2..network.get_height() + 10;
+    network.expect_checkpoints(10, to_seconds(9));
+    let get_round = |height: u64| network.certificates[height as usize - 1].checkpoint.round;
+    assert!(heights.clone().any(|height| get_round(height) > 0));
+    for &(_, _, height, round) in network.signatures.keys().filter(|it| heights.contains(&it.2)) {
+        assert!(round.is_none_or(|round| round == get_round(height)), "height {height}");
+    }
+}

@@ -154,6 +154,7 @@ fn reports() {
         let outputs = deliver_twice(signers, node, &senders, |_| VoterMessage::Report {
             height: 1,
             eligible: checkpoint.get_pivot(),
+            is_skipped: false,
         });
         // Reports are forecasts, so the proposer's own vote waits for its own timer.
         assert_eq!(list_signed(&outputs), []);
@@ -272,7 +273,7 @@ fn false_hints_of_a_third_suppress_no_hint_of_another_member() {
     let mut node = Node::new_active(&signers, 0, 0);
     let eligible = signers.create_checkpoint(0, 1).get_pivot();
     let mut count_hints = |sender, height| {
-        let message = VoterMessage::Report { height, eligible };
+        let message = VoterMessage::Report { height, eligible, is_skipped: false };
         let outputs = node.deliver_message(signers.get_key(sender), message);
         outputs.iter().filter(|output| matches!(output, VoterOutput::MemberAhead { .. })).count()
     };

@@ -65,7 +65,7 @@ impl MaliciousSigner {
                 VoterMessage::Proposal(ref proposal) => {
                     self.slow_proposer.record_proposal(&proposal.checkpoint);
                 }
-                VoterMessage::Report { height, eligible } => {
+                VoterMessage::Report { height, eligible, is_skipped } => {
                     let previous = self.slow_proposer.proposed_heights.get(&height.wrapping_sub(1));
                     if let Some(previous) = previous
                         && let pivot_height =
@@ -74,7 +74,7 @@ impl MaliciousSigner {
                             self.engine.get_dag().get_ancestor(&eligible.hash, pivot_height)?
                     {
                         let eligible = BlockId { height: pivot_height, hash };
-                        *message = Arc::new(VoterMessage::Report { height, eligible });
+                        *message = Arc::new(VoterMessage::Report { height, eligible, is_skipped });
                     }
                 }
                 _ => {}

@@ -216,7 +216,11 @@ impl Session {
         let answered_key = usize::from(!self.may_forge);
         let phase = choices.choose_item(&[Phase::Prepare, Phase::Commit, Phase::Timeout]);
         match kind {
-            0..2 => VoterMessage::Report { height, eligible: self.vary_block(choices) },
+            kind @ 0..2 => VoterMessage::Report {
+                height,
+                eligible: self.vary_block(choices),
+                is_skipped: kind == 1,
+            },
             2..5 => {
                 let create_previous_quorum = |phase, choices: &mut Choices<'_>| {
                     let round = choices.vary_u32(round.wrapping_sub(1));

@@ -181,7 +181,9 @@ impl SignerExplorer {
                 let eligible = self.checkpoints[&(0, pivot_height)].get_pivot();
                 others
                     .iter()
-                    .map(|&sender| (sender, VoterMessage::Report { height: 1, eligible }))
+                    .map(|&sender| {
+                        (sender, VoterMessage::Report { height: 1, eligible, is_skipped: false })
+                    })
                     .collect()
             }
             Input::Proposal { round, value, prepared_round } => {
