@@ -23,10 +23,10 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::{
-    files::{create_directory, write_bytes, write_json},
+    files::{copy_directory, create_directory, write_bytes, write_json},
     hosts::{Hosts, get_listen_address},
     manifest::{MANIFEST_FILE, MANIFEST_VERSION, Manifest, ManifestNode},
-    work_chain::{HISTORY_BLOCKS_FILE, WorkChainLayout, count_work_chain_ports},
+    work_chain::{HISTORY_DIRECTORY, WorkChainLayout, count_work_chain_ports},
 };
 
 /// The genesis balance of each funded account.
@@ -286,8 +286,11 @@ impl Network {
         let mut entries = directory.read_dir().context("cannot list the network's directory")?;
         ensure!(entries.next().is_none(), "{} is not empty", directory.display());
         write_bytes(&directory.join(GENESIS_FILE), &self.genesis_json)?;
-        if let Some(work_chain) = &self.layout.work_chain {
-            write_bytes(&directory.join(HISTORY_BLOCKS_FILE), &work_chain.blocks)?;
+        if let Some(blocks) = self.layout.work_chain.as_ref().and_then(|it| it.blocks.as_ref()) {
+            copy_directory(
+                &blocks.path().join(HISTORY_DIRECTORY),
+                &directory.join(HISTORY_DIRECTORY),
+            )?;
         }
         write_json(&directory.join(COMMITTEE_FILE), self.committee.get_record())?;
         let nodes = self.manifest.nodes.par_iter().enumerate();

@@ -323,6 +323,7 @@ impl NodeConfig {
                 self.miner.is_none(),
                 "miner mines only the built-in chain; beside a work_chain, miners use its enforcing node"
             );
+            ensure!(self.history.is_none(), "history.retention exists only on the built-in chain");
             work_chain.create_endpoints()?;
         }
         let hash_rate = self.get_hash_rate();

@@ -23,7 +23,7 @@ use pawl_testnet::{
     runner::{PROOF_COMMITTEE_FILE, PROOF_FILE},
     scenario::Chain,
     work_chain::{
-        GATEWAY_NODE_INDEX, WorkChain, WorkChainManifest,
+        GATEWAY_NODE_INDEX, HISTORY_DIRECTORY, WorkChain, WorkChainManifest,
         miner::MiningClock,
         stock_pool::{StockPool, has_active_block},
     },
@@ -130,6 +130,7 @@ pub fn run_demo(
     for node in nodes.into_iter().chain([&work_chain.stock_pool_node]) {
         remove_directory(&network_directory.join(&node.directory))?;
     }
+    remove_directory(&network_directory.join(HISTORY_DIRECTORY))?;
     result
 }
 

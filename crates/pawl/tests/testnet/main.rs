@@ -4,3 +4,4 @@ mod commands;
 mod hosts;
 mod scenarios;
 mod support;
+mod work_chain;

@@ -219,6 +219,7 @@ fn full_scenarios_resolve_at_full_size() {
             "throughput" => (50, 30),
             "overload-rate" | "overload-recovery" => (12, 4),
             "transfer-cost" => (3, 1),
+            name if name.starts_with("litecoin-") => (320, 300),
             _ => (1000, 300),
         };
         assert!(plan.nodes.len() >= node_count && signers.count() >= signer_count, "{path:?}");

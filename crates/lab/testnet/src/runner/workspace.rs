@@ -31,8 +31,8 @@ const DISTRIBUTED_BASE_PORT: u16 = 7400;
 const STARTUP_TIME: Duration = Duration::from_millis(1000);
 const STARTUP_CPU_TIME_PER_NODE: Duration = Duration::from_millis(250);
 const STARTUP_CPU_TIME_PER_RECORD: Duration = Duration::from_millis(2);
-/// A work-chain node validates the history, and two of them create a wallet.
-const STARTUP_CPU_TIME_PER_WORK_NODE: Duration = Duration::from_millis(2000);
+/// A work-chain node loads the history, and two of them create a wallet.
+const STARTUP_CPU_TIME_PER_WORK_NODE: Duration = Duration::from_millis(1000);
 
 fn estimate_start_time(Manifest { nodes, work_chain, .. }: &Manifest) -> Result<Duration> {
     let core_count = std::thread::available_parallelism()?.get() as u32;

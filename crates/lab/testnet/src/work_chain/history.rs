@@ -6,12 +6,12 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::{
     Amount, Block, OutPoint, ScriptBuf, TxOut, Witness,
     consensus::{deserialize, encode::serialize_hex},
-    p2p::Magic,
 };
 use pawl_bitcoin::{NodeRequest, NodeResponse, RawBlock, convert_hash, to_node_hash};
 use pawl_bitcoin_driver::{NodeHash, RpcClient, execute_request, get_tip};
 use pawl_certificate::{BlockId, Hash};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
+use tempfile::TempDir;
 
 use super::{
     NodeLauncher, PORTS_PER_WORK_NODE, WorkChain, WorkNode,
@@ -21,10 +21,14 @@ use super::{
     },
     ensure_wallet,
 };
-use crate::ports::reserve_ports;
+use crate::{
+    files::{remove_directory, write_bytes},
+    ports::reserve_ports,
+};
 
-/// In the format of a node's `-loadblock`.
-pub const HISTORY_BLOCKS_FILE: &str = "history.dat";
+/// The directory of a network from which a new node's data directory is copied.
+pub const HISTORY_DIRECTORY: &str = "history";
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The rewards of these first blocks fund the requested outputs.
 const FUNDING_BLOCK_COUNT: usize = 280;
 /// Later rewards up to this height go to the wallet. The next block activates MWEB, and needs a peg-in.
@@ -53,7 +57,7 @@ struct Builder {
 }
 
 impl ChainHistory {
-    /// Returns a history that has `outputs`, and the content of its [`HISTORY_BLOCKS_FILE`].
+    /// Returns a history that has `outputs`, and a directory that holds its [`HISTORY_DIRECTORY`].
     #[tokio::main(flavor = "current_thread")]
     pub async fn mine_blocks(
         chain: WorkChain,
@@ -61,7 +65,7 @@ impl ChainHistory {
         seed: u64,
         time: Duration,
         outputs: &[TxOut],
-    ) -> Result<(Self, Vec<u8>)> {
+    ) -> Result<(Self, TempDir)> {
         let (directory, ports) = (tempfile::tempdir()?, reserve_ports(PORTS_PER_WORK_NODE)?);
         let launcher = NodeLauncher {
             chain,
@@ -70,7 +74,7 @@ impl ChainHistory {
         };
         let node = WorkNode::new(
             "the node that mines the history".into(),
-            "node".into(),
+            HISTORY_DIRECTORY.into(),
             ports.base_port,
             seed,
         );
@@ -90,7 +94,14 @@ impl ChainHistory {
         builder.mine_until(MIN_HEIGHT, &miner_script).await?;
         let funding_hashes = builder.fund_outputs(outputs, &miner_script).await?;
         let (anchor, time_ms) = (get_tip(&builder.client).await?, time.as_millis() as u64);
-        Ok((Self { chain, time_ms, anchor, funding_hashes }, builder.export_blocks().await?))
+        builder.client.call::<IgnoredAny>("stop", ()).await?;
+        while process.get_exit_status()?.is_none() {
+            tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        }
+        let history_directory = directory.path().join(HISTORY_DIRECTORY);
+        remove_directory(&history_directory.join("regtest/wallets"))?;
+        write_bytes(&history_directory.join("regtest/settings.json"), "{}")?;
+        Ok((Self { chain, time_ms, anchor, funding_hashes }, directory))
     }
 
     /// Returns where the output that was requested at `index` is.
@@ -149,17 +160,5 @@ impl Builder {
         let mempool: Vec<IgnoredAny> = self.client.call("getrawmempool", ()).await?;
         ensure!(mempool.is_empty(), "the node did not mine {} transactions", mempool.len());
         Ok(hashes)
-    }
-
-    async fn export_blocks(&self) -> Result<Vec<u8>> {
-        let mut contents = Vec::new();
-        for hashes in self.block_hashes.chunks(100) {
-            for RawBlock(bytes) in self.read_blocks(hashes).await? {
-                contents.extend(Magic::REGTEST.to_bytes());
-                contents.extend((bytes.len() as u32).to_le_bytes());
-                contents.extend_from_slice(&bytes);
-            }
-        }
-        Ok(contents)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -13,6 +14,7 @@ use pawl_node::config::WorkChainConfig;
 use pawl_signer::create_registration;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
 
 use super::{
     ChainHistory, NodeLauncher, PORTS_PER_WORK_NODE, WorkChain, WorkNode,
@@ -37,8 +39,8 @@ const EXTRA_NODE_NAMES: [&str; 3] = ["border", "final-only", "stock-pool"];
 pub struct WorkChainLayout {
     pub history: ChainHistory,
     pub binary: PathBuf,
-    /// The content of [`super::HISTORY_BLOCKS_FILE`]. Needed only to write the network's files.
-    pub blocks: Vec<u8>,
+    /// Holds the [`super::HISTORY_DIRECTORY`]. Needed only to write the network's files.
+    pub blocks: Option<Arc<TempDir>>,
 }
 
 /// The work chain's part of `manifest.json`. Each URL includes its credentials.
@@ -64,7 +66,7 @@ pub struct WorkChainManifest {
 /// For a network that is only analyzed, or whose files exist.
 impl From<ChainHistory> for WorkChainLayout {
     fn from(history: ChainHistory) -> Self {
-        Self { history, binary: PathBuf::new(), blocks: Vec::new() }
+        Self { history, binary: PathBuf::new(), blocks: None }
     }
 }
 
@@ -105,7 +107,7 @@ impl Layout {
         let outputs = Vec::from_iter(self.iter_signers().map(create_stake).chain(coins));
         let (history, blocks) =
             ChainHistory::mine_blocks(chain, &binary, self.seed, time, &outputs)?;
-        self.work_chain = Some(WorkChainLayout { history, binary, blocks });
+        self.work_chain = Some(WorkChainLayout { history, binary, blocks: Some(blocks.into()) });
         Ok(())
     }
 

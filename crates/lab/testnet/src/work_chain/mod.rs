@@ -13,7 +13,7 @@ use std::{
     str::FromStr,
 };
 
-pub use history::{ChainHistory, HISTORY_BLOCKS_FILE};
+pub use history::{ChainHistory, HISTORY_DIRECTORY};
 pub use layout::{GATEWAY_NODE_INDEX, WorkChainLayout, WorkChainManifest, count_work_chain_ports};
 pub use node::{NodeLauncher, PORTS_PER_WORK_NODE, WorkNode, ensure_wallet};
 use pawl_bitcoin::Network;

@@ -19,9 +19,9 @@ use pawl_node::config::WorkNodeConfig;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::json;
 
-use super::{HISTORY_BLOCKS_FILE, WorkChain, WorkChainKind};
+use super::{HISTORY_DIRECTORY, WorkChain, WorkChainKind};
 use crate::{
-    files::create_directory,
+    files::{copy_directory, create_directory},
     process::{Process, read_last_error},
 };
 
@@ -128,10 +128,15 @@ impl NodeLauncher {
         self.network_directory.join(&node.directory).with_added_extension("log")
     }
 
-    /// Starts `node`, which imports the chain's history unless it has it.
+    /// Starts `node`, with a copy of the chain's history if it has no data directory.
     pub fn start_with_history(&self, node: &WorkNode) -> Result<Process> {
-        let path = self.network_directory.join(HISTORY_BLOCKS_FILE);
-        self.start_node(node, &[&format!("-loadblock={}", path.display())])
+        let directory = self.network_directory.join(&node.directory);
+        if !directory.exists() {
+            let partial = directory.with_added_extension("partial");
+            copy_directory(&self.network_directory.join(HISTORY_DIRECTORY), &partial)?;
+            std::fs::rename(partial, directory)?;
+        }
+        self.start_node(node, &[])
     }
 
     /// `extra_arguments` override the defaults.

@@ -23,7 +23,7 @@ impl WorkChainManifest {
         let launcher = self.create_launcher(directory)?;
         let processes = nodes.iter().map(|node| launcher.start_with_history(node));
         let mut processes = processes.collect::<Result<Vec<_>>>()?;
-        for (node, process) in nodes.iter().zip(&mut processes) {
+        let prepare_node = async |(node, process): (&&WorkNode, &mut Process)| {
             launcher.wait_for_height(node, process, self.anchor_height).await?;
             let is_funded = node.name == self.enforcing_nodes[GATEWAY_NODE_INDEX].0.name;
             if is_funded || node.name == self.final_only_node.name {
@@ -31,7 +31,9 @@ impl WorkChainManifest {
                 let result = ensure_wallet(&node.create_client(), key).await;
                 result.with_context(|| format!("cannot create the wallet of {}", node.name))?;
             }
-        }
+            anyhow::Ok(())
+        };
+        futures::future::try_join_all(nodes.iter().zip(&mut processes).map(prepare_node)).await?;
         Ok(processes)
     }
 }

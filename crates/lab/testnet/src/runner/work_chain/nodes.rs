@@ -23,7 +23,9 @@ use crate::{
     recorder::{MEASUREMENTS_FILE, read_records},
     runner::{CATCH_UP_TIMEOUT, POLL_INTERVAL, STATUS_TIMEOUT, Shared, injector::StepKind},
     scenario::{Action, NodeDisk, Restart},
-    work_chain::{GATEWAY_NODE_INDEX, NodeLauncher, WorkNode, stock_pool::has_active_block},
+    work_chain::{
+        GATEWAY_NODE_INDEX, HISTORY_DIRECTORY, NodeLauncher, WorkNode, stock_pool::has_active_block,
+    },
 };
 
 /// What a node logs when it tries to connect a block of [`Action::EmptyBlocks`]'s invalid ones.
@@ -80,6 +82,7 @@ impl WorkNodes {
 
     /// Their logs stay.
     pub fn remove_chain_data(&self) -> Result<()> {
+        remove_directory(&self.launcher.network_directory.join(HISTORY_DIRECTORY))?;
         (0..self.nodes.len())
             .try_for_each(|position| remove_directory(&self.get_directory(position)))
     }
