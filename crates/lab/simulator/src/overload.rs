@@ -8,6 +8,7 @@ const CONFIRMATION_DELAY: Duration = Duration::from_secs(3);
 const SIGNER_COUNT: usize = 4;
 /// The length of the windows before the burst and at the end of the traffic.
 const WINDOW: Duration = Duration::from_secs(4);
+const NORMAL_WAIT_S: f64 = 5.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -29,6 +30,8 @@ pub struct OverloadResult {
     /// The p99 excess wait of the first and of the last deposits.
     pub initial_wait_s: f64,
     pub final_wait_s: f64,
+    /// When the last deposit was sent whose excess wait was above `NORMAL_WAIT_S`.
+    pub recovery_time: Duration,
     /// From the first confirmation delay until the traffic ends.
     pub max_checkpoint_gap: Duration,
     /// The mean number of blocks that hold a deposit.
@@ -99,7 +102,10 @@ impl Overload {
             outcome.report.compute_excess_wait(window_us).p99
         };
         let deposit_count = outcome.report.deposit_count as f64;
+        let waits = outcome.report.excess_waits.iter();
+        let late_times_us = waits.filter(|(_, wait_s)| *wait_s > NORMAL_WAIT_S).map(|it| it.0);
         OverloadResult {
+            recovery_time: Duration::from_micros(late_times_us.max().unwrap_or(0)),
             initial_wait_s: compute_wait(WINDOW),
             final_wait_s: compute_wait(self.duration),
             max_checkpoint_gap,

@@ -80,6 +80,21 @@ fn parse_trace(text: &str, account_count: u64) -> Result<Vec<Transfer>> {
 
 /// Generates Poisson arrivals with bursts, between Zipf-distributed accounts. All are deposits.
 pub fn generate_trace(phases: &[Phase], account_count: u64, seed: u64) -> Result<Vec<Transfer>> {
+    generate_skewed_trace(phases, account_count, None, None, seed)
+}
+
+/// As [`generate_trace`], with the Zipf exponent `skew` and only the first `sender_count` senders.
+pub fn generate_skewed_trace(
+    phases: &[Phase],
+    account_count: u64,
+    skew: Option<f64>,
+    sender_count: Option<u64>,
+    seed: u64,
+) -> Result<Vec<Transfer>> {
+    let (skew, sender_count) =
+        (skew.unwrap_or(ZIPF_EXPONENT), sender_count.unwrap_or(account_count));
+    ensure!((0.0..=10.0).contains(&skew), "skew is {skew}, not 0 to 10");
+    ensure!(sender_count > 0, "sender_count is 0, expected at least 1");
     ensure!(account_count >= 2, "generated traffic needs 2 accounts, not {account_count}");
     let count_transfers =
         |phase: &Phase| phase.transfers_per_s * phase.end.saturating_sub(phase.start).as_secs_f64();
@@ -98,11 +113,10 @@ pub fn generate_trace(phases: &[Phase], account_count: u64, seed: u64) -> Result
             &mut times_s,
         );
     }
-    times_s.sort_by(f64::total_cmp);
-    let ranks =
-        WeightedIndex::new((1..=account_count).map(|rank| (rank as f64).powf(-ZIPF_EXPONENT)))?;
+    times_s.sort_unstable_by(f64::total_cmp);
+    let ranks = WeightedIndex::new((1..=account_count).map(|rank| (rank as f64).powf(-skew)))?;
     let create_transfer = |time_s: f64| {
-        let sender_index = random.sample(&ranks) as u64;
+        let sender_index = random.sample(&ranks) as u64 % sender_count;
         // The busiest recipients are the least busy senders.
         let recipient_index = account_count - 1 - random.sample(&ranks) as u64;
         let is_self_transfer = recipient_index == sender_index;

@@ -3,6 +3,7 @@
 mod ancestry;
 mod bodies;
 mod cache;
+mod checkpoint_limit;
 mod discard;
 mod fork_choice;
 mod past_set;
@@ -18,7 +19,11 @@ mod template;
 mod tests;
 mod window;
 
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+    time::Duration,
+};
 
 use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
 use pawl_finality::inclusion::ChildBlock;
@@ -28,6 +33,7 @@ use self::{
     ancestry::PastQuery,
     bodies::BodyStore,
     cache::CachedTable,
+    checkpoint_limit::DistinctCounter,
     discard::DiscardProgress,
     record::{Clock, Index, MAX_MERGERS, Record, State},
     retention::Retention,
@@ -137,6 +143,7 @@ pub struct Dag {
     first_untimed_index: Option<Index>,
     next_deep_reorg: Clock,
     discard: DiscardProgress,
+    distinct_counter: RefCell<DistinctCounter>,
     /// No unmerged block has a lower index. A scan from here skips the rows that were deleted before.
     min_unmerged_index: Cell<Index>,
 }
@@ -279,6 +286,7 @@ impl Dag {
         }
         self.side_weights.prune(checkpoint.height);
         self.state.checkpoint = checkpoint;
+        self.distinct_counter.take();
         self.state.required_block = required_block;
         self.flush_changes(batch);
         Ok(reorg_depth)
@@ -371,32 +379,6 @@ impl Dag {
         self.find_chain_record(hash)?
             .map(|block| self.collect_hashes(block.iter_epoch()))
             .transpose()
-    }
-
-    /// Returns the newest ancestor of the live block `hash`, or the block itself, that adds at most
-    /// `max_epoch_blocks` blocks to the final ledger and, unless they are one epoch, at most
-    /// `max_checkpoint_transactions` transactions. `None` unless `hash` is live or the
-    /// checkpoint. Rule W8.
-    pub fn limit_checkpoint(&self, hash: &Hash) -> StoreResult<Option<BlockId>> {
-        let Some(block) = self.find_extendable_record(hash)? else { return Ok(None) };
-        let (mut block_count, mut transaction_count) = (0, 0);
-        let mut newest = None;
-        for height in self.state.checkpoint.height + 1..=block.header.height {
-            let ancestor = self.find_ancestor(block.clone(), height)?;
-            for index in ancestor.iter_epoch() {
-                block_count += 1;
-                transaction_count += u64::from(self.get_record(index)?.transaction_count);
-            }
-            if block_count > self.get_max_epoch_blocks()
-                || (newest.is_some()
-                    && transaction_count
-                        > self.parameters.limits.max_checkpoint_transactions.into())
-            {
-                break;
-            }
-            newest = Some(ancestor.get_id());
-        }
-        Ok(newest.or(Some(self.state.checkpoint)))
     }
 
     /// Returns whether the stored block `hash` is final or in the past of the live block `pivot`,

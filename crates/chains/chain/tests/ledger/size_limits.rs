@@ -48,7 +48,24 @@ fn an_epoch_executes_max_epoch_transactions() {
 #[test]
 fn a_checkpoint_ends_before_max_checkpoint_transactions() {
     let mut node = create_node();
+    node.dag.set_parameters(&node.dag.get_parameters().to_version(3));
+    let hashes = [0, 2, 4].map(|first_nonce| {
+        let body = [0, 1].map(|offset| node.sign_transfer(1, first_nonce + offset, 2, 1));
+        node.extend(node.dag.get_tip().hash, 1, &body)
+    });
+    let sibling = node.extend(hashes[1], 1, &[0, 1].map(|it| node.sign_transfer(1, it, 2, 1)));
+    for (hash, expected) in [(hashes[2], hashes[1]), (sibling, sibling), (hashes[2], hashes[1])] {
+        assert_eq!(node.dag.limit_checkpoint(&hash).unwrap().unwrap().hash, expected);
+    }
+}
+
+#[test]
+fn repeated_transactions_count_against_a_checkpoint_only_before_version_3() {
+    let mut node = create_node();
     let body = [0, 1].map(|nonce| node.sign_transfer(1, nonce, 2, 1));
-    let hashes = [(); 3].map(|()| node.extend(node.dag.get_tip().hash, 1, &body));
-    assert_eq!(node.dag.limit_checkpoint(&hashes[2]).unwrap().unwrap().hash, hashes[1]);
+    let tip = (0..50).fold(node.chain_id, |parent, _| node.extend(parent, 1, &body));
+    let limit = u64::from(LIMITS.max_checkpoint_transactions);
+    assert_eq!(node.dag.limit_checkpoint(&tip).unwrap().unwrap().height, limit / 2);
+    node.dag.set_parameters(&node.dag.get_parameters().to_version(3));
+    assert_eq!(node.dag.limit_checkpoint(&tip).unwrap().unwrap().height, 16 * limit / 2);
 }

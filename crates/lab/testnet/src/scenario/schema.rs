@@ -182,6 +182,10 @@ pub struct Traffic {
 pub struct Background {
     pub transfers_per_s: f64,
     pub peak: Option<Peak>,
+    /// The Zipf exponent of senders and recipients; by default that of deposits. Zero is uniform.
+    pub skew: Option<f64>,
+    /// Only the first this many accounts send; by default all.
+    pub sender_count: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use pawl_signer::{SecretKey, create_registration};
 use super::{Action, Branch, Peak, Plan, Scenario};
 use crate::{
     layout::{DEFAULT_STAKE, MAX_ACCOUNT_COUNT, derive_owner_key, derive_signing_key},
-    trace::{Phase, Transfer, generate_trace, read_trace},
+    trace::{Phase, Transfer, generate_skewed_trace, generate_trace, read_trace},
 };
 
 /// A public transaction follows its private double spend by this much, so that the fork starts below it.
@@ -69,7 +69,9 @@ impl Scenario {
         let mut trace = generate_trace(&phases, account_count, seed)?;
         if let Some(background) = &traffic.background {
             let phases = self.list_phases(background.transfers_per_s, background.peak.as_ref());
-            let transfers = generate_trace(&phases, account_count, !seed)?;
+            let (skew, sender_count) = (background.skew, background.sender_count);
+            let transfers =
+                generate_skewed_trace(&phases, account_count, skew, sender_count, !seed)?;
             trace.extend(transfers.into_iter().map(|it| Transfer { is_deposit: false, ..it }));
             trace.sort_by_key(|transfer| transfer.at_ms);
         }
