@@ -41,6 +41,10 @@ impl Simulation {
         let honest_nodes = (0..self.nodes.len()).filter(|&index| self.nodes[index].is_honest);
         config.bootstrap_addresses =
             honest_nodes.take(BOOTSTRAP_ADDRESS_COUNT).map(compute_address).collect();
+        if matches!(settings.role, Role::MaliciousMiner(_)) {
+            // An attacker does not depend on gossip to find its targets.
+            config.bootstrap_addresses = (0..self.nodes.len()).map(compute_address).collect();
+        }
         config.outbound_peer_count = settings.outbound_peer_count;
         config.max_inbound_peer_count =
             self.config.max_inbound_peer_count.unwrap_or(config.max_inbound_peer_count);
