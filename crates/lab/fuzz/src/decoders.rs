@@ -126,7 +126,7 @@ impl Decoder {
                     return None;
                 }
                 let key = keystore.decrypt_key("").ok()?;
-                assert_eq!(key.get_public_key(), keystore.get_public_key());
+                assert!(keystore.get_public_key().ok().is_none_or(|it| it == key.get_public_key()));
             }
             Self::Config => {
                 let text = NodeConfig::parse_toml(text?).ok()?.to_toml().ok()?;

@@ -26,6 +26,14 @@ pub struct AccountInfo {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct BalancePage {
+    /// In the order of `addresses`.
+    pub balances: Vec<Amount>,
+    /// The checkpoint after which the accounts had these balances.
+    pub checkpoint_height: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct StakeInfo {
     pub public_key: PublicKey,
     pub owner: Address,

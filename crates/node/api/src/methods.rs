@@ -156,6 +156,15 @@ define_methods! {
         pub block: Option<StateSelector>,
     } -> AccountInfo;
 
+    /// Returns the final balances of many accounts as of one checkpoint.
+    "pawl_getBalances" GetBalances {
+        pub addresses: Vec<Address>,
+        /// A checkpoint that this node holds. The newest by default.
+        pub checkpoint_height: Option<u64>,
+        /// Holds the checkpoint's state for further calls, until none has come for 30 s.
+        pub hold: Option<bool>,
+    } -> BalancePage;
+
     /// Returns the stake of a signing key, or null.
     "pawl_getStake" GetStake {
         pub public_key: PublicKey,

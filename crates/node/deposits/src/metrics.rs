@@ -145,3 +145,48 @@ impl Metrics {
         text
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pawl_api::FinalityState;
+    use pawl_client::{NodeReport, SecretUrl, StreamCursor};
+    use pawl_fixtures::TestChain;
+
+    use super::*;
+
+    fn record_heights(metrics: &Metrics, heights: [u64; 3]) {
+        let create_report = |height| NodeReport {
+            url: SecretUrl::new("http://node"),
+            outcome: Some(Ok((FinalityState::Advancing, height))),
+        };
+        metrics.record_health(StreamHealth {
+            checkpoint_age: Duration::ZERO,
+            nodes: heights.map(create_report).into(),
+        });
+    }
+
+    #[test]
+    fn service_is_ready_only_while_it_credits_recent_checkpoints() {
+        let checkpoint = TestChain::create_sample(1).get_certificate(1).checkpoint;
+        let [metrics, stalled] = [Duration::MAX, Duration::ZERO].map(Metrics::new);
+        assert!(metrics.check_readiness().is_err());
+        for metrics in [&metrics, &stalled] {
+            metrics.record_state(&State::new(StreamCursor::from_checkpoint(&checkpoint), 1), None);
+            metrics.record_checkpoint(&checkpoint);
+            record_heights(metrics, [1, 2, 1000]);
+        }
+        assert!(metrics.check_readiness().is_ok() && stalled.check_readiness().is_err());
+        record_heights(&metrics, [1, 32, 1000]);
+        assert_eq!(metrics.check_readiness(), Err("31 checkpoints behind the nodes".into()));
+
+        let (text, rules) =
+            (metrics.render_text(), std::fs::read_to_string("../../../deploy/alerts.yml").unwrap());
+        let names = Vec::from_iter(
+            rules.split_whitespace().filter(|word| word.starts_with("pawl_deposits_")),
+        );
+        assert!(
+            !names.is_empty() && names.iter().all(|name| text.contains(&format!("\n{name} "))),
+            "{names:?}\n{text}"
+        );
+    }
+}

@@ -149,7 +149,15 @@ impl EngineHandle {
         answer: impl FnOnce(&NodeView) -> QueryResult<T> + Send + 'static,
     ) -> Result<T, RpcError> {
         let view = self.get_view().await?;
-        self.convert_result(self.caller.run_job(move || answer(&view)).await).await
+        self.run_query(move || answer(&view)).await
+    }
+
+    /// Runs `query` on a worker thread.
+    pub async fn run_query<T: Send + 'static>(
+        &self,
+        query: impl FnOnce() -> QueryResult<T> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        self.convert_result(self.caller.run_job(query).await).await
     }
 
     /// [`Self::inspect_engine`] for the built-in chain's mempool and latest state.

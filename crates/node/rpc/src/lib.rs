@@ -16,6 +16,7 @@
 //! # }
 //! ```
 
+mod balances;
 mod bitcoin;
 mod blocks;
 mod engine_handle;

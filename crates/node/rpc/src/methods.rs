@@ -13,6 +13,7 @@ use serde::de::IgnoredAny;
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::{
+    balances::{HeldStates, get_balances},
     blocks,
     engine_handle::{EngineClient, EngineHandle, LookupKind, QueryResult},
     feed, history, lookups,
@@ -35,6 +36,10 @@ pub(crate) fn register_builtin_methods(builder: &mut RegistryBuilder) {
     builder.add_method(lookups::get_unfinalized_transfers);
     builder.add_method(lookups::get_transaction);
     builder.add_lookup(LookupKind::Point, lookups::get_account);
+    let held_states = HeldStates::default();
+    builder.add_method(move |handle, parameters| {
+        get_balances(handle, held_states.clone(), parameters)
+    });
     builder.add_lookup(LookupKind::Point, lookups::get_stake);
     builder.add_method(send_transaction);
     builder.add_method(send_transactions);

@@ -4,7 +4,7 @@ use anyhow::{Result, anyhow, ensure};
 use ctr::cipher::{KeyIvInit, StreamCipher};
 use pawl_certificate::PublicKey;
 use pawl_signer::{BlsSecretKey, SecretKey};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use sha2::{Digest, Sha256};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
@@ -33,13 +33,21 @@ mod hex {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Keystore {
     crypto: Crypto,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     description: Option<String>,
-    #[serde(with = "hex")]
-    pubkey: [u8; 48],
+    /// Hexadecimal digits, or empty.
+    #[serde(default, deserialize_with = "deserialize_optional_text")]
+    pubkey: String,
+    #[serde(default, deserialize_with = "deserialize_optional_text")]
     path: String,
     uuid: String,
     version: u32,
+}
+
+fn deserialize_optional_text<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<String, D::Error> {
+    Ok(Option::deserialize(deserializer)?.unwrap_or_default())
 }
 
 /// An encrypted secret of 32 bytes.
@@ -203,7 +211,7 @@ impl Keystore {
         Self {
             crypto: Crypto::encrypt_secret(&Zeroizing::new(key.to_bytes()), password, cost),
             description: Some("pawl signing key".into()),
-            pubkey: key.get_public_key().0,
+            pubkey: const_hex::encode(key.get_public_key().0),
             path: String::new(),
             uuid: uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string(),
             version: KEYSTORE_VERSION,
@@ -215,12 +223,22 @@ impl Keystore {
         ensure!(*version == KEYSTORE_VERSION, "version is {version}, expected {KEYSTORE_VERSION}");
         let secret = crypto.decrypt_secret(password)?;
         let key = BlsSecretKey::from_bytes(&*secret)?;
-        ensure!(key.get_public_key().0 == self.pubkey, "pubkey does not match the secret key");
+        ensure!(
+            self.pubkey.is_empty() || self.get_public_key()? == key.get_public_key(),
+            "pubkey does not match the secret key"
+        );
         Ok(key)
     }
 
     /// Returns the key that the file states, which only [`Self::decrypt_key`] verifies.
-    pub fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.pubkey)
+    pub fn get_public_key(&self) -> Result<PublicKey> {
+        ensure!(!self.pubkey.is_empty(), "the keystore has no pubkey; `pawl key import` adds it");
+        self.pubkey.parse().map_err(|reason| anyhow!("pubkey: {reason}"))
+    }
+
+    /// Returns this keystore with the optional `pubkey` of its decrypted `key`.
+    #[must_use]
+    pub fn add_public_key(self, key: &BlsSecretKey) -> Self {
+        Self { pubkey: const_hex::encode(key.get_public_key().0), ..self }
     }
 }

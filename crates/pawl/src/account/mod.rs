@@ -1,5 +1,6 @@
 //! What the `wallet`, `stake` and `genesis` commands share: account keys and transaction submission.
 
+mod balances;
 mod key_file;
 mod node_pool;
 mod salt_log;
@@ -11,6 +12,7 @@ mod tracking;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+pub use balances::print_balances;
 pub use key_file::KeySource;
 pub use node_pool::NodeOptions;
 use pawl_certificate::{Address, Bls, StakeRegistration};

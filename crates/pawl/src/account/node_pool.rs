@@ -160,6 +160,11 @@ impl NodePool {
         self.try_call(parameters).await.map_err(|failure| failure.error)
     }
 
+    /// Returns the node that gave the last result, for calls that must all reach one node.
+    pub fn get_preferred_client(&self) -> &Client {
+        &self.nodes[self.preferred_index.get()].client
+    }
+
     pub async fn get_status(&self) -> Result<Status, ClientError> {
         self.call(GetStatus {}).await
     }

@@ -114,8 +114,16 @@ fn read_conflict(path: &Path) -> Result<ConflictEvidence> {
     let mut value: serde_json::Value = read_json_file(path)?;
     let result = value.get_mut("result").map(serde_json::Value::take).unwrap_or(value);
     ensure!(!result.is_null(), "{} holds null: that node has seen no conflict", path.display());
-    serde_json::from_value(result)
-        .with_context(|| format!("{} is no result of pawl_getConflict", path.display()))
+    let evidence: ConflictEvidence = serde_json::from_value(result)
+        .with_context(|| format!("{} is no result of pawl_getConflict", path.display()))?;
+    let height = evidence.own.checkpoint.height;
+    if evidence.other.checkpoint.height != height {
+        eprintln!(
+            "The conflict has certificates of two heights, so it forfeits no stake. To name the double signers, \
+             set `own` and `other` to both sides' pawl_getCertificate of one height, at most {height}."
+        );
+    }
+    Ok(evidence)
 }
 
 fn write_file<T>(

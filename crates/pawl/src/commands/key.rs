@@ -5,7 +5,7 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use pawl_certificate::{Address, PublicKey};
 use pawl_node::{
     format_state,
@@ -13,7 +13,7 @@ use pawl_node::{
     read_genesis_file, read_json_file,
     signer_files::{
         create_signer_files, export_guard, import_guard, read_guard, read_new_password,
-        renew_guard, unlock_keystore, write_keystore, write_private_file,
+        read_password, renew_guard, unlock_keystore, write_keystore, write_private_file,
     },
 };
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
@@ -54,8 +54,14 @@ enum Command {
     Import {
         /// The ERC-2335 keystore to read
         input_file: PathBuf,
+        /// The key has never signed on this chain, so create its guard. It can then start a network.
+        /// If that is false, it can sign twice and forfeit its stake
+        #[arg(long)]
+        unused: bool,
         #[command(flatten)]
         password: Password,
+        #[command(flatten)]
+        guard: Guard,
     },
     /// Print the public key of a keystore, and the state of its guard
     Show {
@@ -97,9 +103,8 @@ enum Command {
 }
 
 pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> {
-    let read_public_key = || -> Result<PublicKey> {
-        Ok(read_json_file::<Keystore>(&keystore_file)?.get_public_key())
-    };
+    let read_public_key =
+        || -> Result<PublicKey> { read_json_file::<Keystore>(&keystore_file)?.get_public_key() };
     match command {
         Command::New { password, guard: Guard { guard_directory } } => {
             let password = read_new_password(password.password_file.as_deref())?;
@@ -109,12 +114,36 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             eprintln!("Created {} and {}.", keystore_file.display(), guard_directory.display());
             println!("{}", key.get_public_key());
         }
-        Command::Import { input_file, password } => {
+        Command::Import {
+            input_file,
+            unused: true,
+            password,
+            guard: Guard { guard_directory },
+        } => {
+            let (keystore, password) = (
+                read_json_file::<Keystore>(&input_file)?,
+                read_password(password.password_file.as_deref())?,
+            );
+            let key = keystore
+                .decrypt_key(&password)
+                .with_context(|| format!("cannot decrypt {}", input_file.display()))?;
+            create_signer_files(
+                &key,
+                &password,
+                KdfCost::Standard,
+                &keystore_file,
+                &guard_directory,
+            )?;
+            eprintln!("Created {} and {}.", keystore_file.display(), guard_directory.display());
+            println!("{}", key.get_public_key());
+        }
+        Command::Import { input_file, password, .. } => {
             let (keystore, key) = unlock_keystore(&input_file, password.password_file.as_deref())?;
-            write_keystore(&keystore_file, &keystore)?;
+            write_keystore(&keystore_file, &keystore.add_public_key(&key))?;
             eprintln!(
                 "Created {} and no guard. Stop every other node that has this key, then either \
-                 run `pawl key import-guard` or let the signer recover when it starts.",
+                 run `pawl key import-guard` or let the signer recover when it starts. \
+                 For a key that has never signed, import it with --unused instead.",
                 keystore_file.display()
             );
             println!("{}", key.get_public_key());

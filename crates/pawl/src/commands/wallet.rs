@@ -9,8 +9,8 @@ use pawl_chain::{Action, has_small_order};
 use serde_json::json;
 
 use crate::account::{
-    KeySource, NodeOptions, SendOptions, SignedFile, TimeoutOptions, WaitOptions, send_action,
-    send_signed_transaction, track_transaction,
+    KeySource, NodeOptions, SendOptions, SignedFile, TimeoutOptions, WaitOptions, print_balances,
+    send_action, send_signed_transaction, track_transaction,
 };
 
 #[derive(clap::Args)]
@@ -41,6 +41,12 @@ enum Command {
     Balance {
         /// The account [default: that of the key]
         address: Option<Address>,
+    },
+    /// Print the final balances of many accounts as of one checkpoint, as CSV or JSON lines
+    Balances {
+        /// The list of addresses
+        #[arg(long, value_name = "FILE")]
+        addresses: PathBuf,
     },
     /// Send a transfer, print its transaction hash, and wait until it is final
     Send {
@@ -140,6 +146,7 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
             let value = json!({ "address": address, "finalized": finalized, "latest": latest });
             node.print_result(&value, &text)?;
         }
+        Command::Balances { addresses } => print_balances(&node, &addresses).await?,
         Command::Send { transfer, options } => {
             let action = transfer.create_action()?;
             send_action(&node, &key_source.load_key()?, action, &options).await?;

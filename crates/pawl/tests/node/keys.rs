@@ -65,3 +65,25 @@ fn moved_signer_signs_only_at_its_new_location() {
     fixture.start_node().wait_for_checkpoint(height + 10);
     fixture.expect_failure(import, "records a vote that the export");
 }
+
+#[test]
+fn unused_key_without_optional_fields_is_imported_and_starts_a_network() {
+    let fixture = Fixture::new();
+    let mut keystore: Value = serde_json::from_str(&fixture.read_file("keystore.json")).unwrap();
+    let public_key = keystore["pubkey"].take();
+    keystore.as_object_mut().unwrap().retain(|name, _| name != "path" && name != "description");
+    fixture.write_file("input.json", &keystore.to_string());
+    let import = "key import input.json --password-file password.txt";
+    fixture.run_pawl(&format!("{import} --keystore-file copy.json"));
+    let copy: Value = serde_json::from_str(&fixture.read_file("copy.json")).unwrap();
+    assert_eq!(
+        (&copy["pubkey"], copy.get("description"), &copy["path"]),
+        (&public_key, None, &"".into())
+    );
+
+    std::fs::remove_file(fixture.get_path("keystore.json")).unwrap();
+    fixture.expect_failure(&format!("{import} --unused"), "already holds a guard");
+    std::fs::remove_dir_all(fixture.get_path("guard")).unwrap();
+    fixture.run_pawl(&format!("{import} --unused"));
+    fixture.start_node().wait_for_checkpoint(1);
+}

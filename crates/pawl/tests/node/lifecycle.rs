@@ -154,7 +154,9 @@ fn alert_rules_and_guide_name_only_metrics_that_exist() {
         fs::read_to_string(ALERT_RULES).unwrap() + include_str!("../../../../docs/signer.md");
     let words =
         text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    let names = Vec::from_iter(words.filter(|word| word.starts_with("pawl_")));
+    let names = Vec::from_iter(
+        words.filter(|word| word.starts_with("pawl_") && !word.starts_with("pawl_deposits_")),
+    );
     assert!(!names.is_empty());
     for name in names {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");

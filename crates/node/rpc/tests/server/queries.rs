@@ -151,3 +151,32 @@ async fn refusal_is_permanent_only_once_another_transaction_is_final() {
     let error = node.client.send_transaction(&first).await.unwrap_err();
     assert!(error.has_code(ErrorCode::InapplicableTransaction), "{error}");
 }
+
+#[tokio::test]
+async fn held_checkpoint_keeps_its_balances_while_later_ones_become_final() {
+    let node = TestNode::start().await;
+    let get_balances = async |checkpoint_height, hold| {
+        let addresses = [
+            vec![pawl_certificate::Address([2; 32]); 1500],
+            vec![pawl_certificate::Address([1; 32])],
+        ]
+        .concat();
+        let page = node.client.call(GetBalances { addresses, checkpoint_height, hold }).await?;
+        Ok::<_, pawl_client::ClientError>((
+            page.checkpoint_height,
+            page.balances[0].0,
+            page.balances[1500].0,
+        ))
+    };
+    // The transfer with nonce n has the amount n + 1.
+    for (nonce, expected) in [(0, 1), (1, 3)] {
+        node.finalize_transactions(&[node.create_transfer(nonce, 1)]);
+        assert_eq!(get_balances(None, Some(true)).await.unwrap(), (nonce + 1, 0, expected));
+    }
+    node.finalize_transactions(&[node.create_transfer(2, 1)]);
+    assert!(get_balances(None, Some(true)).await.unwrap_err().get_retry_delay().is_some());
+    node.finalize_transactions(&[node.create_transfer(3, 2)]);
+    assert_eq!(get_balances(Some(1), None).await.unwrap(), (1, 0, 1));
+    assert_eq!(get_balances(None, None).await.unwrap(), (4, 4, 6));
+    assert!(get_balances(Some(3), None).await.unwrap_err().has_code(ErrorCode::InvalidParams));
+}

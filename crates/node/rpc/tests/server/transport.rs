@@ -214,7 +214,7 @@ async fn every_method_matches_the_openrpc_document() {
     });
     let reference = include_str!("../../../../../docs/rpc.md");
     let methods = document["methods"].as_array().unwrap();
-    assert_eq!(methods.len(), 25);
+    assert_eq!(methods.len(), 26);
     for method in methods {
         let name = method["name"].as_str().unwrap();
         assert!(reference.contains(&format!("`{name}`")), "docs/rpc.md lacks {name}");

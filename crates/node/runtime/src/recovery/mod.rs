@@ -89,7 +89,7 @@ pub fn recover_chain(
         }
         None => Vec::new(),
     };
-    let mut double_signers = Vec::new();
+    let (mut double_signers, has_conflict) = (Vec::new(), request.conflict.is_some());
     loop {
         let context = replay.get_context();
         let height = context.parent.height + 1;
@@ -190,8 +190,7 @@ pub fn recover_chain(
     Ok(RecoveryResult {
         genesis,
         adopted_heights,
-        coverage: (double_signers.is_empty() && abandoned_checkpoints.is_empty())
-            .then_some(coverage),
+        coverage: (!has_conflict && abandoned_checkpoints.is_empty()).then_some(coverage),
         abandoned_checkpoints,
         refuted_claims,
     })
@@ -237,11 +236,17 @@ fn find_next_checkpoint(
     ))
 }
 
+/// Returns none for certificates of consecutive heights, which do not show who signed twice.
 fn find_double_signers(
     scheme: &Bls,
     evidence: ConflictEvidence,
     committee: &Committee,
 ) -> Result<Vec<PublicKey>> {
+    let (own, other) = (&evidence.own.checkpoint, &evidence.other.checkpoint);
+    if own.height.checked_add(1) == Some(other.height) && other.parent_hash != own.compute_hash() {
+        evidence.other.verify(scheme, committee)?;
+        return Ok(Vec::new());
+    }
     let conflict = Conflict {
         own: evidence.own.verify(scheme, committee)?.into_inner(),
         other: evidence.other.verify(scheme, committee)?.into_inner(),
