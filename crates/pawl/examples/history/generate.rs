@@ -3,7 +3,13 @@
 //! Work, transaction signatures, execution, elections and certificate signatures are real. The VRF
 //! proofs, which only voters check, are placeholders.
 
-use std::{collections::BTreeMap, fs, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::Result;
 use pawl_certificate::*;
@@ -21,15 +27,17 @@ use pawl_store::{Batch, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rayon::prelude::*;
 
-use crate::{GENESIS_FILE, SOURCE_DIRECTORY};
+use crate::{GENESIS_FILE, SERVER_DIRECTORY, SOURCE_DIRECTORY};
 
 const ACCOUNT_COUNT: usize = 10_000;
 const SIGNER_COUNT: u64 = 300;
 /// One block in this many is beside the pivot chain.
 const SIDE_BLOCK_INTERVAL: u64 = 8;
-const CERTIFICATES_PER_BATCH: usize = 256;
+const CERTIFICATES_PER_BATCH: usize = 1024;
 
-#[derive(clap::Args)]
+const DAY_S: u64 = 86_400;
+
+#[derive(Clone, Copy, clap::Args)]
 pub struct Arguments {
     #[arg(long, default_value_t = 173_000)]
     block_count: u64,
@@ -38,6 +46,29 @@ pub struct Arguments {
     /// At most seven eighths of the blocks
     #[arg(long, default_value_t = 130_000)]
     checkpoint_count: u64,
+    /// Precede these by days with two blocks and one checkpoint a second, and no transfer
+    #[arg(long, default_value_t = 0)]
+    idle_day_count: u64,
+    /// Let each transfer create an account
+    #[arg(long)]
+    new_recipients: bool,
+}
+
+/// Accepts every signature, so that one thread need not verify what all have signed.
+struct TrustingScheme;
+
+impl SignatureScheme for TrustingScheme {
+    fn verify_aggregate(&self, _: &[&PublicKey], _: &[u8], _: &Signature) -> bool {
+        true
+    }
+
+    fn aggregate_signatures(&self, _: &[Signature]) -> Option<Signature> {
+        None
+    }
+
+    fn verify_possession(&self, _: &PublicKey, _: &Signature) -> bool {
+        true
+    }
 }
 
 /// Returns the part of `total` that falls to step `index` of `step_count`.
@@ -51,6 +82,10 @@ fn create_signing_key(secret: u128) -> BlsSecretKey {
 }
 
 struct Generator {
+    directory: PathBuf,
+    /// The height of the last checkpoint, whose time is the present. Checkpoints are a second apart.
+    last_height: u64,
+    has_new_recipients: bool,
     rng: StdRng,
     genesis: Genesis,
     chain_id: Hash,
@@ -69,7 +104,7 @@ struct Generator {
 }
 
 impl Generator {
-    fn new(directory: &Path) -> Result<Self> {
+    fn new(directory: &Path, last_height: u64, has_new_recipients: bool) -> Result<Self> {
         let mut rng = StdRng::seed_from_u64(1);
         let account_keys =
             Vec::from_iter((0..ACCOUNT_COUNT as u64).map(AccountKey::derive_test_key));
@@ -87,6 +122,7 @@ impl Generator {
         };
         let genesis = Genesis {
             name: "history".into(),
+            time_ms: (UNIX_EPOCH.elapsed()?.as_secs() - last_height) * 1000,
             parameters: Parameters { difficulty: 4, ..Parameters::default() },
             accounts: account_keys.iter().map(create_account).collect(),
             stakes: (0..SIGNER_COUNT).map(create_stake).collect(),
@@ -97,7 +133,7 @@ impl Generator {
 
         let (chain_id, stake) = (genesis.compute_chain_id(), genesis.get_stake_table());
         let committee = Arc::new(genesis.create_committee(chain_id));
-        let (scheme, keys) = (Arc::new(Bls::default()), Vec::from_iter(secrets.keys().copied()));
+        let (scheme, keys) = (Arc::new(TrustingScheme), Vec::from_iter(secrets.keys().copied()));
         Ok(Self {
             dag: Dag::open(store.clone(), chain_id, &genesis.parameters, Duration::ZERO)?,
             ledger: Ledger::open(store.clone(), &genesis, &keys, LATEST_STATE_BYTES)?,
@@ -106,6 +142,9 @@ impl Generator {
             nonces: vec![0; ACCOUNT_COUNT],
             unsigned: Vec::new(),
             state_root: None,
+            directory: directory.into(),
+            last_height,
+            has_new_recipients,
             rng,
             genesis,
             chain_id,
@@ -124,7 +163,11 @@ impl Generator {
         let draw_transfer = |_| {
             let (sender, recipient) = (self.draw_account(), self.draw_account());
             self.nonces[sender] += 1;
-            (sender, self.nonces[sender] - 1, self.genesis.accounts[recipient].address)
+            let recipient = match self.has_new_recipients {
+                true => Address(self.rng.random()),
+                false => self.genesis.accounts[recipient].address,
+            };
+            (sender, self.nonces[sender] - 1, recipient)
         };
         let transfers = Vec::from_iter((0..transfer_count).map(draw_transfer));
         let (keys, chain_id) = (&self.account_keys, &self.chain_id);
@@ -182,8 +225,10 @@ impl Generator {
             Participation { height: height - 1, signers, signature }
         });
         let execution = self.ledger.execute(&self.dag, &pivot.hash)?;
+        let time_ms = self.genesis.time_ms + height * 1000;
         let checkpoint = Checkpoint {
             height,
+            time_ms,
             parent_hash: context.parent_hash,
             pivot_hash: pivot.hash,
             pivot_height: pivot.height,
@@ -191,7 +236,9 @@ impl Generator {
             receipt_count: execution.receipt_count,
             receipts_root: execution.receipts_root,
             committee_hash: context.committee.get_hash(),
-            next_committee_hash: context.create_next_committee(context.get_version(), 0).get_hash(),
+            next_committee_hash: context
+                .create_next_committee(context.get_version(), time_ms)
+                .get_hash(),
             version: context.get_version(),
             seed: context.parent.compute_child_seed(&context.parent.vrf_proof),
             participation,
@@ -216,10 +263,29 @@ impl Generator {
         if handoff.is_some() || self.unsigned.len() == CERTIFICATES_PER_BATCH {
             self.sign_certificates()?;
         }
+        let term_length = context.parameters.term_length;
+        if height + 1 == (self.last_height / term_length).saturating_sub(1) * term_length {
+            self.copy_store()?;
+        }
+        Ok(())
+    }
+
+    fn copy_store(&mut self) -> Result<()> {
+        self.sign_certificates()?;
+        self.store.wait_for_compaction();
+        let target = self.directory.join(SERVER_DIRECTORY);
+        fs::create_dir(&target)?;
+        for entry in fs::read_dir(self.directory.join(SOURCE_DIRECTORY))? {
+            let entry = entry?;
+            fs::copy(entry.path(), target.join(entry.file_name()))?;
+        }
         Ok(())
     }
 
     fn sign_certificates(&mut self) -> Result<()> {
+        if self.unsigned.is_empty() {
+            return Ok(());
+        }
         let sign_checkpoint = |(checkpoint, signers, secret): (Checkpoint, _, _)| {
             let checkpoint_hash = checkpoint.compute_hash();
             let signature = create_signing_key(secret).sign_message(&checkpoint_hash.0);
@@ -237,10 +303,25 @@ impl Generator {
 }
 
 pub fn generate_history(directory: &Path, arguments: &Arguments) -> Result<()> {
-    let Arguments { block_count, transfer_count, checkpoint_count } = *arguments;
+    let idle_s = arguments.idle_day_count * DAY_S;
+    let last_height = idle_s + arguments.checkpoint_count;
+    let mut generator = Generator::new(directory, last_height, arguments.new_recipients)?;
+    let idle_period = Arguments {
+        block_count: 2 * idle_s,
+        transfer_count: 0,
+        checkpoint_count: idle_s,
+        ..*arguments
+    };
+    generate_period(&mut generator, idle_period)?;
+    generate_period(&mut generator, *arguments)?;
+    generator.sign_certificates()?;
+    Ok(generator.store.sync()?)
+}
+
+fn generate_period(generator: &mut Generator, arguments: Arguments) -> Result<()> {
+    let Arguments { block_count, transfer_count, checkpoint_count, .. } = arguments;
     let pivot_count = block_count - block_count / SIDE_BLOCK_INTERVAL;
     anyhow::ensure!(checkpoint_count <= pivot_count, "checkpoint_count exceeds {pivot_count}");
-    let mut generator = Generator::new(directory)?;
     let (mut tip, mut references, mut pivot_index) = (generator.dag.get_tip(), Vec::new(), 0);
     for index in 0..block_count {
         let transfer_count = compute_share(transfer_count, index, block_count);
@@ -254,6 +335,5 @@ pub fn generate_history(directory: &Path, arguments: &Arguments) -> Result<()> {
         }
         pivot_index += 1;
     }
-    generator.sign_certificates()?;
-    Ok(generator.store.sync()?)
+    Ok(())
 }

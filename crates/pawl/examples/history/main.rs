@@ -9,6 +9,8 @@ use clap::Parser;
 
 const GENESIS_FILE: &str = "genesis.json";
 const SOURCE_DIRECTORY: &str = "source";
+/// A copy of the source from before its last two handoffs. A node on it computes their snapshots.
+const SERVER_DIRECTORY: &str = "server";
 
 #[derive(Parser)]
 struct Arguments {

@@ -8,13 +8,13 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use pawl_api::{Cursor, FinalityState, Status, methods::*};
+use pawl_api::{Cursor, Status, methods::*};
 use pawl_certificate::{Bls, Committee};
 use pawl_client::Client;
 use pawl_testnet::process::{Process, read_last_error};
 use rand::RngExt;
 
-use crate::{GENESIS_FILE, SOURCE_DIRECTORY};
+use crate::{GENESIS_FILE, SERVER_DIRECTORY, SOURCE_DIRECTORY};
 
 const TARGET_DIRECTORY: &str = "target";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -26,9 +26,12 @@ pub struct Arguments {
     /// The pawl program
     #[arg(long, default_value = "target/release/pawl")]
     program: PathBuf,
-    /// The first of four ports
+    /// The first of six ports
     #[arg(long, default_value_t = 25_000)]
     base_port: u16,
+    /// Give the empty node a retention and a trusted checkpoint, so that it starts from a snapshot
+    #[arg(long)]
+    snapshot: bool,
 }
 
 struct Node {
@@ -39,14 +42,21 @@ struct Node {
 }
 
 impl Node {
-    fn start(directory: &Path, name: &str, port: u16, arguments: &Arguments) -> Result<Self> {
+    /// Node `index` dials the one before it. `settings` are further lines of its config.
+    fn start(
+        directory: &Path,
+        name: &str,
+        index: u16,
+        settings: &str,
+        arguments: &Arguments,
+    ) -> Result<Self> {
+        let port = arguments.base_port + 2 * index;
         let (config_path, rpc_port) = (directory.join(format!("{name}.toml")), port + 1);
-        let bootstrap =
-            (port != arguments.base_port).then(|| format!("127.0.0.1:{}", arguments.base_port));
+        let bootstrap = (index > 0).then(|| format!("127.0.0.1:{}", port - 2));
         let config = format!(
             "version = 1\ngenesis_file = {GENESIS_FILE:?}\ndata_directory = {name:?}\n\
              network.listen_address = '127.0.0.1:{port}'\n\
-             network.bootstrap_addresses = {:?}\nrpc.listen_address = '127.0.0.1:{rpc_port}'\n",
+             network.bootstrap_addresses = {:?}\nrpc.listen_address = '127.0.0.1:{rpc_port}'\n{settings}",
             bootstrap.as_slice()
         );
         fs::write(&config_path, config)?;
@@ -102,7 +112,8 @@ async fn measure_queries(client: &Client, status: &Status) -> Result<()> {
     let mut hashes = Vec::new();
     for _ in 0..SAMPLE_COUNT {
         time_call(client, &mut status_times, GetStatus {}).await?;
-        let height = rng.random_range(1..status.checkpoint_height);
+        let height =
+            rng.random_range(status.first_retained_height.max(1)..status.checkpoint_height);
         let Some(checkpoint) = client.get_certificate(height).await.ok() else {
             bail!("no certificate at height {height}")
         };
@@ -141,18 +152,25 @@ async fn measure_queries(client: &Client, status: &Status) -> Result<()> {
 }
 
 pub async fn measure_history(directory: &Path, arguments: &Arguments) -> Result<()> {
-    let mut source = Node::start(directory, SOURCE_DIRECTORY, arguments.base_port, arguments)?;
+    let mut source = Node::start(directory, SOURCE_DIRECTORY, 0, "", arguments)?;
     let expected = source.wait_for_status(|_| true).await?;
     let target_directory = directory.join(TARGET_DIRECTORY);
     if target_directory.exists() {
         fs::remove_dir_all(&target_directory)?;
     }
-    let is_ready = |status: &Status| {
-        status.checkpoint_hash == expected.checkpoint_hash
-            && status.finality != FinalityState::Syncing
-    };
-    let start_target =
-        || Node::start(directory, TARGET_DIRECTORY, arguments.base_port + 2, arguments);
+    // Without signers no node leaves the state `syncing`.
+    let is_ready = |status: &Status| status.checkpoint_hash == expected.checkpoint_hash;
+    let (mut server, mut settings) = (None, String::new());
+    if arguments.snapshot {
+        let node = server.insert(Node::start(directory, SERVER_DIRECTORY, 1, "", arguments)?);
+        node.wait_for_status(is_ready).await?;
+        let Status { checkpoint_height: height, checkpoint_hash: hash, .. } = expected;
+        settings = format!(
+            "history.retention = '30days'\ntrusted_checkpoint = {{ height = {height}, hash = '{hash}' }}\n"
+        );
+    }
+    let index = 1 + u16::from(arguments.snapshot);
+    let start_target = || Node::start(directory, TARGET_DIRECTORY, index, &settings, arguments);
     let mut target = start_target()?;
     let status = target.wait_for_status(is_ready).await?;
     ensure!(status.finalized_hash == expected.finalized_hash, "the final blocks differ");
