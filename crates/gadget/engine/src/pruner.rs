@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use pawl_certificate::Checkpoint;
-use pawl_finality::retention::{prune_checkpoint, save_first_retained_height};
+use pawl_finality::{
+    certificate_chain::CertificateChain,
+    retention::{prune_checkpoint, save_first_retained_height},
+};
 use pawl_store::{Batch, StoreError, StoreResult, Table};
 
 use crate::{ChainBackend, CheckpointChain};
@@ -20,11 +23,36 @@ pub(crate) struct Pruner {
     retention: Duration,
     /// Set during a backlog. Otherwise a step follows each tick.
     pub deadline: Option<Duration>,
+    /// The first certified time. It bounds that of version 1's checkpoints, whose `time_ms` is 0.
+    first_time_ms: Option<u64>,
+}
+
+fn load_checkpoint(chain: &CertificateChain, height: u64) -> StoreResult<Checkpoint> {
+    let report_missing =
+        || StoreError::corrupt_row(Table::Certificates, &height.to_be_bytes(), "it is missing");
+    Ok(chain.get_certificate(height)?.ok_or_else(report_missing)?.checkpoint)
+}
+
+/// Returns the first non-zero `time_ms` after `low_height`, by binary search up to `reported`.
+fn find_first_time(
+    chain: &CertificateChain,
+    mut low_height: u64,
+    reported: &Checkpoint,
+) -> StoreResult<u64> {
+    let (mut high_height, mut time_ms) = (reported.height, reported.time_ms);
+    while high_height - low_height > 1 {
+        let checkpoint = load_checkpoint(chain, low_height.midpoint(high_height))?;
+        match checkpoint.time_ms {
+            0 => low_height = checkpoint.height,
+            _ => (high_height, time_ms) = (checkpoint.height, checkpoint.time_ms),
+        }
+    }
+    Ok(time_ms)
 }
 
 impl Pruner {
     pub fn new(retention: Duration) -> Self {
-        Self { retention, deadline: None }
+        Self { retention, deadline: None, first_time_ms: None }
     }
 
     /// `reported` is the newest durable checkpoint, from whose certified time the retention counts.
@@ -50,11 +78,12 @@ impl Pruner {
                 self.deadline = Some(now + STEP_INTERVAL);
                 break;
             }
-            let report_missing = || {
-                StoreError::corrupt_row(Table::Certificates, &height.to_be_bytes(), "it is missing")
-            };
-            let checkpoint = chain.get_certificate(height)?.ok_or_else(report_missing)?.checkpoint;
-            if Duration::from_millis(checkpoint.time_ms) >= end_time {
+            let checkpoint = load_checkpoint(chain, height)?;
+            if checkpoint.time_ms == 0 && reported.time_ms > 0 && self.first_time_ms.is_none() {
+                self.first_time_ms = Some(find_first_time(chain, height, reported)?);
+            }
+            let time_ms = checkpoint.time_ms.max(self.first_time_ms.unwrap_or(0));
+            if Duration::from_millis(time_ms) >= end_time {
                 break;
             }
             prune_checkpoint(

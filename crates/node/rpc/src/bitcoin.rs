@@ -20,6 +20,7 @@ use crate::{
     history::{report_absence, report_corruption, resolve_limit},
     methods::RegistryBuilder,
     proofs,
+    retention::require_complete_history,
     view::NodeView,
 };
 
@@ -335,6 +336,7 @@ async fn find_transaction(
                     return Err(RpcError::new(ErrorCode::Syncing, message).into());
                 }
                 None => {
+                    require_complete_history(status, format_args!("transaction {hash}"))?;
                     let message = format!("transaction {hash} is unknown, or precedes the anchor");
                     return Err(report_absence(status, ErrorCode::NotFound, message));
                 }
