@@ -11,7 +11,6 @@ use pawl_gadget::{
 use pawl_peers::{ConnectionId, Quota};
 use pawl_status::RefusedFork;
 use pawl_store::{Batch, StoreResult, Table};
-use tracing::info;
 
 use crate::{
     BitcoinGenesis, BitcoinMessage, BlockInfo, Context, NodeCommand, NodeEvent, NodeReport,
@@ -86,11 +85,12 @@ impl BitcoinBackend {
         Gadget::open(gadget_config, &gadget_genesis, now, |_| {
             let committee = gadget_genesis.create_committee();
             let seated_keys = committee.get_record().members.iter().map(|it| it.public_key);
+            let mirror = Mirror::open(store.clone(), genesis.anchor)?;
             Ok(Self {
                 stake_proofs: StakeProofs::new(scheme.clone()),
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
-                enforcer: Enforcer::open(&*store, config.may_probe, now)?,
-                mirror: Mirror::open(store, genesis.anchor)?,
+                enforcer: Enforcer::open(&mirror, config.may_probe, now)?,
+                mirror,
                 parameters: genesis.parameters,
                 execution: None,
                 transactions: TransactionRelay::new(config.transaction_batch_delay),
@@ -124,9 +124,13 @@ impl BitcoinBackend {
         }
     }
 
-    /// Returns the unfinalized pivot block that contains a transaction.
+    /// Returns the pivot block that contains a transaction which has yet to take effect. That block is
+    /// unfinalized, unless the transaction is an immature coinbase.
     pub fn find_mining_block(&self, transaction_hash: &Hash) -> StoreResult<Option<BlockId>> {
-        self.mirror.find_mining_block(transaction_hash)
+        let hashes = self.mirror.load_containing_hashes(transaction_hash)?;
+        let blocks = hashes.iter().map(|hash| self.mirror.get_block(hash));
+        let blocks = blocks.collect::<StoreResult<Vec<_>>>()?;
+        Ok(blocks.into_iter().flatten().find(|block| block.is_pivot).map(|block| block.id))
     }
 
     /// Returns the most recently refused forks, oldest first.
@@ -471,7 +475,6 @@ impl ChainBackend for BitcoinBackend {
     ) -> StoreResult<()> {
         match report {
             NodeReport::Connected { session } => {
-                info!(?role, "a node is connected");
                 self.set_session(role, Some(session));
             }
             NodeReport::Disconnected => self.set_session(role, None),

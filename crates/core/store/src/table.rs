@@ -88,11 +88,11 @@ define_tables! {
     AddressRecords,
 
     // Mirror of a Bitcoin-family node.
-    /// Block hash to the header and timer of an unfinalized block.
+    /// Block hash to the header, validity and timer of an unfinalized block.
     MirrorBlocks,
     /// Block hash to the serialized block, until it is final and the node has flushed it.
     MirrorBodies,
-    /// Transaction hash to the unfinalized blocks that contain it.
+    /// Transaction hash to the blocks that contain it, until it takes effect.
     MirrorTransactions,
     /// Block height to the header of a final block.
     FinalHeaders,
@@ -100,10 +100,8 @@ define_tables! {
     FinalHeights,
     /// Block height to the receipts of a final coinbase transaction that has not matured.
     ImmatureReceipts,
-    /// Signing key and outpoint to a final, time-locked stake output.
+    /// Outpoint to a final, unspent stake output.
     StakeOutputs,
-    /// Hash to evidence or a resumption that a checkpoint names.
-    StakeActions,
 
     // RPC.
     /// The checkpoints and transactions of the halted chains that a recovered chain continues.

@@ -1,7 +1,8 @@
 //! Prints the waits beside model nodes, for each of the first seeds.
 //!
 //! Arguments: seeds, signers, block interval in ms, delay in s, grace in s, the censor's share, and
-//! the number of block intervals to run.
+//! the number of block intervals to run. `RACING=1` selects the racing censor, and `NO_PROBES=1`
+//! keeps the signers from probing.
 
 use std::time::Duration;
 
@@ -27,7 +28,11 @@ fn main() {
         .push(NodeConfig { block_rate: rate * censor_share, ..NodeConfig::create_observer() });
     (base.traffic.deposits_per_second, base.heal_timeout) = (DEPOSITS_PER_BLOCK * rate, duration);
     let mut config = BitcoinConfig::from(base);
-    config.machines[signers].kind = MachineKind::Censor;
+    let [is_racing, has_no_probes] =
+        ["RACING", "NO_PROBES"].map(|name| std::env::var_os(name).is_some());
+    config.machines.iter_mut().for_each(|machine| machine.serves_miners = has_no_probes);
+    config.machines[signers].kind =
+        if is_racing { MachineKind::RacingCensor } else { MachineKind::Censor };
     let run_seed = |seed| {
         let mut config = config.clone();
         config.base.seed = seed;

@@ -107,11 +107,12 @@ pub(crate) fn limit_checkpoint(
 pub(crate) struct Execution {
     pub pivot_hash: Hash,
     pub result: ExecutionResult,
+    /// The transactions that take effect. A coinbase with receipts does so when it matures.
     pub transaction_hashes: Vec<Hash>,
     pub stake_events: Vec<StakeEvent>,
     pub byte_count: usize,
     receipts: Vec<Receipt>,
-    /// The transactions, except coinbases, that pay no address.
+    /// The transactions that pay no address.
     hashes_without_receipts: Vec<Hash>,
     /// The changed rows of [`Table::ImmatureReceipts`]. An empty list deletes its row.
     immature_receipts: BTreeMap<u64, Vec<Receipt>>,
@@ -126,18 +127,20 @@ impl Execution {
         for block in mirror.tree.iter_path(pivot_hash) {
             block_count += 1;
             if let Some(height) = block.height.checked_sub(COINBASE_MATURITY) {
-                receipts.extend(match immature_receipts.insert(height, Vec::new()) {
+                let matured = match immature_receipts.insert(height, Vec::new()) {
                     Some(matured) => matured,
                     None => load_immature_receipts(mirror, height)?,
-                });
+                };
+                transaction_hashes.extend(matured.first().map(|it: &Receipt| it.transaction_hash));
+                receipts.extend(matured);
             }
             for (index, transaction) in mirror.load_transactions(&block.hash)?.iter().enumerate() {
-                transaction_hashes.push(transaction.hash);
                 byte_count += transaction.body.total_size();
-                if index == 0 {
+                if index == 0 && iter_payments(transaction).next().is_some() {
                     immature_receipts.insert(block.height, create_receipts(transaction).collect());
                     continue;
                 }
+                transaction_hashes.push(transaction.hash);
                 let receipt_count = receipts.len();
                 receipts.extend(create_receipts(transaction));
                 hashes_without_receipts

@@ -129,7 +129,8 @@ impl Mirror {
         Ok(Some((id, transactions.len())))
     }
 
-    fn load_containing_hashes(&self, transaction_hash: &Hash) -> StoreResult<Vec<Hash>> {
+    /// Returns the hashes of the blocks that contain a transaction which has yet to take effect.
+    pub fn load_containing_hashes(&self, transaction_hash: &Hash) -> StoreResult<Vec<Hash>> {
         Ok(self.store.load(Table::MirrorTransactions, &transaction_hash.0)?.unwrap_or_default())
     }
 
@@ -145,7 +146,7 @@ impl Mirror {
         Ok(blocks.into_iter().find(|block| self.tree.is_pivot(*block)))
     }
 
-    /// Makes the pivot block `pivot` and its ancestors final. They contain `transaction_hashes`.
+    /// Makes the pivot block `pivot` and its ancestors final. `transaction_hashes` take effect.
     pub fn finalize_blocks(
         &mut self,
         checkpoint_height: u64,
@@ -179,6 +180,11 @@ impl Mirror {
         }
         batch.delete(Table::MirrorBodies, &hash.0);
         self.store.write(batch).map(|()| Some(transactions))
+    }
+
+    /// Returns whether a flush is known to have covered any block above the anchor.
+    pub fn has_flushed_anchor(&self) -> bool {
+        self.flushed_height > self.final_chain.anchor.height
     }
 
     pub fn has_flushed_bodies(&self) -> bool {

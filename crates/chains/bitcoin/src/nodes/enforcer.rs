@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::{Event, RESPONSE_TARGET_BYTES};
 use pawl_peers::Quota;
-use pawl_store::{Store, StoreResult};
+use pawl_store::StoreResult;
 use tracing::{debug, info, warn};
 
 use super::{
@@ -33,6 +33,10 @@ const MARKED_INVALID: &str = "duplicate-invalid";
 /// The node is asked to flush after this much time or this many final bytes.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(3600);
 const MAX_UNFLUSHED_BYTES: usize = 256 << 20;
+/// A flush also reads the whole set of unspent outputs, and defense invalidates blocks often.
+const MIN_FLUSH_GAP: Duration = Duration::from_secs(10);
+/// Of more new blocks than this at once, peers get only the newest, and fetch its past.
+const MAX_RELAYED_BLOCKS: usize = 4;
 
 /// Why blocks are submitted.
 enum Submission {
@@ -64,6 +68,7 @@ struct SessionState {
     retry_at: Duration,
     /// The newest final block that the outstanding flush covers.
     flushing_height: u64,
+    earliest_flush: Duration,
 }
 
 pub(crate) struct Enforcer {
@@ -76,16 +81,11 @@ pub(crate) struct Enforcer {
 }
 
 impl Enforcer {
-    pub fn open(store: &dyn Store, may_probe: bool, now: Duration) -> StoreResult<Self> {
-        let (state, prober) = (SessionState::default(), Prober::open(store)?);
-        Ok(Self {
-            state,
-            prober,
-            may_probe,
-            flush_at: now + FLUSH_INTERVAL,
-            response_count: 0,
-            last_step_at: now,
-        })
+    pub fn open(mirror: &Mirror, may_probe: bool, now: Duration) -> StoreResult<Self> {
+        let (state, prober) = (SessionState::default(), Prober::open(&*mirror.store)?);
+        // The mirror has no copy of the anchor and its ancestors.
+        let flush_at = if mirror.has_flushed_anchor() { now + FLUSH_INTERVAL } else { now };
+        Ok(Self { state, prober, may_probe, flush_at, response_count: 0, last_step_at: now })
     }
 
     /// Forgets all that is known of the node, whose session has ended.
@@ -157,9 +157,11 @@ impl Enforcer {
     fn run_flush(&mut self, Step { context, mirror, sessions, .. }: &mut Step) {
         if sessions.take_response(ROLE, Lane::Flush).is_some() {
             mirror.flushed_height = mirror.flushed_height.max(self.state.flushing_height);
+            self.state.earliest_flush = context.now + MIN_FLUSH_GAP;
         }
         let height = mirror.tree.get_checkpoint().height;
         if (context.now >= self.flush_at || mirror.finalized_bytes >= MAX_UNFLUSHED_BYTES)
+            && context.now >= self.state.earliest_flush
             && sessions.is_idle(ROLE, Lane::Flush)
             && self.is_synchronized(mirror)
         {
@@ -219,6 +221,9 @@ impl Enforcer {
                 if let Some(source) = source.filter(|_| has_parent) {
                     self.state.imports.push_back((hash, source));
                     needs_delay = false;
+                } else if is_certified && source.is_some() {
+                    // The mirror keeps no copy of a final block that was fetched again.
+                    self.flush_at = context.now;
                 }
                 continue;
             };
@@ -254,7 +259,7 @@ impl Enforcer {
         blocks: Vec<Option<RawBlock>>,
     ) -> StoreResult<()> {
         let is_submitted = !self.state.imports.is_empty();
-        let mut newest = None;
+        let mut imported = Vec::new();
         for (hash, block) in hashes.iter().zip(blocks.into_iter().chain(std::iter::repeat(None))) {
             let source = self.state.imports.pop_front().map_or(Source::Node(ROLE), |it| it.1);
             let Some(block) = block.filter(|block| block.compute_hash() == Some(*hash)) else {
@@ -266,18 +271,19 @@ impl Enforcer {
                 if let Source::Peer(connection) = source {
                     step.context.peers.record_delivery(step.context.now, connection);
                 }
-                newest = Some((id, block, source));
+                imported.push((id, block, source));
             }
         }
-        match newest {
-            Some((id, block, source)) if step.certified.admits_uncertified(step.context) => {
+        if imported.is_empty() && !is_submitted {
+            self.state.locator.reset();
+            self.state.retry_at = step.context.now + RETRY_DELAY;
+        }
+        if step.certified.admits_uncertified(step.context) {
+            let skipped_count =
+                if imported.len() > MAX_RELAYED_BLOCKS { imported.len() - 1 } else { 0 };
+            for (id, block, source) in imported.drain(skipped_count..) {
                 step.relay.relay_block(step.context, id, block, source);
             }
-            None if !is_submitted => {
-                self.state.locator.reset();
-                self.state.retry_at = step.context.now + RETRY_DELAY;
-            }
-            _ => {}
         }
         Ok(())
     }

@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 
 use pawl_certificate::Hash;
-use pawl_gadget::RequestId;
+use pawl_gadget::{RESPONSE_TARGET_BYTES, RequestId, count_bytes};
 use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
 
-use super::Step;
+use super::{Sessions, Step};
 use crate::{Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, links::MAX_HEADERS};
 
 const ROLE: NodeRole = NodeRole::Enforcing;
+/// A peer chooses the blocks, so each may have the maximum size.
+const BLOCKS_PER_REQUEST: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Recipient {
@@ -27,7 +29,23 @@ pub(crate) enum Recipient {
 #[derive(Default)]
 pub(crate) struct HistoryReader {
     queue: VecDeque<(Recipient, Vec<Hash>)>,
-    current: Option<Recipient>,
+    current: Option<Read>,
+}
+
+struct Read {
+    recipient: Recipient,
+    hashes: Vec<Hash>,
+    /// Those of a prefix of `hashes`.
+    blocks: Vec<RawBlock>,
+}
+
+impl Read {
+    /// Requests the next blocks, if there are any.
+    fn request_blocks(&self, sessions: &mut Sessions) {
+        if let Some(hashes) = self.hashes[self.blocks.len()..].chunks(BLOCKS_PER_REQUEST).next() {
+            sessions.send_request(ROLE, Lane::History, NodeRequest::GetBlocks(hashes.to_vec()));
+        }
+    }
 }
 
 impl HistoryReader {
@@ -43,7 +61,8 @@ impl HistoryReader {
     }
 
     pub fn has_read(&self, recipient: Recipient) -> bool {
-        self.current == Some(recipient) || self.queue.iter().any(|(other, _)| *other == recipient)
+        self.current.as_ref().is_some_and(|read| read.recipient == recipient)
+            || self.queue.iter().any(|(other, _)| *other == recipient)
     }
 
     /// Returns a completed read: a prefix of its blocks. `has_anchor` tells whether the node's active
@@ -55,7 +74,11 @@ impl HistoryReader {
     ) -> StoreResult<Option<(Recipient, Vec<RawBlock>)>> {
         let Step { context, mirror, sessions, .. } = step;
         if !sessions.is_connected(ROLE) {
-            let recipient = self.current.take().or_else(|| Some(self.queue.pop_front()?.0));
+            let recipient = self
+                .current
+                .take()
+                .map(|read| read.recipient)
+                .or_else(|| Some(self.queue.pop_front()?.0));
             return Ok(recipient.map(|recipient| (recipient, Vec::new())));
         }
         let mut may_read_headers = has_anchor;
@@ -66,17 +89,21 @@ impl HistoryReader {
                     mirror.final_chain.add_ancestors(&headers)? && self.queue.is_empty();
             }
             Some((_, NodeResponse::Blocks(blocks))) => {
-                let blocks = blocks.into_iter().map_while(|block| block).collect();
-                return Ok(self.current.take().map(|recipient| (recipient, blocks)));
+                let Some(read) = &mut self.current else { return Ok(None) };
+                let is_complete = blocks.iter().all(Option::is_some);
+                read.blocks.extend(blocks.into_iter().map_while(|block| block));
+                if is_complete && count_bytes(&read.blocks) < RESPONSE_TARGET_BYTES {
+                    read.request_blocks(sessions);
+                }
             }
             _ => {}
         }
         if !sessions.is_idle(ROLE, Lane::History) {
             return Ok(None);
         }
-        // The session of this read has ended.
-        if let Some(recipient) = self.current.take() {
-            return Ok(Some((recipient, Vec::new())));
+        // The read is complete, or its session has ended.
+        if let Some(Read { recipient, blocks, .. }) = self.current.take() {
+            return Ok(Some((recipient, blocks)));
         }
         self.queue.retain(|(recipient, _)| match recipient {
             Recipient::Peer { connection, .. } => context.peers.get(*connection).is_some(),
@@ -85,10 +112,10 @@ impl HistoryReader {
         let heights = mirror.final_chain.get_missing_heights(MAX_HEADERS as u64 / 4);
         if may_read_headers && !heights.is_empty() {
             sessions.send_request(ROLE, Lane::History, NodeRequest::GetHeaders(heights.collect()));
-        } else if let Some((recipient, mut hashes)) = self.queue.pop_front() {
-            hashes.truncate(sessions.get_block_batch_size(ROLE));
-            sessions.send_request(ROLE, Lane::History, NodeRequest::GetBlocks(hashes));
-            self.current = Some(recipient);
+        } else if let Some((recipient, hashes)) = self.queue.pop_front() {
+            self.current
+                .insert(Read { recipient, hashes, blocks: Vec::new() })
+                .request_blocks(sessions);
         }
         Ok(None)
     }

@@ -43,6 +43,9 @@ pub(crate) struct TransactionRelay {
     last_source: Source,
     /// Whether the next request to the enforcing node prefers a read to a batch.
     is_read_next: bool,
+    /// Whether the border node's template has been requested in its session. It holds the best of the
+    /// transactions that the node announced earlier.
+    has_border_template: bool,
     for_border: TransactionQueue,
     for_peers: TransactionQueue,
     /// The digests in `for_peers`, with the peers that have them.
@@ -60,6 +63,7 @@ impl TransactionRelay {
             inbound: BTreeMap::new(),
             last_source: OWN_NODE,
             is_read_next: false,
+            has_border_template: false,
             for_border: TransactionQueue::default(),
             for_peers: TransactionQueue::default(),
             holders: BTreeMap::new(),
@@ -75,6 +79,7 @@ impl TransactionRelay {
     /// The node may have lost its mempool.
     pub fn reset_session(&mut self, role: NodeRole) {
         self.announced.remove(&role);
+        self.has_border_template &= role != NodeRole::Border;
         if role == NodeRole::Enforcing {
             (self.accepted, self.template) = Default::default();
         }
@@ -207,6 +212,12 @@ impl TransactionRelay {
                     }
                 }
             }
+            (NodeRole::Border, _, NodeResponse::Template(template)) => {
+                self.add_transactions(
+                    Source::Node(role),
+                    template.into_iter().flat_map(|it| it.transactions),
+                );
+            }
             (_, _, NodeResponse::Template(template)) => {
                 for (hash, transaction) in self.template.set_template(mirror, template)? {
                     self.relay_transaction(now, OWN_NODE, hash, Queued::new(transaction));
@@ -232,6 +243,11 @@ impl TransactionRelay {
                 let read = if self.is_read_next { self.request_announced(role) } else { None };
                 read.or_else(|| self.request_validation(context))
                     .or_else(|| self.request_announced(role))
+            }
+            NodeRole::Border
+                if is_synchronized && !mem::replace(&mut self.has_border_template, true) =>
+            {
+                Some(NodeRequest::GetTemplate)
             }
             NodeRole::Border if !self.for_border.is_empty() => {
                 let batch = self.for_border.take_batch().into_iter().map(|it| it.transaction);

@@ -79,6 +79,10 @@ impl Checker {
         self.blocks.get(hash).map(|block| BlockId { height: block.height, hash: *hash })
     }
 
+    pub fn get_raw_block(&self, hash: &Hash) -> RawBlock {
+        self.blocks[hash].raw.clone()
+    }
+
     pub fn list_transactions(&self, hash: &Hash) -> Vec<BlockTransaction> {
         self.blocks[hash].raw.decode_transactions().expect("it was built here")
     }

@@ -78,8 +78,10 @@ impl BitcoinSimulation {
             scheme: Arc::new(FakeScheme),
             signer,
         };
-        let settings =
-            pawl_bitcoin::BitcoinConfig { may_probe: machine.key.is_some(), ..Default::default() };
+        let settings = pawl_bitcoin::BitcoinConfig {
+            may_probe: machine.key.is_some() && !self.config.machines[index].serves_miners,
+            ..Default::default()
+        };
         let config = config.into_gadget_config(chain_id, &resources);
         Ok(Process {
             gadget: BitcoinBackend::open_gadget(config, &self.genesis, settings, self.now)?,

@@ -1,10 +1,13 @@
 //! Honest miners, the censor and the miner of private forks.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use pawl_bitcoin::{BitcoinMessage, NodeRole, RawBlock};
 use pawl_bitcoin_model::{BlockBuilder, EXTENSION_MARKER};
-use pawl_certificate::BlockId;
+use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::Input;
 use rand::RngExt;
 
@@ -19,6 +22,7 @@ pub(super) struct Miners {
     block_count: u32,
     /// Each censor's newest block.
     censor_tips: BTreeMap<usize, BlockId>,
+    released_hashes: BTreeSet<Hash>,
 }
 
 impl BitcoinSimulation {
@@ -68,7 +72,8 @@ impl BitcoinSimulation {
         if parent.height < self.genesis.anchor.height {
             return;
         }
-        let is_censor = self.config.machines[machine].kind == MachineKind::Censor;
+        let kind = self.config.machines[machine].kind;
+        let is_censor = matches!(kind, MachineKind::Censor | MachineKind::RacingCensor);
         if is_censor {
             let context = gadget.get_checkpoints().get_election().get_context();
             let required =
@@ -77,15 +82,44 @@ impl BitcoinSimulation {
                 .filter(|it| node.model.is_candidate(&it.hash))
                 .unwrap_or(context.get_parent_pivot());
             let own_tip = self.miners.censor_tips.get(&machine).copied();
-            let own_tip = own_tip.filter(|it| {
-                node.model.is_candidate(&it.hash) && self.checker.is_ancestor(base, *it)
-            });
+            let own_tip = own_tip.filter(|it| self.checker.is_ancestor(base, *it));
             (parent, transactions) = (own_tip.unwrap_or(base), Vec::new());
         }
         let builder = BlockBuilder { transactions, ..self.start_block(parent) };
         let (id, block) = self.finish_block(builder, true);
         self.miners.censor_tips.extend(is_censor.then_some((machine, id)));
+        if kind == MachineKind::RacingCensor {
+            return;
+        }
+        if !is_censor {
+            self.release_withheld_blocks(id.height);
+        }
         self.call_node(machine, NodeRole::Enforcing, |node| node.submit_block(&block));
+    }
+
+    /// Delivers each racing censor's chain up to `height`, or all of it if it leads by one block.
+    fn release_withheld_blocks(&mut self, height: u64) {
+        for (censor, tip) in self.miners.censor_tips.clone() {
+            if self.config.machines[censor].kind != MachineKind::RacingCensor || tip.height < height
+            {
+                continue;
+            }
+            let min_height = self.checker.get_final_height() + 1;
+            let mut blocks = self.checker.list_ancestors(tip, min_height);
+            blocks.retain(|it| {
+                (it.height <= height || tip.height == height + 1)
+                    && self.miners.released_hashes.insert(it.hash)
+            });
+            for (id, machine) in blocks
+                .into_iter()
+                .rev()
+                .flat_map(|id| (0..self.config.machines.len()).map(move |it| (id, it)))
+                .collect::<Vec<_>>()
+            {
+                let block = self.checker.get_raw_block(&id.hash);
+                self.inject_message(machine, BitcoinMessage::Block { height: id.height, block });
+            }
+        }
     }
 
     pub(super) fn release_fork(&mut self, depth: u64, lead: u64) {

@@ -17,10 +17,11 @@ pub use crate::campaign::run_bitcoin_campaign;
 use checker::Checker;
 use driver::NodeProcess;
 use pawl_bitcoin::{
-    BitcoinBackend, BitcoinGenesis, BitcoinMessage, NodeCommand, NodeEvent, NodeRole,
+    BitcoinBackend, BitcoinGenesis, BitcoinMessage, BlockTransaction, NodeCommand, NodeEvent,
+    NodeRole,
 };
 use pawl_bitcoin_model::ModelNode;
-use pawl_certificate::PublicKey;
+use pawl_certificate::{Hash, PublicKey};
 use pawl_gadget::{Gadget, Input, Job, JobRunner};
 use pawl_peers::NodeId;
 use pawl_signer::SecretKey;
@@ -210,6 +211,12 @@ impl BitcoinSimulation {
 
     pub fn get_public_key(&self, machine: usize) -> Option<PublicKey> {
         self.machines[machine].key.as_ref().map(|key| key.get_public_key())
+    }
+
+    /// # Panics
+    /// If no miner has found the block `hash`.
+    pub fn list_transactions(&self, hash: &Hash) -> Vec<BlockTransaction> {
+        self.checker.list_transactions(hash)
     }
 
     /// Returns the size of the store of `machine`.

@@ -25,6 +25,8 @@ pub enum MachineKind {
     Honest,
     /// Mines empty blocks on its own blocks, and obeys certificates.
     Censor,
+    /// A censor that withholds its blocks, and delivers one to every machine ahead of each honest block.
+    RacingCensor,
     /// Receives no certificate, and so offers its peers whichever fork is heaviest.
     Nonenforcing,
 }
@@ -32,6 +34,8 @@ pub enum MachineKind {
 #[derive(Clone, Debug, Default)]
 pub struct MachineConfig {
     pub kind: MachineKind,
+    /// Whether a signer does without probes.
+    pub serves_miners: bool,
     pub has_border_node: bool,
     /// That node starts without the existing chain.
     pub has_final_only_node: bool,

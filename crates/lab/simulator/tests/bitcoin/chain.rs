@@ -23,6 +23,14 @@ fn deposits_and_matured_rewards_are_final_soon_after_the_delay() {
         [NodeRole::Border, NodeRole::FinalOnly].map(|role| simulation.get_node(4, role).get_tip());
     assert!(border.height.abs_diff(status.tip_height) <= 1);
     assert!(final_only.height.abs_diff(status.finalized_height) <= 4);
+    let backend = simulation.get_gadget(0).unwrap().get_backend();
+    let is_reward_pending = |height| {
+        let hash = backend.get_pivot_block(height).unwrap().unwrap().id.hash;
+        let transactions = simulation.list_transactions(&hash);
+        backend.find_mining_block(&transactions[0].hash).unwrap().is_some()
+    };
+    let matured_height = status.finalized_height - COINBASE_MATURITY;
+    assert_eq!([matured_height, matured_height + 1].map(is_reward_pending), [false, true]);
     let wait = finish_run(simulation).report.compute_excess_wait(10_000_000..);
     assert!(wait.p99 < 5.0, "{wait:?}");
 }

@@ -89,3 +89,21 @@ fn lateness_adds_up_over_reorgs_and_starts_defense_within_the_delay() {
         assert!(crate::get_status(&simulation, 0).is_defending, "seed {seed}");
     }
 }
+
+#[test]
+fn probes_defeat_a_censor_that_wins_every_race() {
+    let run_censor = |serves_miners| {
+        let mut config = create_config(seconds(18), 1);
+        set_miners(&mut config, Duration::from_millis(500), 0.7);
+        config.machines[4].kind = MachineKind::RacingCensor;
+        config.machines.iter_mut().for_each(|machine| machine.serves_miners = serves_miners);
+        let mut simulation = BitcoinSimulation::new(config);
+        simulation.run_for(seconds(200));
+        simulation
+    };
+    let wait = compute_defended_wait(&finish_run(run_censor(false)), seconds(160));
+    assert!(wait < 20.0, "the p99 wait is {wait} s");
+    let reconsidered_count =
+        run_censor(true).get_outcome().coverage.get_count("blocks_reconsidered");
+    assert_eq!(reconsidered_count, 0, "a node that serves miners was probed");
+}

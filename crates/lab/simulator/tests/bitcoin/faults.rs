@@ -70,6 +70,18 @@ fn empty_machine_gets_the_anchors_ancestors_and_the_blocks_that_only_nodes_keep(
 }
 
 #[test]
+fn node_that_was_refilled_is_flushed() {
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(3), 0));
+    for disk in [NodeDisk::Empty, NodeDisk::Flushed] {
+        simulation.run_for(seconds(20));
+        simulation.apply_action(KillNode { machine: 0, role: ENFORCING });
+        simulation.apply_action(StartNode { machine: 0, role: ENFORCING, disk });
+    }
+    assert!(simulation.get_node(0, ENFORCING).get_tip().height >= 120, "it has lost the anchor");
+    finish_run(simulation);
+}
+
+#[test]
 fn reindexed_node_leaves_the_heavier_branch_again() {
     let mut config = create_config(seconds(3), 1);
     config.base.nodes[4].block_rate = 20.0;
