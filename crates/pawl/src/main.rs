@@ -27,6 +27,8 @@ enum Command {
     Demo(commands::demo::Arguments),
     /// Run one node in the foreground
     Node(commands::node::Arguments),
+    /// Hold a signing key and its guard for one node and its standby
+    Signer(commands::signer::Arguments),
     /// Show a node's finality, chain and signer state
     Status(commands::status::Arguments),
     /// Credit verified deposits exactly once, into SQLite or PostgreSQL
@@ -82,6 +84,7 @@ fn main() -> ExitCode {
         #[cfg(feature = "lab")]
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Node(arguments) => commands::node::run(arguments),
+        Command::Signer(arguments) => commands::signer::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Deposits(arguments) => commands::deposits::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
     Certificate, Checkpoint, Committee, Hash, PublicKey, Signature, VerifiedCertificate,
     compute_resume_hash, hash_value,
@@ -27,7 +28,7 @@ pub trait GuardStore: Send {
 }
 
 /// Why the guard released no signature.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum GuardError {
     /// Permanent for this process.
     #[error("{0}")]
@@ -48,6 +49,8 @@ pub enum GuardError {
     WrongQuorum,
     #[error("the checkpoint is not a child of the given certificate on this chain")]
     WrongParent,
+    #[error("this node does not have the lease of the remote guard")]
+    Standby,
 }
 
 /// A secret key behind its guard.
@@ -97,6 +100,10 @@ impl Signer {
 
     pub fn get_public_key(&self) -> PublicKey {
         self.key.get_public_key()
+    }
+
+    pub fn get_chain_id(&self) -> Hash {
+        self.chain_id
     }
 
     /// Returns the record, unless it is missing, stale or exported.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
     Certificate, Checkpoint, Committee, PublicKey, Signature, VerifiedCertificate,
 };
@@ -60,13 +61,28 @@ pub struct SignResponse {
 }
 
 /// What a node knows of its guard.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct GuardState {
     pub public_key: PublicKey,
-    /// `None` if the guard is missing, stale or exported.
+    /// `None` if the guard is missing, stale or exported, or this node is a standby.
     pub record: Option<Box<GuardRecord>>,
     /// Why the guard signs no more votes, and what the operator can do.
     pub failure: Option<String>,
+    /// Why this node may not use its remote guard now.
+    pub standby_reason: Option<String>,
+}
+
+impl GuardState {
+    pub fn for_standby(public_key: PublicKey, reason: &str) -> Self {
+        Self { public_key, record: None, failure: None, standby_reason: Some(reason.into()) }
+    }
+}
+
+impl SignRequest {
+    /// Returns whether the result depends on the guard's record.
+    pub fn needs_guard(&self) -> bool {
+        !matches!(self, Self::AddressRecord { .. } | Self::Resume { .. })
+    }
 }
 
 impl Signer {
@@ -75,6 +91,7 @@ impl Signer {
             public_key: self.get_public_key(),
             record: self.get_record().cloned().map(Box::new),
             failure: self.get_failure().map(String::from),
+            standby_reason: None,
         }
     }
 

@@ -1,14 +1,18 @@
 //! The guard's refusals, whatever its caller asks, with real signatures and a restart before each request.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use pawl_certificate::{
     Bls, Certificate, Checkpoint, Committee, CommitteeRecord, Hash, Member, PublicKey, Signature,
     SignatureScheme, SignerSet, VerifyError,
 };
 use pawl_signer::{
-    BlsSecretKey, GuardError, GuardStore, Phase, Quorum, SecretKey, Signer, Statement,
-    TransferError, VerifiedQuorum, Vote, export_guard, import_guard,
+    BlsSecretKey, GuardClient, GuardError, GuardEvent, GuardServer, GuardStore, Phase, Quorum,
+    SecretKey, SignRequest, Signer, Statement, TransferError, VerifiedQuorum, Vote, export_guard,
+    import_guard,
 };
 use pawl_store::{StoreError, StoreResult};
 
@@ -368,4 +372,44 @@ fn first_repeated_vote_after_a_start_is_saved_again() {
         fixture.disk.is_full = true;
         assert!(matches!(request(&fixture), Some(GuardError::Failed(_))));
     }
+}
+
+/// Sends `request` to a new server for the fixture's guard, once the client has the lease.
+fn call_remote_guard(fixture: &Fixture, request: SignRequest) -> Result<(), GuardError> {
+    let mut server =
+        GuardServer::new(fixture.open_signer(), Arc::new(Bls::default()), Duration::ZERO);
+    let (mut client, now) = (GuardClient::new(CHAIN_ID, fixture.get_key()), Duration::from_secs(2));
+    for request in [None, Some(request)] {
+        if let Some(request) = request {
+            client.submit_request(request, Arc::new(fixture.committee.clone()));
+        }
+        let call = client.poll_call(now, true).unwrap();
+        client.handle_reply(now, Ok(server.handle_call(now, 0, &call)));
+    }
+    match std::iter::from_fn(|| client.poll_event()).last() {
+        Some(GuardEvent::Response(response)) => response.result.map(drop),
+        event => panic!("the last event is {event:?}"),
+    }
+}
+
+#[test]
+fn remote_guard_signs_no_height_again_under_a_forged_committee() {
+    let mut fixture = Fixture::new();
+    let request_sign = |fixture: &Fixture, height| {
+        let checkpoint = Box::new(fixture.create_checkpoint(height, 0));
+        let commit_quorum = Box::new(fixture.create_quorum(Phase::Commit, 0, &checkpoint));
+        let parent = fixture.create_certificate(height - 1, 0).map(Arc::new);
+        call_remote_guard(fixture, SignRequest::Checkpoint { parent, checkpoint, commit_quorum })
+    };
+    (1..=3).for_each(|height| request_sign(&fixture, height).unwrap());
+
+    let record = CommitteeRecord { first_height: 2, ..fixture.committee.get_record().clone() };
+    fixture.committee = Committee::new(record).unwrap();
+    let certificate = fixture.create_certificate(2, 1).unwrap();
+    let request = SignRequest::Participation {
+        certificate: Box::new(certificate.verify(&Bls::default(), &fixture.committee).unwrap()),
+        committee: Arc::new(fixture.committee.clone()),
+    };
+    assert_eq!(call_remote_guard(&fixture, request), Err(GuardError::WrongQuorum));
+    assert_eq!(request_sign(&fixture, 4), Err(GuardError::WrongQuorum));
 }

@@ -86,6 +86,7 @@ pub enum SignerState {
     SignOnly,
     Active,
     Failed,
+    Standby,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

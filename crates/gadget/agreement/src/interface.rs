@@ -119,6 +119,8 @@ pub enum VoterState {
     Active,
     /// The guard cannot be written.
     Failed,
+    /// The guard is in another process, and this node does not have its lease.
+    Standby,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -93,6 +93,11 @@ impl RequestTable {
         self.refusals.truncate(MAX_REFUSALS);
     }
 
+    /// Makes the completions of all earlier requests have no effect.
+    pub fn clear_requests(&mut self) {
+        self.requests.clear();
+    }
+
     pub fn clear_refusals(&mut self) {
         self.refusals.clear();
     }

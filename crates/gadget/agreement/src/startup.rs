@@ -111,6 +111,7 @@ impl Startup {
 
     pub fn get_state(&self, height: u64) -> VoterState {
         match self.get_record() {
+            _ if self.is_standby() => VoterState::Standby,
             _ if self.guard.failure.is_some() => VoterState::Failed,
             None => VoterState::Recovering,
             Some(_) if self.stage == Stage::Suspended => VoterState::Recovering,
@@ -125,6 +126,7 @@ impl Startup {
         match state {
             VoterState::Active => None,
             VoterState::Failed => self.guard.failure.clone(),
+            VoterState::Standby => self.guard.standby_reason.clone(),
             VoterState::Starting => Some("asking the members for their newest certificate".into()),
             VoterState::Recovering if self.other_process_seats > 0 => Some(format!(
                 "members with {} seats have heard another process with this key within \
@@ -144,10 +146,15 @@ impl Startup {
         }
     }
 
+    pub fn is_standby(&self) -> bool {
+        self.guard.standby_reason.is_some()
+    }
+
     /// Takes the state from a response of the guard.
     pub fn update_guard(&mut self, guard: GuardState, outbox: &mut Outbox) {
         assert_eq!(guard.public_key, self.guard.public_key, "the guard has another key");
         match (&self.guard.record, &guard.record) {
+            _ if self.is_standby() => {}
             (Some(_), None) => self.stage = Stage::Querying,
             (None, Some(record)) => {
                 info!(sign_only_height = record.sign_only_height, "recovered the guard");
@@ -172,7 +179,7 @@ impl Startup {
 
     pub fn advance_stage(&mut self, view: &View, outbox: &mut Outbox) -> StoreResult<()> {
         self.compare_certificates_with_guard(view, outbox)?;
-        if self.stage == Stage::Resumed || self.guard.failure.is_some() {
+        if self.stage == Stage::Resumed || self.guard.failure.is_some() || self.is_standby() {
             return Ok(());
         }
         let answers = self.answers.iter().filter(|(_, answer)| answer.shows_other_process());
@@ -266,7 +273,7 @@ impl Startup {
             // From then on, `advance_stage` is about to query every link.
             _ => self.next_query_time,
         };
-        if view.now < end_time {
+        if view.now < end_time && !self.is_standby() {
             outbox.send_to_others(view, members, VoterMessage::Query { nonce: self.get_nonce() });
         }
     }

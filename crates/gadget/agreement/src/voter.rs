@@ -114,10 +114,12 @@ impl Voter {
         id: RequestId,
         completion: VoterCompletion,
     ) -> StoreResult<()> {
+        if let VoterCompletion::Signed(response) = &completion {
+            self.update_guard(environment.now, response.state.clone());
+        }
         let inbox = self.enter_height(environment)?;
         match (self.outbox.requests.complete_request(id), completion) {
-            (purpose, VoterCompletion::Signed(SignResponse { result, state })) => {
-                self.startup.update_guard(state, &mut self.outbox);
+            (purpose, VoterCompletion::Signed(SignResponse { result, .. })) => {
                 match (purpose, result) {
                     (Some(purpose), Ok(Some(signature))) => {
                         self.route_signature(environment, purpose, signature);
@@ -145,6 +147,22 @@ impl Voter {
         self.apply_rules(environment, inbox)
     }
 
+    /// Takes the newest state of the guard. The host then calls [`Self::advance`].
+    ///
+    /// A standby that gets the lease starts as if from disk, because another node may have voted. Rule G11.
+    pub fn update_guard(&mut self, now: Duration, state: GuardState) {
+        let was_standby = self.startup.is_standby();
+        self.startup.update_guard(state, &mut self.outbox);
+        if was_standby && !self.startup.is_standby() {
+            self.startup.restart_at(now);
+            self.outbox.requests.clear_refusals();
+            if self.startup.get_record().is_some_and(|record| self.instance.lacks_quorum(record)) {
+                self.outbox.requests.clear_requests();
+                self.instance = Instance::new(0, now);
+            }
+        }
+    }
+
     /// Acts on time and on changes to the environment. Called at the deadline, and after every
     /// new block, certificate or change of reachability.
     pub fn advance(&mut self, environment: &mut Environment<'_>) -> StoreResult<()> {
@@ -170,6 +188,10 @@ impl Voter {
 
     pub fn get_public_key(&self) -> PublicKey {
         self.startup.get_public_key()
+    }
+
+    pub fn is_standby(&self) -> bool {
+        self.startup.is_standby()
     }
 
     /// Returns the guard's record as of its newest response, unless it is missing or stale.
@@ -356,6 +378,8 @@ impl Voter {
         let (now, outbox) = (view.now, &mut self.outbox);
         let height = message.get_height().unwrap_or(0);
         match (view.committee.find_member(&sender), message) {
+            // The node with the lease answers for this key.
+            (_, VoterMessage::Query { .. }) if self.startup.is_standby() => {}
             (member, VoterMessage::Query { nonce }) => {
                 if member.is_some() && !self.startup.is_recent(now) {
                     outbox.push_observation(Observation::StartingMember(sender));

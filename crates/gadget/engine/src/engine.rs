@@ -8,7 +8,7 @@ use pawl_finality::{BlockState, signer_policy::SignerPolicy};
 use pawl_peers::{
     ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peers, Quota, SignedAddressRecord,
 };
-use pawl_signer::{SignRequest, SignResponse};
+use pawl_signer::{GuardState, SignRequest, SignResponse};
 use pawl_status::{ChangeState, Status};
 use pawl_store::StoreResult;
 use rand::SeedableRng;
@@ -94,6 +94,7 @@ impl<B: ChainBackend> Gadget<B> {
             }
             approved_hashes.push(hash);
         }
+        links.set_standby(config.guard.as_ref().is_some_and(|it| it.standby_reason.is_some()));
         links.set_approved_changes(approved_hashes.into_iter().rev());
         // A killed process can leave writes that are readable and not yet durable.
         store.sync()?;
@@ -288,6 +289,13 @@ impl<B: ChainBackend> Gadget<B> {
         }
     }
 
+    /// Takes a change of a remote guard's state that completes no request (rule G11).
+    pub fn set_guard_state(&mut self, now: Duration, state: GuardState) -> Result<(), EngineError> {
+        self.set_time(now)?;
+        self.update_guard(state);
+        Ok(())
+    }
+
     pub fn has_lease(&self, now: Duration) -> bool {
         self.context.peers.get_leases().is_valid(self.links.get_lease_time(now))
     }
@@ -451,25 +459,33 @@ impl<B: ChainBackend> Gadget<B> {
     }
 
     fn handle_signature(&mut self, response: SignResponse) -> StoreResult<()> {
+        self.update_guard(response.state.clone());
         let Self { context, backend, links, signing, .. } = self;
         let signing = signing.as_mut().expect("only a signer emits Job::Sign");
-        let get_signature =
-            || response.result.clone().ok().flatten().expect("the guard refuses only votes");
-        match signing.guard_queue.pop_purpose() {
-            SignPurpose::Voter(id) => {
+        match (signing.guard_queue.pop_purpose(), response.result.clone().ok().flatten()) {
+            (SignPurpose::Voter(id), _) => {
                 self.run_voter(VoterInput::Completion(id, VoterCompletion::Signed(response)))
             }
-            SignPurpose::AddressRecord(record) => {
-                let record = SignedAddressRecord { record, signature: get_signature() };
+            // Only a remote guard fails these, and both are repeated.
+            (_, None) => Ok(()),
+            (SignPurpose::AddressRecord(record), Some(signature)) => {
+                let record = SignedAddressRecord { record, signature };
                 let view = &LinkView(&context.checkpoints, backend);
                 links.set_own_record(context.now, record, &mut context.peers, view)
             }
-            SignPurpose::Resume { suspended_term } => {
-                let (public_key, proof) = (response.state.public_key, Box::new(get_signature()));
+            (SignPurpose::Resume { suspended_term }, Some(signature)) => {
+                let (public_key, proof) = (response.state.public_key, Box::new(signature));
                 let action = StakeAction::Resume { public_key, suspended_term, proof };
                 backend.handle_input(context, ChainInput::SubmitStakeAction(action))
             }
         }
+    }
+
+    fn update_guard(&mut self, state: GuardState) {
+        let signing = self.signing.as_mut().expect("only a signer has a guard");
+        self.links.set_standby(state.standby_reason.is_some());
+        signing.is_stale |= signing.voter.is_standby() != state.standby_reason.is_some();
+        signing.voter.update_guard(self.context.now, state);
     }
 
     /// Execution waits for a timer, so that the host first relays the certificate. The chain's slice

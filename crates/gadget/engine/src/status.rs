@@ -249,6 +249,7 @@ fn create_signer_status<M: BorshSerialize + Clone>(
             VoterState::Recovering => SignerState::Recovering,
             VoterState::SignOnly => SignerState::SignOnly,
             VoterState::Active => SignerState::Active,
+            VoterState::Standby => SignerState::Standby,
             VoterState::Failed => SignerState::Failed,
         },
         reason: status.reason,

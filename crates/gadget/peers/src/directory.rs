@@ -31,6 +31,8 @@ pub(crate) struct Directory {
     /// The record to sign next, and when its signature may be requested again.
     unsigned_record: Option<AddressRecord>,
     sign_at: Duration,
+    /// Whether another node votes with this node's key, and so keeps its record (rule G11).
+    pub is_standby: bool,
 }
 
 fn compute_digest(record: &AddressRecord) -> u64 {
@@ -60,6 +62,7 @@ impl Directory {
             own_record: None,
             unsigned_record: None,
             sign_at: Duration::ZERO,
+            is_standby: false,
         })
     }
 
@@ -104,10 +107,11 @@ impl Directory {
                     self.own_record = Some(signed.clone());
                     return Ok(None);
                 }
-                if now < *updatable_at {
+                if now < *updatable_at || self.is_standby && self.own_record.is_some() {
                     return Ok(None);
                 }
-                signed.record.sequence.saturating_add(1)
+                // A standby needs a record for its `Hello`, but not the newest.
+                if self.is_standby { 0 } else { signed.record.sequence.saturating_add(1) }
             }
         };
         let record = AddressRecord { public_key, node_id, address, sequence };

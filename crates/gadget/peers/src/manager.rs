@@ -120,6 +120,11 @@ impl LinkManager {
         Ok(())
     }
 
+    /// A standby does not supersede the address record of its key.
+    pub fn set_standby(&mut self, is_standby: bool) {
+        self.directory.is_standby = is_standby;
+    }
+
     /// Returns address records to verify. The host answers with [`Self::handle_record_verdict`].
     pub fn poll_record_batch(&mut self) -> Option<RecordBatch> {
         self.record_gossip.poll_batch()

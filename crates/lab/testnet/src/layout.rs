@@ -212,9 +212,11 @@ impl Layout {
             ..RpcConfig::default()
         });
         config.signer = node.stake.map(|_| SignerConfig {
-            keystore_file: "keystore.json".into(),
+            keystore_file: Some("keystore.json".into()),
             password_file: Some("password.txt".into()),
-            guard_directory: "guard".into(),
+            guard_directory: Some("guard".into()),
+            address: None,
+            secret_file: None,
             checkpoint_interval: self.checkpoint_interval,
             approved_changes: Vec::new(),
         });

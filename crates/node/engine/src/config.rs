@@ -3,10 +3,10 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_agreement::VoterConfig;
-use pawl_certificate::{Announcement, Hash, SignatureScheme};
+use pawl_certificate::{Announcement, Hash, PublicKey, SignatureScheme};
 use pawl_gadget::GadgetConfig;
 use pawl_peers::LinkConfig;
-use pawl_signer::Signer;
+use pawl_signer::{GuardClient, Signer};
 use pawl_store::Store;
 
 use crate::{CheckpointId, NodeId};
@@ -32,6 +32,8 @@ pub struct EngineConfig {
     /// Below it, duplicates cost less than the frames of the requests.
     pub max_transaction_push_rate: usize,
     pub voter: VoterConfig,
+    /// The signing key, if its guard is in another process. The node then starts as a standby (rule G11).
+    pub remote_signer: Option<PublicKey>,
     /// The node refuses every history without this checkpoint (rule C13).
     pub trusted_checkpoint: Option<CheckpointId>,
     /// The Unix time at which the operator knew that checkpoint to be recent, or zero (rule U6).
@@ -60,6 +62,7 @@ impl EngineConfig {
             transaction_push_count: 2,
             max_transaction_push_rate: 256,
             voter: VoterConfig::default(),
+            remote_signer: None,
             trusted_checkpoint: None,
             retention: None,
             approved_changes: Vec::new(),
@@ -75,11 +78,13 @@ impl EngineConfig {
         chain_id: Hash,
         Resources { store, scheme, signer }: &Resources,
     ) -> GadgetConfig {
+        let remote_guard = self.remote_signer.map(GuardClient::create_initial_state);
+        let guard = remote_guard.or(signer.as_ref().map(Signer::get_state));
         GadgetConfig {
             links: LinkConfig {
                 chain_id,
                 node_id: self.node_id,
-                signer: signer.as_ref().map(Signer::get_public_key),
+                signer: guard.as_ref().map(|guard| guard.public_key),
                 advertised_address: self.advertised_address,
                 bootstrap_addresses: self.bootstrap_addresses,
                 outbound_peer_count: self.outbound_peer_count,
@@ -94,7 +99,7 @@ impl EngineConfig {
             random_seed: self.random_seed,
             store: store.clone(),
             scheme: scheme.clone(),
-            guard: signer.as_ref().map(Signer::get_state),
+            guard,
         }
     }
 }

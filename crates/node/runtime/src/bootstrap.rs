@@ -43,6 +43,12 @@ impl TryFrom<String> for BootstrapAddress {
     }
 }
 
+impl AsRef<str> for BootstrapAddress {
+    fn as_ref(&self) -> &str {
+        &self.0
+    }
+}
+
 impl From<SocketAddr> for BootstrapAddress {
     fn from(address: SocketAddr) -> Self {
         Self(address.to_string())

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use pawl_certificate::Hash;
 use pawl_engine::{CheckpointId, EngineConfig, NodeId};
 use pawl_rpc::{AllowedHost, AllowedOrigin};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use crate::work_chain_config::{WorkChainConfig, WorkNodeConfig};
 use crate::{BootstrapAddress, bootstrap::is_dialable, json_file::read_text_file};
@@ -113,18 +113,44 @@ pub struct MinerConfig {
     pub hash_rate: f64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Has the fields of one [`KeySource`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignerConfig {
-    pub keystore_file: PathBuf,
+    pub keystore_file: Option<PathBuf>,
     /// Without it, the node prompts on its terminal.
     pub password_file: Option<PathBuf>,
-    pub guard_directory: PathBuf,
+    pub guard_directory: Option<PathBuf>,
+    /// The `pawl signer` process that holds the key.
+    pub address: Option<BootstrapAddress>,
+    pub secret_file: Option<PathBuf>,
     /// Defaults to the engine's.
     #[serde(default, with = "humantime_serde")]
     pub checkpoint_interval: Option<Duration>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub approved_changes: Vec<crate::ApprovedChange>,
+}
+
+pub(crate) enum KeySource<'a> {
+    Local { keystore_file: &'a Path, password_file: Option<&'a Path>, guard_directory: &'a Path },
+    Remote { address: &'a BootstrapAddress, secret_file: &'a Path },
+}
+
+impl SignerConfig {
+    pub(crate) fn get_key_source(&self) -> Result<KeySource<'_>> {
+        let password_file = self.password_file.as_deref();
+        match (&self.keystore_file, &self.guard_directory, &self.address, &self.secret_file) {
+            (Some(keystore_file), Some(guard_directory), None, None) => {
+                Ok(KeySource::Local { keystore_file, password_file, guard_directory })
+            }
+            (None, None, Some(address), Some(secret_file)) if password_file.is_none() => {
+                Ok(KeySource::Remote { address, secret_file })
+            }
+            _ => Err(anyhow!(
+                "signer needs either keystore_file and guard_directory, or only address and secret_file"
+            )),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -187,7 +213,7 @@ fn resolve_path(path: &Path) -> PathBuf {
 
 /// Resolves the `path` of the setting `field`. A first component that looks like shell syntax is
 /// literal only if it exists, so that the node never creates a directory named `~` or `$HOME`.
-fn resolve_setting(base_directory: &Path, field: &str, path: &Path) -> Result<PathBuf> {
+pub(crate) fn resolve_setting(base_directory: &Path, field: &str, path: &Path) -> Result<PathBuf> {
     let first = path.iter().next().unwrap_or_default().to_string_lossy();
     if !first.starts_with(['~', '$']) || base_directory.join(&*first).exists() {
         return Ok(resolve_path(&base_directory.join(path)));
@@ -197,6 +223,24 @@ fn resolve_setting(base_directory: &Path, field: &str, path: &Path) -> Result<Pa
         format!("{field}: cannot expand {first:?}; write an absolute or relative path")
     })?;
     Ok(resolve_path(&home_directory.join(rest)))
+}
+
+pub(crate) fn parse_versioned_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
+    // The parser's own error quotes the line, which is a secret if this is the wrong file.
+    let table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
+        let preceding_bytes = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let line_number = 1 + preceding_bytes.filter(|byte| *byte == b'\n').count();
+        anyhow!("line {line_number} is not valid TOML: {}", error.message())
+    })?;
+    // Checked first, because another version may have other fields.
+    let version = table.get("version").and_then(toml::Value::as_integer);
+    ensure!(version == Some(CONFIG_VERSION.into()), "version must be {CONFIG_VERSION}");
+    serde_path_to_error::deserialize(table).map_err(|error| {
+        match error.path().to_string().as_str() {
+            "." => anyhow!("{}", error.inner().message()),
+            field => anyhow!("{field}: {}", error.inner().message()),
+        }
+    })
 }
 
 impl NodeConfig {
@@ -256,27 +300,13 @@ impl NodeConfig {
 
     /// Parses and validates `text`, and leaves its paths unresolved.
     pub fn parse_toml(text: &str) -> Result<Self> {
-        // The parser's own error quotes the line, which is a secret if this is the wrong file.
-        let table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
-            let preceding_bytes = text.bytes().take(error.span().map_or(0, |span| span.start));
-            let line_number = 1 + preceding_bytes.filter(|byte| *byte == b'\n').count();
-            anyhow!("line {line_number} is not valid TOML: {}", error.message())
-        })?;
-        // Checked first, because another version may have other fields.
-        let version = table.get("version").and_then(toml::Value::as_integer);
-        ensure!(version == Some(CONFIG_VERSION.into()), "version must be {CONFIG_VERSION}");
-        let config: Self =
-            serde_path_to_error::deserialize(table).map_err(|error| {
-                match error.path().to_string().as_str() {
-                    "." => anyhow!("{}", error.inner().message()),
-                    field => anyhow!("{field}: {}", error.inner().message()),
-                }
-            })?;
+        let config: Self = parse_versioned_toml(text)?;
         config.validate_values()?;
         Ok(config)
     }
 
     fn validate_values(&self) -> Result<()> {
+        self.signer.as_ref().map(SignerConfig::get_key_source).transpose()?;
         if let Some(TrustedCheckpoint { height, confirmed_at, .. }) = self.trusted_checkpoint {
             ensure!(
                 height > 0 || confirmed_at.is_some(),
@@ -343,15 +373,20 @@ impl NodeConfig {
         let mut paths =
             vec![("the config file", &mut config_path), ("genesis_file", &mut self.genesis_file)];
         if let Some(signer) = &mut self.signer {
-            paths.push(("signer.keystore_file", &mut signer.keystore_file));
-            paths.push(("signer.guard_directory", &mut signer.guard_directory));
+            for (field, path) in [
+                ("signer.keystore_file", &mut signer.keystore_file),
+                ("signer.guard_directory", &mut signer.guard_directory),
+                ("signer.password_file", &mut signer.password_file),
+                ("signer.secret_file", &mut signer.secret_file),
+            ] {
+                paths.extend(path.as_mut().map(|path| (field, path)));
+            }
             paths.extend(
                 signer
                     .approved_changes
                     .iter_mut()
                     .map(|it| ("signer.approved_changes", &mut it.file)),
             );
-            paths.extend(signer.password_file.as_mut().map(|path| ("signer.password_file", path)));
         }
         let credential_paths = self.work_chain.iter_mut().flat_map(WorkChainConfig::iter_paths_mut);
         paths.extend(credential_paths.map(|path| ("a file of work_chain", path)));

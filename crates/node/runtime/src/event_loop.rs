@@ -12,10 +12,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use pawl_finality::signer_policy::check_genesis_time;
-use pawl_gadget::{Completion, Input, MAX_PRIORITY_TIME, Output};
+use pawl_gadget::{Completion, Input, Job, MAX_PRIORITY_TIME, Output};
 use pawl_network::{Network, NetworkEvent};
 use pawl_peers::{ConnectionId, NodeId, decode_frame, encode_frame};
 use pawl_rpc::{RpcServer, ServedEngine};
+use pawl_signer::GuardEvent;
 use pawl_store::Store;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
@@ -30,6 +31,7 @@ use crate::{
     job_pool::JobPool,
     logging::Logger,
     metrics::Metrics,
+    remote_signer::RemoteGuard,
     suspend::SuspensionClock,
 };
 
@@ -52,12 +54,20 @@ impl Signals {
             hangup: signal(SignalKind::hangup())?,
         })
     }
+
+    pub async fn wait_for_stop(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
 }
 
 enum Wakeup<E> {
     Timer,
     Network(NetworkEvent),
     Completed(Completion),
+    GuardReply(Result<Vec<u8>, String>),
     Driver(E),
     Rpc,
     Resolved(Vec<SocketAddr>),
@@ -76,6 +86,8 @@ pub(crate) struct EventLoop<C: HostedChain> {
     pub chain: C,
     pub store: Arc<dyn Store>,
     pub jobs: JobPool,
+    /// If present, it takes the requests to the guard in place of `jobs`.
+    pub remote_guard: Option<RemoteGuard>,
     pub network: Network,
     pub rpc: Option<RpcServer<C::Engine>>,
     pub resolver: BootstrapResolver,
@@ -87,6 +99,13 @@ pub(crate) struct EventLoop<C: HostedChain> {
 async fn wait_for_requests(rpc: &mut Option<RpcServer<impl ServedEngine>>) {
     match rpc {
         Some(rpc) => rpc.wait_for_requests().await,
+        None => pending().await,
+    }
+}
+
+async fn wait_for_guard_reply(guard: &mut Option<RemoteGuard>) -> Result<Vec<u8>, String> {
+    match guard {
+        Some(guard) => guard.wait_for_reply().await,
         None => pending().await,
     }
 }
@@ -117,7 +136,8 @@ impl<C: HostedChain> EventLoop<C> {
             // Tokio rounds timers up to a millisecond, which work that is already due skips.
             let is_due = deadline <= Instant::now();
             let wakeup = self.wait_for_wakeup(timer.as_mut(), is_due, priority_duration).await;
-            let is_priority = matches!(wakeup, Wakeup::Network(_) | Wakeup::Completed(_));
+            let is_priority =
+                matches!(wakeup, Wakeup::Network(_) | Wakeup::Completed(_) | Wakeup::GuardReply(_));
             let now = self.clock_origin.elapsed();
             self.chain.get_gadget().set_suspended_time(self.suspension_clock.read_suspended_time());
             let origin = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(now);
@@ -125,7 +145,9 @@ impl<C: HostedChain> EventLoop<C> {
                 self.unix_time_origin = origin;
                 self.chain.set_unix_time_origin(origin);
             }
+            self.update_remote_guard(now, None)?;
             match wakeup {
+                Wakeup::GuardReply(reply) => self.update_remote_guard(now, Some(reply))?,
                 Wakeup::Timer => self.chain.handle_input(now, Input::Timer)?,
                 Wakeup::Network(event) => {
                     let input = self.convert_event(event);
@@ -175,6 +197,7 @@ impl<C: HostedChain> EventLoop<C> {
             tokio::select! {
                 event = poll_fn(|context| self.network.poll_event(context)) => Wakeup::Network(event),
                 completion = self.jobs.wait_for_completion() => Wakeup::Completed(completion),
+                reply = wait_for_guard_reply(&mut self.remote_guard) => Wakeup::GuardReply(reply),
             }
         };
         let other_wakeup = async {
@@ -209,7 +232,37 @@ impl<C: HostedChain> EventLoop<C> {
         if self.logger.is_status_due(now) {
             self.logger.log_status(now, &self.chain.report_status(now)?);
         }
-        Ok(self.clock_origin + self.chain.get_deadline())
+        let mut deadline = self.chain.get_deadline();
+        if let Some(guard) = &mut self.remote_guard {
+            let suspended_time = self.suspension_clock.read_suspended_time();
+            guard.start_call(now + suspended_time, self.chain.get_gadget().has_lease(now));
+            let guard_deadline = guard.client.get_deadline().unwrap_or(Duration::MAX);
+            deadline = deadline.min(guard_deadline.saturating_sub(suspended_time));
+        }
+        Ok(self.clock_origin + deadline)
+    }
+
+    /// Passes the engine the result of `reply`, or the end of the guard's lease. Rule G11.
+    fn update_remote_guard(
+        &mut self,
+        now: Duration,
+        reply: Option<Result<Vec<u8>, String>>,
+    ) -> Result<()> {
+        let Some(RemoteGuard { client, .. }) = &mut self.remote_guard else { return Ok(()) };
+        let lease_time = now + self.suspension_clock.read_suspended_time();
+        match reply {
+            Some(reply) => client.handle_reply(lease_time, reply),
+            None => client.expire_lease(lease_time),
+        }
+        while let Some(event) = client.poll_event() {
+            match event {
+                GuardEvent::Response(response) => {
+                    self.chain.handle_input(now, Input::Completed(Completion::Signed(response)))?;
+                }
+                GuardEvent::State(state) => self.chain.get_gadget().set_guard_state(now, state)?,
+            }
+        }
+        Ok(())
     }
 
     fn perform_outputs(&mut self) -> Result<()> {
@@ -223,7 +276,13 @@ impl<C: HostedChain> EventLoop<C> {
                     debug!(connection = connection.0, reason, "closing a peer connection");
                     self.network.close_link(connection.0);
                 }
-                Output::Job(job) => self.jobs.submit_job(job),
+                Output::Job(job) => match (job, &mut self.remote_guard) {
+                    (Job::Sign(request), Some(guard)) => {
+                        let committee = self.chain.get_gadget().get_checkpoints().get_committee();
+                        guard.client.submit_request(request, committee.clone());
+                    }
+                    (job, _) => self.jobs.submit_job(job),
+                },
                 Output::Event(event) => {
                     self.logger.log_event(&event);
                     self.metrics.record_event(&event);

@@ -19,6 +19,7 @@ mod logging;
 mod metrics;
 mod migration;
 pub mod recovery;
+mod remote_signer;
 pub mod signer_files;
 mod start_context;
 mod startup;
@@ -35,6 +36,7 @@ pub use json_file::{
 };
 pub use line_writer::{EXIT_FLUSH_TIMEOUT, LineWriter, STANDARD_ERROR};
 pub use logging::{format_state, initialize_logging};
+pub use remote_signer::run_signer;
 pub use start_context::StartContext;
 pub use startup::run_wrapped_node;
 pub use timestamp::parse_timestamp;

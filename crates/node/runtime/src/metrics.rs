@@ -40,7 +40,7 @@ fn add_gauge(registry: &mut Registry, name: &str, help: &str, value: f64) {
 fn add_states<T: serde::Serialize + PartialEq>(
     registry: &mut Registry,
     name: &str,
-    states: [T; 5],
+    states: impl IntoIterator<Item = T>,
     current: T,
 ) {
     let family = Family::<[(&str, String); 1], Gauge>::default();
@@ -86,7 +86,7 @@ fn add_status(registry: &mut Registry, status: &Status) {
 
 fn add_signer_status(registry: &mut Registry, signer: &SignerStatus) {
     use SignerState::*;
-    let states = [Starting, Recovering, SignOnly, Active, Failed];
+    let states = [Starting, Recovering, SignOnly, Active, Failed, Standby];
     add_states(registry, "signer_state", states, signer.state);
     for (name, help, value) in [
         ("signer_seats", "Seats in the current committee", u64::from(signer.seats)),

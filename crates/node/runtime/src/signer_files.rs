@@ -3,10 +3,11 @@
 use std::{
     io::Write,
     path::{self, Path},
+    sync::Arc,
 };
 
-use anyhow::{Context, Result, ensure};
-use pawl_certificate::PublicKey;
+use anyhow::{Context, Result, bail, ensure};
+use pawl_certificate::{Hash, PublicKey};
 use pawl_chain::Genesis;
 use pawl_disk::{SqliteGuardStore, create_private_directory, sync_directory};
 use pawl_signer::{BlsSecretKey, GuardRecord, GuardStore, SecretKey, Signer};
@@ -77,6 +78,28 @@ pub fn unlock_keystore(
     let keystore: Keystore = read_json_file(keystore_file)?;
     let key = keystore.decrypt_key(&read_password(password_file)?);
     Ok((keystore, key.with_context(|| format!("cannot decrypt {}", keystore_file.display()))?))
+}
+
+/// Opens a key behind its guard, and disables core dumps. An error names the setting, after `section`.
+pub(crate) fn open_signer(
+    section: &str,
+    keystore_file: &Path,
+    password_file: Option<&Path>,
+    guard_directory: &Path,
+    chain_id: Hash,
+) -> Result<(Arc<dyn SecretKey>, Signer)> {
+    rlimit::Resource::CORE.set(0, 0).context("cannot disable core dumps")?;
+    let guard = SqliteGuardStore::open(guard_directory)?;
+    let (_, key) =
+        unlock_keystore(keystore_file, password_file).context(format!("{section}keystore_file"))?;
+    let key = Arc::new(key);
+    let signer = Signer::open(key.clone(), Box::new(guard), chain_id)
+        .context(format!("{section}guard_directory"))?;
+    // A node with an exported guard would still announce its address, and draw votes to itself.
+    if let Some(failure) = signer.get_failure() {
+        bail!("{section}guard_directory: {failure}");
+    }
+    Ok((key, signer))
 }
 
 /// Like [`read_password`], but a prompt asks twice and the password must not be empty.

@@ -9,18 +9,18 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Bls, Hash, PublicKey};
-use pawl_disk::{DiskStore, SqliteGuardStore, migrate_data_directory};
+use pawl_disk::{DiskStore, migrate_data_directory};
 use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Protocol, Resources};
 use pawl_network::{Limits, Network};
 use pawl_rpc::RpcServer;
-use pawl_signer::{SecretKey, Signer};
+use pawl_signer::Signer;
 use pawl_store::Store;
 use tracing::{error, info};
 
 use crate::{
     NodeConfig, StartContext,
     bootstrap::BootstrapResolver,
-    config::{RpcConfig, SignerConfig},
+    config::{KeySource, RpcConfig, SignerConfig},
     descriptors::SocketLimits,
     event_loop::{EventLoop, Signals},
     genesis_check::{require_chain_id, verify_genesis_once},
@@ -31,7 +31,8 @@ use crate::{
     metrics::Metrics,
     migration::verify_rows,
     recovery::{import_history, remove_halted_approvals},
-    signer_files::unlock_keystore,
+    remote_signer::RemoteGuard,
+    signer_files::open_signer,
     suspend::SuspensionClock,
 };
 
@@ -128,6 +129,7 @@ pub(crate) struct OpenedNode {
     network: Network,
     pub engine_config: EngineConfig,
     pub resources: Resources,
+    remote_guard: Option<RemoteGuard>,
     clock_origin: Instant,
     suspension_clock: SuspensionClock,
     resolver: BootstrapResolver,
@@ -138,7 +140,7 @@ impl OpenedNode {
     pub async fn open(
         config_path: &Path,
         config: NodeConfig,
-        signals: Signals,
+        mut signals: Signals,
         chain_id: Hash,
         open_store: impl FnOnce(&NodeConfig) -> Result<DiskStore>,
     ) -> Result<Self> {
@@ -148,11 +150,35 @@ impl OpenedNode {
         let socket_limits = SocketLimits::reserve_descriptors()?;
         let (resolver, bootstrap_addresses) =
             BootstrapResolver::start(&config.network.bootstrap_addresses).await;
-        let (key, signer) =
-            config.signer.as_ref().map(|signer| open_signer(signer, chain_id)).transpose()?.unzip();
+        let (mut seed, mut signer, mut remote_guard) = (rand::random(), None, None);
+        match config.signer.as_ref().map(SignerConfig::get_key_source).transpose()? {
+            Some(KeySource::Local { keystore_file, password_file, guard_directory }) => {
+                let (key, local_signer) = open_signer(
+                    "signer.",
+                    keystore_file,
+                    password_file,
+                    guard_directory,
+                    chain_id,
+                )?;
+                (seed, signer) = (key.derive_transport_seed(), Some(local_signer));
+            }
+            Some(KeySource::Remote { address, secret_file }) => {
+                let network = &config.network;
+                let node_address = network.advertised_address.unwrap_or(network.listen_address);
+                let guard = tokio::select! {
+                    guard = RemoteGuard::connect(address, secret_file, chain_id, node_address) => guard?,
+                    () = signals.wait_for_stop() => bail!("stopped while waiting for signer.address"),
+                };
+                // Nodes that listen on port 0 have equal settings, and a new address at each start.
+                if node_address.port() != 0 {
+                    seed = guard.transport_seed;
+                }
+                remote_guard = Some(guard);
+            }
+            None => {}
+        }
         let store = Arc::new(open_store(&config)?);
 
-        let seed = key.as_ref().map_or_else(rand::random, |key| key.derive_transport_seed());
         let mut limits = Limits::new(MAX_FRAME_BYTES, config.network.max_peer_bytes_per_second);
         limits.max_link_count = limits.max_link_count.min(socket_limits.link_count);
         limits.max_inbound_handshake_count = socket_limits.connection_count;
@@ -166,6 +192,7 @@ impl OpenedNode {
             EngineConfig::new(NodeId(network.get_key()), advertised_address, rand::random());
         config.apply_settings(&mut engine_config);
         engine_config.bootstrap_addresses = bootstrap_addresses;
+        engine_config.remote_signer = remote_guard.as_ref().map(|it| it.client.get_public_key());
         for change in config.signer.iter().flat_map(|signer| &signer.approved_changes) {
             engine_config.approved_changes.push(change.load_announcement(&chain_id)?);
         }
@@ -179,6 +206,7 @@ impl OpenedNode {
             network,
             engine_config,
             resources: Resources { store, scheme: Arc::new(Bls::default()), signer },
+            remote_guard,
             clock_origin,
             suspension_clock: SuspensionClock::start(),
             resolver,
@@ -187,7 +215,11 @@ impl OpenedNode {
     }
 
     fn get_public_key(&self) -> Option<PublicKey> {
-        self.resources.signer.as_ref().map(Signer::get_public_key)
+        self.resources
+            .signer
+            .as_ref()
+            .map(Signer::get_public_key)
+            .or(self.engine_config.remote_signer)
     }
 
     /// Calls `start_server` if the config has an `rpc` section.
@@ -243,6 +275,7 @@ impl OpenedNode {
             unix_time_origin: self.engine_config.unix_time_origin,
             chain,
             jobs: JobPool::new(JobRunner::new(store.clone(), signer)),
+            remote_guard: self.remote_guard,
             store,
             network: self.network,
             rpc,
@@ -251,18 +284,4 @@ impl OpenedNode {
             metrics: Metrics::new(),
         })
     }
-}
-
-fn open_signer(config: &SignerConfig, chain_id: Hash) -> Result<(Arc<dyn SecretKey>, Signer)> {
-    let guard = SqliteGuardStore::open(&config.guard_directory)?;
-    let (_, key) = unlock_keystore(&config.keystore_file, config.password_file.as_deref())
-        .context("signer.keystore_file")?;
-    let key = Arc::new(key);
-    let signer =
-        Signer::open(key.clone(), Box::new(guard), chain_id).context("signer.guard_directory")?;
-    // A node with an exported guard would still announce its address, and draw votes to itself.
-    if let Some(failure) = signer.get_failure() {
-        bail!("signer.guard_directory: {failure}");
-    }
-    Ok((key, signer))
 }

@@ -9,6 +9,7 @@ pub mod genesis;
 mod genesis_recover;
 pub mod key;
 pub mod node;
+pub mod signer;
 #[cfg(feature = "lab")]
 pub mod simulate;
 pub mod stake;

@@ -124,7 +124,7 @@ impl Fixture {
         assert!(code == Some(1) && log.contains(expected_error), "{arguments}: {code:?} {log}");
     }
 
-    fn spawn_pawl(&self, arguments: &str) -> Process {
+    pub fn spawn_pawl(&self, arguments: &str) -> Process {
         self.spawn_command(&mut self.create_command(arguments))
     }
 
@@ -174,6 +174,10 @@ pub struct Process {
 impl Process {
     fn spawn(command: &mut Command, log: File, log_path: PathBuf) -> Self {
         Self { child: command.stderr(log).spawn().unwrap(), log_path }
+    }
+
+    pub fn get_id(&self) -> u32 {
+        self.child.id()
     }
 
     pub fn read_log(&self) -> String {

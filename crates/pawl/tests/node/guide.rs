@@ -36,7 +36,7 @@ fn signer_guide_leads_to_a_seat_and_moves_the_signer() {
     let blocks = include_str!("../../../../docs/signer.md").split("```sh\n").skip(1);
     let script = String::from_iter(blocks.map(|block| block.split_once("```").unwrap().0));
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_pawl")).parent().unwrap();
-    let ports = reserve_ports(2).unwrap();
+    let ports = reserve_ports(3).unwrap();
     let rpc_address = format!("127.0.0.1:{}", ports.base_port + 1);
     let log = File::create(fixture.get_path("guide.log")).unwrap();
     let mut command = Command::new("bash");
@@ -47,6 +47,7 @@ fn signer_guide_leads_to_a_seat_and_moves_the_signer() {
         .env("BOOTSTRAP_ADDRESS", founder.peer_address.to_string())
         .env("PEER_ADDRESS", format!("127.0.0.1:{}", ports.base_port))
         .env("RPC_ADDRESS", &rpc_address)
+        .env("SIGNER_ADDRESS", format!("127.0.0.1:{}", ports.base_port + 2))
         .stdout(log.try_clone().unwrap())
         .stderr(log)
         .process_group(0);

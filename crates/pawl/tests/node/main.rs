@@ -10,5 +10,6 @@ mod logging;
 mod payments;
 mod peers;
 mod pruning;
+mod remote_signer;
 mod stored_data;
 mod trust;

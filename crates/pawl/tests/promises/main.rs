@@ -180,9 +180,11 @@ async fn newcomer_wins_seats_and_signs_a_leaver_is_repaid_and_an_empty_node_foll
     let password_file = Some(directory.join("password"));
     let checkpoint_interval = None;
     let signer = SignerConfig {
-        keystore_file,
+        keystore_file: Some(keystore_file),
         password_file,
-        guard_directory,
+        guard_directory: Some(guard_directory),
+        address: None,
+        secret_file: None,
         checkpoint_interval,
         approved_changes: Vec::new(),
     };

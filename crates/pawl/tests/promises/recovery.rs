@@ -37,7 +37,7 @@ impl Network {
     fn list_state_directories(&self, index: usize) -> [PathBuf; 2] {
         [
             self.get_data_directory(index),
-            self.edit_config(index, |_| {}).signer.unwrap().guard_directory,
+            self.edit_config(index, |_| {}).signer.unwrap().guard_directory.unwrap(),
         ]
     }
 
@@ -54,7 +54,8 @@ impl Network {
 
     fn run_key_command(&self, index: usize, arguments: &str) -> Result<String, String> {
         let signer = self.edit_config(index, |_| {}).signer.unwrap();
-        let (keystore, guard) = (signer.keystore_file.display(), signer.guard_directory.display());
+        let (keystore, guard) = (signer.keystore_file.unwrap(), signer.guard_directory.unwrap());
+        let (keystore, guard) = (keystore.display(), guard.display());
         self.run_pawl(&format!(
             "key {arguments} --keystore-file {keystore} --guard-directory {guard}"
         ))

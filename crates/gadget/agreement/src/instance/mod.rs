@@ -93,6 +93,12 @@ impl Instance {
         self.restoration = Some(Box::new(Restoration::new(record)));
     }
 
+    /// Returns whether `record` has a quorum of this height that only a restoration would bring.
+    pub fn lacks_quorum(&self, record: &GuardRecord) -> bool {
+        let mut statements = record.lock.iter().chain(&record.signed).map(|it| it.quorum.statement);
+        statements.any(|it| it.height == self.height && self.rounds.needs_quorum(&it))
+    }
+
     /// Returns whether this voter is a member and knows no certificate for its height.
     fn is_deciding(&self, view: &View) -> bool {
         view.own_index.is_some()

@@ -88,8 +88,9 @@ impl Builder<'_> {
                     .signer
                     .as_ref()
                     .context("a misbehaving node needs a key")?;
-                let (_, key) =
-                    unlock_keystore(&files.keystore_file, files.password_file.as_deref())?;
+                let keystore_file =
+                    files.keystore_file.as_ref().context("a misbehaving node needs a local key")?;
+                let (_, key) = unlock_keystore(keystore_file, files.password_file.as_deref())?;
                 let setup = self.create_setup(self.node_index);
                 let genesis = self.context.genesis;
                 let signer =
