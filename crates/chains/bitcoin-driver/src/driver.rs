@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     net::SocketAddr,
+    sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
@@ -12,12 +13,16 @@ use pawl_bitcoin::{Network, NodeCommand, NodeEvent, NodeReport, NodeRole, conver
 use pawl_certificate::BlockId;
 use serde::de::IgnoredAny;
 use serde_json::json;
-use tokio::{sync::mpsc, task::JoinSet, time::sleep};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+    time::sleep,
+};
 use tracing::{error, info, warn};
 
 use crate::{
     CallError, PeerConnection, RpcClient, execute_request,
-    node_check::{check_chain, check_peers, list_peers},
+    node_check::{check_chain, check_isolation, check_own_peer, list_other_peers},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,7 +46,7 @@ pub struct NodeEndpoint {
     pub peer_address: SocketAddr,
 }
 
-/// A node with which no session has been possible since the start, because of a wrong setting.
+/// A node whose peer pawl could not become since the start, because of a wrong setting.
 #[derive(Debug, thiserror::Error)]
 #[error("{reason}")]
 pub struct SetupError {
@@ -54,6 +59,10 @@ pub struct Driver {
     /// The backend has at most one outstanding command per lane, which bounds these queues.
     commands: BTreeMap<NodeRole, mpsc::UnboundedSender<NodeCommand>>,
     events: mpsc::Receiver<NodeEvent>,
+    /// The newest session of the enforcing node that [`Self::wait_for_event`] has returned.
+    enforcing_session: u64,
+    /// The newest of those in which miners may be served.
+    admitted_session: watch::Sender<u64>,
     tasks: JoinSet<SetupError>,
 }
 
@@ -61,14 +70,21 @@ impl Driver {
     /// Starts to connect, on the current runtime. `anchor` is that of the genesis.
     pub fn start(network: Network, anchor: BlockId, endpoints: Vec<NodeEndpoint>) -> Self {
         let (event_sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let mut driver = Self { commands: BTreeMap::new(), events, tasks: JoinSet::new() };
+        let mut driver = Self {
+            commands: BTreeMap::new(),
+            events,
+            enforcing_session: 0,
+            admitted_session: watch::Sender::new(0),
+            tasks: JoinSet::new(),
+        };
         let user_agent =
             format!("/pawl:{}({:08x})/", env!("CARGO_PKG_VERSION"), rand::random::<u32>());
         for endpoint in endpoints {
             let (sender, commands) = mpsc::unbounded_channel();
             driver.commands.insert(endpoint.role, sender);
             let (events, user_agent) = (event_sender.clone(), user_agent.clone());
-            let link = NodeLink { endpoint, network, anchor, user_agent, events };
+            let admitted_session = driver.admitted_session.subscribe();
+            let link = NodeLink { endpoint, network, anchor, user_agent, events, admitted_session };
             driver.tasks.spawn(link.run_sessions(commands));
         }
         driver
@@ -79,10 +95,23 @@ impl Driver {
         drop(self.commands[&command.role].send(command));
     }
 
+    /// Reports that the enforcing node has caught up. Only then does the driver become its peer, without
+    /// which it gives miners no template on a tip that may conflict with a certificate.
+    pub fn admit_miners(&self) {
+        let session = self.enforcing_session;
+        self.admitted_session
+            .send_if_modified(|admitted| std::mem::replace(admitted, session) != session);
+    }
+
     /// Cancel-safe.
     pub async fn wait_for_event(&mut self) -> Result<NodeEvent, SetupError> {
         tokio::select! {
-            Some(event) = self.events.recv() => Ok(event),
+            Some(event) = self.events.recv() => {
+                if let NodeEvent { role: NodeRole::Enforcing, report: NodeReport::Connected { session } } = event {
+                    self.enforcing_session = session;
+                }
+                Ok(event)
+            }
             Some(result) = self.tasks.join_next() => Err(result.expect("no task is aborted")),
         }
     }
@@ -95,53 +124,68 @@ struct NodeLink {
     /// Identifies this process among the node's peers.
     user_agent: String,
     events: mpsc::Sender<NodeEvent>,
+    admitted_session: watch::Receiver<u64>,
 }
 
 impl NodeLink {
     async fn run_sessions(self, mut commands: mpsc::UnboundedReceiver<NodeCommand>) -> SetupError {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
         let (start_time, mut log_time) = (Instant::now(), Instant::now());
-        let (mut session, mut misconfigured_count) = (0, 0);
+        let (mut session, mut misconfigured_count, mut was_peer) = (0, 0, false);
         loop {
-            match self.open_connection().await {
-                Ok(connection) => {
-                    session += 1;
-                    info!(?role, node = %client, "work-chain node connected");
-                    self.send_report(NodeReport::Connected { session }).await;
-                    let Err(error) = tokio::select! {
-                        result = self.forward_announcements(connection) => result,
-                        result = self.execute_commands(session, &mut commands) => result,
-                        result = self.check_health() => result,
-                    };
-                    warn!(?role, error = error.to_string(), "work-chain node disconnected");
-                    self.send_report(NodeReport::Disconnected).await;
-                    log_time = Instant::now();
-                }
-                Err(CallError::Misconfigured(reason))
-                    if session == 0
-                        && (role == NodeRole::Enforcing
-                            || start_time.elapsed() < OPTIONAL_NODE_SETUP_PERIOD) =>
-                {
+            let mut result = self.check_node().await;
+            if result.is_ok() {
+                session += 1;
+                info!(?role, node = %client, "work-chain node connected");
+                self.send_report(NodeReport::Connected { session }).await;
+                let is_peer = AtomicBool::new(false);
+                let Err(error) = tokio::select! {
+                    result = self.forward_announcements(session, &is_peer) => result,
+                    result = self.execute_commands(session, &mut commands) => result,
+                    result = self.check_health(&is_peer) => result,
+                };
+                warn!(?role, error = error.to_string(), "work-chain node disconnected");
+                self.send_report(NodeReport::Disconnected).await;
+                was_peer |= is_peer.into_inner();
+                (result, log_time) = (Err(error), Instant::now() + RETRY_INTERVAL);
+            }
+            let is_setup = !was_peer
+                && (role == NodeRole::Enforcing
+                    || start_time.elapsed() < OPTIONAL_NODE_SETUP_PERIOD);
+            match result {
+                Err(CallError::Misconfigured(reason)) if is_setup => {
                     misconfigured_count += 1;
                     if misconfigured_count == SETUP_ATTEMPT_COUNT {
                         return SetupError { role, reason };
                     }
                 }
-                Err(error) => {
-                    misconfigured_count = 0;
-                    if Instant::now() >= log_time {
-                        log_time = Instant::now() + FAILURE_LOG_INTERVAL;
-                        warn!(?role, error = error.to_string(), "waiting for a work-chain node");
-                    }
+                Err(error) if Instant::now() >= log_time => {
+                    (misconfigured_count, log_time) = (0, Instant::now() + FAILURE_LOG_INTERVAL);
+                    warn!(?role, error = error.to_string(), "waiting for a work-chain node");
                 }
+                _ => misconfigured_count = 0,
             }
             sleep(RETRY_INTERVAL).await;
         }
     }
 
-    async fn open_connection(&self) -> Result<PeerConnection, CallError> {
-        let NodeEndpoint { role, ref client, peer_address } = self.endpoint;
+    async fn check_node(&self) -> Result<(), CallError> {
+        let NodeEndpoint { role, ref client, .. } = self.endpoint;
         check_chain(client, role, self.network, self.anchor).await?;
+        match role {
+            NodeRole::Border => Ok(()),
+            NodeRole::Enforcing | NodeRole::FinalOnly => {
+                check_isolation(client, &self.user_agent).await
+            }
+        }
+    }
+
+    async fn open_connection(&self, session: u64) -> Result<PeerConnection, CallError> {
+        let NodeEndpoint { role, ref client, peer_address } = self.endpoint;
+        if role == NodeRole::Enforcing {
+            // The sender outlives this task.
+            drop(self.admitted_session.clone().wait_for(|admitted| *admitted == session).await);
+        }
         let connection = PeerConnection::connect(peer_address, self.network, &self.user_agent);
         let connection = connection.await.map_err(|error| {
             CallError::Misconfigured(format!(
@@ -149,7 +193,7 @@ impl NodeLink {
                  needs -listen=1 and that address as -bind"
             ))
         })?;
-        check_peers(client, role, &self.user_agent).await?;
+        check_own_peer(client, role, &self.user_agent).await?;
         Ok(connection)
     }
 
@@ -160,8 +204,12 @@ impl NodeLink {
 
     async fn forward_announcements(
         &self,
-        mut connection: PeerConnection,
+        session: u64,
+        is_peer: &AtomicBool,
     ) -> Result<Infallible, CallError> {
+        let mut connection = self.open_connection(session).await?;
+        is_peer.store(true, Ordering::Relaxed);
+        self.send_report(NodeReport::BlockAnnounced).await;
         loop {
             let announcement = connection.wait_for_announcement().await.map_err(|error| {
                 CallError::Unavailable(format!("the peer connection ended: {error}"))
@@ -199,12 +247,14 @@ impl NodeLink {
     }
 
     /// Also reports a possible change of the tip, which a node announces only if it gains work.
-    async fn check_health(&self) -> Result<Infallible, CallError> {
+    async fn check_health(&self, is_peer: &AtomicBool) -> Result<Infallible, CallError> {
         let client = self.endpoint.client.clone().with_timeout(HEALTH_CHECK_TIMEOUT);
         loop {
             sleep(HEALTH_CHECK_INTERVAL).await;
             let peer_count: usize = client.call("getconnectioncount", ()).await?;
-            if peer_count > 1 && self.endpoint.role != NodeRole::Border {
+            if peer_count > is_peer.load(Ordering::Relaxed).into()
+                && self.endpoint.role != NodeRole::Border
+            {
                 self.disconnect_other_peers().await?;
             }
             self.send_report(NodeReport::BlockAnnounced).await;
@@ -214,7 +264,7 @@ impl NodeLink {
     /// Fails if there was one, so that the next session reconciles the node with the certificates.
     async fn disconnect_other_peers(&self) -> Result<(), CallError> {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
-        let (_, peers) = list_peers(client, &self.user_agent).await?;
+        let peers = list_other_peers(client, &self.user_agent).await?;
         let Some(peer) = peers.first() else { return Ok(()) };
         error!(
             ?role,

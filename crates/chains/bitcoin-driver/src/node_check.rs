@@ -26,7 +26,8 @@ struct ChainInfo {
 pub(crate) struct PeerInfo {
     pub id: u64,
     pub addr: String,
-    pub subver: String,
+    subver: String,
+    version: u32,
     #[serde(default)]
     permissions: Vec<String>,
 }
@@ -121,30 +122,35 @@ async fn check_relay_settings(client: &RpcClient, tip: NodeHash) -> Result<(), C
     })
 }
 
-/// Returns the connection with `user_agent`, and the node's other peers.
-pub(crate) async fn list_peers(
+/// Returns the node's peers, except those with `user_agent`.
+pub(crate) async fn list_other_peers(
     client: &RpcClient,
     user_agent: &str,
-) -> Result<(PeerInfo, Vec<PeerInfo>), CallError> {
+) -> Result<Vec<PeerInfo>, CallError> {
     let mut peers: Vec<PeerInfo> = client.call("getpeerinfo", ()).await?;
-    let index = peers.iter().rposition(|peer| peer.subver == user_agent).ok_or_else(|| {
-        CallError::Misconfigured(format!("peer_address belongs to another node than {client}"))
-    })?;
-    Ok((peers.remove(index), peers))
+    // A peer names itself only in its first message.
+    peers.retain(|peer| peer.subver != user_agent && peer.version != 0);
+    Ok(peers)
 }
 
-pub(crate) async fn check_peers(
+/// Checks that the connection with `user_agent` has reached this node.
+pub(crate) async fn check_own_peer(
     client: &RpcClient,
     role: NodeRole,
     user_agent: &str,
 ) -> Result<(), CallError> {
-    let (own_peer, other_peers) = list_peers(client, user_agent).await?;
-    if role != NodeRole::FinalOnly && !own_peer.permissions.iter().any(|name| name == "noban") {
+    let peers: Vec<PeerInfo> = client.call("getpeerinfo", ()).await?;
+    let peer = peers.iter().rfind(|peer| peer.subver == user_agent).ok_or_else(|| {
+        CallError::Misconfigured(format!("peer_address belongs to another node than {client}"))
+    })?;
+    if role != NodeRole::FinalOnly && !peer.permissions.iter().any(|name| name == "noban") {
         warn!(node = %client, "the node delays transactions by seconds; restart it with -whitelist=noban@ and pawl's IP address");
     }
-    if role == NodeRole::Border {
-        return Ok(());
-    }
+    Ok(())
+}
+
+pub(crate) async fn check_isolation(client: &RpcClient, user_agent: &str) -> Result<(), CallError> {
+    let other_peers = list_other_peers(client, user_agent).await?;
     let advice = "pawl must be its only peer; restart it with -connect=0 and without -addnode, and \
                   let only pawl reach its peer port";
     require(other_peers.is_empty(), || {

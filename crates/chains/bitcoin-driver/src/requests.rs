@@ -14,6 +14,9 @@ use crate::{CallError, RpcClient};
 
 /// `RPC_INVALID_ADDRESS_OR_KEY`, with which a node reports an unknown block.
 const NOT_FOUND_CODE: i32 = -5;
+/// In coins per 1,000 bytes. Zero means no limit, but Litecoin then allows an MWEB transaction only
+/// the fee for its MWEB weight, and so refuses each peg-in and peg-out.
+const LITECOIN_MAX_FEE_RATE: u32 = 10_000;
 /// The results of `submitblock`, other than null, after which the node has the block.
 const STORED_RESULTS: [&str; 2] = ["duplicate", "inconclusive"];
 
@@ -90,7 +93,8 @@ pub async fn execute_request(
             get_raw_items(client, "getrawtransaction", hashes, RawTransaction).await?,
         ),
         NodeRequest::SendTransactions(transactions) => {
-            let parameters = transactions.iter().map(|it| (const_hex::encode(&it.0), 0));
+            let max_fee_rate = if network.is_litecoin() { LITECOIN_MAX_FEE_RATE } else { 0 };
+            let parameters = transactions.iter().map(|it| (const_hex::encode(&it.0), max_fee_rate));
             let results = client.call_batch::<NodeHash>("sendrawtransaction", parameters).await?;
             NodeResponse::Sent(results.into_iter().map(|result| Some(result.ok()?.0)).collect())
         }

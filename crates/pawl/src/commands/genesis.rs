@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_bitcoin::{BitcoinGenesis, Network};
+use pawl_bitcoin::BitcoinGenesis;
 use pawl_certificate::{Amount, Bls};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{
@@ -79,26 +79,25 @@ struct NewArguments {
     /// Expected number of hashes per block
     #[arg(long, default_value_t = Parameters::default().difficulty)]
     difficulty: u64,
-    /// Time on the pivot chain before a block can be certified
+    /// Time on the pivot chain before a block can be certified [default: 3m, or 4 blocks of a public work chain]
     #[arg(long, value_name = "DURATION")]
-    #[arg(default_value_t = Parameters::default().get_confirmation_delay().into())]
-    confirmation_delay: humantime::Duration,
-    /// Time for which a miner may keep a mined transaction out before the committee defends
+    confirmation_delay: Option<humantime::Duration>,
+    /// Time for which a miner may keep a mined transaction out before the committee defends [default: 30s,
+    /// or 1 block of a public work chain]
     #[arg(long, value_name = "DURATION")]
-    #[arg(default_value_t = Parameters::default().get_inclusion_grace().into())]
-    inclusion_grace: humantime::Duration,
+    inclusion_grace: Option<humantime::Duration>,
     /// Seats in a committee
     #[arg(long, default_value_t = Parameters::default().seat_count)]
     seat_count: u32,
     /// Has no effect from protocol version 3. Must divide the seat count
     #[arg(long, hide = true, default_value_t = Parameters::default().cohort_count)]
     cohort_count: u32,
-    /// Checkpoints per term
-    #[arg(long, default_value_t = Parameters::default().term_length)]
-    term_length: u64,
-    /// Terms for which stake stays locked after its last seat
-    #[arg(long, default_value_t = Parameters::default().evidence_terms)]
-    evidence_terms: u64,
+    /// Checkpoints per term [default: 3600, or 2 hours of a public work chain's blocks]
+    #[arg(long)]
+    term_length: Option<u64>,
+    /// Terms for which stake stays locked after its last seat [default: 336, or 168 on a public work chain]
+    #[arg(long)]
+    evidence_terms: Option<u64>,
     /// The least stake of a signing key
     #[arg(long, value_name = "AMOUNT", default_value_t = Parameters::default().minimum_stake)]
     minimum_stake: Amount,
@@ -172,10 +171,7 @@ async fn create_bitcoin_genesis(
 ) -> Result<ExitCode> {
     let (client, identity) =
         (node.create_client()?, (arguments.normalize_name(), arguments.select_time_ms()?));
-    let create_parameters = |network: Network| {
-        let block_interval_ms = work_chain::genesis::get_block_interval_ms(network);
-        arguments.create_parameters(Parameters { block_interval_ms, ..Parameters::default() })
-    };
+    let create_parameters = |defaults| arguments.create_parameters(defaults);
     let stake_files = &arguments.stake_files;
     let genesis = work_chain::genesis::build_genesis(
         &client,
@@ -233,15 +229,19 @@ impl NewArguments {
 
     fn create_parameters(&self, defaults: Parameters) -> Result<Parameters> {
         let to_milliseconds =
-            |duration: &Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
+            |duration: humantime::Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
         let parameters = Parameters {
             difficulty: self.difficulty,
-            confirmation_delay_ms: to_milliseconds(&self.confirmation_delay),
-            inclusion_grace_ms: to_milliseconds(&self.inclusion_grace),
+            confirmation_delay_ms: self
+                .confirmation_delay
+                .map_or(defaults.confirmation_delay_ms, to_milliseconds),
+            inclusion_grace_ms: self
+                .inclusion_grace
+                .map_or(defaults.inclusion_grace_ms, to_milliseconds),
             seat_count: self.seat_count,
             cohort_count: self.cohort_count,
-            term_length: self.term_length,
-            evidence_terms: self.evidence_terms,
+            term_length: self.term_length.unwrap_or(defaults.term_length),
+            evidence_terms: self.evidence_terms.unwrap_or(defaults.evidence_terms),
             minimum_stake: self.minimum_stake,
             ..defaults
         };

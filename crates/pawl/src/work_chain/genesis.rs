@@ -10,24 +10,36 @@ use serde::Deserialize;
 
 use super::{StakeFile, find_output};
 
-/// Returns the interval that the chain's difficulty aims at. A regtest chain has none, and gets the default.
-pub fn get_block_interval_ms(network: Network) -> u64 {
-    match network {
+const TERM_DURATION_MS: u64 = 2 * 3600 * 1000;
+/// Ordinary reorgs end within this many blocks.
+const CONFIRMATION_BLOCK_COUNT: u64 = 4;
+
+/// A regtest chain has no target interval, and gets the defaults of the built-in chain.
+fn create_default_parameters(network: Network) -> Parameters {
+    let defaults = Parameters::default();
+    let block_interval_ms = match network {
         Network::Litecoin | Network::LitecoinTestnet => 150_000,
         Network::Bitcoin | Network::BitcoinTestnet4 => 600_000,
-        Network::LitecoinRegtest | Network::BitcoinRegtest => {
-            Parameters::default().block_interval_ms
-        }
+        Network::LitecoinRegtest | Network::BitcoinRegtest => return defaults,
+    };
+    Parameters {
+        block_interval_ms,
+        confirmation_delay_ms: CONFIRMATION_BLOCK_COUNT * block_interval_ms,
+        inclusion_grace_ms: block_interval_ms,
+        term_length: TERM_DURATION_MS / block_interval_ms,
+        evidence_terms: defaults.stake.lock_time_ms / TERM_DURATION_MS,
+        ..defaults
     }
 }
 
-/// Returns the genesis at the node's block `anchor_height`. `create_parameters` receives its network.
+/// Returns the genesis at the node's block `anchor_height`. `create_parameters` receives its
+/// network's defaults.
 pub async fn build_genesis(
     client: &RpcClient,
     (name, time_ms): (String, u64),
     anchor_height: u64,
     stake_files: &[PathBuf],
-    create_parameters: impl FnOnce(Network) -> Result<Parameters>,
+    create_parameters: impl FnOnce(Parameters) -> Result<Parameters>,
 ) -> Result<BitcoinGenesis> {
     let work_chain = identify_network(client).await?;
     let NodeHash(hash) =
@@ -42,7 +54,7 @@ pub async fn build_genesis(
         work_chain,
         anchor: BlockId { height: anchor_height, hash },
         time_ms,
-        parameters: create_parameters(work_chain)?,
+        parameters: create_parameters(create_default_parameters(work_chain))?,
         stakes,
     })
 }
@@ -77,4 +89,16 @@ pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_parameters_of_every_network_are_valid() {
+        for network in Network::ALL {
+            create_default_parameters(network).validate(PROTOCOL_VERSION).unwrap();
+        }
+    }
 }

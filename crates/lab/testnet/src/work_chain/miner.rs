@@ -87,6 +87,10 @@ fn compute_work_hash(network: Network, header: &Header) -> BlockHash {
 
 impl BlockTemplate {
     pub async fn request(client: &RpcClient, network: Network) -> Result<Self, CallError> {
+        // Bitcoin's nodes apply this rule themselves only on the main network.
+        if !network.is_litecoin() && client.call::<usize>("getconnectioncount", ()).await? == 0 {
+            return Err(CallError::Unavailable(format!("{client} has no peer")));
+        }
         client.call("getblocktemplate", [json!({ "rules": get_template_rules(network) })]).await
     }
 

@@ -1,14 +1,18 @@
 //! An exchange's existing wallet code sees only final deposits on the final-only node.
 
-use std::process::Command;
+use std::{path::Path, process::Command};
 
 use pawl_api::{
     BlockSelector, ErrorCode, TransactionStatus,
-    methods::{GetDepositProof, GetStatus, GetTransaction},
+    methods::{GetDepositProof, GetDeposits, GetStatus, GetTransaction},
     work_chain::{GetLinearBlock, GetLinearHeaders, SendRawTransaction},
 };
 use pawl_certificate::Hash;
-use pawl_testnet::{manifest::Manifest, ports::reserve_ports};
+use pawl_testnet::{
+    manifest::Manifest,
+    ports::{PortRange, reserve_ports},
+    process::Process,
+};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -35,20 +39,72 @@ fn parse_hash(value: &Value) -> Hash {
     format!("0x{}", value.as_str().unwrap()).parse().unwrap()
 }
 
-#[test]
-#[ignore = "needs the Debian packages litecoind and python3-bitcoinlib"]
-fn public_client_lists_a_deposit_only_once_it_is_final() {
-    let (_slot, directory, ports) =
-        (acquire_network_slot(), TempDir::new().unwrap(), reserve_ports(19).unwrap());
-    let directory = directory.path();
+/// Starts two signers, whose miners find `block_rate` blocks a second.
+fn start_network(directory: &Path, block_rate: u32) -> (PortRange, Process, Manifest) {
+    let ports = reserve_ports(19).unwrap();
     let arguments = format!(
-        "testnet init network --nodes 2 --confirmation-delay 1s --block-rate 5 --base-port {}",
+        "testnet init network --nodes 2 --confirmation-delay 1s --block-rate {block_rate} --base-port {}",
         ports.base_port
     );
     run_command(&mut create_work_chain_command(directory, &arguments), 0);
     let launcher = spawn_pawl(directory, "testnet up network", "up.log");
     wait_for_line(&directory.join("up.log"), "ready:");
-    let manifest = Manifest::load(&directory.join("network")).unwrap();
+    (ports, launcher, Manifest::load(&directory.join("network")).unwrap())
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn mweb_transactions_are_relayed_and_only_a_peg_out_is_a_deposit() {
+    if !is_litecoin() {
+        return;
+    }
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, _launcher, manifest) = start_network(directory.path(), 0);
+    let work_chain = manifest.work_chain.as_ref().unwrap();
+    let [first, second] = [0, 1].map(|index| &work_chain.enforcing_nodes[index].0);
+    call_node(second, "createwallet", json!(["second"]));
+    let create_address = |node, kind| call_node(node, "getnewaddress", json!(["", kind]));
+    let deposit_address = create_address(&work_chain.final_only_node, "bech32");
+    for (sender, miner, address, amount) in [
+        (first, second, create_address(second, "mweb"), 5),
+        (second, first, create_address(first, "mweb"), 1),
+        (second, first, deposit_address.clone(), 2),
+    ] {
+        wait_until("the sender has coins", || {
+            call_node(sender, "getbalance", json!([])).as_f64() > Some(3.0)
+        });
+        let hash = call_node(sender, "sendtoaddress", json!([address, amount]));
+        for node in [miner, &work_chain.border_node] {
+            wait_until("the transaction is relayed", || {
+                call_node(node, "getrawmempool", json!([])) == json!([hash])
+            });
+        }
+        call_node(miner, "generatetoaddress", json!([1, create_address(miner, "bech32")]));
+        wait_until("the block is relayed", || {
+            call_node(sender, "getrawmempool", json!([])) == json!([])
+        });
+    }
+    let recipient = pawl_bitcoin::parse_recipient(deposit_address.as_str().unwrap()).unwrap();
+    let mut deposits = Vec::new();
+    wait_until("the peg-out is final", || {
+        let page = call_pawl(
+            &manifest.nodes[0].rpc_url,
+            GetDeposits { cursor: None, addresses: None, limit: None },
+        );
+        deposits = page.map(|page| page.deposits).unwrap_or_default();
+        deposits.iter().any(|deposit| deposit.receipt.recipient == recipient)
+    });
+    assert_eq!(
+        Vec::from_iter(deposits.iter().map(|deposit| deposit.receipt.amount.0)),
+        [200_000_000]
+    );
+}
+
+#[test]
+#[ignore = "needs the Debian packages litecoind and python3-bitcoinlib"]
+fn public_client_lists_a_deposit_only_once_it_is_final() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, launcher, manifest) = start_network(directory.path(), 5);
     let (url, work_chain) = (&manifest.nodes[0].rpc_url, manifest.work_chain.as_ref().unwrap());
     let (customer, exchange_url) =
         (&work_chain.enforcing_nodes[0].0, &work_chain.final_only_rpc_url);

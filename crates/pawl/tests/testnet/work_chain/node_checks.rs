@@ -128,3 +128,22 @@ fn wrong_node_is_refused_with_its_cause() {
 
     check_settings(directory, &launcher, node);
 }
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn node_has_no_peer_and_so_no_template_until_it_has_caught_up() {
+    let (_slot, directory, ports) =
+        (acquire_network_slot(), TempDir::new().unwrap(), reserve_ports(14).unwrap());
+    let (directory, network_directory) = (directory.path(), directory.path().join("network"));
+    let arguments = format!("testnet init network --nodes 1 --base-port {}", ports.base_port);
+    run_command(&mut create_work_chain_command(directory, &arguments), 0);
+    let work_chain = Manifest::load(&network_directory).unwrap().work_chain.unwrap();
+    let (launcher, node) =
+        (work_chain.create_launcher(&network_directory).unwrap(), &work_chain.enforcing_nodes[0].0);
+    let _empty_node = start_work_node(&launcher, node, &[]);
+    let _pawl = spawn_pawl(directory, &format!("node --config {CONFIG_PATH}"), "pawl.log");
+    wait_for_line(&directory.join("pawl.log"), "work-chain node connected role=Enforcing");
+    let _border = launcher.start_with_history(&work_chain.border_node).unwrap();
+    wait_until("pawl is the node's peer", || call_node(node, "getconnectioncount", json!([])) == 1);
+    assert_eq!(call_node(node, "getblockcount", json!([])), work_chain.anchor_height);
+}
