@@ -69,6 +69,8 @@ pub(crate) struct BlockTree {
     is_state_changed: bool,
     /// The pivot blocks from this height on joined after the newest clock reading.
     first_untimed_height: Option<u64>,
+    /// The timers of the pivot blocks from this height on stand still.
+    first_suspended_height: Option<u64>,
     is_clock_running: bool,
     /// The newest clock reading, if the clock has run ever since.
     running_since: Option<Duration>,
@@ -94,6 +96,7 @@ impl BlockTree {
             changed_hashes: BTreeSet::new(),
             is_state_changed: false,
             first_untimed_height: None,
+            first_suspended_height: None,
             is_clock_running: false,
             running_since: None,
             reorg_depth: 0,
@@ -120,6 +123,9 @@ impl BlockTree {
         }
         tree.pivot = tree.list_side_path(tip.hash).1.into();
         tree.set_base(base);
+        // The last process may have ended during a probe.
+        tree.suspend_timers(0);
+        tree.resume_timers();
         Ok(tree)
     }
 
@@ -354,6 +360,25 @@ impl BlockTree {
     pub fn set_clock_running(&mut self, is_running: bool) {
         self.is_clock_running = is_running;
         self.running_since = self.running_since.filter(|_| is_running);
+    }
+
+    /// Stops the timers of the pivot blocks from `height` on. The tip must not advance until
+    /// [`Self::resume_timers`].
+    pub fn suspend_timers(&mut self, height: u64) {
+        let (clock, index) =
+            (self.state.clock, height.saturating_sub(self.state.checkpoint.height + 1));
+        for hash in Vec::from_iter(self.pivot.iter().skip(index as usize).copied()) {
+            let timer = &mut self.edit_record(hash).timer;
+            timer.end_period(clock);
+            // A period that starts in the future adds no time, also after a crash.
+            timer.start_period(Clock::MAX);
+        }
+        self.first_suspended_height = Some(height);
+    }
+
+    pub fn resume_timers(&mut self) {
+        let heights = [self.first_untimed_height, self.first_suspended_height.take()];
+        self.first_untimed_height = heights.into_iter().flatten().min();
     }
 
     /// `now` was read after every earlier call returned (rule T1).

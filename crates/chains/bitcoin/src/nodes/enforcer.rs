@@ -15,17 +15,16 @@ use super::{
     Step,
     locator::{Location, Locator},
     probe::{ProbeStep, Prober},
+    sweeper::Sweeper,
 };
 use crate::{
-    Branch, Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, Source, SubmitResult,
-    links::MAX_BLOCKS, mirror::Mirror,
+    Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, Source, SubmitResult, links::MAX_BLOCKS,
+    mirror::Mirror,
 };
 
 const ROLE: NodeRole = NodeRole::Enforcing;
 /// The time before a request that had no effect is repeated.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A dead branch whose tip is further below the checkpoint cannot outweigh it.
-const BRANCH_HEIGHT_MARGIN: u64 = 2016;
 /// What the node's time for a rejected block is charged as, besides its bytes.
 const REJECTION_COST: Duration = Duration::from_millis(20);
 /// What `submitblock` returns for a block that is marked invalid.
@@ -60,8 +59,7 @@ struct SessionState {
     unrestored: Option<VecDeque<Hash>>,
     /// Requests that precede all others.
     queued_requests: VecDeque<NodeRequest>,
-    /// The checkpoint for which the node's dead branches have been marked invalid.
-    swept_checkpoint: Option<BlockId>,
+    sweeper: Sweeper,
     /// The newest invalidated block of the active chain, and when that may be repeated.
     invalidation: Option<(Hash, Duration)>,
     /// No block is submitted or read again before this time, after a request without effect.
@@ -91,7 +89,7 @@ impl Enforcer {
     /// Forgets all that is known of the node, whose session has ended.
     pub fn reset_session(&mut self, mirror: &mut Mirror) {
         self.state = SessionState::default();
-        self.prober.abort_probe();
+        self.prober.abort_probe(&mut mirror.tree);
         mirror.tree.set_clock_running(false);
     }
 
@@ -189,7 +187,8 @@ impl Enforcer {
                 self.import_blocks(step, &hashes, blocks)?;
             }
             (_, NodeResponse::Branches(branches)) => {
-                self.queue_dead_branches(step.mirror, &branches)?
+                let requests = self.state.sweeper.list_invalidations(step.mirror, &branches)?;
+                self.state.queued_requests.extend(requests);
             }
             (NodeRequest::ReconsiderBlock(hash), _) => self.prober.remove_mark(&hash),
             _ => {}
@@ -288,31 +287,6 @@ impl Enforcer {
         Ok(())
     }
 
-    /// Rule B5. The node must not switch to a branch that conflicts with a reported checkpoint.
-    fn queue_dead_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
-        let checkpoint = mirror.tree.get_checkpoint();
-        for Branch { root, .. } in branches {
-            let request = NodeRequest::InvalidateBlock(root.hash);
-            if root.height <= checkpoint.height
-                && mirror.get_chain_hash(root.height)?.is_some_and(|hash| hash != root.hash)
-                && branches.iter().any(|it| it.root == *root && !it.is_invalid)
-                && !self.state.queued_requests.contains(&request)
-            {
-                self.state.queued_requests.push_back(request);
-            }
-        }
-        self.state.swept_checkpoint = Some(checkpoint);
-        Ok(())
-    }
-
-    /// Returns the request that must precede the invalidation of an active block, if any.
-    fn request_sweep(&self, mirror: &Mirror) -> Option<NodeRequest> {
-        let checkpoint = mirror.tree.get_checkpoint();
-        let min_height = checkpoint.height.saturating_sub(BRANCH_HEIGHT_MARGIN);
-        (self.state.swept_checkpoint != Some(checkpoint))
-            .then_some(NodeRequest::ListBranches { min_height })
-    }
-
     fn select_request(&mut self, step: &mut Step) -> StoreResult<Option<NodeRequest>> {
         if let Some(request) = self.state.queued_requests.pop_front() {
             return Ok(Some(request));
@@ -324,7 +298,7 @@ impl Enforcer {
         }
         step.candidates.finish_chain();
         if let Some(tip) = self.get_node_tip().filter(|_| self.prober.is_probing()) {
-            if let Some(request) = self.request_sweep(step.mirror) {
+            if let Some(request) = self.state.sweeper.request_branches(step.mirror, tip) {
                 return Ok(Some(request));
             }
             match self.prober.advance_probe(step, tip)? {
@@ -367,8 +341,7 @@ impl Enforcer {
         if let Some(request) = self.restore_blocks(step.mirror)? {
             return Ok(Some(request));
         }
-        if self.prober.start_probe(now, &step.mirror.tree) {
-            step.mirror.tree.set_clock_running(false);
+        if self.prober.start_probe(now, &mut step.mirror.tree) {
             return self.select_request(step);
         }
         Ok(step.candidates.take_chain(&step.mirror.tree).map(|(source, blocks)| {
@@ -400,7 +373,7 @@ impl Enforcer {
 
     /// Rule B5. The active chain conflicts with the base after `common`.
     fn request_displacement(&mut self, step: &mut Step, common: BlockId) -> Option<NodeRequest> {
-        if let Some(request) = self.request_sweep(step.mirror) {
+        if let Some(request) = self.state.sweeper.request_branches(step.mirror, common) {
             return Some(request);
         }
         let hash = self.state.locator.iter_successors(common).next()?;

@@ -7,6 +7,7 @@ mod history;
 mod locator;
 mod probe;
 mod session;
+mod sweeper;
 
 pub(crate) use border::BorderReader;
 pub(crate) use enforcer::Enforcer;

@@ -66,8 +66,10 @@ impl Prober {
     }
 
     /// Ends a probe whose session has ended. [`Self::start_probe`] removes its marks.
-    pub fn abort_probe(&mut self) {
-        self.probe = None;
+    pub fn abort_probe(&mut self, tree: &mut BlockTree) {
+        if self.probe.take().is_some() {
+            tree.resume_timers();
+        }
     }
 
     /// The newest request comes first.
@@ -79,7 +81,10 @@ impl Prober {
     }
 
     /// Starts to remove old marks or to probe a queued block, if that is due. Returns whether so.
-    pub fn start_probe(&mut self, now: Duration, tree: &BlockTree) -> bool {
+    pub fn start_probe(&mut self, now: Duration, tree: &mut BlockTree) -> bool {
+        if tree.has_unstarted_timers() {
+            return false;
+        }
         self.queue.retain(|hash| {
             tree.get_record(hash).is_some_and(|it| it.validity == Validity::Unknown)
         });
@@ -90,6 +95,9 @@ impl Prober {
                 None => return false,
             },
         };
+        if !is_ending {
+            tree.suspend_timers(tree.list_side_path(target).0.height + 1);
+        }
         self.probe = Some(Probe { target, started_at: now, pending_mark: None, is_ending });
         true
     }
@@ -131,6 +139,7 @@ impl Prober {
         }
         save_marks(&[])?;
         self.next_start = now + MIN_INTERVAL.max(IDLE_FACTOR * (now - probe.started_at));
+        tree.resume_timers();
         self.probe = None;
         Ok(ProbeStep::Finished)
     }

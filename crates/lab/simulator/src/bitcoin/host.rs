@@ -5,7 +5,10 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use pawl_adversary::FakeScheme;
 use pawl_bitcoin::{BitcoinBackend, BitcoinMessage};
 use pawl_engine::{EngineConfig, Resources};
-use pawl_gadget::{Completion, EngineError, Gadget, Input, Job, JobRunner, Message, Output};
+use pawl_gadget::{
+    ChainBackend, ChainInput, Completion, EngineError, Gadget, Input, Job, JobRunner, Message,
+    Output,
+};
 use pawl_peers::{ConnectionId, LinkMessage, MAX_FRAME_BYTES, decode_frame, encode_frame};
 use pawl_signer::Signer;
 use rand::RngExt;
@@ -167,6 +170,13 @@ impl BitcoinSimulation {
             }
             None => {}
         }
+    }
+
+    pub(super) fn call_backend(&mut self, index: usize, input: ChainInput<BitcoinMessage>) {
+        let now = self.now;
+        self.call_gadget(index, |gadget| {
+            gadget.call_backend(now, |it, context| it.handle_input(context, input))
+        });
     }
 
     fn get_process(&mut self, index: usize) -> &mut Process {

@@ -57,6 +57,20 @@ impl BitcoinSimulation {
         (id, block)
     }
 
+    /// Mines an empty child of `parent`, and has a peer of every machine push it.
+    pub fn push_block(&mut self, parent: BlockId, is_valid: bool) -> BlockId {
+        let builder = self.start_block(parent);
+        let builder = if is_valid { builder } else { builder.with_excessive_reward() };
+        let (id, block) = self.finish_block(builder, is_valid);
+        for machine in 0..self.machines.len() {
+            self.inject_message(
+                machine,
+                BitcoinMessage::Block { height: id.height, block: block.clone() },
+            );
+        }
+        id
+    }
+
     pub(super) fn mine_block(&mut self, machine: usize, generation: u32) {
         if self.machines[machine].mining_generation != generation {
             return;

@@ -22,7 +22,7 @@ use pawl_bitcoin::{
 };
 use pawl_bitcoin_model::ModelNode;
 use pawl_certificate::{Hash, PublicKey};
-use pawl_gadget::{Gadget, Input, Job, JobRunner};
+use pawl_gadget::{ChainInput, Gadget, Input, Job, JobRunner};
 use pawl_peers::NodeId;
 use pawl_signer::SecretKey;
 use rand_chacha::ChaCha8Rng;
@@ -94,6 +94,11 @@ pub enum BitcoinAction {
     SendMessage {
         machine: usize,
         message: BitcoinMessage,
+    },
+    /// Has the voter of `machine` ask for the block `hash`, as when a proposal names it.
+    RequestBlock {
+        machine: usize,
+        hash: Hash,
     },
     /// Mines a block with an extension block of `byte_count` on the node of `machine`.
     MineLargeBlock {
@@ -321,6 +326,10 @@ impl BitcoinSimulation {
             BitcoinAction::SendMessage { machine, message } => {
                 self.inject_message(machine, message);
                 "injected_message"
+            }
+            BitcoinAction::RequestBlock { machine, hash } => {
+                return self
+                    .call_backend(machine, ChainInput::FetchBlock { hash, connection: None });
             }
             BitcoinAction::MineLargeBlock { machine, byte_count } => {
                 self.mine_large_block(machine, byte_count);

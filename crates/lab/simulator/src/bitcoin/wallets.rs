@@ -9,7 +9,7 @@ use bitcoin::{
 use pawl_bitcoin::{NodeRole, RawBlock, RawTransaction, StakeOwner, convert_hash, to_node_hash};
 use pawl_bitcoin_model::create_payment;
 use pawl_certificate::{Amount, BlockId, Checkpoint, DoubleSignEvidence, Hash, hash_value};
-use pawl_gadget::{ChainBackend, ChainInput, StakeAction};
+use pawl_gadget::{ChainInput, StakeAction};
 use pawl_signer::create_registration;
 use rand::RngExt;
 
@@ -169,10 +169,7 @@ impl BitcoinSimulation {
             second,
             second_signature,
         };
-        let (input, now) =
-            (ChainInput::SubmitStakeAction(StakeAction::SubmitEvidence(evidence.into())), self.now);
-        self.call_gadget(machine, |gadget| {
-            gadget.call_backend(now, |backend, context| backend.handle_input(context, input))
-        });
+        let action = StakeAction::SubmitEvidence(evidence.into());
+        self.call_backend(machine, ChainInput::SubmitStakeAction(action));
     }
 }

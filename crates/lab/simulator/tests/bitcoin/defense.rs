@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use pawl_bitcoin::NodeRole;
+use pawl_certificate::BlockId;
+use pawl_finality::{BlockState, WorkChain};
 use pawl_sim::{
     Outcome,
     bitcoin::{BitcoinAction, BitcoinConfig, BitcoinSimulation, MachineKind},
 };
 
-use crate::{create_config, finish_run, seconds};
+use crate::{create_config, finish_run, get_status, seconds};
 
 /// Gives machine 4 a share of `censor_share` of one block per `block_interval`, and the signers the rest.
 fn set_miners(config: &mut BitcoinConfig, block_interval: Duration, censor_share: f64) {
@@ -86,7 +89,7 @@ fn lateness_adds_up_over_reorgs_and_starts_defense_within_the_delay() {
         config.base.seed = seed;
         let mut simulation = BitcoinSimulation::new(config);
         simulation.run_for(seconds(120));
-        assert!(crate::get_status(&simulation, 0).is_defending, "seed {seed}");
+        assert!(get_status(&simulation, 0).is_defending, "seed {seed}");
     }
 }
 
@@ -106,4 +109,76 @@ fn probes_defeat_a_censor_that_wins_every_race() {
     let reconsidered_count =
         run_censor(true).get_outcome().coverage.get_count("blocks_reconsidered");
     assert_eq!(reconsidered_count, 0, "a node that serves miners was probed");
+}
+
+/// Pushes a chain on `parent`, with one block for each entry of `validities`.
+fn push_chain(simulation: &mut BitcoinSimulation, parent: BlockId, validities: &[bool]) -> BlockId {
+    validities.iter().fold(parent, |parent, is_valid| {
+        let block = simulation.push_block(parent, *is_valid);
+        simulation.run_for(Duration::from_millis(50));
+        block
+    })
+}
+
+/// Returns a network without miners and deposits, and its anchor.
+fn start_idle_network(confirmation_delay: Duration) -> (BitcoinSimulation, BlockId) {
+    let mut config = create_config(confirmation_delay, 0);
+    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    config.base.traffic.deposits_per_second = 0.0;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(6));
+    let anchor = simulation.get_node(0, NodeRole::Enforcing).get_tip();
+    (simulation, anchor)
+}
+
+#[test]
+fn probe_does_not_expose_the_valid_part_of_a_dead_branch_whose_tip_is_invalid() {
+    let (mut simulation, anchor) = start_idle_network(seconds(10));
+    let first = push_chain(&mut simulation, anchor, &[true]);
+    simulation.run_for(seconds(5));
+    let tip = push_chain(&mut simulation, first, &[true; 5]);
+    let lighter = push_chain(&mut simulation, first, &[true]);
+    push_chain(&mut simulation, anchor, &[true, true, true, true, true, false, true]);
+    simulation.run_for(seconds(6));
+    assert_eq!(get_status(&simulation, 0).finalized_hash, first.hash);
+
+    simulation.apply_action(BitcoinAction::RequestBlock { machine: 0, hash: lighter.hash });
+    simulation.run_for(seconds(1));
+    assert_eq!(get_status(&simulation, 0).tip_hash, tip.hash);
+    let state = simulation.get_gadget(0).unwrap().get_backend().get_block_state(&lighter.hash);
+    assert!(matches!(state, Ok(BlockState::Live { .. })), "{state:?}");
+}
+
+#[test]
+fn probe_stops_the_pivot_time_of_the_displaced_blocks_only() {
+    let (mut simulation, anchor) = start_idle_network(seconds(100));
+    let shared = push_chain(&mut simulation, anchor, &[true]);
+    let displaced = push_chain(&mut simulation, shared, &[true, true]);
+    let [first, invalid, second] =
+        [true, false, true].map(|it| push_chain(&mut simulation, shared, &[it]));
+    let get_states = |simulation: &BitcoinSimulation| {
+        let backend = simulation.get_gadget(0).unwrap().get_backend();
+        [shared, displaced, first, invalid, second].map(|block| {
+            match backend.get_block_state(&block.hash) {
+                Ok(BlockState::Live { remaining_delay, .. }) => Some(remaining_delay.as_secs_f64()),
+                _ => None,
+            }
+        })
+    };
+    assert_eq!(get_states(&simulation)[2..], [None; 3]);
+    // The newest request comes first.
+    for BlockId { hash, .. } in [second, invalid, first] {
+        simulation.apply_action(BitcoinAction::RequestBlock { machine: 0, hash });
+    }
+    // The first probe takes 3 s, so the second starts 27 s after it.
+    let (role, duration) = (NodeRole::Enforcing, seconds(3));
+    simulation.apply_action(BitcoinAction::PauseNode { machine: 0, role, duration });
+    simulation.run_for(seconds(20));
+    assert_eq!(get_states(&simulation)[2..], [Some(100.0), None, None]);
+    simulation.run_for(seconds(20));
+    let states = get_states(&simulation);
+    assert_eq!(states[2..], [Some(100.0), None, Some(100.0)]);
+    // The newest clock reading is up to one tick old, and `displaced` is 0.1 s newer.
+    let (shared, displaced) = (states[0].unwrap(), states[1].unwrap());
+    assert!(shared < 61.0 && (3.1..3.2).contains(&(displaced - shared)), "{states:?}");
 }
