@@ -42,6 +42,8 @@ fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
         assert!(campaign.faults.get_count(name) > 0, "no seed injected {name}");
     }
     for name in [
+        "runs_with_slow_chain",
+        "runs_with_lagging_miner",
         "handoffs",
         "upgrades",
         "parameter_changes",

@@ -33,6 +33,7 @@ pub struct Scenario {
 /// A scenario under construction.
 struct Generator {
     rng: ChaCha8Rng,
+    scale: Scale,
     config: Config,
     actions: Vec<(Duration, Action)>,
     duration: Duration,
@@ -83,6 +84,9 @@ impl Scenario {
         let mut generator = Generator::draw_network(seed, scale, rng);
         generator.add_stake_changes();
         generator.add_malicious_signers();
+        if generator.has_lagging_miner() {
+            generator.add_lagging_miner();
+        }
         generator.add_malicious_miner();
         generator.add_faults();
         generator.add_slow_hardware();
@@ -108,6 +112,8 @@ impl Scenario {
         });
         let properties = [
             ("runs_with_real_signatures", self.config.signatures == Signatures::Bls),
+            ("runs_with_slow_chain", self.config.parameters.block_interval_ms >= 5000),
+            ("runs_with_lagging_miner", self.config.site_delays[0].iter().any(|it| it.as_secs() >= 1)),
             ("runs_with_encoded_frames", self.config.encodes_frames),
             ("runs_with_clock_drift", self.config.nodes.iter().any(|it| it.clock_drift_ppm != 0)),
             (

@@ -23,6 +23,7 @@ impl Generator {
         let mut generator = Self {
             config: Config { seed, ..Config::with_equal_signers(signer_count, Duration::ZERO) },
             actions: Vec::new(),
+            scale,
             duration: Duration::from_secs(rng.random_range(seconds)),
             block_rate: rng.random_range(0.4..2.2),
             rng,
@@ -38,6 +39,10 @@ impl Generator {
             generator.config.signatures = Signatures::Bls;
         }
         generator.config.encodes_frames = uses_bls || generator.draw_bool(0.1);
+        if generator.is_slow_chain() {
+            generator.block_rate = 1.0 / generator.draw_magnitude(5.0..40.0);
+            generator.duration *= 3;
+        }
         generator.draw_parameters();
         generator.draw_nodes();
         generator.draw_links();
@@ -45,10 +50,41 @@ impl Generator {
         generator
     }
 
+    /// The seed selects this and [`Self::has_lagging_miner`] without a draw.
+    pub(super) fn is_slow_chain(&self) -> bool {
+        self.config.seed % 16 == 11 && self.is_small()
+    }
+
+    pub(super) fn has_lagging_miner(&self) -> bool {
+        self.config.seed % 16 == 13 && self.is_small()
+    }
+
+    /// Returns whether the network is cheap enough for a long run.
+    fn is_small(&self) -> bool {
+        self.scale == Scale::Small && self.config.signatures != Signatures::Bls
+    }
+
+    /// Moves all or half of the hash power to a node at a remote site, which no healing brings closer.
+    /// A block takes up to six of its delays to and from the signers, which is below half the delay (rule I7).
+    pub(super) fn add_lagging_miner(&mut self) {
+        let max_lag = self.config.parameters.get_confirmation_delay().as_secs_f64() / 16.0;
+        let (lag, share) = (self.draw_duration(1.0..max_lag), self.draw_item(&[0.5, 1.0, 1.0]));
+        let (site, block_rate) = (self.config.site_delays.len(), self.block_rate * share);
+        self.config.site_delays.iter_mut().for_each(|delays| delays.push(lag));
+        self.config.site_delays.push(vec![lag; site + 1]);
+        self.config.nodes.iter_mut().for_each(|node| node.block_rate *= 1.0 - share);
+        self.config.nodes.push(NodeConfig { block_rate, site, ..NodeConfig::create_observer() });
+    }
+
     fn draw_parameters(&mut self) {
         let longest_delay =
             self.duration.as_secs_f64() / if self.draw_bool(0.05) { 3.0 } else { 20.0 };
-        let delay = self.draw_duration(1.0..longest_delay);
+        let block_interval = Duration::from_secs_f64(1.0 / self.block_rate);
+        let delay = match (self.is_slow_chain(), self.has_lagging_miner()) {
+            (true, _) => block_interval * self.rng.random_range(1..=6),
+            (_, true) => self.draw_duration(30.0..120.0),
+            _ => self.draw_duration(1.0..longest_delay),
+        };
         let grace = delay.mul_f64(self.draw_magnitude(0.15..1.0)).max(Duration::from_secs(1));
         let (seat_count, cohort_count) =
             self.draw_item(&[(300, 6), (300, 6), (300, 6), (300, 1), (100, 4), (12, 3), (7, 7)]);
@@ -65,7 +101,7 @@ impl Generator {
             stake: pawl_certificate::StakeParameters { lock_time_ms: 60_000, ..Default::default() },
             // The seed selects this without a draw. Short windows end, and restart, within a run.
             defense_window_ms: [10_000, 60_000, 86_400_000][self.config.seed as usize / 3 % 3],
-            block_interval_ms: (1000.0 / self.block_rate) as u64,
+            block_interval_ms: block_interval.as_millis() as u64,
             is_test_network: true,
             ..Default::default()
         };
@@ -73,7 +109,7 @@ impl Generator {
             Duration::from_millis(self.draw_item(&[250, 1000, 1000, 2000]));
         // 99 of 300.
         self.config.max_faulty_seats = Some((seat_count - 1) / 3);
-        self.config.heal_timeout = Duration::from_secs(180) + 20 * (delay + grace);
+        self.config.heal_timeout = Duration::from_secs(180) + 20 * (delay + grace + block_interval);
     }
 
     fn draw_nodes(&mut self) {
@@ -117,7 +153,7 @@ impl Generator {
 
     fn draw_traffic(&mut self) {
         self.config.traffic = Traffic {
-            deposits_per_second: self.draw_magnitude(0.03..0.6),
+            deposits_per_second: self.draw_magnitude(0.03..0.6) / if self.is_slow_chain() { 4.0 } else { 1.0 },
             account_count: self.draw_item(&[4, 16]),
             double_spend_probability: self.draw_item(&[0.0, 0.1]),
             consumer_nodes: vec![0, 0],
