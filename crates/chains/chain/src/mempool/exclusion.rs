@@ -1,7 +1,8 @@
 //! Finds the pending transactions that blocks have named and the pivot chain leaves out. Rule I1.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
+use pawl_certificate::PublicKey;
 use pawl_finality::inclusion::Resource;
 use pawl_store::StoreResult;
 
@@ -11,7 +12,7 @@ use super::{
     sender_queue::{Entry, compute_rank},
 };
 use crate::{
-    MAX_BLOCK_TRANSACTION_BYTES,
+    Action, MAX_BLOCK_TRANSACTION_BYTES,
     dag::Dag,
     ledger::{Ledger, epoch_quota::load_quota, load_body},
     verifier::MAX_BLOCK_PAIRING_TRANSACTIONS,
@@ -36,6 +37,17 @@ fn keep_least<K: Ord>(entries: &mut Vec<ReadyEntry>, get_key: fn(&ReadyEntry) ->
         entries.truncate(MAX_COUNT);
     }
     entries.sort_unstable_by_key(get_key);
+}
+
+fn get_stake_key(entry: &Entry) -> Option<&PublicKey> {
+    match &entry.transaction.get_body().action {
+        Action::Transfer { .. } => None,
+        Action::LockStake { registration, .. } => Some(&registration.public_key),
+        Action::UnlockStake { public_key } | Action::ResumeStake { public_key, .. } => {
+            Some(public_key)
+        }
+        Action::SubmitEvidence(evidence) => Some(&evidence.public_key),
+    }
 }
 
 impl Mempool {
@@ -93,13 +105,36 @@ impl Mempool {
         Ok(entries.iter().map(|it| it.entry.transaction.get_body().get_resource()).collect())
     }
 
+    /// Returns the stake keys on which the pending transactions of several senders act. An honest block
+    /// skips some of those, and only the key's holder can cause that.
+    fn list_conflicting_keys(&self) -> HashSet<&PublicKey> {
+        let pending = self.pool.get_pending();
+        let queues = pending.iter_queues().filter(|(_, queue)| queue.stake_count > 0);
+        let entries = queues.flat_map(|(_, queue)| queue.iter_entries());
+        let (mut senders, mut keys) = (HashMap::new(), HashSet::new());
+        for entry in entries.chain(pending.iter_nonceless()) {
+            let sender = entry.transaction.get_body().sender;
+            let is_conflicting = |key: &_| *senders.entry(*key).or_insert(sender) != sender;
+            keys.extend(get_stake_key(entry).filter(is_conflicting));
+        }
+        keys
+    }
+
     fn list_ready_entries(
         &self,
         ledger: &Ledger,
         predicate: impl Fn(&Entry) -> bool,
     ) -> StoreResult<Vec<ReadyEntry<'_>>> {
         let pending = self.pool.get_pending();
-        let nonceless = pending.iter_nonceless().zip(0..);
+        let conflicting_keys = self.list_conflicting_keys();
+        let is_conflicting =
+            |entry| get_stake_key(entry).is_some_and(|it| conflicting_keys.contains(it));
+        // Evidence comes first in a template, so it takes effect whatever else acts on its key.
+        let is_evidence = |entry: &Entry| {
+            matches!(entry.transaction.get_body().action, Action::SubmitEvidence(_))
+        };
+        let nonceless =
+            pending.iter_nonceless().filter(|it| is_evidence(it) || !is_conflicting(it)).zip(0..);
         let mut entries = Vec::from_iter(nonceless.map(|(entry, index)| ReadyEntry {
             entry,
             position: (0, index),
@@ -114,7 +149,9 @@ impl Mempool {
                     let action = &entry.transaction.get_body().action;
                     let Some(rest) = balance.checked_sub(action.get_debit().0) else { break };
                     balance = rest;
-                    if !action.is_transfer() && !ledger.can_take_effect(&entry.transaction)? {
+                    if is_conflicting(entry)
+                        || !action.is_transfer() && !ledger.can_take_effect(&entry.transaction)?
+                    {
                         break;
                     }
                 }

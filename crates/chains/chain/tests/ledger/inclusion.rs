@@ -10,7 +10,7 @@ use pawl_finality::inclusion::{
 use pawl_store::StoreResult;
 use proptest::{collection::vec, prelude::*};
 
-use crate::node::{BALANCE, Limits, Node};
+use crate::node::{BALANCE, Limits, Node, create_lock};
 
 const STEP: Duration = Duration::from_millis(500);
 
@@ -270,6 +270,23 @@ fn view_recovers_displaced_transactions_in_slices() {
     let source = &mut Source(&mut signer.node, false);
     let attempt_count = (1..).find(|_| source.open_inclusion_chain().unwrap().is_some());
     assert_eq!(attempt_count, Some(4));
+}
+
+/// No block could consume both locks, nor the transfers behind the one that it skips.
+#[test]
+fn locks_of_two_senders_for_one_key_are_not_tracked() {
+    for (second_key, expected_count) in [(41, 3), (40, 0)] {
+        let mut signer = Signer::new(false);
+        let amount = signer.node.dag.get_parameters().minimum_stake.0;
+        let body = [
+            signer.node.sign(1, 0, create_lock(40, 1, amount)),
+            signer.node.sign(2, 0, create_lock(second_key, 2, amount)),
+            signer.node.sign_transfer(2, 1, 3, 1),
+        ];
+        signer.add_side_block(2, &body);
+        signer.mine_empty_blocks(1);
+        assert_eq!(signer.monitor.count_tracked(), expected_count);
+    }
 }
 
 #[test]

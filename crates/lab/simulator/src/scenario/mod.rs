@@ -113,7 +113,10 @@ impl Scenario {
         let properties = [
             ("runs_with_real_signatures", self.config.signatures == Signatures::Bls),
             ("runs_with_slow_chain", self.config.parameters.block_interval_ms >= 5000),
-            ("runs_with_lagging_miner", self.config.site_delays[0].iter().any(|it| it.as_secs() >= 1)),
+            (
+                "runs_with_lagging_miner",
+                self.config.site_delays[0].iter().any(|it| it.as_secs() >= 1),
+            ),
             ("runs_with_encoded_frames", self.config.encodes_frames),
             ("runs_with_clock_drift", self.config.nodes.iter().any(|it| it.clock_drift_ppm != 0)),
             (

@@ -153,7 +153,8 @@ impl Generator {
 
     fn draw_traffic(&mut self) {
         self.config.traffic = Traffic {
-            deposits_per_second: self.draw_magnitude(0.03..0.6) / if self.is_slow_chain() { 4.0 } else { 1.0 },
+            deposits_per_second: self.draw_magnitude(0.03..0.6)
+                / if self.is_slow_chain() { 4.0 } else { 1.0 },
             account_count: self.draw_item(&[4, 16]),
             double_spend_probability: self.draw_item(&[0.0, 0.1]),
             consumer_nodes: vec![0, 0],
