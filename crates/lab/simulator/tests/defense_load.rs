@@ -18,16 +18,20 @@ fn finality_continues_after_a_reorg_that_displaces_many_transfers_on_slow_signer
         PrivateForkConfig { release: ReleaseTrigger::After(27 * SECOND), ..Default::default() };
     let miner = MinerConfig { start: SECOND, ..MinerConfig::new(Strategy::PrivateFork(fork)) };
     config.nodes.push(NodeConfig::create_malicious_miner(miner, 1.5));
-    config.hardware = Hardware { cpu_share: 0.02, ..Hardware::UNLIMITED };
-    (config.traffic.account_count, config.traffic.deposits_per_second) = (1000, 150.0);
+    (config.traffic.account_count, config.traffic.deposits_per_second) = (1000, 400.0);
     let mut simulation = Simulation::new(config);
     simulation.schedule_action(27 * SECOND, Action::SetDepositRate { deposits_per_second: 1.0 });
-    simulation.run_for(4 * delay);
+    let hardware = Hardware { cpu_share: 0.005, ..Hardware::UNLIMITED };
+    for node in 0..4 {
+        simulation.schedule_action(28 * SECOND, Action::SetHardware { node, hardware });
+    }
+    simulation.run_for(28 * SECOND);
+    // The fork is eligible a delay after its release.
+    let has_checkpoint = |simulation: &mut Simulation| simulation.get_final_height() > 0;
+    assert!(simulation.wait_until(delay + 20 * SECOND, has_checkpoint), "finality has stalled");
     let outcome = simulation.finish();
     assert_eq!(outcome.list_failures(), Vec::<String>::new());
     assert!(outcome.iter_releases().any(|release| release.displaced_depth >= 8));
-    let wait = outcome.report.compute_excess_wait(..).max;
-    assert!(wait <= 45.0, "{wait} s");
 }
 
 #[test]
