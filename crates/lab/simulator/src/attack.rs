@@ -15,6 +15,8 @@ const COLLUDING_STAKES: [u64; 3] = [33; 3];
 const TOTAL_BLOCK_RATE: f64 = 2.0;
 /// How much later a block reaches the other group under a balancing miner.
 const CROSS_GROUP_DELAY: Duration = Duration::from_secs(8);
+/// Twice this is below the timeout of a request.
+const MAX_REQUEST_LAG: Duration = Duration::from_secs(8);
 /// For how many delays after the last deposit the network still serves a balancing miner.
 const BALANCE_DRAIN_DELAYS: u32 = 3;
 
@@ -39,13 +41,18 @@ fn create_balance_filter(miner: usize) -> FrameFilter {
     })
 }
 
-/// Returns a network that delays everything to and from the node `miner` by `lag`, except the messages
-/// that open its links. Their timeouts allow a round trip of 35 s only.
+/// Returns a network that delays everything to and from the node `miner` by `lag`. Timeouts would end
+/// longer exchanges, so it delays a request or a response by at most `MAX_REQUEST_LAG`, and no handshake.
 fn create_lag_filter(miner: usize, lag: Duration) -> FrameFilter {
     Box::new(move |_, sender, receiver, message| {
-        let is_exempt =
-            matches!(message, Message::Link(it) if !matches!(it, LinkMessage::Status(_)));
-        Some(lag * u32::from((sender == miner || receiver == miner) && !is_exempt))
+        Some(match message {
+            _ if sender != miner && receiver != miner => Duration::ZERO,
+            Message::Link(message) if !matches!(message, LinkMessage::Status(_)) => Duration::ZERO,
+            Message::Chain(DagMessage::Request { .. } | DagMessage::Response { .. })
+            | Message::GetCertificates { .. }
+            | Message::Certificates { .. } => lag.min(MAX_REQUEST_LAG),
+            _ => lag,
+        })
     })
 }
 
