@@ -180,23 +180,23 @@ fn lateness_behind_full_pivot_blocks_is_excused() {
     }
 }
 
-/// In each cycle a side block names a transfer, which then loses its funding.
+/// In each cycle a block names a transfer, which waits for 10 s and is then overdrawn by a reorg.
 #[test]
 fn transaction_that_could_not_take_effect_returns_without_its_age() {
     let mut signer = Signer::new(false);
-    let spend = signer.node.sign_transfer(1, 0, 2, BALANCE + 1);
-    for nonce in 0..8 {
+    let spend = [signer.node.sign_transfer(1, 0, 2, BALANCE + 1)];
+    for nonce in 0..6 {
+        let parent = signer.node.dag.get_tip().hash;
         signer.extend_tip(&[signer.node.sign_transfer(2, nonce, 1, 1)]);
-        signer.add_side_block(1, std::slice::from_ref(&spend));
-        signer.node.observe_body(std::slice::from_ref(&spend));
-        signer.mine_empty_blocks(6);
-        let replacement = [signer.node.sign_transfer(2, nonce, 3, 1)];
-        let height = signer.node.dag.get_tip().height - 14;
-        let parent = signer.node.dag.get_pivot_hash(height).unwrap().unwrap();
-        let first = signer.node.extend(parent, 1, &replacement);
-        signer.node.extend(first, 20, &[]);
-        signer.mine_empty_blocks(2);
+        signer.node.observe_body(&spend);
+        signer.mine_empty_blocks(10);
+        assert!(signer.monitor.count_tracked() as u64 >= nonce + 2);
+        signer.node.extend(parent, 23, &[signer.node.sign_transfer(2, nonce, 3, 1)]);
+        signer.mine_empty_blocks(1);
     }
+    signer.extend_tip(&[signer.node.sign_transfer(2, 6, 1, 1)]);
+    signer.node.observe_body(&spend);
+    signer.mine_empty_blocks(2);
     assert!(!signer.has_evidence());
 }
 
