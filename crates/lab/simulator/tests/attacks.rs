@@ -106,10 +106,23 @@ fn full_blocks_do_not_delay_inclusion() {
         Attack { strategy, hash_share: 0.7, has_malicious_seats: false, delay, duration, seed: 0 };
     let outcome = attack.run_simulation();
     assert_no_failure(&outcome, "fill");
-    // Defense starts before an epoch can reach the limit of rule L18, which the ledger's tests cover.
     assert!(outcome.defense_start.is_some());
     let wait = outcome.report.compute_excess_wait(..).max;
     assert!(wait <= 30.0, "the slowest deposit waited for {wait} s");
+}
+
+/// A block of a lagging miner displaces many full blocks, which the next honest block merges.
+#[test]
+fn full_blocks_that_exceed_the_epoch_limit_do_not_prevent_inclusion() {
+    let attack = create_attack(&Strategy::Fill { transaction_count: 1700 }, false, [60, 90]);
+    let mut config = attack.create_config();
+    config.parameters.limits.max_epoch_transactions = 1 << 14;
+    let outcome = attack.run_with_lagging_miner(config, Duration::from_secs(4));
+    assert_no_failure(&outcome, "fill");
+    // The epoch that merges ten full blocks exceeds the limit of rule L18.
+    assert!(outcome.coverage.get_count("reorgs_of_10_or_more_blocks") > 0);
+    let wait = outcome.report.compute_excess_wait(..).max;
+    assert!(wait <= 90.0, "the slowest deposit waited for {wait} s");
 }
 
 #[test]
