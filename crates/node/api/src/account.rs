@@ -47,6 +47,9 @@ pub struct StakeInfo {
     /// In version 2, the certified Unix time that the releasing handoff must also have reached.
     #[serde(default)]
     pub release_time_ms: Option<u64>,
+    /// Present if the key is not yet in the draws: the `amount` that it needs to enter them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub minimum_first_amount: Option<Amount>,
     /// The newest checkpoint, for which this answer holds. Absent within an account, which names it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint_height: Option<u64>,

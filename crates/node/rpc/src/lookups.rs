@@ -146,6 +146,8 @@ fn describe_stake(queries: &Queries, stake: &Stake) -> StakeInfo {
         (&context.committee, queries.ledger.compute_release_term(stake));
     let member_index = committee.find_member(&stake.public_key);
     let member = member_index.and_then(|index| committee.get_member(index).ok());
+    let table_without_key = (queries.election.get_pending_stake())
+        .filter(|table| context.get_version() >= 3 && !table.contains_key(&stake.public_key));
     StakeInfo {
         public_key: stake.public_key,
         owner: stake.owner,
@@ -155,6 +157,8 @@ fn describe_stake(queries: &Queries, stake: &Stake) -> StakeInfo {
         is_forfeited: stake.is_forfeited,
         release_term,
         release_time_ms: release_term.and(stake.compute_release_time_ms(context)),
+        minimum_first_amount: table_without_key
+            .map(|table| table.compute_seat_share(context.parameters.seat_count)),
         checkpoint_height: None,
     }
 }

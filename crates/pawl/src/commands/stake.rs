@@ -114,8 +114,18 @@ pub async fn run(
                 RegistrationFile::load(&registration_file)?;
             let (address, path) = (key.get_address(), registration_file.display());
             ensure!(owner == address, "owner in {path} is {owner}, but the account is {address}");
+            let public_key = registration.public_key;
             let action = Action::LockStake { amount, registration: Box::new(registration) };
             send_action(&node, &key, action, &options).await?;
+            // The lock has succeeded, so a failure of this query must not change the exit status.
+            let account = node.create_pool()?.get_account(address, StateSelector::Latest).await;
+            let stakes = account.iter().flat_map(|account| &account.stakes);
+            let mut stakes = stakes.filter(|stake| stake.public_key == public_key);
+            if let Some(amount) = stakes.next().and_then(find_missing_amount) {
+                eprintln!(
+                    "warning: the key wins no seat until {amount} more units are locked for it"
+                );
+            }
         }
         Command::Unlock { public_key, options } => {
             let key = key_source.load_key()?;
@@ -199,6 +209,9 @@ async fn show_stakes(node: &NodeOptions, address: Address) -> Result<()> {
             format!("State       {}{suffix}", describe_state(stake)),
             format!("Seats       {}", stake.seats),
         ]);
+        lines.extend(find_missing_amount(stake).map(|amount| {
+            format!("Not drawn   a new key needs one seat's share of all stake; lock {amount} more")
+        }));
         lines.extend(stake.release_term.map(|release_term| {
             let height = release_term.saturating_mul(term_length);
             format!("Free        at checkpoint {height} (term {release_term}); later for each further term with a seat")
@@ -222,6 +235,12 @@ async fn show_stakes(node: &NodeOptions, address: Address) -> Result<()> {
         "latest": latest,
     });
     node.print_result(&value, &lines.join("\n"))
+}
+
+/// Returns what a locked stake lacks to enter the draws. Rule C19.
+fn find_missing_amount(stake: &StakeInfo) -> Option<u64> {
+    let missing = stake.minimum_first_amount?.0.saturating_sub(stake.amount.0);
+    (missing > 0 && stake.release_term.is_none() && !stake.is_forfeited).then_some(missing)
 }
 
 fn describe_state(stake: &StakeInfo) -> &'static str {

@@ -97,6 +97,8 @@ fn account_pays_locks_stake_and_gets_it_back() {
     assert_eq!(run_json("stake lock --amount 1000000 --wait")["status"], "final");
     assert_eq!(run_json("stake show")["finalized"][0]["amount"], "1000000");
     assert_eq!(get_balance(), "3999975");
+    // One seat's share of the genesis stake is 3,333,333,333,333.
+    assert!(fixture.run_pawl(&add_url("stake show")).contains("lock 3333332333333 more"));
     assert!(fixture.run_pawl(&add_url(&format!("stake show {OWNER}"))).contains("Seats       300"));
 
     fixture.run_pawl(&add_url("stake unlock --wait"));
