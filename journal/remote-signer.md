@@ -14,4 +14,5 @@ Problem: the key lived on a machine that faces the network, and a second node wi
 - **Found while writing the guide:** the guard trusts its caller for the committee. A compromised node could forge one that starts at any old height, and ask for that height's participation signature. The server now refuses a committee that overlaps what the key has signed.
 - **The standby keeps its round state** unless the guard has a quorum that it lacks. A restoration would discard quorums that it has already received.
 - **One shared secret** gives both TLS keys. A list of keys would allow revoking one node, for more setup.
+- **Wrong guess: a node id for each node.** Members recognize a key by the id in its newest address record, so they ignored the standby until it had published one. The simulator showed a takeover of 3.2 s. Both nodes now derive one id from the secret.
 - Two nodes with one key supersede each other's address record every 5 s, and every node verifies each. A standby therefore signs one record with sequence 0 for its handshakes.

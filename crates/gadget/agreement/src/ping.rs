@@ -13,6 +13,9 @@ const FIRST_PING_RECIPIENT_COUNT: usize = 2;
 /// The least time before an unanswered ping is repeated.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
+/// After this many pings, which take over a second, a voter that has heard no member is isolated.
+const MAX_SILENT_COUNT: u32 = 3;
+
 #[derive(Debug, Default)]
 pub(crate) struct Pinger {
     /// When the newest ping was sent.
@@ -23,9 +26,19 @@ pub(crate) struct Pinger {
     responder: Option<PublicKey>,
     /// The pings since that answer.
     unanswered_count: u32,
+    /// The pings since any message from another member.
+    silent_count: u32,
 }
 
 impl Pinger {
+    pub fn observe_member_message(&mut self) {
+        self.silent_count = 0;
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.silent_count >= MAX_SILENT_COUNT
+    }
+
     /// Returns the round trip, for the first answer to a ping that is newer than all answered ones.
     pub fn receive_pong(
         &mut self,
@@ -76,6 +89,7 @@ impl Pinger {
             let message = VoterMessage::Ping { sent_at_ns: view.now.as_nanos() as u64 };
             outbox.send_to_others(view, &self.list_recipients(view, round), message);
             self.unanswered_count = self.unanswered_count.saturating_add(1);
+            self.silent_count = self.silent_count.saturating_add(1);
             due_time = self.compute_repeat_time(view, interval);
         }
         outbox.schedule_wakeup(due_time);

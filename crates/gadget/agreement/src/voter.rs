@@ -190,6 +190,11 @@ impl Voter {
         self.startup.get_public_key()
     }
 
+    /// Returns whether no member has been heard during several pings (rule A17).
+    pub fn is_isolated(&self) -> bool {
+        self.pinger.is_isolated()
+    }
+
     pub fn is_standby(&self) -> bool {
         self.startup.is_standby()
     }
@@ -377,7 +382,11 @@ impl Voter {
         let view = &self.source.create_view(environment, self.get_state());
         let (now, outbox) = (view.now, &mut self.outbox);
         let height = message.get_height().unwrap_or(0);
-        match (view.committee.find_member(&sender), message) {
+        let member = view.committee.find_member(&sender);
+        if member.is_some() && member != view.own_index {
+            self.pinger.observe_member_message();
+        }
+        match (member, message) {
             // The node with the lease answers for this key.
             (_, VoterMessage::Query { .. }) if self.startup.is_standby() => {}
             (member, VoterMessage::Query { nonce }) => {

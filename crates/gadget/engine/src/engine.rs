@@ -296,6 +296,11 @@ impl<B: ChainBackend> Gadget<B> {
         Ok(())
     }
 
+    /// Rule G10. A key with a third of the seats has a lease without any other member.
+    pub fn is_ready_to_vote(&self, now: Duration) -> bool {
+        self.has_lease(now) && self.signing.as_ref().is_some_and(|it| !it.voter.is_isolated())
+    }
+
     pub fn has_lease(&self, now: Duration) -> bool {
         self.context.peers.get_leases().is_valid(self.links.get_lease_time(now))
     }

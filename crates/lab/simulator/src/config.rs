@@ -92,6 +92,10 @@ pub enum Role {
     Twin {
         original: usize,
     },
+    /// An honest node that shares a remote guard with node `original`. A network has at most one.
+    Standby {
+        original: usize,
+    },
 }
 
 /// Open-loop deposits with Poisson arrivals, sent to random honest nodes and retried until accepted.
@@ -183,7 +187,7 @@ impl Config {
     /// Returns the node whose index names the key of `node`.
     pub(crate) fn get_key_owner(&self, node: usize) -> usize {
         match self.nodes[node].role {
-            Role::Twin { original } => original,
+            Role::Twin { original } | Role::Standby { original } => original,
             _ => node,
         }
     }
@@ -191,6 +195,12 @@ impl Config {
     /// Returns whether the promises bind `node`: it is honest and has no twin.
     pub fn is_honest(&self, node: usize) -> bool {
         let twin = Role::Twin { original: node };
-        self.nodes[node].role == Role::Honest && self.nodes.iter().all(|other| other.role != twin)
+        matches!(self.nodes[node].role, Role::Honest | Role::Standby { .. })
+            && self.nodes.iter().all(|other| other.role != twin)
+    }
+
+    pub(crate) fn has_remote_guard(&self, node: usize) -> bool {
+        let standby = Role::Standby { original: self.get_key_owner(node) };
+        self.nodes.iter().any(|other| other.role == standby)
     }
 }

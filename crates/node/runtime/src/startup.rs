@@ -163,17 +163,11 @@ impl OpenedNode {
                 (seed, signer) = (key.derive_transport_seed(), Some(local_signer));
             }
             Some(KeySource::Remote { address, secret_file }) => {
-                let network = &config.network;
-                let node_address = network.advertised_address.unwrap_or(network.listen_address);
                 let guard = tokio::select! {
-                    guard = RemoteGuard::connect(address, secret_file, chain_id, node_address) => guard?,
+                    guard = RemoteGuard::connect(address, secret_file, chain_id) => guard?,
                     () = signals.wait_for_stop() => bail!("stopped while waiting for signer.address"),
                 };
-                // Nodes that listen on port 0 have equal settings, and a new address at each start.
-                if node_address.port() != 0 {
-                    seed = guard.transport_seed;
-                }
-                remote_guard = Some(guard);
+                (seed, remote_guard) = (guard.transport_seed, Some(guard));
             }
             None => {}
         }

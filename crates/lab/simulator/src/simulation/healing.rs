@@ -85,7 +85,8 @@ impl Simulation {
                 status.signer.is_none_or(|signer| {
                     let ledger = self.get_engine(node).map(|engine| engine.get_ledger());
                     let stake = ledger.map(|it| it.get_stake(&signer.public_key, StateView::Final));
-                    signer.state == SignerState::Active || stake == Some(Ok(None))
+                    matches!(signer.state, SignerState::Active | SignerState::Standby)
+                        || stake == Some(Ok(None))
                 })
             })
     }

@@ -26,6 +26,12 @@ pub(super) struct ScheduledJob {
 impl Simulation {
     /// Starts `job` at the end of the turn that requested it.
     pub(super) fn schedule_job(&mut self, node: usize, job: Job) {
+        let job = match job {
+            Job::Sign(request) if self.config.has_remote_guard(node) => {
+                return self.submit_guard_request(node, request);
+            }
+            job => job,
+        };
         let machine = &mut self.nodes[node];
         let (hardware, start) = (machine.hardware, machine.finish_turn(self.now));
         let jitter = self.rng.random_range(Duration::ZERO..=hardware.job_jitter);

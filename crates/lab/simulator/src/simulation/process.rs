@@ -28,6 +28,9 @@ impl Simulation {
             Ok(process) => self.nodes[node].process = Some(process),
             Err(error) => return self.handle_fatal_error(node, &error),
         }
+        if self.config.has_remote_guard(node) {
+            self.add_guard_client(node);
+        }
         self.settle_node(node);
         self.query_status(node);
         self.record_quorum_change();
@@ -62,7 +65,10 @@ impl Simulation {
             config.hash_rate = hash_rate;
         }
         let open_signer = |key| Signer::open(key, Box::new(machine.disk.clone()), self.chain_id);
-        let signer = machine.key.clone().map(open_signer).transpose()?;
+        config.remote_signer =
+            self.get_public_key(node).filter(|_| self.config.has_remote_guard(node));
+        let local_key = machine.key.clone().filter(|_| config.remote_signer.is_none());
+        let signer = local_key.map(open_signer).transpose()?;
         let store = Arc::new(machine.disk.clone());
         let scheme =
             Arc::new(MeteredScheme { scheme: self.scheme.clone(), meter: machine.meter.clone() });
@@ -100,6 +106,7 @@ impl Simulation {
                 }
             }
         }
+        self.remote_guard.remove_client(node, is_power_loss);
         let machine = &mut self.nodes[node];
         machine.incarnation += 1;
         (machine.paused_until, machine.timer_at, machine.has_power) = (None, None, !is_power_loss);
@@ -191,7 +198,9 @@ impl Simulation {
     ) -> Option<T> {
         let machine = &mut self.nodes[node];
         let reading = machine.read_clock(self.now);
-        match call(machine.process.as_mut()?.get_protocol_mut(), reading) {
+        let process = machine.process.as_mut()?.get_protocol_mut();
+        let result = self.remote_guard.deliver_events(node, process, reading);
+        match result.and_then(|()| call(process, reading)) {
             Ok(value) => self.settle_node(node).then_some(value),
             Err(error) => {
                 self.handle_fatal_error(node, &error);

@@ -142,6 +142,7 @@ impl Simulation {
             trace: None,
             final_height: 0,
             freshness: super::freshness::FreshnessChecker::new(nodes.len()),
+            remote_guard: Default::default(),
             sybil_peers: super::sybil_peers::SybilPeers::new(config.seed),
             executed_height: 0,
             final_checkpoint: None,

@@ -1,9 +1,6 @@
 //! Carries the calls of a [`GuardClient`] over one connection, which it reopens after a failure.
 
-use std::{
-    future::pending, io, net::SocketAddr, panic::resume_unwind, path::Path, sync::Arc,
-    time::Duration,
-};
+use std::{future::pending, io, panic::resume_unwind, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
 use pawl_certificate::Hash;
@@ -60,7 +57,6 @@ impl RemoteGuard {
         address: &BootstrapAddress,
         secret_file: &Path,
         chain_id: Hash,
-        node_address: SocketAddr,
     ) -> Result<Self> {
         let secret = SharedSecret::read_file(secret_file).context("signer.secret_file")?;
         let address = address.as_ref().to_owned();
@@ -79,7 +75,7 @@ impl RemoteGuard {
             .map_err(|reason| anyhow!("the signer at {address} refuses this node: {reason}"))?;
         Ok(Self {
             client: GuardClient::new(chain_id, public_key),
-            transport_seed: secret.derive_node_seed(node_address),
+            transport_seed: secret.derive_node_seed(),
             endpoint: Arc::new(endpoint),
             channel: Some(channel),
             call: JoinSet::new(),

@@ -1,6 +1,6 @@
 //! The secret that a signer and its nodes share, from which both derive their TLS keys.
 
-use std::{net::SocketAddr, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pawl_certificate::{Hash, hash_value};
@@ -38,9 +38,9 @@ impl SharedSecret {
         Ok(ChannelKeys::from_seeds(&self.derive_seed("client"), &self.derive_seed("server"))?)
     }
 
-    /// Returns the seed of the id of the node at `address`, so that its address record survives restarts.
-    pub fn derive_node_seed(&self, address: SocketAddr) -> [u8; 32] {
-        self.derive_seed(&format!("node {address}"))
+    /// Returns the seed of the id that the signer's nodes share. Peers recognize a key by that id (rule S8).
+    pub fn derive_node_seed(&self) -> [u8; 32] {
+        self.derive_seed("node")
     }
 
     fn derive_seed(&self, purpose: &str) -> [u8; 32] {

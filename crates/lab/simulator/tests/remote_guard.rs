@@ -1,0 +1,93 @@
+//! A signer and its standby, which share a remote guard (rules G10 and G11).
+
+use std::time::Duration;
+
+use pawl_sim::{Action, Config, NodeConfig, Partition, Role, Simulation};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+const NODE_COUNT: usize = 5;
+/// The two nodes of the key with half of the seats, which every quorum needs.
+const NODES: [usize; 2] = [0, 4];
+
+fn start_network(seed: u64) -> Simulation {
+    let mut config = Config::with_equal_signers(4, Duration::from_secs(5));
+    (config.seed, config.parameters.term_length) = (seed, 20);
+    (config.nodes[0].stake, config.nodes[0].block_rate) = (300, 0.0);
+    config.nodes[1..].iter_mut().for_each(|node| node.block_rate = 4.0);
+    let role = Role::Standby { original: 0 };
+    config.nodes.push(NodeConfig { role, has_key: true, ..NodeConfig::create_observer() });
+    config.traffic.consumer_nodes = vec![1];
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_millis(20_000 + 97 * seed));
+    simulation
+}
+
+fn find_active_node(simulation: &mut Simulation) -> Option<usize> {
+    NODES.into_iter().find(|&node| {
+        let status = simulation.get_engine(node).map(|engine| engine.create_status().unwrap());
+        status.is_some_and(|it| it.signer.unwrap().state == pawl_api::SignerState::Active)
+    })
+}
+
+fn isolate_nodes(simulation: &mut Simulation, nodes: &[usize]) {
+    let partition = Partition::isolate_group(NODE_COUNT, nodes);
+    simulation.apply_action(Action::SetPartition(Some(partition)));
+}
+
+#[test]
+fn standby_replaces_the_active_node_within_the_documented_time() {
+    type Fault = fn(&mut Simulation, usize);
+    let faults: [(Fault, u64); 4] = [
+        (|simulation, node| simulation.apply_action(Action::Kill { node }), 1),
+        (|simulation, node| simulation.apply_action(Action::CutPower { node }), 3),
+        (|simulation, node| simulation.set_guard_link_cut(node, true), 3),
+        (|simulation, node| isolate_nodes(simulation, &[node]), 8),
+    ];
+    (0..20).into_par_iter().for_each(|seed| {
+        let mut simulation = start_network(seed);
+        let (node, (inject_fault, timeout_s)) =
+            (find_active_node(&mut simulation).unwrap(), faults[seed as usize % 4]);
+        inject_fault(&mut simulation, node);
+        let is_replaced = |it: &mut _| find_active_node(it).is_some_and(|other| other != node);
+        assert!(simulation.wait_until(Duration::from_secs(timeout_s), is_replaced), "seed {seed}");
+        let height = simulation.get_final_height() + 3;
+        let has_advanced = |it: &mut Simulation| it.get_final_height() >= height;
+        assert!(simulation.wait_until(Duration::from_secs(5), has_advanced), "seed {seed}");
+        simulation.set_guard_link_cut(node, false);
+        assert_eq!(simulation.finish().list_failures(), Vec::<String>::new(), "seed {seed}");
+    });
+}
+
+/// The key counts as honest, so the checkers refuse its conflicting votes and its false attestations.
+/// It also cannot recover, so a guard that is taken for stale stops finality.
+#[test]
+fn no_partition_pause_or_restart_makes_the_key_sign_twice_or_lose_its_guard() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let (mut simulation, mut rng) = (start_network(seed), ChaCha8Rng::seed_from_u64(seed));
+        let (mut active_node, mut failover_count) = (None, 0);
+        for _ in 0..60 {
+            let (node, duration) = (NODES[rng.random_range(0..2)], rng.random_range(0..4000));
+            let duration = Duration::from_millis(duration);
+            match rng.random_range(0..8) {
+                0..3 => simulation.set_guard_link_cut(node, rng.random_bool(0.4)),
+                3 => isolate_nodes(&mut simulation, &[node, rng.random_range(0..NODE_COUNT)]),
+                4 => simulation.apply_action(Action::SetPartition(None)),
+                5 => simulation.apply_action(Action::Pause { node, duration }),
+                6 => {
+                    simulation.apply_action(Action::Kill { node });
+                    simulation.apply_action(Action::start_intact(node));
+                }
+                _ => simulation.restart_remote_guard(),
+            }
+            simulation.run_for(duration);
+            if let Some(node) = find_active_node(&mut simulation) {
+                failover_count += u32::from(active_node.replace(node) == Some(NODES[1] - node));
+            }
+        }
+        NODES.into_iter().for_each(|node| simulation.set_guard_link_cut(node, false));
+        assert_eq!(simulation.finish().list_failures(), Vec::<String>::new(), "seed {seed}");
+        assert!(failover_count >= 2, "seed {seed} had {failover_count} failovers");
+    });
+}
