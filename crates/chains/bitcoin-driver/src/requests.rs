@@ -159,7 +159,6 @@ async fn list_branches(client: &RpcClient, min_height: u64) -> Result<Vec<Branch
         height: u64,
         hash: NodeHash,
         branchlen: u64,
-        status: String,
     }
     let mut branches = Vec::new();
     for entry in client.call::<Vec<ChainTip>>("getchaintips", ()).await? {
@@ -173,7 +172,7 @@ async fn list_branches(client: &RpcClient, min_height: u64) -> Result<Vec<Branch
                 client.call("getblockheader", (NodeHash(root.hash), false)).await?;
             root = BlockId { height: root.height - 1, hash: RawHeader(bytes).get_parent_hash() };
         }
-        branches.push(Branch { root, tip, is_invalid: entry.status == "invalid" });
+        branches.push(Branch { root, tip });
     }
     Ok(branches)
 }

@@ -140,3 +140,58 @@ impl fmt::Debug for RawTransaction {
         write!(formatter, "RawTransaction({} bytes)", self.0.len())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Network, OutPoint, TxOut, Witness, constants::genesis_block};
+
+    use super::*;
+
+    /// Returns Bitcoin's block 0 with a second transaction that has `flags`, and `suffix` after its
+    /// outputs, and then an extension block.
+    fn create_block(flags: u8, suffix: &[u8]) -> (RawBlock, Transaction) {
+        let mut block = genesis_block(Network::Bitcoin);
+        let input = vec![TxIn {
+            previous_output: OutPoint::new(block.txdata[0].compute_txid(), 0),
+            ..TxIn::default()
+        }];
+        let second = Transaction { input, output: vec![TxOut::NULL], ..block.txdata[0].clone() };
+        block.txdata.push(second.clone());
+        let (bytes, length) = (encode::serialize(&block), second.total_size());
+        let (before, rest) = bytes.split_at(bytes.len() - length + 4);
+        let (middle, lock_time) = rest.split_at(rest.len() - 4);
+        (
+            RawBlock([before, &[0, flags], middle, suffix, lock_time, &[1, 2, 3]].concat().into()),
+            second,
+        )
+    }
+
+    #[test]
+    fn hashes_have_the_digits_that_a_node_shows() {
+        let block = RawBlock(encode::serialize(&genesis_block(Network::Bitcoin)).into());
+        assert_eq!(block.compute_hash(), Some(crate::Network::Bitcoin.get_genesis_hash()));
+        let hash = block.decode_transactions().unwrap()[0].hash;
+        assert!(hash.to_string().starts_with("0x4a5e1e4baab89f3a"));
+    }
+
+    #[test]
+    fn integrating_transaction_has_the_hash_of_its_form_without_flags() {
+        let witness = encode::serialize(&Witness::from_slice(&[[7; 3]]));
+        for (flags, suffix) in [(8, vec![0]), (9, [&witness[..], &[0]].concat()), (1, witness)] {
+            let (block, expected) = create_block(flags, &suffix);
+            let second = block.decode_transactions().unwrap().remove(1);
+            assert_eq!(second.hash, convert_hash(expected.compute_txid()));
+            assert_eq!(second.is_integration, flags != 1);
+        }
+    }
+
+    #[test]
+    fn unknown_flag_mweb_body_and_truncation_are_errors() {
+        assert!(create_block(2, &[]).0.decode_transactions().is_err());
+        assert!(create_block(8, &[1]).0.decode_transactions().is_err());
+        let (block, _) = create_block(8, &[0]);
+        for length in 0..block.0.len() - 3 {
+            assert!(RawBlock(block.0[..length].into()).decode_transactions().is_err(), "{length}");
+        }
+    }
+}

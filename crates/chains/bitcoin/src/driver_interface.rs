@@ -52,7 +52,7 @@ pub enum NodeRequest {
     InvalidateBlock(Hash),
     /// `reconsiderblock`, then the tip. An unknown block is no error. Answered by [`NodeResponse::Tip`].
     ReconsiderBlock(Hash),
-    /// The entries of `getchaintips`, except the active one, whose height is at least `min_height`.
+    /// The entries of `getchaintips`, also invalid ones, except the active one, whose height is at least `min_height`.
     /// Answered by [`NodeResponse::Branches`].
     ListBranches { min_height: u64 },
     /// `getrawtransaction` for each. Answered by [`NodeResponse::Transactions`].
@@ -101,8 +101,6 @@ pub struct Branch {
     /// The ancestor of `tip`, or `tip` itself, whose parent is on the active chain.
     pub root: BlockId,
     pub tip: BlockId,
-    /// Whether the status of `tip` is `invalid`.
-    pub is_invalid: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -109,12 +109,11 @@ impl BitcoinGenesis {
             }
             if !lock.is_locked_until(min_lock_time_ms) {
                 let (actual, expected) = (lock.lock_time, min_lock_time_ms.div_ceil(1000));
-                return refuse(
-                    "lock.lock_time",
-                    format!(
-                        "{actual} is not a Unix time of at least {expected}, which is time_ms plus parameters.stake.lock_time_ms"
-                    ),
+                let reason = format!(
+                    "{actual} is not a Unix time of at least {expected}, which is time_ms plus \
+                     parameters.stake.lock_time_ms"
                 );
+                return refuse("lock.lock_time", reason);
             }
             match total.checked_add(amount.0) {
                 Some(sum) => total = sum,
@@ -130,5 +129,70 @@ impl BitcoinGenesis {
             let result = stake.registration.verify(scheme, &stake.lock.owner_key.compute_address());
             result.map_err(|error| create_error(format!("stakes[{index}].registration"), error))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::{PublicKey, Signature};
+
+    use super::*;
+    use crate::OwnerKey;
+
+    fn create_genesis() -> BitcoinGenesis {
+        let create_stake = |output_index| GenesisStake {
+            transaction_hash: Hash::ZERO,
+            output_index,
+            amount: Parameters::DEFAULT.minimum_stake,
+            lock: StakeLock { owner_key: OwnerKey([2; 33]), lock_time: 1_900_000_000 },
+            registration: StakeRegistration {
+                public_key: PublicKey::ZERO,
+                proof_of_possession: Signature::ZERO,
+                owner_proof: Signature::ZERO,
+            },
+        };
+        BitcoinGenesis {
+            version: PROTOCOL_VERSION,
+            name: "test".into(),
+            work_chain: Network::LitecoinRegtest,
+            anchor: BlockId { height: 1400, hash: Hash::ZERO },
+            time_ms: 1_800_000_000_000,
+            parameters: Parameters::DEFAULT,
+            stakes: vec![create_stake(0), create_stake(1)],
+        }
+    }
+
+    #[test]
+    fn outputs_of_one_key_add_up() {
+        let genesis = create_genesis();
+        assert_eq!(genesis.validate(), Ok(()));
+        let entries = genesis.create_gadget_genesis().stake_table.entries;
+        assert_eq!(
+            Vec::from_iter(entries.iter().map(|it| it.amount.0)),
+            [2 * genesis.stakes[0].amount.0]
+        );
+    }
+
+    #[test]
+    fn error_names_the_invalid_field() {
+        type Edit = fn(&mut BitcoinGenesis);
+        let edits: [(&str, Edit); 7] = [
+            ("version", |it| it.version = 2),
+            ("name", |it| it.name = " test".into()),
+            ("stakes", |it| it.stakes.clear()),
+            ("stakes[1].output_index", |it| it.stakes[1].output_index = 0),
+            ("stakes[1].amount", |it| it.stakes[1].amount.0 -= 1),
+            ("stakes[1].amount", |it| it.stakes[1].amount.0 = u64::MAX),
+            ("stakes[0].lock.lock_time", |it| it.stakes[0].lock.lock_time = 1_800_000_001),
+        ];
+        for (expected, edit) in edits {
+            let mut genesis = create_genesis();
+            edit(&mut genesis);
+            let result = genesis.validate();
+            assert!(
+                matches!(&result, Err(EngineError::InvalidGenesis { field, .. }) if field == expected),
+                "{result:?}"
+            );
+        }
     }
 }

@@ -248,3 +248,92 @@ fn create_unsigned(
 fn compute_fee(transaction: &Transaction, fee_rate: FeeRate) -> Amount {
     Amount(fee_rate.fee_vb(transaction.vsize() as u64).map_or(u64::MAX, bitcoin::Amount::to_sat))
 }
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::{Hash, PublicKey, Signature};
+
+    use super::*;
+
+    const LOCK_TIME: u32 = 1_900_000_000;
+    const FEE_RATE: FeeRate = FeeRate::from_sat_per_vb_u32(10);
+    const REGISTRATION: StakeRegistration = StakeRegistration {
+        public_key: PublicKey([1; 48]),
+        proof_of_possession: Signature([2; 96]),
+        owner_proof: Signature([3; 96]),
+    };
+
+    fn create_owner(byte: u8) -> StakeOwner {
+        StakeOwner::new(SecretKey::from_slice(&[byte; 32]).unwrap())
+    }
+
+    fn create_lock(amount: u64) -> Result<Transaction, StakeTransactionError> {
+        create_owner(1).create_lock(
+            (OutPoint::null(), Amount(amount)),
+            &REGISTRATION,
+            LOCK_TIME,
+            FEE_RATE,
+        )
+    }
+
+    #[test]
+    fn lock_is_parsed_and_costs_the_stated_fee() {
+        let (owner, transaction) = (create_owner(1), create_lock(100_000).unwrap());
+        let lock = StakeLock { owner_key: owner.get_owner_key(), lock_time: LOCK_TIME };
+        assert_eq!(parse_lock(&transaction), Some((lock, REGISTRATION)));
+        let fee = owner.compute_lock_fee(&REGISTRATION, LOCK_TIME, FEE_RATE).0;
+        assert_eq!(transaction.output[0].value.to_sat(), 100_000 - fee);
+        assert!((fee - 20..=fee).contains(&(10 * transaction.vsize() as u64)));
+        assert!(matches!(
+            create_lock(fee + 100),
+            Err(StakeTransactionError::InsufficientAmount { .. })
+        ));
+    }
+
+    #[test]
+    fn marker_that_overstates_the_lock_or_lacks_a_registration_is_no_stake() {
+        let lock =
+            StakeLock { owner_key: create_owner(1).get_owner_key(), lock_time: LOCK_TIME + 1 };
+        let edits: [&dyn Fn(&mut Transaction); 4] = [
+            &|it| it.output[1].script_pubkey = create_marker(&lock),
+            &|it| it.output[1].script_pubkey.as_mut_bytes()[0] = OP_CHECKSIG.to_u8(),
+            &|it| it.output.swap(0, 1),
+            &|it| it.input[0].witness = Witness::from_slice(&it.input[0].witness.to_vec()[..3]),
+        ];
+        for edit in edits {
+            let mut transaction = create_lock(100_000).unwrap();
+            edit(&mut transaction);
+            assert_eq!(parse_lock(&transaction), None);
+        }
+    }
+
+    #[test]
+    fn block_height_is_no_lock_time() {
+        let lock = StakeLock {
+            owner_key: create_owner(1).get_owner_key(),
+            lock_time: LOCK_TIME_THRESHOLD - 1,
+        };
+        assert!(!lock.is_locked_until(0));
+    }
+
+    #[test]
+    fn only_the_owner_withdraws() {
+        let output = StakeOutput {
+            transaction_hash: Hash::ZERO,
+            output_index: 0,
+            public_key: REGISTRATION.public_key,
+            amount: Amount(100_000),
+            staked_amount: Amount(0),
+            lock: StakeLock { owner_key: create_owner(1).get_owner_key(), lock_time: LOCK_TIME },
+        };
+        let withdraw = |byte| {
+            create_owner(byte).create_withdrawal(
+                &output,
+                output.lock.create_output_script(),
+                FEE_RATE,
+            )
+        };
+        assert_eq!(withdraw(1).unwrap().lock_time.to_consensus_u32(), LOCK_TIME);
+        assert_eq!(withdraw(2), Err(StakeTransactionError::WrongOwner));
+    }
+}

@@ -315,7 +315,7 @@ impl ModelNode {
         });
         let create_branch = |tip: BlockId| {
             let root = self.list_side_path(&tip.hash).last()?.id;
-            Some(Branch { root, tip, is_invalid: self.index.is_invalid(&tip.hash) })
+            Some(Branch { root, tip })
         };
         tips.filter_map(create_branch).collect()
     }

@@ -1,4 +1,4 @@
-//! Keeps the enforcing node on the certified chain, and the mirror equal to it (rules B1 to B8).
+//! Keeps the enforcing node on the certified chain, and the mirror equal to it (rules B1 to B7).
 //!
 //! Each request follows from the node's newest tip and the mirror alone, so the same steps handle a
 //! new block, a certificate for a lighter branch, and a node that has lost or regained blocks.
@@ -13,6 +13,7 @@ use tracing::{debug, info, warn};
 
 use super::{
     Step,
+    flusher::Flusher,
     locator::{Location, Locator},
     probe::{ProbeStep, Prober},
     sweeper::Sweeper,
@@ -29,11 +30,6 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const REJECTION_COST: Duration = Duration::from_millis(20);
 /// What `submitblock` returns for a block that is marked invalid.
 const MARKED_INVALID: &str = "duplicate-invalid";
-/// The node is asked to flush after this much time or this many final bytes.
-const FLUSH_INTERVAL: Duration = Duration::from_secs(3600);
-const MAX_UNFLUSHED_BYTES: usize = 256 << 20;
-/// A flush also reads the whole set of unspent outputs, and defense invalidates blocks often.
-const MIN_FLUSH_GAP: Duration = Duration::from_secs(10);
 /// Of more new blocks than this at once, peers get only the newest, and fetch its past.
 const MAX_RELAYED_BLOCKS: usize = 4;
 
@@ -64,31 +60,26 @@ struct SessionState {
     invalidation: Option<(Hash, Duration)>,
     /// No block is submitted or read again before this time, after a request without effect.
     retry_at: Duration,
-    /// The newest final block that the outstanding flush covers.
-    flushing_height: u64,
-    earliest_flush: Duration,
 }
 
 pub(crate) struct Enforcer {
     state: SessionState,
     prober: Prober,
     may_probe: bool,
-    flush_at: Duration,
-    response_count: u64,
+    flusher: Flusher,
     last_step_at: Duration,
 }
 
 impl Enforcer {
     pub fn open(mirror: &Mirror, may_probe: bool, now: Duration) -> StoreResult<Self> {
         let (state, prober) = (SessionState::default(), Prober::open(&*mirror.store)?);
-        // The mirror has no copy of the anchor and its ancestors.
-        let flush_at = if mirror.has_flushed_anchor() { now + FLUSH_INTERVAL } else { now };
-        Ok(Self { state, prober, may_probe, flush_at, response_count: 0, last_step_at: now })
+        Ok(Self { state, prober, may_probe, flusher: Flusher::new(mirror, now), last_step_at: now })
     }
 
     /// Forgets all that is known of the node, whose session has ended.
     pub fn reset_session(&mut self, mirror: &mut Mirror) {
         self.state = SessionState::default();
+        self.flusher.reset_session();
         self.prober.abort_probe(&mut mirror.tree);
         mirror.tree.set_clock_running(false);
     }
@@ -99,10 +90,6 @@ impl Enforcer {
 
     pub fn get_node_tip(&self) -> Option<BlockId> {
         self.state.locator.get_tip()
-    }
-
-    pub fn count_responses(&self) -> u64 {
-        self.response_count
     }
 
     pub fn request_probe(&mut self, hash: Hash) {
@@ -138,7 +125,6 @@ impl Enforcer {
     pub fn run_step(&mut self, step: &mut Step) -> StoreResult<()> {
         self.last_step_at = step.context.now;
         if let Some((request, response)) = step.sessions.take_response(ROLE, Lane::Chain) {
-            self.response_count += 1;
             self.handle_response(step, request, response)?;
             step.certified.update_base(step.context, step.mirror)?;
         }
@@ -147,26 +133,8 @@ impl Enforcer {
         {
             step.sessions.send_request(ROLE, Lane::Chain, request);
         }
-        self.run_flush(step);
+        self.flusher.run_step(step, self.is_synchronized(step.mirror));
         Ok(())
-    }
-
-    /// Rule B8.
-    fn run_flush(&mut self, Step { context, mirror, sessions, .. }: &mut Step) {
-        if sessions.take_response(ROLE, Lane::Flush).is_some() {
-            mirror.flushed_height = mirror.flushed_height.max(self.state.flushing_height);
-            self.state.earliest_flush = context.now + MIN_FLUSH_GAP;
-        }
-        let height = mirror.tree.get_checkpoint().height;
-        if (context.now >= self.flush_at || mirror.finalized_bytes >= MAX_UNFLUSHED_BYTES)
-            && context.now >= self.state.earliest_flush
-            && sessions.is_idle(ROLE, Lane::Flush)
-            && self.is_synchronized(mirror)
-        {
-            mirror.finalized_bytes = 0;
-            (self.flush_at, self.state.flushing_height) = (context.now + FLUSH_INTERVAL, height);
-            sessions.send_request(ROLE, Lane::Flush, NodeRequest::Flush);
-        }
     }
 
     fn handle_response(
@@ -222,7 +190,7 @@ impl Enforcer {
                     needs_delay = false;
                 } else if is_certified && source.is_some() {
                     // The mirror keeps no copy of a final block that was fetched again.
-                    self.flush_at = context.now;
+                    self.flusher.request_flush();
                 }
                 continue;
             };
@@ -384,7 +352,8 @@ impl Enforcer {
         info!(%hash, height = common.height + 1, "invalidating a block that conflicts with a certificate");
         step.displaced.add_branch(self.get_node_tip()?, common.height);
         // The mark must survive a crash of the node.
-        (self.flush_at, self.state.invalidation) = (now, Some((hash, now + RETRY_DELAY)));
+        self.flusher.request_flush();
+        self.state.invalidation = Some((hash, now + RETRY_DELAY));
         Some(NodeRequest::InvalidateBlock(hash))
     }
 

@@ -130,7 +130,8 @@ impl Feeder {
                     (None, Some(hash))
                         if common.height < checkpoint.height && now >= self.retry_at =>
                     {
-                        error!(%hash, "the final-only node has a block that conflicts with a certificate; it must have no other source of blocks");
+                        error!(%hash, "the final-only node has a block that conflicts with a certificate; \
+                             it must have no other source of blocks");
                         (self.accepted, self.retry_at) = (None, now + RETRY_DELAY);
                         request = Some(NodeRequest::InvalidateBlock(hash));
                     }

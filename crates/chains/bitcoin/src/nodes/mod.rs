@@ -3,6 +3,7 @@
 mod border;
 mod enforcer;
 mod feeder;
+mod flusher;
 mod history;
 mod locator;
 mod probe;

@@ -320,7 +320,8 @@ impl BitcoinSimulation {
             blocks.map(|it| (self.checker.blocks[it].height, self.checker.blocks[it].mined_at)),
         );
         Some(format!(
-            "deposit {hash} from {:?} is not final at height {}; it is in the mempools of {holders:?}, and was mined at {blocks:?}",
+            "deposit {hash} from {:?} is not final at height {}; \
+             it is in the mempools of {holders:?}, and was mined at {blocks:?}",
             deposit.sent_at,
             self.checker.get_final_height()
         ))

@@ -1,12 +1,14 @@
 //! Dispatches the gadget's inputs and the driver's events to the parts of the backend.
 
+mod slice;
+
 use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::{BlockId, Checkpoint, Hash, Parameters, PublicKey};
 use pawl_finality::{election::Handoff, pivot_time::PivotChain, stake::Stake};
 use pawl_gadget::{
-    ChainBackend, ChainInput, ChainSummary, EngineError, Event, FinalizationEffects, Gadget,
-    GadgetConfig, StakeStatus,
+    ChainBackend, ChainInput, ChainSummary, EngineError, FinalizationEffects, Gadget, GadgetConfig,
+    StakeStatus,
 };
 use pawl_peers::{ConnectionId, Quota};
 use pawl_status::RefusedFork;
@@ -18,15 +20,12 @@ use crate::{
     candidates::Candidates,
     certified::CertifiedBlocks,
     ledger::{Execution, Stakes},
-    links::{BlockRelay, Downloader, answer_request, send_blocks},
+    links::{BlockRelay, Downloader},
     mirror::Mirror,
-    nodes::{Enforcer, Feeder, HistoryReader, Recipient, Sessions, Step},
-    stake_proofs::{StakeProofs, VERIFICATION_COST},
+    nodes::{Enforcer, Feeder, HistoryReader, Sessions},
+    stake_proofs::StakeProofs,
     transactions::{DisplacedTransactions, TransactionRelay},
 };
-
-/// A slice takes no further message once its estimated cost has reached this.
-const SLICE_COST: Duration = Duration::from_millis(1);
 
 /// Local settings. None affects safety.
 #[derive(Clone, Debug)]
@@ -66,7 +65,7 @@ pub struct BitcoinBackend {
     inbox: VecDeque<(ConnectionId, BitcoinMessage)>,
     is_signer: bool,
     is_slice_due: bool,
-    /// Counts the slices after which an unexecuted certificate may have become ready.
+    /// Counts the slices after which an unexecuted certificate may be ready.
     wakeup_count: u64,
 }
 
@@ -198,127 +197,6 @@ impl BitcoinBackend {
             NodeRole::Border => self.border = Feeder::new(role),
             NodeRole::FinalOnly => self.final_only = Feeder::new(role),
         }
-    }
-
-    /// Handles messages up to `SLICE_COST`, and lets each part take its next step.
-    fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
-        let Self {
-            displaced,
-            mirror,
-            sessions,
-            certified,
-            candidates,
-            relay,
-            enforcer,
-            downloader,
-            history,
-            ..
-        } = self;
-        let (now, response_count) = (context.now, enforcer.count_responses());
-        certified.update_base(context, mirror)?;
-        let step = &mut Step { context, mirror, sessions, certified, candidates, relay, displaced };
-        let mut cost = Duration::ZERO;
-        while cost < SLICE_COST
-            && let Some((connection, message)) = self.inbox.pop_front()
-        {
-            cost += message.estimate_cost();
-            match message {
-                _ if step.context.peers.get(connection).is_none() => {}
-                BitcoinMessage::Block { height, block } => {
-                    downloader.handle_pushed_block(step, connection, height, block)
-                }
-                BitcoinMessage::Announce { block, parent_hash } => {
-                    downloader.handle_announcement(step, connection, block, parent_hash)
-                }
-                BitcoinMessage::Response { id, response } => {
-                    downloader.handle_response(step, connection, id, response)?
-                }
-                BitcoinMessage::Request { id, request } => {
-                    answer_request(step.context, step.mirror, history, (connection, id), request)?;
-                    cost += SLICE_COST;
-                }
-                BitcoinMessage::StakeProof(proof) => {
-                    let peers = &mut step.context.peers;
-                    if self.stake_proofs.is_new(&self.stakes, &proof)
-                        && peers.charge_quota(
-                            now,
-                            connection,
-                            Quota::Announcements,
-                            VERIFICATION_COST,
-                        )
-                    {
-                        self.stake_proofs.verify_proof(step.context, Some(connection), proof);
-                    }
-                }
-                BitcoinMessage::Transactions(list) => {
-                    self.transactions.add_transactions(Source::Peer(connection), list)
-                }
-            }
-        }
-        // The border node's step precedes the enforcer's to supply blocks, and follows it to receive them.
-        self.border.run_step(step, history)?;
-        step.certified.update_base(step.context, step.mirror)?;
-        enforcer.run_step(step)?;
-        for source in step.candidates.take_failed_sources() {
-            match source {
-                Source::Peer(connection) => downloader.record_rejection(now, connection),
-                Source::Node(_) => self.border.record_rejection(now),
-            }
-        }
-        self.border.run_step(step, history)?;
-        self.final_only.run_step(step, history)?;
-        let has_anchor =
-            enforcer.has_active_block(step.mirror, step.mirror.final_chain.anchor.height);
-        let oldest_height = step.mirror.final_chain.get_oldest_header_height();
-        step.displaced.request_block(step.mirror, history)?;
-        let read = history.run_step(step, has_anchor)?;
-        self.is_slice_due =
-            read.is_some() || step.mirror.final_chain.get_oldest_header_height() < oldest_height;
-        match read {
-            Some((Recipient::Peer { connection, id, offset }, blocks)) => {
-                send_blocks(step.context, (connection, id), blocks, offset)
-            }
-            Some((Recipient::Node(NodeRole::Border), blocks)) => {
-                self.border.add_read_blocks(now, blocks)
-            }
-            Some((Recipient::Node(NodeRole::Enforcing), blocks)) => {
-                step.displaced.add_read_blocks(step.mirror, blocks)?
-            }
-            Some((Recipient::Node(NodeRole::FinalOnly), blocks)) => {
-                self.final_only.add_read_blocks(now, blocks)
-            }
-            None => {}
-        }
-        downloader.run_pass(step);
-        if enforcer.count_responses() > response_count && context.checkpoints.is_behind() {
-            self.wakeup_count += 1;
-        }
-        self.delete_blocks()?;
-        let depth = self.mirror.tree.take_reorg_depth();
-        if depth > 0 {
-            context.emit_event(Event::Reorg { depth });
-            self.transactions.template.record_reorg();
-        }
-        let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
-        self.transactions.run_step(context, &mut self.sessions, &self.mirror, is_synchronized)?;
-        self.mirror.write_changes()
-    }
-
-    /// Rules B8 and B16. A dead block waits until the node can take back its transactions.
-    fn delete_blocks(&mut self) -> StoreResult<()> {
-        let mirror = &mut self.mirror;
-        if mirror.has_flushed_bodies() {
-            self.is_slice_due = true;
-            return mirror.delete_flushed_bodies();
-        }
-        if self.enforcer.is_synchronized(mirror)
-            && self.transactions.accepts_displaced()
-            && let Some(transactions) = self.displaced.take_block(mirror)?
-        {
-            self.is_slice_due = true;
-            self.transactions.add_displaced(transactions);
-        }
-        Ok(())
     }
 }
 

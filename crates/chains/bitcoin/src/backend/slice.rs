@@ -1,0 +1,161 @@
+//! One bounded turn of work: messages from peers, then the next step of each part.
+
+use std::time::Duration;
+
+use pawl_gadget::Event;
+use pawl_peers::{ConnectionId, Quota};
+use pawl_store::StoreResult;
+
+use super::BitcoinBackend;
+use crate::{
+    BitcoinMessage, Context, NodeRole, Source,
+    links::{answer_request, send_blocks},
+    nodes::{Recipient, Step},
+    stake_proofs::VERIFICATION_COST,
+};
+
+/// A slice takes no further message once its estimated cost has reached this.
+const SLICE_COST: Duration = Duration::from_millis(1);
+
+/// Borrows the fields of a backend that a [`Step`] has, and leaves the others available.
+macro_rules! create_step {
+    ($backend:ident, $context:ident) => {
+        &mut Step {
+            context: $context,
+            mirror: &mut $backend.mirror,
+            sessions: &mut $backend.sessions,
+            certified: &mut $backend.certified,
+            candidates: &mut $backend.candidates,
+            relay: &mut $backend.relay,
+            displaced: &mut $backend.displaced,
+        }
+    };
+}
+
+impl BitcoinBackend {
+    pub(super) fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.is_slice_due = false;
+        self.certified.update_base(context, &mut self.mirror)?;
+        let mut cost = Duration::ZERO;
+        while cost < SLICE_COST
+            && let Some((connection, message)) = self.inbox.pop_front()
+        {
+            let is_request = matches!(message, BitcoinMessage::Request { .. });
+            cost += if is_request { SLICE_COST } else { message.estimate_cost() };
+            if context.peers.get(connection).is_some() {
+                self.handle_message(context, connection, message)?;
+            }
+        }
+        self.run_node_steps(context)?;
+        self.run_history_step(context)?;
+        self.downloader.run_pass(create_step!(self, context));
+        let depth = self.mirror.tree.take_reorg_depth();
+        if depth > 0 {
+            context.emit_event(Event::Reorg { depth });
+            self.transactions.template.record_reorg();
+        }
+        let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
+        self.delete_blocks(is_synchronized)?;
+        self.transactions.run_step(context, &mut self.sessions, &self.mirror, is_synchronized)?;
+        self.mirror.write_changes()
+    }
+
+    fn handle_message(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        message: BitcoinMessage,
+    ) -> StoreResult<()> {
+        let (now, step, downloader) =
+            (context.now, create_step!(self, context), &mut self.downloader);
+        match message {
+            BitcoinMessage::Block { height, block } => {
+                downloader.handle_pushed_block(step, connection, height, block)
+            }
+            BitcoinMessage::Announce { block, parent_hash } => {
+                downloader.handle_announcement(step, connection, block, parent_hash)
+            }
+            BitcoinMessage::Response { id, response } => {
+                downloader.handle_response(step, connection, id, response)?
+            }
+            BitcoinMessage::Request { id, request } => answer_request(
+                context,
+                &mut self.mirror,
+                &mut self.history,
+                (connection, id),
+                request,
+            )?,
+            BitcoinMessage::Transactions(list) => {
+                self.transactions.add_transactions(Source::Peer(connection), list)
+            }
+            BitcoinMessage::StakeProof(proof) => {
+                let (peers, cost) = (&mut context.peers, VERIFICATION_COST);
+                if self.stake_proofs.is_new(&self.stakes, &proof)
+                    && peers.charge_quota(now, connection, Quota::Announcements, cost)
+                {
+                    self.stake_proofs.verify_proof(context, Some(connection), proof);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn run_node_steps(&mut self, context: &mut Context) -> StoreResult<()> {
+        let (now, step) = (context.now, create_step!(self, context));
+        // The border node's step precedes the enforcer's to supply blocks, and follows it to receive them.
+        self.border.run_step(step, &mut self.history)?;
+        step.certified.update_base(step.context, step.mirror)?;
+        self.enforcer.run_step(step)?;
+        for source in step.candidates.take_failed_sources() {
+            match source {
+                Source::Peer(connection) => self.downloader.record_rejection(now, connection),
+                Source::Node(_) => self.border.record_rejection(now),
+            }
+        }
+        self.border.run_step(step, &mut self.history)?;
+        self.final_only.run_step(step, &mut self.history)?;
+        if context.checkpoints.is_behind() {
+            self.wakeup_count += 1;
+        }
+        Ok(())
+    }
+
+    fn run_history_step(&mut self, context: &mut Context) -> StoreResult<()> {
+        let mirror = &self.mirror;
+        let has_anchor = self.enforcer.has_active_block(mirror, mirror.final_chain.anchor.height);
+        let oldest_height = mirror.final_chain.get_oldest_header_height();
+        self.displaced.request_block(mirror, &mut self.history)?;
+        let read = self.history.run_step(create_step!(self, context), has_anchor)?;
+        self.is_slice_due |=
+            read.is_some() || self.mirror.final_chain.get_oldest_header_height() < oldest_height;
+        let Some((recipient, blocks)) = read else { return Ok(()) };
+        match recipient {
+            Recipient::Peer { connection, id, offset } => {
+                send_blocks(context, (connection, id), blocks, offset)
+            }
+            Recipient::Node(NodeRole::Enforcing) => {
+                self.displaced.add_read_blocks(&self.mirror, blocks)?
+            }
+            Recipient::Node(NodeRole::Border) => self.border.add_read_blocks(context.now, blocks),
+            Recipient::Node(NodeRole::FinalOnly) => {
+                self.final_only.add_read_blocks(context.now, blocks)
+            }
+        }
+        Ok(())
+    }
+
+    /// Rules B8 and B16. A dead block waits until the node can take back its transactions.
+    fn delete_blocks(&mut self, is_synchronized: bool) -> StoreResult<()> {
+        if self.mirror.has_flushed_bodies() {
+            self.is_slice_due = true;
+            self.mirror.delete_flushed_bodies()?;
+        } else if is_synchronized
+            && self.transactions.accepts_displaced()
+            && let Some(transactions) = self.displaced.take_block(&mut self.mirror)?
+        {
+            self.is_slice_due = true;
+            self.transactions.add_displaced(transactions);
+        }
+        Ok(())
+    }
+}
