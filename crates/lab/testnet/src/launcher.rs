@@ -109,9 +109,6 @@ impl<'a> LocalNetwork<'a> {
             let mut command = Command::new(&executable);
             command.args(["node", "--config"]).arg(directory.join(&node.config_path));
             let process = Process::spawn(command, &directory.join(&node.log_path))?;
-            if node.public_key.is_none() {
-                process.lower_priority(self.node_indexes.len())?;
-            }
             self.running.push((node, process));
             tokio::task::yield_now().await;
         }

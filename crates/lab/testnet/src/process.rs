@@ -18,10 +18,6 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// How long a process may take to stop on SIGTERM before it is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-/// Above this many nodes per core, some run at a lower priority; see `journal/crowded-machine.md`.
-const CROWDED_NODES_PER_CORE: usize = 16;
-/// A third of the default weight in the Linux scheduler.
-const NICENESS_INCREMENT: i32 = 5;
 
 /// A child process. It is killed when dropped, and by the kernel when the thread that started it ends.
 pub struct Process(Child);
@@ -44,16 +40,6 @@ impl Process {
         unsafe { command.pre_exec(bind_to_parent) };
         let child = command.spawn();
         Ok(Self(child.with_context(|| format!("cannot start {:?}", command.get_program()))?))
-    }
-
-    /// Lets signers and clients run before this process, if the machine is crowded with `node_count`
-    /// nodes. Each certificate gives all nodes work at once, and the next votes would queue behind it.
-    pub fn lower_priority(&self, node_count: usize) -> Result<()> {
-        if node_count > CROWDED_NODES_PER_CORE * std::thread::available_parallelism()?.get() {
-            let niceness = process::getpriority_process(None)? + NICENESS_INCREMENT;
-            process::setpriority_process(Some(Pid::from_child(&self.0)), niceness)?;
-        }
-        Ok(())
     }
 
     pub fn get_id(&self) -> u32 {

@@ -238,12 +238,6 @@ impl Injector {
             set_core_count(&mut command, core_count.get()).context("node_core_count")?;
         }
         let process = Process::spawn(command, &self.directory.join(&node.log_path))?;
-        if node.public_key.is_none()
-            && !plan.is_malicious(node_index)
-            && !scenario.get_group_range(&scenario.consumer.group).contains(&node_index)
-        {
-            process.lower_priority(self.select_local_nodes(0..plan.nodes.len()).len())?;
-        }
         self.processes.insert(node_index, process);
         Ok(())
     }
