@@ -1,15 +1,21 @@
 //! Every final deposit, once and in order, from nodes that are not trusted.
 
-use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
 
 use pawl_api::{
     CheckpointEntry, CheckpointPage, Deposit, FinalityState,
-    limits::MAX_PAGE_CHECKPOINTS,
+    limits::{MAX_PAGE_CHECKPOINTS, MAX_PAGE_RECEIPTS},
     methods::{GetCheckpoints, GetReceipts},
 };
 use pawl_certificate::{Bls, Certificate, Committee, DepositProof, Hash, Receipt};
 use rayon::prelude::*;
 use tokio::{
+    runtime::Handle,
     task::JoinSet,
     time::{Instant, sleep_until},
 };
@@ -22,6 +28,8 @@ use crate::{
 
 /// The number of nodes that are polled at once. The first valid answer is used.
 const CONCURRENT_POLL_COUNT: usize = 2;
+/// The pages of one checkpoint's receipts that are requested from a node at once.
+const CONCURRENT_PAGE_COUNT: usize = 8;
 /// How long a node holds a poll while nothing new is final.
 const POLL_WAIT: Duration = Duration::from_millis(1000);
 /// A poll of this age no longer counts, so that another node is asked as well.
@@ -268,6 +276,10 @@ impl DepositStream {
                     self.anchor.take_if(|anchor| anchor.cursor.checkpoint_height < height);
                     self.monitor.record_delivery(&checkpoint.certificate.checkpoint, self.cursor);
                     self.last_progress_time = Instant::now();
+                    // The next page arrives while the caller stores this one.
+                    if self.entries.is_empty() && Handle::try_current().is_ok() {
+                        self.start_polls();
+                    }
                     return Ok(Some(checkpoint));
                 }
                 Err(reason) => self.penalize_node(self.source_index, reason),
@@ -481,17 +493,44 @@ async fn download_page(
             monitor.record_first_checkpoint(&certificate.checkpoint);
         }
     }
-    while receipts.len() < receipt_count {
-        let parameters = GetReceipts { height, index: Some(receipts.len() as u32) };
-        let rest = client.call(parameters).await.map_err(|error| error.to_string())?;
-        if rest.is_empty() {
-            return Err(format!(
-                "checkpoint {height} lacks receipts from index {}",
-                receipts.len()
-            ));
-        }
-        receipts.extend(rest);
-    }
+    download_receipts(client, height, receipts, receipt_count).await?;
     monitor.decide_claims(client).await;
     Ok(page)
+}
+
+/// Extends `receipts` to the `receipt_count` of the checkpoint at `height`, several pages at a time.
+async fn download_receipts(
+    client: &Client,
+    height: u64,
+    receipts: &mut Vec<Receipt>,
+    receipt_count: usize,
+) -> Result<(), String> {
+    let (mut requests, mut pages) = (JoinSet::new(), HashMap::new());
+    let mut next_index = receipts.len();
+    while receipts.len() < receipt_count {
+        while next_index < receipt_count && requests.len() + pages.len() < CONCURRENT_PAGE_COUNT {
+            let (client, index) = (client.clone(), next_index);
+            requests.spawn(async move {
+                (index, client.call(GetReceipts { height, index: Some(index as u32) }).await)
+            });
+            next_index += MAX_PAGE_RECEIPTS;
+        }
+        let (index, page) = requests
+            .join_next()
+            .await
+            .expect("a page is missing")
+            .expect("a request does not panic");
+        let page = page.map_err(|error| error.to_string())?;
+        if page.len() != MAX_PAGE_RECEIPTS.min(receipt_count - index) {
+            return Err(format!(
+                "checkpoint {height} has {} receipts from index {index}",
+                page.len()
+            ));
+        }
+        pages.insert(index, page);
+        while let Some(page) = pages.remove(&receipts.len()) {
+            receipts.extend(page);
+        }
+    }
+    Ok(())
 }

@@ -2,6 +2,7 @@
 //!
 //! The arguments are the number of checkpoints, each with 100,000 transfers to distinct recipients, and
 //! the cases to run: `stream`, `sqlite` or `postgres`. The last needs `PAWL_TEST_POSTGRES_URL`.
+//! The suffix `-deferred` adds `--defer-indexes`.
 
 use std::{
     hint::black_box,
@@ -78,6 +79,7 @@ fn create_config(
         schema: None,
         address_file: None,
         should_prune_addresses: false,
+        should_defer_indexes: false,
         initial_cursor,
         start_height: None,
         pin_hash: None,
@@ -120,7 +122,10 @@ fn main() {
         } else {
             TestDatabase::create_sqlite()
         };
-        let config = create_config(&url, &database, cursor, height);
+        let config = ServiceConfig {
+            should_defer_indexes: case.ends_with("-deferred"),
+            ..create_config(&url, &database, cursor, height)
+        };
         run_service(config.clone(), |credits| {
             credits.iter().for_each(|credit| drop(black_box(serde_json::to_string(credit))));
             Ok(())

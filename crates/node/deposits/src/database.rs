@@ -33,14 +33,6 @@ pub(crate) fn format_certified_time(transfer: &Deposit) -> Option<String> {
     Some(humantime::format_rfc3339_millis(time).to_string())
 }
 
-/// Returns the statements that create the indexes of the table of transfers `table`.
-pub(crate) fn format_index_statements(table: &str) -> String {
-    format!(
-        "CREATE UNIQUE INDEX {table}_output ON {table} (transaction_hash, output_index);
-         CREATE INDEX {table}_recipient ON {table} (recipient, id);"
-    )
-}
-
 /// A connection that runs one transaction at a time. Dropping it rolls that transaction back.
 pub(crate) trait Database {
     /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive
@@ -68,12 +60,15 @@ pub(crate) trait Database {
         transfers: &[Deposit],
     ) -> Result<HashSet<TransferKey>>;
 
-    /// Inserts, in order, the `transfers` that have no row in `table`, and returns their keys.
+    /// Inserts `transfers` in order, and returns the keys of those that `conflict_clause` does not skip.
     fn insert_transfers(
         &mut self,
         table: &str,
         transfers: &[&Deposit],
+        conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>>;
+
+    fn has_index(&mut self, name: &str) -> Result<bool>;
 
     /// Appends one row for each of `addresses`, in order, to `pawl_address_changes`.
     fn insert_address_changes(

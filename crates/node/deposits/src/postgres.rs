@@ -15,7 +15,7 @@ use postgres::{
 use crate::{
     database::{
         CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey,
-        format_certified_time, format_index_statements, get_transfer_key,
+        format_certified_time, get_transfer_key,
     },
     postgres_connection::connect_client,
 };
@@ -145,8 +145,7 @@ impl PostgresDatabase {
             tracing::info!(table, "migrating; this reads every row once");
             self.client.batch_execute(&format!("ALTER TABLE {table} DROP CONSTRAINT {name}"))?;
         }
-        self.client.batch_execute(&format!("ALTER TABLE {table} {ADD_VERSION_3_COLUMNS}"))?;
-        Ok(self.client.batch_execute(&format_index_statements(table))?)
+        Ok(self.client.batch_execute(&format!("ALTER TABLE {table} {ADD_VERSION_3_COLUMNS}"))?)
     }
 
     fn query_keys(
@@ -235,12 +234,13 @@ impl Database for PostgresDatabase {
         &mut self,
         table: &str,
         transfers: &[&Deposit],
+        conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>> {
         let statement = format!(
             "INSERT INTO {table} (transaction_hash, checkpoint_height, receipt_index, sender,
                  recipient, amount, memo, output_index, certified_at)
              SELECT * FROM unnest($1, $2, $3, $4, $5, $6::numeric[], $7, $8, $9::timestamptz[])
-             ON CONFLICT (transaction_hash, output_index) DO NOTHING
+             {conflict_clause}
              RETURNING transaction_hash, output_index"
         );
         let hashes = collect_column(transfers, |row| row.receipt.transaction_hash.to_string());
@@ -266,6 +266,11 @@ impl Database for PostgresDatabase {
                 (&times, Type::TEXT_ARRAY),
             ],
         )
+    }
+
+    fn has_index(&mut self, name: &str) -> Result<bool> {
+        let query = "SELECT indexname::text FROM pg_indexes WHERE schemaname = current_schema() AND indexname = $1";
+        Ok(!self.query_rows(query, &[name])?.is_empty())
     }
 
     fn insert_address_changes(

@@ -33,6 +33,11 @@ pub struct ServiceConfig {
     pub address_file: Option<PathBuf>,
     /// Whether to stop watching the addresses that `address_file` lacks at the start.
     pub should_prune_addresses: bool,
+    /// Drops the indexes of `pawl_credits` until a start without this setting. An index on random
+    /// keys costs one page write per row, so this makes sustained crediting several times faster. It
+    /// is off because lookups by hash or recipient then scan the table. Turn it on if the service
+    /// falls behind without an `address_file`. See `journal/crediting-throughput.md`.
+    pub should_defer_indexes: bool,
     /// The start of the trusted record's term. It authenticates every earlier position.
     pub initial_cursor: StreamCursor,
     /// The first checkpoint that a new database credits. By default it skips no deposit.
@@ -88,8 +93,8 @@ pub fn run_service(
     config: ServiceConfig,
     report_credits: impl FnMut(&[Credit]) -> Result<()> + Send + 'static,
 ) -> Result<()> {
-    // The runtime's thread downloads while the worker writes.
-    let runtime = runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    // The runtime's threads download while the worker writes.
+    let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let runtime = Arc::new(runtime);
     runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;

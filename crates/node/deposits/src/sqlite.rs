@@ -16,10 +16,14 @@ use rusqlite::{Connection, ErrorCode, params, params_from_iter};
 use crate::{
     database::{
         CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey,
-        format_certified_time, format_index_statements, get_transfer_key,
+        format_certified_time, get_transfer_key,
     },
     watchdog::OPERATION_TIMEOUT,
 };
+
+/// A transaction whose changed pages exceed the cache writes them repeatedly. Each one starts with
+/// an empty cache, so only a large one uses this much.
+const MAX_CACHE_KIB: i64 = 512 << 10;
 
 /// `amount` is text, because SQLite's integers end at 2^63.
 const TRANSFER_COLUMNS: &str = "
@@ -88,6 +92,7 @@ impl SqliteDatabase {
             thread::sleep(Duration::from_millis(10));
         }
         connection.pragma_update(None, "synchronous", "FULL")?;
+        connection.pragma_update(None, "cache_size", -MAX_CACHE_KIB)?;
         Ok(Self { connection, inode: fs::metadata(&path)?.ino(), path })
     }
 
@@ -150,7 +155,6 @@ impl Database for SqliteDatabase {
                     self.connection
                         .execute_batch(&format!("ALTER TABLE {table} ADD COLUMN {column}"))?;
                 }
-                self.connection.execute_batch(&format_index_statements(table))?;
             }
         }
         Ok(())
@@ -191,11 +195,12 @@ impl Database for SqliteDatabase {
         &mut self,
         table: &str,
         transfers: &[&Deposit],
+        conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>> {
         let mut statement = self.connection.prepare_cached(&format!(
             "INSERT INTO {table} (transaction_hash, checkpoint_height, receipt_index, sender,
                  recipient, amount, memo, output_index, certified_at)
-             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (transaction_hash, output_index) DO NOTHING"
+             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) {conflict_clause}"
         ))?;
         let mut inserted = HashSet::new();
         for transfer @ Deposit { receipt, checkpoint_height, index, .. } in transfers {
@@ -214,6 +219,11 @@ impl Database for SqliteDatabase {
             inserted.extend((row_count == 1).then_some(key));
         }
         Ok(inserted)
+    }
+
+    fn has_index(&mut self, name: &str) -> Result<bool> {
+        let query = "SELECT name FROM sqlite_schema WHERE type = 'index' AND name = $1";
+        Ok(!self.query_rows(query, &[name])?.is_empty())
     }
 
     fn insert_address_changes(

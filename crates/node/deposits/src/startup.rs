@@ -147,6 +147,12 @@ impl Startup<'_> {
         mut watch_list: Option<&mut WatchList>,
     ) -> Result<State> {
         let (config, Plan { mut state, is_version_1, recovered_cursor }) = (self.config, plan);
+        require_indexes_for_rescan(config, &state)?;
+        ensure!(
+            !config.should_defer_indexes || (config.recovery.is_none() && watch_list.is_none()),
+            "--defer-indexes needs --all-addresses, and no --recovery-history"
+        );
+        store.update_indexes()?;
         if is_version_1 || config.is_repair() {
             recount_rows(store, &mut state)?;
         }
@@ -177,6 +183,15 @@ impl Startup<'_> {
         }
         Ok(state)
     }
+}
+
+/// A rescan reads checkpoints whose rows exist, so it needs the unique index.
+pub(crate) fn require_indexes_for_rescan(config: &ServiceConfig, state: &State) -> Result<()> {
+    ensure!(
+        !config.should_defer_indexes || state.rescan.is_none(),
+        "a rescan is pending; start without --defer-indexes"
+    );
+    Ok(())
 }
 
 fn update_watch_list(

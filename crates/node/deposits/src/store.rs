@@ -1,6 +1,6 @@
 //! Typed operations on the tables, in SQL that both database systems accept.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
@@ -9,7 +9,8 @@ use pawl_certificate::{Address, Certificate, Hash};
 use crate::{
     ServiceConfig,
     database::{
-        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, get_transfer_key, open_database,
+        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, get_transfer_key,
+        open_database,
     },
     state::{AddressChange, SCHEMA_VERSION, State, StoredState, TableSummary},
     watch_list::WatchList,
@@ -35,6 +36,8 @@ pub(crate) struct TransferRow {
 pub(crate) struct Store {
     database: Box<dyn Database>,
     watchdog: Watchdog,
+    /// Without them only the cursor prevents a second row, so nothing may be read twice.
+    has_indexes: bool,
 }
 
 impl Store {
@@ -43,7 +46,7 @@ impl Store {
         let database = watchdog.run_operation("the database to open", Duration::MAX, || {
             open_database(&config.database, config.schema.as_deref())
         })?;
-        Ok(Self { database, watchdog })
+        Ok(Self { database, watchdog, has_indexes: !config.should_defer_indexes })
     }
 
     fn call_database<T>(&mut self, call: impl FnOnce(&mut dyn Database) -> T) -> T {
@@ -79,6 +82,35 @@ impl Store {
 
     pub fn create_tables(&mut self, chain_id: Hash) -> Result<()> {
         self.scan_database(|database| database.create_tables(&chain_id.to_string()))
+    }
+
+    /// Creates or drops the indexes of the tables of transfers, as the configuration asks.
+    pub fn update_indexes(&mut self) -> Result<()> {
+        for table in TRANSFER_TABLES {
+            let (key_index, recipient_index) =
+                (format!("{table}_output"), format!("{table}_recipient"));
+            let is_expected = self.has_indexes || table != CREDITS_TABLE;
+            if self.call_database(|database| database.has_index(&key_index))? == is_expected {
+                continue;
+            }
+            let statements = match is_expected {
+                true => [
+                    format!(
+                        "CREATE UNIQUE INDEX {key_index} ON {table} (transaction_hash, output_index)"
+                    ),
+                    format!(
+                        "CREATE INDEX IF NOT EXISTS {recipient_index} ON {table} (recipient, id)"
+                    ),
+                ],
+                false => [key_index, recipient_index]
+                    .map(|index| format!("DROP INDEX IF EXISTS {index}")),
+            };
+            for statement in statements {
+                (self.scan_database(|database| database.query_rows(&statement, &[])))
+                    .with_context(|| format!("cannot change the indexes of {table}, which needs the role that owns it"))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn load_state(&mut self) -> Result<StoredState> {
@@ -167,9 +199,8 @@ impl Store {
         let (internal_transfers, deposits): (Vec<_>, Vec<_>) = (transfers.into_iter())
             .filter(|transfer| is_listed(&transfer.receipt.recipient, transfer) != Some(false))
             .partition(|transfer| is_listed(&transfer.receipt.sender, transfer) == Some(true));
-        let credits = self.insert_transfers(CREDITS_TABLE, &deposits, &mut state.credits)?;
-        let summary = &mut state.internal_transfers;
-        self.insert_transfers(INTERNAL_TRANSFERS_TABLE, &internal_transfers, summary)?;
+        let credits = self.insert_transfers(CREDITS_TABLE, deposits, state)?;
+        self.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, state)?;
         Ok(credits)
     }
 
@@ -227,15 +258,25 @@ impl Store {
     fn insert_transfers(
         &mut self,
         table: &str,
-        transfers: &[Deposit],
-        summary: &mut TableSummary,
+        mut transfers: Vec<Deposit>,
+        state: &mut State,
     ) -> Result<Vec<Deposit>> {
-        let is_internal = table == INTERNAL_TRANSFERS_TABLE;
-        let other_table = if is_internal { CREDITS_TABLE } else { INTERNAL_TRANSFERS_TABLE };
-        let mut inserted = Vec::new();
+        if transfers.is_empty() {
+            return Ok(transfers);
+        }
+        let (summary, other_table, other_summary) = match table {
+            CREDITS_TABLE => {
+                (&mut state.credits, INTERNAL_TRANSFERS_TABLE, &state.internal_transfers)
+            }
+            _ => (&mut state.internal_transfers, CREDITS_TABLE, &state.credits),
+        };
+        let (mut new_keys, has_indexes) =
+            (HashSet::with_capacity(transfers.len()), self.has_indexes);
         for chunk in transfers.chunks(CHUNK_ROW_COUNT) {
-            let excluded =
-                self.call_database(|database| database.find_transfers(other_table, chunk))?;
+            let excluded = match other_summary.row_count {
+                0 => HashSet::new(),
+                _ => self.call_database(|database| database.find_transfers(other_table, chunk))?,
+            };
             let (excluded_rows, rows): (Vec<_>, Vec<_>) =
                 chunk.iter().partition(|row| excluded.contains(&get_transfer_key(row)));
             for (transaction_hash, output_index) in excluded_rows.into_iter().map(get_transfer_key)
@@ -246,16 +287,18 @@ impl Store {
                     "a transfer stays in {other_table}, but the watched addresses now assign it to {table}"
                 );
             }
-            let mut new_keys =
-                self.call_database(|database| database.insert_transfers(table, &rows))?;
-            inserted.extend(
-                rows.into_iter().filter(|row| new_keys.remove(&get_transfer_key(row))).cloned(),
-            );
+            let conflict_clause = if has_indexes {
+                "ON CONFLICT (transaction_hash, output_index) DO NOTHING"
+            } else {
+                ""
+            };
+            new_keys.extend(self.call_database(|database| {
+                database.insert_transfers(table, &rows, conflict_clause)
+            })?);
         }
-        if !transfers.is_empty() {
-            *summary = self.call_database(|database| extend_summary(database, table, summary))?;
-        }
-        Ok(inserted)
+        *summary = self.call_database(|database| extend_summary(database, table, summary))?;
+        transfers.retain(|row| new_keys.remove(&get_transfer_key(row)));
+        Ok(transfers)
     }
 
     pub fn load_credited_addresses(&mut self) -> Result<Vec<Address>> {

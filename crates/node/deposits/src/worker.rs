@@ -1,7 +1,7 @@
 //! Moves transfers from the verified streams into the database.
 //!
 //! The invariant is that every watched transfer up to the stored cursor has one row, except in the
-//! range of a stored rescan. Inserts are idempotent and cursors only advance over what was written,
+//! range of a stored rescan. Rescans are idempotent and cursors only advance over what was written,
 //! so any number of instances may run at once.
 
 use std::{cmp::max_by_key, future::pending, sync::Arc, time::Duration};
@@ -23,7 +23,7 @@ use crate::{
     nodes::Nodes,
     repair::require_no_missing_rows,
     row_audit::RowAudit,
-    startup::initialize_database,
+    startup::{initialize_database, require_indexes_for_rescan},
     state::{State, StoredState},
     store::{RESTORE_ADVICE, Store, create_conflict_error},
     watch_list::WatchList,
@@ -329,6 +329,7 @@ impl Worker {
             return self.commit_conflict(error);
         }
         self.store.check_last_rows(&stored)?;
+        require_indexes_for_rescan(&self.config, &stored)?;
         let mut state = State::clone(&stored);
         match &mut self.watch_list {
             Some(list) => {
@@ -339,8 +340,14 @@ impl Worker {
             None => bail!("the database has changed from --all-addresses to an address list"),
         }
         let checkpoints = advance_cursor(&mut state, batch);
+        // Another instance may have stored the start of the batch.
+        let first_height = state.first_height.max(if batch.is_rescan {
+            0
+        } else {
+            stored.cursor.checkpoint_height + 1
+        });
         let first_index =
-            checkpoints.partition_point(|it| it.cursor.checkpoint_height < state.first_height);
+            checkpoints.partition_point(|it| it.cursor.checkpoint_height < first_height);
         let transfers =
             checkpoints[first_index..].iter().flat_map(VerifiedCheckpoint::iter_deposits);
         let credits =

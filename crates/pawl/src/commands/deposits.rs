@@ -42,6 +42,9 @@ pub struct Arguments {
     /// Stop watching the addresses that the database has and the file lacks
     #[arg(long, conflicts_with = "all_addresses")]
     prune_addresses: bool,
+    /// Credit faster, without the indexes by hash and by recipient. A start without it builds them
+    #[arg(long, conflicts_with_all = ["addresses", "rescan", "rescan_from", "recovery_history"])]
+    defer_indexes: bool,
     /// A SQLite file, or a postgres:// URL
     #[arg(long, env = "PAWL_DATABASE", hide_env_values = true, default_value = "deposits.sqlite")]
     database: SecretUrl,
@@ -96,6 +99,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         schema: arguments.schema,
         address_file: arguments.addresses,
         should_prune_addresses: arguments.prune_addresses,
+        should_defer_indexes: arguments.defer_indexes,
         rescan: (arguments.rescan_from.map(RescanRequest::FromHeight))
             .or(arguments.rescan.then_some(RescanRequest::Complete)),
         recovery: arguments.recovery_history.map(|history_file| RecoveryConfig {

@@ -3,7 +3,7 @@
 use std::{fs, time::UNIX_EPOCH};
 
 use pawl_certificate::Receipt;
-use pawl_deposits::RescanRequest;
+use pawl_deposits::{RescanRequest, ServiceConfig};
 use pawl_fixtures::*;
 
 use crate::{Setup, assert_error, run_with, sort_receipts};
@@ -18,6 +18,7 @@ test_on_each_database!(
     a_missing_row_stops_the_service_until_a_rescan,
     each_output_of_a_transaction_is_credited_once,
     a_credit_has_its_certified_time,
+    instances_without_indexes_credit_once_and_a_later_start_builds_them,
     a_missing_row_of_a_large_database_is_found_beside_crediting,
 );
 
@@ -82,6 +83,25 @@ fn a_missing_row_of_a_large_database_is_found_beside_crediting(database: TestDat
     for until_height in [1, 2] {
         assert_error(setup.run_until(&database, until_height), "pawl_credits has 10000 rows");
     }
+}
+
+fn instances_without_indexes_credit_once_and_a_later_start_builds_them(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(30));
+    setup.run_until(&database, 2).unwrap();
+    let config = ServiceConfig { address_file: None, ..setup.create_config(&database, 30) };
+    let deferred = ServiceConfig { should_defer_indexes: true, ..config.clone() };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|_| drop(scope.spawn(|| run_with(deferred.clone(), |_| {}).unwrap())))
+    });
+    assert_eq!(database.read_credits(), setup.list_receipts(30));
+    // These statements fail if the index exists.
+    database.execute_sql(
+        "CREATE INDEX pawl_credits_output ON pawl_credits (id); DROP INDEX pawl_credits_output",
+    );
+    let rescan = Some(RescanRequest::Complete);
+    assert_error(run_with(ServiceConfig { rescan, ..deferred }, |_| {}), "without --defer-indexes");
+    assert_eq!(run_with(ServiceConfig { rescan, ..config }, |_| {}).unwrap(), []);
+    assert_eq!(database.read_credits(), setup.list_receipts(30));
 }
 
 fn a_failed_write_leaves_neither_credit_nor_cursor(database: TestDatabase) {

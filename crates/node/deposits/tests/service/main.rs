@@ -50,6 +50,7 @@ impl Setup {
             schema: None,
             address_file: Some(self.address_file.path().into()),
             should_prune_addresses: false,
+            should_defer_indexes: false,
             initial_cursor: StreamCursor::from_committee(&self.chain.committees[0]),
             pin_hash: None,
             min_confirmation_delay: None,
