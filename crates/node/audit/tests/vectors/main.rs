@@ -2,6 +2,7 @@
 //!
 //! `PAWL_UPDATE_VECTORS=1 cargo test -p pawl-audit --test vectors` rewrites the files.
 
+mod recovery;
 mod version_2;
 mod version_3;
 
@@ -233,6 +234,7 @@ fn generate_files() -> BTreeMap<String, String> {
     add_record_cases(&mut vectors, &chain);
     version_2::add_cases(&mut vectors, &chain);
     version_3::add_cases(&mut vectors);
+    recovery::add_cases(&mut vectors, &chain);
     vectors.files.insert("index.json".into(), format!("{:#}\n", json!(vectors.index)));
     vectors.files
 }
