@@ -42,6 +42,12 @@ fn is_comment(text: &[u8]) -> bool {
     text.trim_ascii_start().starts_with(b"#")
 }
 
+/// Returns whether `record` is the row of totals below a table.
+fn is_total(record: &ByteRecord) -> bool {
+    let is_label = |field| trim_field(field).trim_end_matches(':').eq_ignore_ascii_case("total");
+    record.iter().any(is_label) && !record.iter().any(resembles_address)
+}
+
 /// An address, and its text if that is in the format of a Bitcoin-family chain.
 pub type ListedAddress = (Address, Option<Box<str>>);
 
@@ -184,14 +190,17 @@ impl Layout {
         Ok(())
     }
 
-    /// Returns `None` for a row without data: an empty one, a comment or a header.
+    /// Returns `None` for a row without data: an empty one, a comment, a header or a total.
     fn read_address(&self, record: &ByteRecord) -> Result<Option<ListedAddress>> {
         let text = trim_field(remove_comment(record.get(self.address_index).unwrap_or_default()));
         let result = parse_address(text);
         let is_blank =
             text.is_empty() && (self.delimiter.is_none() || !record.iter().any(resembles_address));
         if result.is_err()
-            && (is_blank || text.eq_ignore_ascii_case("address") || is_comment(&record[0]))
+            && (is_blank
+                || text.eq_ignore_ascii_case("address")
+                || is_total(record)
+                || is_comment(&record[0]))
         {
             return Ok(None);
         }
@@ -261,6 +270,7 @@ pub fn read_balance_list(path: &Path) -> Result<Vec<(Address, Amount)>> {
         let Some((address, None)) = layout.read_address(record)? else {
             let is_skipped = balance.is_empty()
                 || balance.eq_ignore_ascii_case("balance")
+                || is_total(record)
                 || is_comment(&record[0]);
             ensure!(
                 is_skipped && (is_comment(&record[0]) || !record.iter().any(resembles_address)),
@@ -352,7 +362,7 @@ mod tests {
         for template in [
             "address,balance\n$A,1000\n$B,2000000",
             "Balances\r\n\r\nname,Balance , Address,\r\na,\"1,000\",$A,\r\n,,,\r\nb,\"2,000,000.00\",$B,\r\n",
-            "address;balance\n$A;1.000,00\n# note\n$B;2.000.000\n",
+            "address;balance\n$A;1.000,00\n# note\n$B;2.000.000\nTotal;2.001.000\n",
             "address\tbalance\n$A\t1\u{a0}000\n$B\t2000000.0\n",
         ] {
             assert_eq!(
