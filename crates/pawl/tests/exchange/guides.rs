@@ -6,6 +6,24 @@ use pawl_testnet::ports::reserve_ports;
 
 use crate::{PAWL, REPOSITORY};
 
+/// Precedes the start of the network. Every signer approves a longer delay, and account 1 keeps paying.
+const CHANGE_AND_TRAFFIC: &str = r#"
+hash=$(pawl change new delay.json --genesis-file net/genesis.json --committee net/committee.json \
+  --set confirmation_delay=2100ms | grep -o '0x[0-9a-f]*$' | tail -1)
+for config in $(jq -r '.nodes[].config_path' net/manifest.json); do
+  printf '\n[[signer.approved_changes]]\nfile = "%s"\nhash = "%s"\n' "$PWD/delay.json" "$hash" >> "net/$config"
+done
+(
+  set +x
+  while sleep 0.1; do
+    pawl wallet send --rpc-url "$(jq -r '.nodes[2].rpc_url' net/manifest.json)" --test-account 1 \
+      --to "$(pawl wallet address --test-account 2)" --amount 1 --wait=accepted --timeout 2s || true
+  done
+) &> /dev/null &
+"#;
+const CHANGE_CHECK: &str =
+    r#"pawl status --rpc-url "$RPC_URL" --json | jq -e '.confirmation_delay_ms == 2100'"#;
+
 fn read_blocks(name: &str) -> Vec<String> {
     let guide = fs::read_to_string(Path::new(REPOSITORY).join("docs").join(name)).unwrap();
     let blocks =
@@ -37,10 +55,11 @@ fn run_script(commands: &str) {
 
 #[test]
 #[ignore = "needs curl, jq and sqlite3"]
-fn the_commands_of_the_guides_succeed() {
-    run_script(
-        &["exchange.md", "rpc.md", "verify.md", "wallet.md"].map(read_blocks).concat().concat(),
-    );
+fn the_commands_of_the_guides_succeed_under_traffic_and_a_change_of_parameters() {
+    let commands =
+        ["exchange.md", "rpc.md", "verify.md", "wallet.md"].map(read_blocks).concat().concat();
+    let (before, after) = commands.split_once("pawl testnet up").unwrap();
+    run_script(&format!("{before}{CHANGE_AND_TRAFFIC}pawl testnet up{after}{CHANGE_CHECK}"));
 }
 
 #[test]
