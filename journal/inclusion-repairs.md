@@ -1,0 +1,67 @@
+# Repairs to the inclusion rules
+
+Problem: the rules of 43bdc43 stalled a signer after a large reorg, shut out an honest miner that lagged by 4 s, took load and slow votes for censorship, let one block displace 388, and ignored the block rate.
+[Another design](inclusion-lists.md) was no better. Figures are waits beyond a 180 s delay in the simulator, under a 70% miner, from two to four seeds.
+
+## The changes
+
+| Defect | Change | Before | After |
+|---|---|---|---|
+| An update outlasted its interval, and ran again for every input | The next clock reading measures it, and three times that must pass. Recovery, reads and side blocks are sliced. | Stalls of 166 s and more, on processes | A p99 of 2.0 s from the pivot block |
+| The base passed the fork point of every honest block | A block that leaves out the latest transaction must be as old as it is. Roots are deeper by that lateness. | 0 of 35 deposits at a lag of 5 s | All, under 25 miners at 30 s |
+| A 1% miner aged one nonce in many short periods | An entry that cannot take effect is dropped | Defense in 83 minutes | None in two hours |
+| Slow votes were evidence | Pivot time is capped at the delay only beside a contested fork | Defense after 90 s | None |
+| The tolerance removed the limit on depth | It no longer applies to depth. A contested fork is accepted after three round changes. | 388 blocks displaced | At most 32, also in a window |
+| Overload was evidence | Saturation or a full tip excuses up to 60 s | Defense in 3 of 4 bursts, on processes | None |
+| Ages ran for 30 s per block, and counts suited 2 blocks/s | Ages always run, and the counts follow from blocks per delay | 4.2 hours with 150 s blocks | Under ten honest blocks |
+
+The excuse has a limit because a majority miner can fill its own blocks, or load the signers, for ever.
+The block count is at least 2 because a deposit should be final after three honest blocks even with one block per delay. On such a chain a 10% miner can start defense by luck; with six blocks per delay it needs six in a row.
+One reorg is now evidence at 75% of the delay and not 50%. Thirty honest blocks of `handoff-reorg-small` take 36% ± 7% of its delay, so the old threshold failed about one run in twenty, by arithmetic.
+It costs nothing at worst, since 135 s and a further grace are less than the delay that one private fork always costs.
+
+## Wrong guesses
+
+- Deleting suspended entries altogether. A miner could then reset a deposit's age by making an update incomplete, with 32,768 transfers. They remain for that case only.
+- Requiring a block to consume *every* old transaction. Two locks for one key exclude each other, so no block could. Such locks are now not tracked, and the rule names only the latest transaction.
+- Capping pivot time did not shorten `balance` at first (317 and 391 s): a brief flip to the other fork counted as the deepest reorg, and hid the lateness that followed. A reorg that is undone now explains nothing. With the three round changes, that gave 244 and 254 s.
+- Checking the coverage of a contested fork. Under load its blocks exceed the budget of execution, so the deadlock would never have ended.
+- Delaying a miner's requests by 30 s. They time out after 20 s, so it never fetched a released fork. The test now delays them by 8 s, and all else by 30 s.
+
+## Each heuristic, disabled alone
+
+Twenty-two cases, with 0 and 99 malicious seats, and four test files; before the change to `balance` above. The table has the worst effect.
+
+| Disabled | Effect |
+|---|---|
+| Restoring a displaced chain | `staged_reorg`: 124 to 299 s |
+| Advancing the base over pivot blocks | The mean p99 rises by 2.4 s |
+| Its shorter wait for a block with transactions | `aged_spends` on a split network: p99 13.5 to 17.7 s |
+| Its longer wait for an empty block | `balance`: p99 12.3 to 21.4 s |
+| Its condition on reach | `aged_spends`: p99 9.6 to 12.0 s |
+| Premature blocks | A lagging miner's deposits are never final |
+| Roots deeper by the lateness | A lag of 5 s: 84 to 154 s |
+| `H` in place of `L` | `dilute` with a lag of 5 s: 78 to 95 s |
+| `L` as the second key | `waits_of_two_reorgs_do_not_add_up` fails |
+| Sufficiency | `aged_spends` on a split network: p99 13.5 to 16.5 s |
+| The signer's comparison with better blocks | `rebalance`: p99 11.4 to 16.0 s |
+| Its comparison of ages | `balance`: p99 11.9 to 17.3 s |
+| Its comparison of pivot times | `rebalance`: p99 11.2 to 14.8 s |
+| One lateness as evidence | `balance`: 317 to 492 s |
+| The cap beside a contested fork | `balance` never ends |
+| Tracking referenced blocks | `crowd_out` succeeds |
+| The five below | None |
+
+Those five stay, because each answers a case that the 22 lack. That is reasoned, and only a unit test shows the last three:
+
+- Ages that run backward: links take 35 s to time out in a partition, which is more than the grace.
+- A full block is sufficient: no other block is, if the backlog exceeds one body.
+- Half of the coverage for a side block: malicious proposers could otherwise require one deposit per round trip of a lagging miner.
+- The accumulated late time: a miner could otherwise add 29 s to every wait.
+- No gain from a displaced chain: one deep reorg must win.
+
+Deleted: the weight as distinct from the lateness, the suspension of ages without blocks, the separate measure with capped pivot time, the tolerance in the depth, and from version 3 the doubling of the window.
+
+## Open
+
+The random runs with a lagging miner found that a node which is behind, and whose two round trips exceed the interval between checkpoints, fetches only certified blocks and never reaches the tip (rule S6; seed 877).
