@@ -32,14 +32,35 @@ impl LateCoverage {
     }
 }
 
-/// Returns, for each node, whether it is on a side branch that was the pivot chain for long.
+/// Returns, for each node, whether it is on a side branch that was the pivot chain for long, and for
+/// longer than its replacement.
 fn find_displaced_chains(tree: &BlockTree, thresholds: &Thresholds) -> Vec<bool> {
     let mut is_displaced = vec![false; tree.nodes.len()];
     for (index, node) in tree.nodes.iter().enumerate().skip(tree.tip_index + 1) {
-        is_displaced[index] = is_displaced[node.parent_index]
-            || node.block.pivot_time > thresholds.margin * PROPOSER_DEPTH;
+        is_displaced[index] = match node.parent_index > tree.tip_index {
+            true => is_displaced[node.parent_index],
+            false => {
+                node.block.pivot_time
+                    > tree.get_displaced_time(node).max(thresholds.margin * PROPOSER_DEPTH)
+            }
+        };
     }
     is_displaced
+}
+
+/// Returns, for each node, whether it is on a displaced chain and consumes a transaction that was late
+/// before. That chain keeps its pivot time, so restoring it spares its transactions a further delay.
+fn find_restorable_blocks(
+    tree: &BlockTree,
+    thresholds: &Thresholds,
+    is_displaced: &[bool],
+) -> Vec<bool> {
+    let counts = tree.compute_coverage(|it| thresholds.allows_restoration(it).into()).by_node;
+    counts
+        .iter()
+        .zip(is_displaced)
+        .map(|(&count, &is_displaced)| is_displaced && count > 0)
+        .collect()
 }
 
 /// Returns, for each node, whether it leaves out the latest transactions and is newer than they are,
@@ -70,10 +91,9 @@ pub(super) fn select_block(tree: &BlockTree, thresholds: &Thresholds) -> usize {
             })
             .max_by_key(|&index| (get_score(index), Reverse(index)))
     };
-    // A displaced chain keeps its pivot time, so restoring it spares its transactions a further delay.
     let is_displaced = find_displaced_chains(tree, thresholds);
-    let restorable = tree.compute_coverage(|it| thresholds.allows_restoration(it).into()).by_node;
-    if let Some(index) = find_best(&|index| is_displaced[index] && restorable[index] > 0) {
+    let is_restorable = find_restorable_blocks(tree, thresholds, &is_displaced);
+    if let Some(index) = find_best(&|index| is_restorable[index]) {
         return index;
     }
     let tip_index = tree.tip_index;
@@ -150,7 +170,10 @@ pub(super) fn check_block(
         let weights = weigh_lateness(tree, threshold * 3 / 4).by_node;
         weights[index] > weights[tree.tip_index]
     };
-    if is_gain(overdue_threshold) || is_gain(thresholds.get_late_threshold()) {
+    if is_gain(overdue_threshold)
+        || is_gain(thresholds.get_late_threshold())
+        || find_restorable_blocks(tree, thresholds, &is_displaced)[index]
+    {
         return Ok(());
     }
     let weigh_age = |it: &Entry| it.age.duration.saturating_sub(tolerance / 4).as_millis() as u64;

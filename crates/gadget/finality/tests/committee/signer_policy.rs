@@ -124,9 +124,11 @@ fn version_2_changes_to_version_3_with_the_default_new_parameters() {
     advance_heights(&mut election, &policy, 1);
     let context = election.get_context();
     assert_eq!((context.get_version(), context.pending_announcement), (3, None));
+    let mut defense = PARAMETERS.defense;
+    (defense.initial_window_heights, defense.max_window_heights) = (0, 0);
     assert_eq!(
         context.parameters,
-        Parameters { revision: 1, term_length: 4, ..Parameters::DEFAULT }
+        Parameters { revision: 1, term_length: 4, defense, ..Parameters::DEFAULT }
     );
 }
 
