@@ -7,17 +7,19 @@ import {
   type Certificate,
   type Checkpoint,
   type CommitteeRecord,
+  getParentHash,
   hashCheckpoint,
   hashHeader,
   hashRecord,
   hashStakeTable,
   type Header,
+  type RawHeader,
 } from "./formats.js";
 import type { AuditObject } from "./input.js";
 import { verifyCompleteness, verifyPath } from "./receipts.js";
 
 /** Rule F14. `checkpoints` are in ascending order of height. */
-function verifyAncestry(checkpoints: Checkpoint[], headers: Map<Hex, Header>): void {
+function verifyAncestry(checkpoints: Checkpoint[], headers: Map<Hex, Header | RawHeader>): void {
   const unusedHashes = new Set(headers.keys());
   checkpoints.forEach((checkpoint, index) => {
     const earlier = checkpoints[index - 1];
@@ -26,9 +28,9 @@ function verifyAncestry(checkpoints: Checkpoint[], headers: Map<Hex, Header>): v
       const header = headers.get(hash);
       if (!header && !earlier) break;
       assertValid(header !== undefined, `the header ${hash} at pivot height ${height} is missing`);
-      assertEqual(`the height of header ${hash}`, header.height, height);
+      if ("height" in header) assertEqual(`the height of header ${hash}`, header.height, height);
       unusedHashes.delete(hash);
-      hash = header.parent_hash;
+      hash = getParentHash(header);
     }
     assertValid(
       !earlier || hash === earlier.pivot_hash,
@@ -85,18 +87,40 @@ export interface AuditResult {
   checkpoints: Checkpoint[];
 }
 
-/** Throws an `InvalidError` unless every one of `objects`, in any order, follows from `trustedRecord`. */
-export function auditObjects(trustedRecord: CommitteeRecord, objects: AuditObject[]): AuditResult {
+/** Rule F21. A record of version 1 has no time, and does not expire. */
+function checkExpiry({ term, time_ms, parameters }: CommitteeRecord, trustedAt: Date): void {
+  const ageMs = BigInt(trustedAt.getTime()) - time_ms;
+  if (time_ms === 0n || !parameters) return;
+  assertValid(
+    ageMs <= parameters.stake.trusting_period_ms,
+    `the record of term ${term} has expired: it is ${ageMs} ms old, and trusting_period_ms is ${parameters.stake.trusting_period_ms}. ` +
+      "Use a recent record, or state the time at which the files were saved (--trusted-at)",
+  );
+}
+
+/**
+ * Throws an `InvalidError` unless every one of `objects`, in any order, follows from `trustedRecord`.
+ * It also throws one if the result relies on signatures, and the record had expired at `trustedAt`.
+ */
+export function auditObjects(
+  trustedRecord: CommitteeRecord,
+  objects: AuditObject[],
+  trustedAt = new Date(),
+): AuditResult {
   const trusted = new Committee(trustedRecord);
   const certificates: Certificate[] = [];
   const records = new Map<Hex, CommitteeRecord>();
-  const headers = new Map<Hex, Header>();
+  const headers = new Map<Hex, Header | RawHeader>();
   for (const object of objects) {
     if (object.kind === "proof") {
       verifyPath(object);
       for (const { certificate, committee } of object.handoffs) {
         certificates.push(certificate);
         records.set(hashRecord(committee), committee);
+      }
+      if (object.recovery) {
+        trusted.verifyRecovery(object, object.recovery);
+        continue;
       }
       if (object.history) trusted.verifyHistory(object.certificate, object.history);
       const { certificate } = object.history ?? object;
@@ -106,7 +130,7 @@ export function auditObjects(trustedRecord: CommitteeRecord, objects: AuditObjec
     if (object.kind === "record") records.set(hashRecord(object.record), object.record);
     if (object.kind === "header") {
       const hash = hashHeader(object.header);
-      assertEqual(`the hash field of header ${object.header.height}`, object.claimedHash ?? hash, hash);
+      assertEqual("the hash field of a header", object.claimedHash ?? hash, hash);
       headers.set(hash, object.header);
     }
   }
@@ -127,5 +151,6 @@ export function auditObjects(trustedRecord: CommitteeRecord, objects: AuditObjec
     assertValid(drawnCommittees.length > 0, `no trusted record has the stake_table_hash ${hash}`);
     for (const { record } of drawnCommittees) verifyDraw(record, object.table);
   }
+  if (checkpoints.length > 0) checkExpiry(trustedRecord, trustedAt);
   return { committees, checkpoints };
 }

@@ -1,5 +1,6 @@
 /** Each codec reads one type from JSON (rule F3) and writes it as Borsh (rule F1). */
 import { createHash } from "node:crypto";
+import { isDeepStrictEqual } from "node:util";
 import { assertValid, UnreadableError } from "./errors.js";
 import { getField, getNumberText, isObject } from "./json.js";
 
@@ -9,15 +10,18 @@ export type Hex = `0x${string}`;
 export interface Codec<T> {
   /** Reads a JSON value. `path` names it in an `UnreadableError`. */
   decode(json: unknown, path: string): T;
-  /** Returns the Borsh encoding. */
-  encode(value: T): Uint8Array;
+  /** Returns the Borsh encoding in protocol `version`, by default the newest. */
+  encode(value: T, version?: number): Uint8Array;
   /** The value of a structure's field that the JSON omits. */
   defaultValue?: T;
+  /** The first protocol version that encodes a structure's field. */
+  firstVersion?: number;
 }
 
 export type Decoded<C> = C extends Codec<infer T> ? T : never;
 
 export const MAX_SEAT_COUNT = 1024;
+const NEWEST_VERSION = 3;
 
 export const toBytes = (hex: Hex): Uint8Array => Buffer.from(hex.slice(2), "hex");
 
@@ -46,7 +50,8 @@ function createNumberCodec(byteCount: 2 | 4): Codec<number> {
   return { decode: (json, path) => Number(codec.decode(json, path)), encode: (value) => codec.encode(BigInt(value)) };
 }
 
-function createBytesCodec(byteCount: number): Codec<Hex> {
+/** Returns the codec of `byteCount` bytes without a length. */
+export function createBytesCodec(byteCount: number): Codec<Hex> {
   const pattern = new RegExp(`^(?:0x)?([0-9a-f]{${2 * byteCount}})$`, "i");
   return {
     decode(json, path) {
@@ -65,6 +70,34 @@ export const hash = createBytesCodec(32);
 export const publicKey = createBytesCodec(48);
 export const signature = createBytesCodec(96);
 
+/** An address with letters of both cases must have the checksum of docs/wallet.md. */
+export const address: Codec<Hex> = {
+  ...hash,
+  decode(json, path) {
+    const value = hash.decode(json, path);
+    const digits = String(json).slice(-64);
+    if (!/[a-f]/.test(digits) || !/[A-F]/.test(digits)) return value;
+    const checksum = hashWithDomain("pawl/address-checksum", toBytes(value)).slice(2);
+    const expected = value
+      .slice(2)
+      .replace(/[a-f]/g, (letter, index: number) => (checksum.charAt(index) >= "8" ? letter.toUpperCase() : letter));
+    return digits === expected ? value : throwUnreadable(path, "an address whose letter case matches its checksum");
+  },
+};
+
+export const boolean: Codec<boolean> = {
+  decode: (json, path) => (typeof json === "boolean" ? json : throwUnreadable(path, "true or false")),
+  encode: (value) => Uint8Array.of(Number(value)),
+};
+
+/** Returns the codec of a `u8` that JSON writes as the name with that index in `names`. */
+export function createEnumCodec<const T extends string>(names: T[]): Codec<T> {
+  return {
+    decode: (json, path) => names.find((name) => name === json) ?? throwUnreadable(path, names.join(" or ")),
+    encode: (value) => Uint8Array.of(names.indexOf(value)),
+  };
+}
+
 const prefixLength = (bytes: Uint8Array): Uint8Array => Buffer.concat([u32.encode(bytes.length), bytes]);
 
 export const string: Codec<string> = {
@@ -82,7 +115,8 @@ export function createVectorCodec<T>(element: Codec<T>): Codec<T[]> {
       Array.isArray(json)
         ? json.map((item, index) => element.decode(item, `${path}[${index}]`))
         : throwUnreadable(path, "an array"),
-    encode: (values) => Buffer.concat([u32.encode(values.length), ...values.map((value) => element.encode(value))]),
+    encode: (values, version) =>
+      Buffer.concat([u32.encode(values.length), ...values.map((value) => element.encode(value, version))]),
   };
 }
 
@@ -90,16 +124,26 @@ export function createVectorCodec<T>(element: Codec<T>): Codec<T[]> {
 export function createOptionCodec<T>(inner: Codec<T>): Codec<T | null> {
   return {
     decode: (json, path) => (json === null ? null : inner.decode(json, path)),
-    encode: (value) => (value === null ? Uint8Array.of(0) : Buffer.concat([Uint8Array.of(1), inner.encode(value)])),
+    encode: (value, version) =>
+      value === null ? Uint8Array.of(0) : Buffer.concat([Uint8Array.of(1), inner.encode(value, version)]),
   };
 }
 
 /** Returns `codec` for a field that the JSON may omit. */
 export const addDefault = <T>(codec: Codec<T>, defaultValue: T): Codec<T> => ({ ...codec, defaultValue });
 
+/** Returns `codec` for a field that versions before `firstVersion` do not encode, and that the JSON may omit. */
+export const addFirstVersion = <T>(firstVersion: number, codec: Codec<T>, defaultValue: T): Codec<T> => ({
+  ...addDefault(codec, defaultValue),
+  firstVersion,
+});
+
 type FieldCodecs<T> = { [K in keyof T]: Codec<T[K]> };
 
-/** Returns the codec of a structure with `fields` in the order written. */
+/**
+ * Returns the codec of a structure with `fields` in the order written. `encode` throws an `InvalidError` for a value
+ * that the version does not encode, because no hash would cover it.
+ */
 export function createStructCodec<T extends object>(fields: FieldCodecs<T>): Codec<T> {
   const names = Object.keys(fields) as (keyof T & string)[];
   return {
@@ -110,7 +154,18 @@ export function createStructCodec<T extends object>(fields: FieldCodecs<T>): Cod
         fields[name].decode(getField(json, name), `${path}.${name}`);
       return Object.fromEntries(names.map((name) => [name, decodeField(name)])) as T;
     },
-    encode: (value) => Buffer.concat(names.map((name) => fields[name].encode(value[name]))),
+    encode(value, version = NEWEST_VERSION) {
+      const encodeField = (name: keyof T & string) => {
+        const { firstVersion = 1, defaultValue } = fields[name];
+        if (version >= firstVersion) return fields[name].encode(value[name], version);
+        assertValid(
+          isDeepStrictEqual(value[name], defaultValue),
+          `${name} is set, but version ${version} does not encode it`,
+        );
+        return [];
+      };
+      return Buffer.concat(names.flatMap(encodeField));
+    },
   };
 }
 
@@ -128,25 +183,15 @@ export function createStrictStructCodec<T extends object>(fields: FieldCodecs<T>
   };
 }
 
-/**
- * Rules F6 and F7. Returns the codec of a structure to which version 2 appends `appendedFields`. `encode` throws an
- * `InvalidError` for an unknown version, and for a value that the version does not encode and no hash would cover.
- */
-export function createVersionedCodec<T extends { version: number }, U extends object>(
-  fields: FieldCodecs<T>,
-  appendedFields: FieldCodecs<U>,
-): Codec<T & U> {
-  const [base, appended] = [createStructCodec(fields), createStructCodec(appendedFields)];
+/** Rules F6 and F7. Returns the codec of a structure whose `version` selects its fields, also the nested ones. */
+export function createVersionedCodec<T extends { version: number }>(fields: FieldCodecs<T>): Codec<T> {
+  const codec = createStructCodec(fields);
   return {
-    decode: (json, path) => ({ ...base.decode(json, path), ...appended.decode(json, path) }),
+    ...codec,
     encode(value) {
-      if (value.version === 2) return Buffer.concat([base.encode(value), appended.encode(value)]);
-      assertValid(value.version === 1, `version is ${value.version}, expected 1 or 2`);
-      for (const name of Object.keys(appendedFields) as (keyof U & string)[]) {
-        const defaultValue: unknown = appendedFields[name].defaultValue ?? null;
-        assertValid((value[name] ?? defaultValue) === defaultValue, `${name} is set, but version 1 has no such field`);
-      }
-      return base.encode(value);
+      const { version } = value;
+      assertValid(version >= 1 && version <= NEWEST_VERSION, `version is ${version}, expected 1 to ${NEWEST_VERSION}`);
+      return codec.encode(value, version);
     },
   };
 }

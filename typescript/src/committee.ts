@@ -9,13 +9,16 @@ import {
   type DepositProof,
   hashCheckpoint,
   hashRecord,
+  hashRecoveryLink,
   type HistoryProof,
+  type RecoveryProof,
   ZERO_HASH,
 } from "./formats.js";
 import { foldPath } from "./merkle.js";
 import { verifyCompleteness, verifyPath } from "./receipts.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
+const ZERO_SIGNATURE: Hex = `0x${"00".repeat(96)}`;
 const { G1, G2, longSignatures } = bls12_381;
 
 /** Rule F10. Throws an `InvalidError` unless `checkpoint` extends `parent`. */
@@ -34,7 +37,7 @@ export function verifyParentLink(parent: Checkpoint, checkpoint: Checkpoint): vo
 function verifyRecord({ version, members, seat_holders, cohort_size, parameters }: CommitteeRecord): void {
   const seatCount = seat_holders.length;
   const minCohortSize = version === 1 ? 1 : 0;
-  assertValid(version !== 2 || parameters !== null, "a version 2 record requires parameters");
+  assertValid(version < 2 || parameters !== null, `a version ${version} record requires parameters`);
   assertValid(
     seatCount >= 1 && seatCount <= MAX_SEAT_COUNT,
     `seat_holders has ${seatCount} entries, expected 1 to ${MAX_SEAT_COUNT}`,
@@ -95,7 +98,7 @@ export class Committee {
       committee_hash: this.hash,
       next_committee_hash: this.hash,
       round: 0,
-      vrf_proof: `0x${"00".repeat(96)}`,
+      vrf_proof: ZERO_SIGNATURE,
       seed: chain_id,
       participation: null,
       required_block: null,
@@ -103,6 +106,8 @@ export class Committee {
       defense: null,
       announcement: null,
       state_root: null,
+      defense_end_ms: 0n,
+      stake_updates: [],
     };
   }
 
@@ -135,14 +140,15 @@ export class Committee {
     }
   }
 
-  /** Rules F11 and F20. The deposit is of this term, or `proof` has `handoffs` or a `history` for this term. */
+  /** Rules F11, F20 and V9. The deposit is of this term, or `proof` has `handoffs`, `history` or `recovery` for it. */
   verifyDepositProof(proof: DepositProof): void {
     verifyPath(proof);
     const newest = proof.handoffs.reduce<Committee>(
       (previous, { certificate, committee }) => previous.verifyHandoff(certificate, committee),
       this,
     );
-    if (proof.history) this.verifyHistory(proof.certificate, proof.history);
+    if (proof.recovery) this.verifyRecovery(proof, proof.recovery);
+    else if (proof.history) this.verifyHistory(proof.certificate, proof.history);
     else newest.verifyCertificate(proof.certificate);
   }
 
@@ -162,6 +168,21 @@ export class Committee {
       assertEqual(`the root of checkpoint ${height} and its accumulator_path`, root, this.record.accumulator_root);
     }
     new Committee(committee).verifyCertificate(proven);
+  }
+
+  /** Rule V9: the checkpoint of `proof` is in the history that this chain continues. */
+  verifyRecovery(proof: DepositProof, { link, entry_index, transactions_hash, path }: RecoveryProof): void {
+    const { checkpoint, checkpoint_hash, signers, signature } = proof.certificate;
+    assertValid(!proof.history && proof.handoffs.length === 0, "a proof with recovery has history or handoffs");
+    assertValid(
+      signers.length === 0 && signature === ZERO_SIGNATURE,
+      "a proof with recovery has signers or a signature",
+    );
+    assertEqual("the hash of recovery.link", hashRecoveryLink(link), this.record.chain_id);
+    assertEqual(`certificate ${checkpoint.height}: checkpoint_hash`, checkpoint_hash, hashCheckpoint(checkpoint));
+    const leaf = hashWithDomain("pawl/recovered-entry", toBytes(checkpoint_hash), toBytes(transactions_hash));
+    const root = foldPath(leaf, entry_index, link.tree.entry_count, path);
+    assertEqual(`the root of checkpoint ${checkpoint.height} and recovery.path`, root, link.tree.root);
   }
 
   /** Rule F13. */

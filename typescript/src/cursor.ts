@@ -1,4 +1,4 @@
-/** The stored position of a feed (rules F16 and F21). */
+/** The stored position of a feed (rules F16, F21 and F22). */
 import { stringify } from "lossless-json";
 import { addDefault, createOptionCodec, createStructCodec, type Decoded, hash, u16, u64 } from "./codec.js";
 import type { Committee } from "./committee.js";
@@ -17,6 +17,7 @@ const Cursor = createStructCodec({
   committee_hash: hash,
   time_ms: addDefault(u64, 0n),
   trusting_period_ms: createOptionCodec(u64),
+  min_confirmation_delay_ms: createOptionCodec(u64),
 });
 export type Cursor = Decoded<typeof Cursor>;
 
@@ -35,6 +36,7 @@ export function createCursor(committee: Committee): Cursor {
     committee_hash: committee.hash,
     time_ms: committee.record.time_ms,
     trusting_period_ms: getTrustingPeriod(committee.record),
+    min_confirmation_delay_ms: null,
   };
 }
 

@@ -44,15 +44,24 @@ function findHolder(entries: StakeTable["entries"], offset: bigint): Hex {
   return entry.public_key;
 }
 
-/** Rule C5. Returns the holder of each seat of `term`, by systematic sampling. `table` must have stake. */
-export function drawCommittee(table: StakeTable, seed: Hex, term: bigint, seatCount: number): Hex[] {
+/** Rule C18. Returns `amount` with all but its three highest significant bits cleared. */
+export function getSizeClass(amount: bigint): bigint {
+  const clearedBitCount = BigInt(Math.max(amount.toString(2).length - 3, 0));
+  return (amount >> clearedBitCount) << clearedBitCount;
+}
+
+/** Rules C5 and C18. Returns the holder of each seat of `term`, by systematic sampling. `table` must have stake. */
+export function drawCommittee(table: StakeTable, seed: Hex, term: bigint, seatCount: number, version: number): Hex[] {
   const totalStake = sumStake(table);
+  const hashOrder = (domain: string, value: Uint8Array) =>
+    BigInt(hashWithDomain(domain, toBytes(seed), u64.encode(term), value));
   const entries = table.entries
     .map((entry) => ({
       ...entry,
-      sortKey: BigInt(hashWithDomain("pawl/order", toBytes(seed), u64.encode(term), toBytes(entry.public_key))),
+      classOrder: version >= 3 ? hashOrder("pawl/class", u64.encode(getSizeClass(entry.amount))) : 0n,
+      keyOrder: hashOrder("pawl/order", toBytes(entry.public_key)),
     }))
-    .sort((a, b) => Number(a.sortKey - b.sortKey));
+    .sort((a, b) => Number(a.classOrder - b.classOrder || a.keyOrder - b.keyOrder));
   const ticket = drawTicket(seed, term, 0, totalStake);
   return Array.from({ length: seatCount }, (_, seat) =>
     findHolder(entries, (ticket + BigInt(seat) * totalStake) / BigInt(seatCount)),
@@ -68,8 +77,8 @@ export function drawCohort(table: StakeTable, seed: Hex, term: bigint, cohortSiz
 }
 
 /** Returns the holders of the drawn seats of `record`, which are its last ones. */
-function repeatDraw({ term, seed, cohort_size, seat_holders }: CommitteeRecord, table: StakeTable): Hex[] {
-  if (cohort_size === 0) return drawCommittee(table, seed, term, seat_holders.length);
+function repeatDraw({ version, term, seed, cohort_size, seat_holders }: CommitteeRecord, table: StakeTable): Hex[] {
+  if (cohort_size === 0) return drawCommittee(table, seed, term, seat_holders.length, version);
   return term === 0n
     ? apportionSeats(table, seat_holders.length, cohort_size)
     : drawCohort(table, seed, term, cohort_size);

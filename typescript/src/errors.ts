@@ -28,7 +28,7 @@ export class ExpiredError extends Error {
   }
 }
 
-/** The next checkpoint's term has a confirmation delay below `minConfirmationDelayMs` (rule F22). */
+/** The next checkpoint's term has a confirmation delay below the feed's minimum (rule F22). */
 export class ConfirmationDelayError extends Error {
   override name = "ConfirmationDelayError";
 }

@@ -110,7 +110,9 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
       if (committee.hash !== cursor.committee_hash) {
         assertValid(page.committee !== null, `the page lacks the committee record for height ${cursor.next_height}`);
         const offered = new Committee(page.committee);
-        assertEqual("the hash of the offered record", offered.hash, cursor.committee_hash);
+        const { committee_hash } =
+          isBeforeAnchor && cursor.parent_hash === null ? entry.certificate.checkpoint : cursor;
+        assertEqual("the hash of the offered record", offered.hash, committee_hash);
         committee = offered;
         if (!isBeforeAnchor) monitor.applyRecord(committee.record);
       }
@@ -124,14 +126,15 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
           `certified checkpoint ${checkpoint.height} has parent_hash ${checkpoint.parent_hash}, expected ${cursor.parent_hash}`,
         );
       }
-      policy.checkConfirmationDelay(committee.record);
+      const min_confirmation_delay_ms = policy.checkConfirmationDelay(cursor, committee.record);
       await runRequest((signal) => completeReceipts(url, entry, signal));
       if (!isBeforeAnchor && entry === page.checkpoints[0]) await monitor.decideClaims(url, checkpoint);
       // The monitor's requests need turns of the event loop, also within a long page.
       await setImmediate();
       controller.signal.throwIfAborted();
-      cursor = advanceCursor(cursor, entry.certificate, committee.record);
+      cursor = advanceCursor({ ...cursor, min_confirmation_delay_ms }, entry.certificate, committee.record);
       if (!isBeforeAnchor) monitor.recordDelivery(checkpoint, cursor);
+      if (checkpoint.height < policy.startHeight) continue;
       yield {
         checkpointHeight: checkpoint.height,
         checkpointHash: checkpoint_hash,

@@ -1,7 +1,15 @@
 /** Rule F18: classifies the JSON values of an audit's input. */
 import { createOptionCodec, hash, type Hex } from "./codec.js";
 import { UnreadableError } from "./errors.js";
-import { Certificate, CheckpointEntry, CommitteeRecord, DepositProof, Header, StakeTable } from "./formats.js";
+import {
+  Certificate,
+  CheckpointEntry,
+  CommitteeRecord,
+  DepositProof,
+  Header,
+  RawHeader,
+  StakeTable,
+} from "./formats.js";
 import { getField, isObject, parseJsonSequence } from "./json.js";
 
 export type AuditObject =
@@ -10,7 +18,7 @@ export type AuditObject =
   | ({ kind: "entry" } & CheckpointEntry)
   | { kind: "record"; record: CommitteeRecord }
   | { kind: "table"; table: StakeTable }
-  | { kind: "header"; header: Header; claimedHash: Hex | null };
+  | { kind: "header"; header: Header | RawHeader; claimedHash: Hex | null };
 
 function decodeObjects(json: unknown, path: string): AuditObject[] {
   if (Array.isArray(json)) return json.flatMap((item, index) => decodeObjects(item, `${path}[${index}]`));
@@ -38,9 +46,10 @@ function decodeObjects(json: unknown, path: string): AuditObject[] {
     return [{ kind: "certificate", certificate: Certificate.decode(json, path) }];
   if (hasField("members")) return [{ kind: "record", record: CommitteeRecord.decode(json, path) }];
   if (hasField("entries")) return [{ kind: "table", table: StakeTable.decode(json, path) }];
-  if (hasField("transactions_root")) {
+  if (hasField("transactions_root") || hasField("raw_header")) {
+    const header = (hasField("transactions_root") ? Header : RawHeader).decode(json, path);
     const claimedHash = createOptionCodec(hash).decode(getField(json, "hash"), `${path}.hash`);
-    return [{ kind: "header", header: Header.decode(json, path), claimedHash }];
+    return [{ kind: "header", header, claimedHash }];
   }
   throw new UnreadableError(
     `${path}: expected a certificate, deposit proof, checkpoint entry, committee record, stake table or header`,

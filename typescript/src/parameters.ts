@@ -1,5 +1,14 @@
-/** Rule L1: the parameters that a version 2 record or announcement holds. */
-import { addDefault, amount, createStrictStructCodec, type Decoded, u32, u64 } from "./codec.js";
+/** Rule L1: the parameters that a record or an announcement holds from version 2. */
+import {
+  addDefault,
+  addFirstVersion,
+  amount,
+  boolean,
+  createStrictStructCodec,
+  type Decoded,
+  u32,
+  u64,
+} from "./codec.js";
 
 export const ChainParameters = createStrictStructCodec({
   difficulty: u64,
@@ -23,11 +32,11 @@ export const ChainParameters = createStrictStructCodec({
   defense: addDefault(
     createStrictStructCodec({
       lateness_percent: u32,
-      lateness_block_count: u32,
-      min_block_count: u32,
+      lateness_block_count: addDefault(u32, 0),
+      min_block_count: addDefault(u32, 0),
       late_delay_count: u32,
-      initial_window_heights: u32,
-      max_window_heights: u32,
+      initial_window_heights: addDefault(u32, 0),
+      max_window_heights: addDefault(u32, 0),
     }),
     {
       lateness_percent: 50,
@@ -42,5 +51,9 @@ export const ChainParameters = createStrictStructCodec({
     createStrictStructCodec({ lock_time_ms: u64, trusting_period_ms: u64, max_suspended_percent: u32 }),
     { lock_time_ms: 1_209_600_000n, trusting_period_ms: 604_800_000n, max_suspended_percent: 10 },
   ),
+  block_interval_ms: addFirstVersion(3, u64, 0n),
+  defense_window_ms: addFirstVersion(3, u64, 0n),
+  reference_depth: addFirstVersion(3, u32, 0),
+  is_test_network: addFirstVersion(3, boolean, false),
 });
 export type ChainParameters = Decoded<typeof ChainParameters>;

@@ -3,41 +3,66 @@ import { hash, type Hex } from "./codec.js";
 import { Committee } from "./committee.js";
 import { createCursor, type Cursor, getTrustingPeriod, parseCursor } from "./cursor.js";
 import { assertEqual, ConfirmationDelayError, ExpiredError } from "./errors.js";
-import type { CommitteeRecord } from "./formats.js";
+import { type CommitteeRecord, ZERO_HASH } from "./formats.js";
 
 export interface TrustOptions {
-  /** Without a cursor the feed starts at its `first_height`. If it has a `time_ms`, it is the anchor of an earlier cursor. */
+  /** If it has a `time_ms`, it is the anchor of an earlier position. */
   trustedRecord: CommitteeRecord;
   /** The `cursor` of the last batch that the caller has stored. It is trusted too. */
   cursor?: string;
+  /** The height of the first batch if there is no `cursor`. Default 1, so that a lost cursor skips no deposit. */
+  startHeight?: bigint;
   /** The `hash` of an `ExpiredError`, once an operator has confirmed it. It has no effect on any other position. */
   pinnedHash?: Hex;
-  /** The least accepted confirmation delay. By default that of `trustedRecord`, or none if that has version 1. */
+  /** Replaces the least accepted confirmation delay, which the cursor stores and `trustedRecord` raises. */
   minConfirmationDelayMs?: number;
 }
 
 const getPinHash = (position: Cursor): Hex => position.parent_hash ?? position.committee_hash;
 
+/** Returns the position before `startHeight`, or `recordPosition` if that is earlier. */
+function getStartPosition(recordPosition: Cursor, startHeight: bigint): Cursor {
+  if (startHeight < 1n) throw new RangeError(`startHeight is ${startHeight}, expected at least 1`);
+  if (startHeight >= recordPosition.next_height) return recordPosition;
+  if (recordPosition.time_ms === 0n)
+    throw new RangeError(
+      `trustedRecord has no time_ms, so it cannot verify checkpoint ${startHeight}: pass a cursor, an earlier ` +
+        `trustedRecord, or startHeight ${recordPosition.next_height} to skip the earlier deposits`,
+    );
+  // The anchor's history proofs authenticate the checkpoints and their records.
+  return { ...recordPosition, next_height: startHeight, parent_hash: null, committee_hash: ZERO_HASH, time_ms: 0n };
+}
+
 export class TrustPolicy {
   readonly trusted: Committee;
   readonly initialCursor: Cursor;
+  /** Checkpoints below this height are verified, but not delivered. */
+  readonly startHeight: bigint;
   readonly #anchor: Cursor | null;
-  readonly #minDelayMs: bigint;
+  readonly #minDelayOverrideMs: bigint | null;
 
   /** Throws an `ExpiredError` if the feed may not start, and an `InvalidError` if the cursor contradicts the record. */
-  constructor({ trustedRecord, cursor, pinnedHash, minConfirmationDelayMs }: TrustOptions) {
+  constructor({ trustedRecord, cursor, startHeight = 1n, pinnedHash, minConfirmationDelayMs }: TrustOptions) {
     const normalizedHash = pinnedHash === undefined ? null : hash.decode(pinnedHash, "pinnedHash");
     const applyPin = (position: Cursor): Cursor =>
       getPinHash(position) === normalizedHash ? { ...position, time_ms: BigInt(Date.now()) } : position;
     this.trusted = new Committee(trustedRecord);
     const recordPosition = applyPin(createCursor(this.trusted));
-    const position = cursor === undefined ? recordPosition : applyPin(parseCursor(cursor));
+    const position =
+      cursor === undefined ? getStartPosition(recordPosition, startHeight) : applyPin(parseCursor(cursor));
     assertEqual("the cursor's chain_id", position.chain_id, trustedRecord.chain_id);
     if (position.next_height === trustedRecord.first_height)
       assertEqual("the cursor's committee_hash", position.committee_hash, this.trusted.hash);
     this.initialCursor = position;
+    this.startHeight = cursor === undefined ? startHeight : position.next_height;
     this.#anchor = trustedRecord.time_ms === 0n ? null : recordPosition;
-    this.#minDelayMs = BigInt(minConfirmationDelayMs ?? trustedRecord.parameters?.confirmation_delay_ms ?? 0);
+    this.#minDelayOverrideMs = minConfirmationDelayMs === undefined ? null : BigInt(minConfirmationDelayMs);
+    // A cursor of release 0.2.0 stores no minimum, and the delay may have fallen since its first record with parameters.
+    const hasMinimum = position.min_confirmation_delay_ms !== null || this.#minDelayOverrideMs !== null;
+    if (!hasMinimum && position.trusting_period_ms !== null && !trustedRecord.parameters)
+      throw new ConfirmationDelayError(
+        "neither cursor nor trustedRecord has a confirmation delay: pass minConfirmationDelayMs once",
+      );
     this.checkExpiry(position);
   }
 
@@ -62,11 +87,18 @@ export class TrustPolicy {
     );
   }
 
-  /** Rule F22. `record` certifies the next checkpoint. */
-  checkConfirmationDelay({ term, parameters }: CommitteeRecord): void {
-    if (!parameters || term < this.trusted.record.term || parameters.confirmation_delay_ms >= this.#minDelayMs) return;
+  /** Rule F22. `record` certifies the checkpoint after `cursor`. Returns the minimum that the next cursor stores. */
+  checkConfirmationDelay(cursor: Cursor, { term, parameters }: CommitteeRecord): bigint | null {
+    const storedMs = cursor.min_confirmation_delay_ms;
+    if (!parameters) return this.#minDelayOverrideMs ?? storedMs;
+    const { record } = this.trusted;
+    const trustedMs = term >= record.term ? record.parameters?.confirmation_delay_ms : undefined;
+    const raisedMs = trustedMs !== undefined && trustedMs >= (storedMs ?? 0n) ? trustedMs : storedMs;
+    const minDelayMs = this.#minDelayOverrideMs ?? raisedMs ?? parameters.confirmation_delay_ms;
+    if (parameters.confirmation_delay_ms >= minDelayMs) return minDelayMs;
     throw new ConfirmationDelayError(
-      `term ${term} has confirmation_delay_ms ${parameters.confirmation_delay_ms}, below minConfirmationDelayMs ${this.#minDelayMs}`,
+      `term ${term} has confirmation_delay_ms ${parameters.confirmation_delay_ms}, below the minimum of ${minDelayMs}: ` +
+        "pass minConfirmationDelayMs to accept it",
     );
   }
 }

@@ -40,6 +40,7 @@ async function collectErrors(
   const onNodeError = (...report: unknown[]) => errors.push(inspect(report, { depth: null }));
   const feed = streamDeposits({
     trustedRecord,
+    startHeight: options.trustedRecord?.first_height,
     ...options,
     urls: [url, ...options.urls],
     signal: controller.signal,

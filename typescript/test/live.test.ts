@@ -1,87 +1,33 @@
 /** Runs a network of real processes, and checks its output with both verifiers and the deposit feed. */
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
-import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer as createHttpServer } from "node:http";
-import { createServer } from "node:net";
 import { join } from "node:path";
 import { json as readJson } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { promisify } from "node:util";
 import { stringify } from "lossless-json";
 import {
   CommitteeRecord,
   ConflictError,
   type DepositBatch,
   ExpiredError,
-  type FeedOptions,
   InvalidError,
   parseRecord,
   streamDeposits,
 } from "../src/index.js";
 import { getField } from "../src/json.js";
 import { callRpc } from "../src/rpc.js";
+import { collectBatches, runPawl, startNetwork } from "./network.js";
 import {
   binaryTestOptions,
   createTemporaryDirectory,
   listenOnLoopback,
   mutateLeaves,
-  pawlBinary,
   runBothVerifiers,
 } from "./support.js";
 
 const NETWORK_SIZE = 4;
 const TERM_LENGTH = 4;
-const [FIRST_PORT = 24_100, LAST_PORT = 24_900] = process.env.PAWL_PORT_RANGE?.split("-").map(Number) ?? [];
-
-const runPawl = async (...args: (string | number)[]) =>
-  (await promisify(execFile)(pawlBinary, args.map(String))).stdout;
-
-/** Returns the first of `portCount` consecutive free ports below the ephemeral range. */
-async function findFreePorts(portCount: number): Promise<number> {
-  for (;;) {
-    const basePort = randomInt(FIRST_PORT, LAST_PORT - portCount);
-    const servers = Array.from({ length: portCount }, () => createServer());
-    const results = await Promise.allSettled(
-      servers.map((server, index) => listenOnLoopback(server, basePort + index)),
-    );
-    await Promise.all(servers.map((server) => once(server.close(), "close")));
-    if (results.every((result) => result.status === "fulfilled")) return basePort;
-  }
-}
-
-async function startNetwork(context: TestContext, directory: string): Promise<string[]> {
-  const basePort = await findFreePorts(2 * NETWORK_SIZE);
-  await runPawl(
-    "testnet",
-    "init",
-    directory,
-    "--nodes",
-    NETWORK_SIZE,
-    "--term-length",
-    TERM_LENGTH,
-    "--base-port",
-    basePort,
-    "--confirmation-delay",
-    "1s",
-    "--accounts",
-    100,
-  );
-  const network = spawn(pawlBinary, ["testnet", "up", directory], { stdio: ["ignore", "pipe", "inherit"] });
-  const exited = once(network, "exit");
-  context.after(async () => {
-    network.kill("SIGINT");
-    await exited;
-  });
-  await Promise.race([once(network.stdout, "data"), exited]);
-  assert.equal(network.exitCode, null, "pawl testnet up exited");
-  const manifest = JSON.parse(readFileSync(join(directory, "manifest.json"), "utf8")) as {
-    nodes: { rpc_url: string }[];
-  };
-  return manifest.nodes.map((node) => node.rpc_url);
-}
 
 /** Starts a proxy to `url` that passes each result through `rewrite`, and returns its address. */
 async function startProxy(context: TestContext, url: string, rewrite: (result: unknown) => void): Promise<string> {
@@ -99,15 +45,6 @@ async function startProxy(context: TestContext, url: string, rewrite: (result: u
   return `http://127.0.0.1:${await listenOnLoopback(server)}`;
 }
 
-async function collectBatches(
-  options: FeedOptions,
-  isComplete: (batches: DepositBatch[]) => boolean,
-): Promise<DepositBatch[]> {
-  const batches: DepositBatch[] = [];
-  for await (const batch of streamDeposits(options)) if (batches.push(batch) && isComplete(batches)) break;
-  return batches;
-}
-
 const listHashes = (batches: DepositBatch[]) =>
   batches.flatMap((batch) => batch.receipts.map((receipt) => receipt.transaction_hash));
 const getEntries = (page: unknown) => (getField(page, "checkpoints") ?? []) as { receipts: { amount: string }[] }[];
@@ -115,7 +52,13 @@ const getEntries = (page: unknown) => (getField(page, "checkpoints") ?? []) as {
 test("a live network", binaryTestOptions, async (context) => {
   const directory = createTemporaryDirectory();
   const networkDirectory = join(directory, "network");
-  const urls = await startNetwork(context, networkDirectory);
+  const nodes = await startNetwork(context, networkDirectory, 2 * NETWORK_SIZE, {
+    nodes: NETWORK_SIZE,
+    "term-length": TERM_LENGTH,
+    "confirmation-delay": "1s",
+    accounts: 100,
+  });
+  const urls = nodes.map((node) => node.rpc_url);
   const [url = ""] = urls;
   const committeePath = join(networkDirectory, "committee.json");
   const feedOptions = {
@@ -218,6 +161,21 @@ test("a live network", binaryTestOptions, async (context) => {
       await collectBatches(options, (resumed) => resumed.length === batches.length - 1),
       batches.slice(1),
     );
+  });
+
+  await context.test("without a cursor, a later record skips no deposit unless startHeight does", async () => {
+    const trustedRecord = CommitteeRecord.decode(
+      await call("pawl_getCommittee", { height: 2 * TERM_LENGTH + 1 }),
+      "result",
+    );
+    for (const startHeight of [undefined, BigInt(TERM_LENGTH + 2)]) {
+      const expected = batches.slice(Number(startHeight ?? 1) - 1);
+      const received = await collectBatches(
+        { ...feedOptions, trustedRecord, startHeight },
+        ({ length }) => length === expected.length,
+      );
+      assert.deepEqual(received, expected);
+    }
   });
 
   await context.test(

@@ -3,14 +3,23 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { binaryTestOptions, createTemporaryDirectory, getVectorPath, readVector, runBothVerifiers } from "./support.js";
+import {
+  binaryTestOptions,
+  createTemporaryDirectory,
+  getVectorPath,
+  readVector,
+  runBothVerifiers,
+  VECTOR_TIME,
+} from "./support.js";
 
 const readCompact = (name: string) => JSON.stringify(JSON.parse(readVector(name)));
 const proof = readCompact("valid/proof.json");
 const record = readCompact("committees/term-0.json");
 const replaceFirstSigner = (text: string) => proof.replace(/"signers":\[0(?!.*"signers")/, `"signers":[${text}`);
 
-const cases: [name: string, text: string, expectedStatus: number][] = [
+const cases: [name: string, text: string | Buffer, expectedStatus: number][] = [
+  ["UTF-16LE", Buffer.from(`\uFEFF${proof}`, "utf16le"), 0],
+  ["UTF-16BE", Buffer.from(`\uFEFF${proof}`, "utf16le").swap16(), 0],
   ["a byte order mark and CRLF", `\uFEFF${proof}\r\n`, 0],
   ["concatenated values", `${proof}${proof}\n[${proof}]`, 0],
   ["a notification", `{"params":{"subscription":1,"result":${proof}}}`, 0],
@@ -44,11 +53,12 @@ const cases: [name: string, text: string, expectedStatus: number][] = [
 ];
 
 const path = join(createTemporaryDirectory(), "input.json");
+const args = ["--trusted-at", VECTOR_TIME, path];
 for (const [name, text, expectedStatus] of cases) {
   test(`${name} has exit status ${expectedStatus}`, binaryTestOptions, () => {
     assert.notEqual(text, proof);
     writeFileSync(path, text);
-    assert.equal(runBothVerifiers(name, getVectorPath("committees/term-0.json"), [path]), expectedStatus);
+    assert.equal(runBothVerifiers(name, getVectorPath("committees/term-0.json"), args), expectedStatus);
   });
 }
 
@@ -88,9 +98,9 @@ const version2Cases: Record<string, typeof cases> = {
 for (const [recordName, recordCases] of Object.entries(version2Cases)) {
   for (const [name, text, expectedStatus] of recordCases) {
     test(`${name} has exit status ${expectedStatus}`, binaryTestOptions, () => {
-      assert.ok(![proof, upgradedRecord, historyProof].includes(text));
+      assert.ok(![proof, upgradedRecord, historyProof].includes(String(text)));
       writeFileSync(path, text);
-      assert.equal(runBothVerifiers(name, getVectorPath(`committees/${recordName}.json`), [path]), expectedStatus);
+      assert.equal(runBothVerifiers(name, getVectorPath(`committees/${recordName}.json`), args), expectedStatus);
     });
   }
 }

@@ -14,6 +14,9 @@ export const getVectorPath = (name: string): string =>
   fileURLToPath(new URL(`../../../vectors/${name}`, import.meta.url));
 export const readVector = (name: string): string => readFileSync(getVectorPath(name), "utf8");
 
+/** A time at which no record of the vectors has expired. */
+export const VECTOR_TIME = "2027-01-15T08:00:00Z";
+
 export const pawlBinary = process.env.PAWL_BINARY ?? "";
 /** The options of a test that needs the `pawl` binary. */
 export const binaryTestOptions = { skip: pawlBinary ? false : "PAWL_BINARY is not set", timeout: 600_000 };
@@ -34,8 +37,8 @@ export async function listenOnLoopback(server: Server, port = 0): Promise<number
 }
 
 /** Runs this verifier and `pawl verify`, asserts that their exit statuses are equal, and returns that status. */
-export function runBothVerifiers(label: string, committeePath: string, paths: string[]): number {
-  const args = ["--committee", committeePath, ...paths];
+export function runBothVerifiers(label: string, committeePath: string, otherArgs: string[]): number {
+  const args = ["--committee", committeePath, ...otherArgs];
   const { status, output } = runCommand(args);
   const reference = spawnSync(pawlBinary, ["verify", ...args], { encoding: "utf8" });
   assert.equal(

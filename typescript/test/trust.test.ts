@@ -33,6 +33,7 @@ async function readChain(context: TestContext, chain: MockChain, term: number, o
   const controller = new AbortController();
   const feed = streamDeposits({
     trustedRecord: chain.getRecord(term),
+    startHeight: chain.getRecord(term).first_height,
     urls: [await chain.startNode(context)],
     signal: controller.signal,
     onNodeError: (_, error) => {
@@ -61,7 +62,10 @@ function createVersion1Cursor({ certificates: [first] }: MockChain): string {
 }
 
 test("a version 1 cursor continues across the upgrade", async (context) => {
-  const { heights } = await readChain(context, recentChain, 0, { cursor: createVersion1Cursor(recentChain) });
+  const { heights } = await readChain(context, recentChain, 0, {
+    cursor: createVersion1Cursor(recentChain),
+    minConfirmationDelayMs: 999,
+  });
   assert.deepEqual(heights, [2, 3, 4, 5, 6, 7, 8]);
 });
 
@@ -96,6 +100,7 @@ test("an expired record needs a pin as a start and as an anchor, but not behind 
 test("a running feed expires 1 ms after the trusting period", { timeout: 60_000 }, async (context) => {
   const feed = streamDeposits({
     trustedRecord: recentChain.getRecord(2),
+    startHeight: 5n,
     urls: [await recentChain.startNode(context)],
     signal: context.signal,
   });
@@ -127,7 +132,7 @@ test("a cursor that names another record at the trusted record's first_height is
   assert.match(String(error), /the cursor's committee_hash/);
 });
 
-test("the feed stops before a term with a shorter delay, unless that term precedes the anchor", async (context) => {
+test("the feed stops before a term with a shorter delay, and only the operator lowers the minimum", async (context) => {
   const { heights, cursors, error } = await readChain(context, recentChain, 1);
   assert.deepEqual(heights, [3, 4]);
   assert.ok(error instanceof ConfirmationDelayError);
@@ -136,7 +141,39 @@ test("the feed stops before a term with a shorter delay, unless that term preced
   assert.deepEqual(accepted.heights, [5, 6, 7, 8]);
   const resumed = await readChain(context, recentChain, 1, { cursor: accepted.cursors[0] });
   assert.ok(resumed.error instanceof ConfirmationDelayError && resumed.heights.length === 0);
-  assert.deepEqual((await readChain(context, recentChain, 3, { cursor })).heights, [5, 6, 7, 8]);
+  for (const term of [0, 2, 3]) {
+    const refused = await readChain(context, recentChain, term, { cursor });
+    assert.ok(refused.error instanceof ConfirmationDelayError && refused.heights.length === 0, `term ${term}`);
+  }
+  assert.deepEqual((await readChain(context, recentChain, 2, { cursor: accepted.cursors[0] })).heights, [6, 7, 8]);
+});
+
+test("after a version 1 record, the minimum is the delay of the first record with parameters", async (context) => {
+  const { heights, cursors, error } = await readChain(context, recentChain, 0);
+  assert.deepEqual(heights, [1, 2, 3, 4]);
+  assert.ok(error instanceof ConfirmationDelayError);
+  const cursor = JSON.stringify({
+    ...(JSON.parse(cursors.at(-1) ?? "") as object),
+    min_confirmation_delay_ms: undefined,
+  });
+  const refused = await readChain(context, recentChain, 0, { cursor });
+  assert.ok(refused.error instanceof ConfirmationDelayError && refused.heights.length === 0);
+  assert.deepEqual(
+    (await readChain(context, recentChain, 0, { cursor, minConfirmationDelayMs: 0 })).heights,
+    [5, 6, 7, 8],
+  );
+});
+
+test("without a cursor the feed starts at startHeight, by default 1", async (context) => {
+  const readHeights = async (startHeight?: bigint) =>
+    (await readChain(context, upgradedChain, 3, { startHeight })).heights;
+  assert.deepEqual(await readHeights(), [1, 2, 3, 4, 5, 6, 7, 8]);
+  assert.deepEqual(await readHeights(4n), [4, 5, 6, 7, 8]);
+  assert.deepEqual(await readHeights(8n), [8]);
+  const { error } = await readChain(context, new MockChain([version1Term, version1Term]), 1, {
+    startHeight: undefined,
+  });
+  assert.match(String(error), /startHeight 3 to skip the earlier deposits/);
 });
 
 test("evidence counts for the evidence_terms of the newest record", () => {

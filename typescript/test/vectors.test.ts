@@ -3,10 +3,10 @@ import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { runCommand } from "../src/command.js";
-import { drawCohort, drawCommittee } from "../src/draw.js";
+import { drawCohort, drawCommittee, getSizeClass } from "../src/draw.js";
 import { Committee, DepositProof, type Hex, InvalidError, parseRecord, UnreadableError } from "../src/index.js";
 import { u64 } from "../src/codec.js";
-import { getVectorPath, readVector } from "./support.js";
+import { getVectorPath, readVector, VECTOR_TIME } from "./support.js";
 
 const EXIT_STATUSES = { valid: 0, invalid: 1, unreadable: 2 };
 const cases = JSON.parse(readVector("index.json")) as {
@@ -16,6 +16,8 @@ const cases = JSON.parse(readVector("index.json")) as {
   expected: keyof typeof EXIT_STATUSES;
 }[];
 const getArguments = ({ committee, files }: (typeof cases)[number]) => [
+  "--trusted-at",
+  VECTOR_TIME,
   "--committee",
   getVectorPath(committee),
   ...files.map(getVectorPath),
@@ -61,8 +63,10 @@ test("the library verifies a proof from JSON.parse, and refuses a number that JS
   assert.throws(() => u64.decode(JSON.parse("9007199254740993"), "nonce"), UnreadableError);
 });
 
-test("verifyDepositProof gives the expected result for each proof with handoffs or a history", () => {
-  const vectors = cases.filter(({ name, expected }) => /^(handoffs|history)-/.test(name) && expected !== "unreadable");
+test("verifyDepositProof gives the expected result for each proof with handoffs, a history or a recovery", () => {
+  const vectors = cases.filter(
+    ({ name, expected }) => /^(handoffs|history|recovery)-/.test(name) && expected !== "unreadable",
+  );
   assert.ok(vectors.length >= 20);
   for (const {
     name,
@@ -80,6 +84,28 @@ test("verifyDepositProof gives the expected result for each proof with handoffs 
   }
 });
 
+test("an audit that relies on signatures expires 1 ms after the record's trusting period", () => {
+  const getStatus = (time: string, file = "valid/v3-consecutive-certificates.json", committee = "v3-term-0") =>
+    runCommand([
+      "--trusted-at",
+      time,
+      "--committee",
+      getVectorPath(`committees/${committee}.json`),
+      getVectorPath(file),
+    ]).status;
+  assert.equal(getStatus("2027-01-22T08:00:00Z"), 0);
+  assert.equal(getStatus("2027-01-22T08:00:00.001Z"), 1);
+  assert.equal(getStatus("2027-01-22T10:00:00+02:00"), 0);
+  assert.equal(getStatus("2027-01-22 08:00:01"), 1);
+  assert.equal(getStatus("2030-01-01T00:00:00Z", "valid/v3-genesis-draw.json"), 0);
+  assert.equal(getStatus("2030-01-01T00:00:00Z", "valid/v1-deposit-from-v3-record.json", "v3-upgraded-term-6"), 0);
+  for (const time of ["2027-01-22", "2027-02-30T00:00:00Z", "now"]) assert.equal(getStatus(time), 2, time);
+});
+
+test("size classes match the examples of rule C18", () => {
+  assert.deepEqual([1000n, 900n, 75n, 7n, 0n].map(getSizeClass), [896n, 896n, 64n, 7n, 0n]);
+});
+
 test("the draws match the examples of rules C5 and C6", () => {
   const entries = [10n, 0n, 20n, 70n].map((amount, index) => ({
     public_key: `0x${`0${index}`.repeat(48)}` as const,
@@ -87,6 +113,6 @@ test("the draws match the examples of rules C5 and C6", () => {
   }));
   const seed: Hex = `0x${"09".repeat(32)}`;
   const getIndex = (key: Hex) => Number(key.at(-1));
-  assert.deepEqual(drawCommittee({ entries }, seed, 3n, 6).map(getIndex), [3, 3, 3, 3, 2, 2]);
+  assert.deepEqual(drawCommittee({ entries }, seed, 3n, 6, 2).map(getIndex), [3, 3, 3, 3, 2, 2]);
   assert.deepEqual(drawCohort({ entries }, seed, 3n, 6).map(getIndex), [3, 2, 3, 3, 2, 3]);
 });
