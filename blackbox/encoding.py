@@ -2,10 +2,15 @@
 
 import hashlib
 import struct
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
 Json = dict[str, Any]
+
+PROTOCOL_VERSION = 3
+STAKE_UPDATE_KINDS = {"exclude": b"\0", "resume": b"\1"}
+ZERO_SIGNATURE = "0x" + "00" * 96
 
 
 def decode_hex(text: str) -> bytes:
@@ -39,6 +44,11 @@ def encode_option(value: Any, encode_value: Callable[[Any], bytes]) -> bytes:
 
 
 def encode_parameters(parameters: Json) -> bytes:
+    """Rule L1, in version 3. JSON omits the fields of `defense` and `is_test_network` if zero."""
+    defense_layout = (
+        "lateness_percent:I lateness_block_count:I min_block_count:I late_delay_count:I "
+        "initial_window_heights:I max_window_heights:I"
+    )
     return (
         encode_fields(
             parameters,
@@ -49,13 +59,13 @@ def encode_parameters(parameters: Json) -> bytes:
             parameters["limits"],
             "max_block_transaction_bytes:I max_epoch_transactions:I max_checkpoint_transactions:I",
         )
-        + encode_fields(
-            parameters["defense"],
-            "lateness_percent:I lateness_block_count:I min_block_count:I late_delay_count:I "
-            "initial_window_heights:I max_window_heights:I",
-        )
+        + encode_fields(defaultdict(int, parameters["defense"]), defense_layout)
         + encode_fields(
             parameters["stake"], "lock_time_ms:Q trusting_period_ms:Q max_suspended_percent:I"
+        )
+        + encode_fields(
+            defaultdict(int, parameters),
+            "block_interval_ms:Q defense_window_ms:Q reference_depth:I is_test_network:?",
         )
     )
 
@@ -71,7 +81,7 @@ def encode_record_extension(record: Json) -> bytes:
 
 
 def encode_checkpoint_extension(checkpoint: Json) -> bytes:
-    """Encode the fields that version 2 adds to a checkpoint."""
+    """Encode the fields that versions 2 and 3 add to a checkpoint."""
     return (
         encode_fields({"time_ms": 0} | checkpoint, "time_ms:Q")
         + encode_option(
@@ -82,6 +92,13 @@ def encode_checkpoint_extension(checkpoint: Json) -> bytes:
             lambda it: encode_fields(it, "version:H") + encode_parameters(it["parameters"]),
         )
         + encode_option(checkpoint.get("state_root"), lambda it: encode_fields(it, "height:Q root"))
+        + encode_fields({"defense_end_ms": 0} | checkpoint, "defense_end_ms:Q")
+        + encode_vector(
+            [
+                decode_hex(update["public_key"]) + STAKE_UPDATE_KINDS[update["kind"]]
+                for update in checkpoint.get("stake_updates", [])
+            ]
+        )
     )
 
 
@@ -130,7 +147,7 @@ def build_genesis_checkpoint(committee: Json) -> Json:
         | dict.fromkeys(["parent_hash", "receipts_root"], "0x" + "00" * 32)
         | dict.fromkeys(["committee_hash", "next_committee_hash"], hash_committee(committee))
         | dict.fromkeys(["participation", "required_block"])
-        | {"version": 1, "vrf_proof": "0x" + "00" * 96}
+        | {"version": 1, "vrf_proof": ZERO_SIGNATURE}
     )
 
 

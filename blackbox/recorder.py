@@ -72,7 +72,7 @@ class Recorder:
             process = await asyncio.create_subprocess_exec(
                 *(self.run.binary, "wallet", "send", f"--rpc-url={node['rpc_url']}"),
                 *(f"--test-account={test_account_index}", f"--to={account.address}"),
-                f"--amount={FUNDING_AMOUNT}",
+                *(f"--amount={FUNDING_AMOUNT}", "--nonce=0"),
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
             )

@@ -9,6 +9,8 @@ from collections.abc import Iterator
 from blspy import G1Element, G2Element, PopSchemeMPL
 
 from ..encoding import (
+    PROTOCOL_VERSION,
+    ZERO_SIGNATURE,
     Json,
     compute_hash,
     decode_hex,
@@ -17,6 +19,8 @@ from ..encoding import (
     hash_stake_table,
 )
 from .record import Record, describe_call
+
+VRF_HEIGHT_COUNT = 32  # C4
 
 
 @functools.cache
@@ -67,7 +71,7 @@ def check_parent_links(record: Record) -> Iterator[str]:
     for parent, child in itertools.pairwise(record.checkpoints.values()):
         seed_input = decode_hex(parent["seed"]) + decode_hex(child["vrf_proof"])
         expected = {
-            "version": 2,
+            "version": PROTOCOL_VERSION,
             "chain_id": parent["chain_id"],
             "height": parent["height"] + 1,
             "parent_hash": parent["hash"],
@@ -89,11 +93,23 @@ def check_unique_checkpoints(record: Record) -> Iterator[str]:
             yield f"finality is conflict: {describe_call(call)}"
 
 
+def get_size_class(amount: int) -> int:
+    """Rule C18."""
+    cleared_bit_count = max(amount.bit_length() - 3, 0)
+    return amount >> cleared_bit_count << cleared_bit_count
+
+
 def draw_seats(seed: str, term: int, seat_count: int, entries: list[Json]) -> list[str]:
-    """Rule C5. Return the public key that wins each seat."""
+    """Rules C5 and C18. Return the public key that wins each seat."""
     prefix = decode_hex(seed) + struct.pack("<Q", term)
     entries = sorted(
-        entries, key=lambda it: compute_hash("pawl/order", prefix + decode_hex(it["public_key"]))
+        entries,
+        key=lambda it: (
+            compute_hash(
+                "pawl/class", prefix + struct.pack("<Q", get_size_class(int(it["amount"])))
+            ),
+            compute_hash("pawl/order", prefix + decode_hex(it["public_key"])),
+        ),
     )
     running_sums = list(itertools.accumulate(int(entry["amount"]) for entry in entries))
     total, maximum = running_sums[-1], 2**128 - 1
@@ -122,6 +138,9 @@ def check_committees(record: Record) -> Iterator[str]:
     for height, checkpoint in record.checkpoints.items():
         if height and checkpoint["committee_hash"] != hashes[(height - 1) // length]:
             yield f"checkpoint {height} does not name the committee record of its term"
+        needs_proof = height > 0 and 0 <= length // 2 - 1 - (height - 1) % length < VRF_HEIGHT_COUNT
+        if (checkpoint["vrf_proof"] != ZERO_SIGNATURE) != needs_proof:
+            yield f"checkpoint {height} {'lacks a' if needs_proof else 'has a needless'} vrf_proof"
     for term, committee in record.committees.items():
         keys = list_seat_keys(committee)
         members = [(member["public_key"], member["seats"]) for member in committee["members"]]
@@ -132,10 +151,9 @@ def check_committees(record: Record) -> Iterator[str]:
             yield f"term {term} covers the heights {heights}"
         if hash_stake_table(tables[term]) != committee["stake_table_hash"]:
             yield f"term {term}: the stake table does not have stake_table_hash"
-        if term:
-            seed = record.checkpoints[(term - 1) * length + length // 2]["seed"]
-            if keys != draw_seats(seed, term, seat_count, tables[term]):
-                yield f"term {term}: seat_holders do not follow from the draw"
+        seed = record.checkpoints[(term - 1) * length + length // 2 if term else 0]["seed"]
+        if keys != draw_seats(seed, term, seat_count, tables[term]):
+            yield f"term {term}: seat_holders do not follow from the draw"
 
 
 def check_signing_history(record: Record) -> Iterator[str]:

@@ -9,6 +9,7 @@ from .record import RECEIPT_FIELDS, Record, describe_call
 
 MAX_STALENESS_S = 5  # R5
 RETRYABLE_CODES = (-32603, 1001, 1002, 1003, 1012)
+TEMPORARY_REFUSAL_CODE = 1013  # R6
 
 
 def check_receipt_roots(record: Record) -> Iterator[str]:
@@ -48,8 +49,10 @@ def check_submissions(record: Record) -> Iterator[str]:
             expected = transfer["transaction_hash"]
             if "result" in call and call["result"]["transaction_hash"] != expected:
                 yield f"acknowledged with a hash other than {expected}: {describe_call(call)}"
-            is_refused = "error" in call and call["error"]["code"] not in RETRYABLE_CODES
-            if is_refused and transfer["role"] == "deposit":
+            if "error" not in call or (code := call["error"]["code"]) in RETRYABLE_CODES:
+                continue
+            is_final = expected in record.deposits
+            if transfer["role"] == "deposit" or (is_final and code != TEMPORARY_REFUSAL_CODE):
                 yield f"valid transfer {expected} got {call['error']}: {describe_call(call)}"
 
 
@@ -105,7 +108,7 @@ def get_asserted_height(record: Record, call: Json) -> int | None:
     """Return the greatest height that can be the newest, if the answer to `call` limits it."""
     method, result, error = call["method"], call.get("result"), call.get("error")
     heights = []
-    if error and error["code"] in (1002, 1003, 1004, 1011):
+    if error and error["code"] in (1002, 1003, 1004, 1011, TEMPORARY_REFUSAL_CODE):
         heights.append(error.get("data", {}).get("checkpoint_height", 0))
     elif not isinstance(result, dict) or call["params"].get("allow_stale"):
         return None

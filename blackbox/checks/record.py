@@ -164,6 +164,7 @@ class Record:
         return [
             {field: receipt[field] for field in RECEIPT_FIELDS}
             | {"checkpoint_height": height, "index": index}
+            | {"certified_time_ms": self.checkpoints[height]["time_ms"]}
             for height, receipts in sorted(self.receipts.items())
             for index, receipt in enumerate(receipts)
         ]

@@ -91,7 +91,7 @@ def repeat_signer(record):
 @rejected_by("signatures", "invalid aggregate")
 def substitute_valid_point_for_signature(record):
     certificate = find_certificate(record)
-    certificate["signature"] = certificate["checkpoint"]["vrf_proof"]
+    certificate["signature"] = record.checkpoints[1]["vrf_proof"]
 
 
 @rejected_by("parent_links", "parent_hash")
@@ -113,6 +113,17 @@ def report_conflict(record):
 @rejected_by("committees", "do not follow from the draw")
 def reorder_seats(record):
     record.committees[1]["seat_holders"].sort()
+
+
+@rejected_by("committees", "term 0: seat_holders do not follow")
+def reorder_genesis_seats(record):
+    record.committees[0]["seat_holders"].reverse()
+
+
+@rejected_by("committees", "has a needless vrf_proof")
+def add_vrf_proof(record):
+    for checkpoint in list_copies(record, record.run["parameters"]["term_length"]):
+        checkpoint["vrf_proof"] = record.checkpoints[1]["vrf_proof"]
 
 
 @rejected_by("signing_history", "last_signed_height fell")
@@ -233,6 +244,24 @@ def invent_deposit(record):
 @rejected_by("submissions", "valid transfer")
 def refuse_valid_transfer(record):
     replace_with_error(find_last(record, "sendTransaction"), 1011)
+
+
+@rejected_by("submissions", "valid transfer")
+def refuse_final_double_spend(record):
+    winner = next(
+        item
+        for key, item in record.transfers.items()
+        if item["role"] != "deposit" and key in record.deposits
+    )
+    call = find_last(
+        record, "sendTransaction", lambda it: it["transaction_hash"] == winner["transaction_hash"]
+    )
+    replace_with_error(call, 1011)
+
+
+@rejected_by("feed", "the page is not")
+def change_certified_time(record):
+    find_page(record)["result"]["deposits"][0]["certified_time_ms"] += 1
 
 
 @rejected_by("feed", "the page is not")

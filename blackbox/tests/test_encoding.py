@@ -1,18 +1,35 @@
+import json
+from pathlib import Path
+
 import pytest
 
-from ..checks.certificates import draw_seats
-from ..encoding import compute_merkle_root, fold_path, hash_pair
+from ..checks.certificates import draw_seats, list_seat_keys
+from ..encoding import compute_merkle_root, fold_path, hash_checkpoint, hash_pair
 from ..wallet import multiply_base
 
 LEAVES = ["0x" + f"{index:02x}" * 32 for index in range(3)]
 
 
-def test_draw_matches_the_example_of_rule_c5():
-    keys = [f"{index:02}" * 48 for index in range(4)]
-    entries = [
-        {"public_key": keys[index], "amount": it} for index, it in enumerate([10, 0, 20, 70])
+def load_vectors(name):
+    """Return the JSON values of a file in vectors/, with the elements of its arrays."""
+    lines = (Path(__file__).parents[2] / "vectors" / name).read_text().splitlines()
+    return [
+        item
+        for value in map(json.loads, lines)
+        for item in (value if isinstance(value, list) else [value])
     ]
-    assert draw_seats("09" * 32, 3, 6, entries) == [keys[3]] * 4 + [keys[2]] * 2
+
+
+def test_draw_matches_the_vector():
+    [committee] = load_vectors("committees/v3-term-0.json")
+    [table] = load_vectors("valid/v3-genesis-draw.json")
+    expected = list_seat_keys(committee)
+    assert draw_seats(committee["seed"], 0, len(expected), table["entries"]) == expected
+
+
+def test_checkpoint_with_every_optional_field_matches_the_vector():
+    [certificate] = load_vectors("valid/v3-optional-fields.json")
+    assert hash_checkpoint(certificate["checkpoint"]) == certificate["checkpoint_hash"]
 
 
 def test_base_point_has_its_standard_encoding():
