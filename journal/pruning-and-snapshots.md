@@ -24,6 +24,7 @@ A checkpoint of version 1 has no time. Reading its 0 as a time deleted all such 
 ## Found on the way
 
 - The simulator found an underflow in the mempool's count of insertions, after an installation had replaced the state.
+- Of 1,300 seeds with pruning, ten stalled: after an upgrade every snapshot was too early to use, and with short terms each new manifest counted as progress. In one, a node served a snapshot whose accumulator peaks it had just pruned, and stopped.
 - The test of the descriptor limit found that evicted handshakes kept their sockets until their task next ran.
 
 ## Not built

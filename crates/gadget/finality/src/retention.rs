@@ -37,6 +37,7 @@ pub fn prune_checkpoint(
     } else if height != trusted_height {
         batch.delete(Table::Certificates, &key);
     }
-    prune_path(height, batch);
+    // A snapshot of `height` is still served, with the peaks of the first `height` checkpoints.
+    prune_path(height - 1, batch);
     Ok(())
 }

@@ -22,6 +22,9 @@ use crate::{
 /// Certificates and blocks are not fetched for this long after the first request and after each
 /// progress. A node that gets no snapshot then executes the whole history.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// Nothing counts as progress after this many manifests: a node that cannot complete or use a
+/// snapshot before the next one replaces it would otherwise never fall back.
+const MAX_MANIFEST_COUNT: u32 = 4;
 /// A response is large, and is far more often late than lost.
 const RETRANSMIT_DELAY: Duration = Duration::from_secs(5);
 /// The number of peers that are asked at once. A request counts for `SLOT_TIMEOUT`.
@@ -46,6 +49,7 @@ pub(crate) struct SnapshotSync<M> {
     term_length: u64,
     /// The height of the newest manifest that has been verified.
     manifest_height: u64,
+    manifest_count: u32,
     download: Option<Download>,
     fetches: FetchTable<SnapshotRequest, M>,
     is_verifying: bool,
@@ -63,6 +67,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             term_length: genesis_committee.get_record().last_height,
             trusted_committee: trusted_checkpoint.is_none().then_some(genesis_committee),
             manifest_height: 0,
+            manifest_count: 0,
             download: None,
             fetches: FetchTable::default(),
             is_verifying: false,
@@ -84,7 +89,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
 
     /// Returns whether the node should leave its peers' certificates and blocks alone.
     pub fn is_progressing(&self, now: Duration) -> bool {
-        self.progress_at.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
+        self.manifest_count <= MAX_MANIFEST_COUNT
+            && self.progress_at.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
     }
 
     pub fn describe_progress(&self) -> String {
@@ -286,6 +292,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             }
         }
         self.manifest_height = manifest.get_height();
+        self.manifest_count += 1;
         let (chunk_count, missing_count) = (manifest.chunk_hashes.len(), missing_hashes.len());
         info!(height = self.manifest_height, chunk_count, missing_count, "fetching a snapshot");
         self.download = Some(Download { manifest, missing_hashes });

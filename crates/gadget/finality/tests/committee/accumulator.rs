@@ -2,7 +2,10 @@ use pawl_certificate::{
     Certificate, Checkpoint, Hash, Signature, SignerSet, compute_accumulator_leaf, hash_value,
     merkle::{self, MerkleTree},
 };
-use pawl_finality::accumulator::{Accumulator, load_path};
+use pawl_finality::{
+    accumulator::{Accumulator, load_path, load_peaks},
+    retention::prune_checkpoint,
+};
 use pawl_store::{Batch, MemoryStore, Store, Table};
 
 use crate::fixture::{CHAIN_ID, create_child};
@@ -25,6 +28,26 @@ fn roots_and_paths_of_every_size_equal_those_of_the_merkle_tree() {
         for index in 0..size {
             assert_eq!(load_path(&store, index as u64, size as u64).unwrap(), tree.get_path(index));
         }
+    }
+}
+
+#[test]
+fn pruning_keeps_the_peaks_of_the_last_pruned_height_and_all_later_paths() {
+    const SIZE: u64 = 70;
+    let store = MemoryStore::default();
+    for height in 0..SIZE {
+        Accumulator::open(&store, height, &hash_value("test", &height)).unwrap();
+    }
+    let (unpruned, genesis) = (store.clone(), Checkpoint::create_genesis(CHAIN_ID, Hash::ZERO));
+    for height in 1..SIZE {
+        let (checkpoint, mut batch) = (Checkpoint { height, ..genesis.clone() }, Batch::default());
+        prune_checkpoint(&store, &checkpoint, 8, 0, &mut batch).unwrap();
+        store.write(batch).unwrap();
+        let load_hashes = |store: &MemoryStore| {
+            let paths = (height + 1..SIZE).map(|index| load_path(store, index, SIZE).unwrap());
+            (load_peaks(store, 0, height).unwrap(), Vec::from_iter(paths))
+        };
+        assert_eq!(load_hashes(&store), load_hashes(&unpruned), "height {height}");
     }
 }
 

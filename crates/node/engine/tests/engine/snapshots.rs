@@ -158,11 +158,17 @@ fn add_isolated_node(network: &mut Network, store: MemoryStore) -> usize {
         config.bootstrap_addresses.clear();
     };
     network.open_node(store, configure).unwrap();
-    let (index, mut hello) = (network.engines.len() - 1, network.create_hello());
+    let index = network.engines.len() - 1;
+    attach_peer_with_height(network, index);
+    index
+}
+
+/// Attaches the scripted peer to node `index`, and lets it claim the height of node 0.
+fn attach_peer_with_height(network: &mut Network, index: usize) {
+    let mut hello = network.create_hello();
     network.attach_peer(index, hello.clone());
     hello.status.checkpoint_height = network.get_status(0).checkpoint_height;
     network.send_message(index, Message::Link(LinkMessage::Status(hello.status)));
-    index
 }
 
 fn take_snapshot_message(network: &mut Network) -> SnapshotMessage {
@@ -189,6 +195,24 @@ fn forward_request(
     alter(&mut response);
     network.send_message(index, Message::Snapshot(SnapshotMessage::Response { id, response }));
     request
+}
+
+#[test]
+fn node_that_gets_only_manifests_falls_back_to_certificates() {
+    let mut network = create_network(1, |_| {});
+    let index = add_isolated_node(&mut network, MemoryStore::default());
+    for manifest_count in 1..=5 {
+        let reason = network.get_status(index).reason;
+        assert!(reason.contains("snapshot"), "before manifest {manifest_count}: {reason}");
+        network.detach_peer(index);
+        network.detach_peer(0);
+        run_to_height(&mut network, 80 + manifest_count * TERM_LENGTH);
+        network.attach_peer(0, network.create_hello());
+        attach_peer_with_height(&mut network, index);
+        forward_request(&mut network, index, |_| {});
+    }
+    network.run_for(1.0);
+    assert_eq!(network.take_certificate_requests().first().map(|(_, height)| *height), Some(1));
 }
 
 #[test]
