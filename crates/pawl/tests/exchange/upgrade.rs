@@ -1,4 +1,4 @@
-//! A network under load moves from protocol version 1 to 2, and then changes its delay.
+//! A network under load moves to each later protocol version, and then changes its delay.
 //!
 //! `PAWL_OLD_BINARY` names a release that creates the network and runs it first. Without it, this
 //! build does so from a version 1 genesis.
@@ -12,7 +12,7 @@ use std::{
 };
 
 use pawl_api::{Status, methods::GetDepositProof};
-use pawl_certificate::{Address, Amount, Hash};
+use pawl_certificate::{Address, Amount, Hash, PROTOCOL_VERSION};
 use pawl_chain::{AccountKey, Action, Genesis};
 use pawl_client::Client;
 use pawl_fixtures::TestDatabase;
@@ -55,9 +55,8 @@ impl Network {
         let directory = parent_directory.join("net");
         let manifest = Manifest::load(&directory).unwrap();
         let mut network = Self { directory, manifest, database: TestDatabase::create_sqlite() };
-        let genesis =
-            pawl_node::read_genesis_file(&network.directory.join("genesis.json")).unwrap();
-        if genesis.version > 1 {
+        if binary == PAWL {
+            let genesis = network.read_genesis();
             network.replace_genesis(Genesis {
                 version: 1,
                 time_ms: 0,
@@ -66,6 +65,10 @@ impl Network {
             });
         }
         network
+    }
+
+    fn read_genesis(&self) -> Genesis {
+        pawl_node::read_genesis_file(&self.directory.join("genesis.json")).unwrap()
     }
 
     fn replace_genesis(&mut self, genesis: Genesis) {
@@ -208,11 +211,14 @@ impl Network {
         let status = self
             .wait_for_status(0, "a new checkpoint", |it| it.checkpoint_height > height + 5)
             .await;
-        assert_eq!(status.protocol_version, 1);
+        assert_eq!(status.protocol_version, self.read_genesis().version);
 
-        self.approve_change(processes, "version.json", "").await;
-        let status = self.wait_for_status(0, "version 2", |it| it.protocol_version == 2).await;
-        self.save_record(status.term * status.term_length + 1).await;
+        for version in status.protocol_version + 1..=PROTOCOL_VERSION {
+            self.approve_change(processes, &format!("version-{version}.json"), "").await;
+            let status =
+                self.wait_for_status(0, "a new version", |it| it.protocol_version == version).await;
+            self.save_record(status.term * status.term_length + 1).await;
+        }
         let delay_ms = NEW_DELAY.as_millis() as u64;
         self.approve_change(
             processes,

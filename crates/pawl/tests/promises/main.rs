@@ -1,6 +1,7 @@
 //! Promises P1 to P5 and handoff, on `pawl node` processes that are observed only through the RPC.
 
 mod network;
+mod pruning;
 mod recovery;
 
 use std::{

@@ -42,7 +42,7 @@ impl Network {
     }
 
     /// Returns the standard error, as `Err` if the command fails.
-    fn run_pawl(&self, arguments: &str) -> Result<String, String> {
+    pub fn run_pawl(&self, arguments: &str) -> Result<String, String> {
         let output = Command::new(PAWL)
             .current_dir(&self.directory)
             .args(arguments.split(' '))
@@ -69,7 +69,7 @@ impl Network {
         self.run_pawl(&format!("deposits --all-addresses --rpc-url {url} --committee {committee} --until-height {height} {arguments}"))
     }
 
-    fn sum_credits(&self, database: &str) -> u64 {
+    pub fn sum_credits(&self, database: &str) -> u64 {
         let connection = rusqlite::Connection::open(self.get_path(database)).unwrap();
         let query = "SELECT sum(CAST(amount AS integer)) FROM pawl_credits";
         connection.query_row(query, [], |row| row.get::<_, i64>(0)).unwrap() as u64
@@ -92,7 +92,7 @@ impl Network {
     }
 
     /// Submits transfers of `amount` to node `index` until 50 of them are final and others are not.
-    async fn run_load(&self, index: usize, amount: u64) {
+    pub async fn run_load(&self, index: usize, amount: u64) {
         let (_, first_nonce) = self.get_account(index, 0, StateSelector::Latest).await;
         let mut nonce = first_nonce;
         wait_until("50 transfers are final", async || {
@@ -175,7 +175,7 @@ impl Network {
     }
 
     /// Returns the recipient's final balance, once every transfer of account 0 is final.
-    async fn wait_for_balance(&self, index: usize) -> u64 {
+    pub async fn wait_for_balance(&self, index: usize) -> u64 {
         wait_until("every transfer is final", async || {
             self.get_status(index).await.pending_transaction_count == 0
                 && self.get_account(index, 0, StateSelector::Finalized).await

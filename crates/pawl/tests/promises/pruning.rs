@@ -1,0 +1,48 @@
+//! A network in which only node 0 keeps all history, while transfers are being submitted.
+
+use std::{fs, time::Duration};
+
+use pawl_node::config::HistoryConfig;
+
+use crate::network::{Network, TERM_LENGTH, wait_until};
+
+#[tokio::test]
+async fn signer_votes_after_a_snapshot_and_a_new_database_gets_every_deposit() {
+    let mut network = Network::create_with(4, 4, |parameters| {
+        (parameters.is_test_network, parameters.reference_depth) = (true, 64);
+    });
+    for index in 1..4 {
+        let history = Some(HistoryConfig { retention: Duration::from_secs(1) });
+        network.edit_config(index, |config| config.history = history);
+    }
+    network.start_nodes(0..4).await;
+    network.run_load(1, 1).await;
+    let deposit_height = network.get_status(1).await.checkpoint_height;
+    wait_until("node 1 has pruned deposits", async || {
+        network.get_status(1).await.first_retained_height > deposit_height
+    })
+    .await;
+
+    // Without node 0, the history is nowhere, and a quorum needs node 3.
+    network.kill_nodes([3]);
+    fs::remove_dir_all(network.get_data_directory(3)).unwrap();
+    network.wait_for_height(1..3, network.get_status(1).await.checkpoint_height + 1).await;
+    network.kill_nodes([0]);
+    let peer_address = network.manifest.nodes[1].peer_address;
+    network.edit_config(3, |config| config.network.bootstrap_addresses = vec![peer_address.into()]);
+    let paused_height = network.get_status(1).await.checkpoint_height;
+    network.start_nodes([3]).await;
+    network.wait_for_height(1..4, paused_height + 1).await;
+    network.start_nodes([0]).await;
+    network.kill_nodes([2]);
+    network.run_load(3, 1).await;
+    network.wait_for_height([3], paused_height + 2 * TERM_LENGTH).await;
+    let balance = network.wait_for_balance(3).await;
+
+    let urls = [3, 1, 0].map(|index| network.manifest.nodes[index].rpc_url.as_str()).join(",");
+    let (committee, height) =
+        (network.manifest.committee_path.display(), network.get_status(3).await.checkpoint_height);
+    let arguments = format!("--rpc-url {urls} --committee {committee} --until-height {height}");
+    network.run_pawl(&format!("deposits --all-addresses --database a.sqlite {arguments}")).unwrap();
+    assert_eq!(network.sum_credits("a.sqlite"), balance);
+}
