@@ -53,6 +53,14 @@ fn run_script(commands: &str) {
     assert!(output.status.success(), "{stderr}");
 }
 
+/// Runs `script` with the next block of the guide `name` at each line `# BLOCK`.
+fn run_guide_within(script: &str, name: &str) {
+    let (parts, blocks) = (Vec::from_iter(script.split("\n# BLOCK")), read_blocks(name));
+    assert_eq!(parts.len(), blocks.len() + 1);
+    let commands = blocks.iter().zip(&parts[1..]).map(|(block, part)| format!("\n{block}{part}"));
+    run_script(&(parts[0].to_owned() + &String::from_iter(commands)));
+}
+
 #[test]
 #[ignore = "needs curl, jq and sqlite3"]
 fn the_commands_of_the_guides_succeed_under_traffic_and_a_change_of_parameters() {
@@ -65,11 +73,20 @@ fn the_commands_of_the_guides_succeed_under_traffic_and_a_change_of_parameters()
 #[test]
 #[ignore = "needs curl, jq and sqlite3"]
 fn the_recovery_guide_pays_and_credits_once_after_a_change_of_parameters() {
-    let (parts, blocks) = (
-        Vec::from_iter(include_str!("recovery_guide.sh").split("\n# BLOCK")),
-        read_blocks("recovery.md"),
-    );
-    assert_eq!(parts.len(), blocks.len() + 1);
-    let commands = blocks.iter().zip(&parts[1..]).map(|(block, part)| format!("\n{block}{part}"));
-    run_script(&(parts[0].to_owned() + &String::from_iter(commands)));
+    run_guide_within(include_str!("recovery_guide.sh"), "recovery.md");
+}
+
+#[test]
+#[ignore = "needs curl, jq and sqlite3"]
+fn the_operations_guide_credits_each_deposit_once() {
+    run_guide_within(include_str!("operations_guide.sh"), "operations.md");
+}
+
+#[test]
+fn the_operations_guide_has_a_row_for_each_alert() {
+    let read_file = |path| fs::read_to_string(Path::new(REPOSITORY).join(path)).unwrap();
+    let (rules, guide) = (read_file("deploy/alerts.yml"), read_file("docs/operations.md"));
+    let alerts = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: Pawl"));
+    let rows = guide.lines().filter_map(|line| line.strip_prefix("| `Pawl")?.split('`').next());
+    assert_eq!(Vec::from_iter(rows), Vec::from_iter(alerts));
 }
