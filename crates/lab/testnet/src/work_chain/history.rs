@@ -21,10 +21,7 @@ use super::{
     },
     ensure_wallet,
 };
-use crate::{
-    files::{remove_directory, write_bytes},
-    ports::reserve_ports,
-};
+use crate::{files::remove_directory, ports::reserve_ports};
 
 /// The directory of a network from which a new node's data directory is copied.
 pub const HISTORY_DIRECTORY: &str = "history";
@@ -100,7 +97,6 @@ impl ChainHistory {
         }
         let history_directory = directory.path().join(HISTORY_DIRECTORY);
         remove_directory(&history_directory.join("regtest/wallets"))?;
-        write_bytes(&history_directory.join("regtest/settings.json"), "{}")?;
         Ok((Self { chain, time_ms, anchor, funding_hashes }, directory))
     }
 

@@ -169,16 +169,30 @@ impl Layout {
         }
     }
 
-    /// `position` counts the work-chain nodes of one host.
-    fn create_work_node(&self, name: String, directory: PathBuf, position: usize) -> WorkNode {
+    /// `position` counts the work-chain nodes of the host of the pawl node `node_index`.
+    fn create_work_node(
+        &self,
+        name: String,
+        directory: PathBuf,
+        node_index: usize,
+        position: usize,
+    ) -> WorkNode {
         let offset = self.hosts.count_ports(self.nodes.len()) + PORTS_PER_WORK_NODE * position;
-        WorkNode::new(name, directory, self.base_port + offset as u16, self.seed)
+        let node = WorkNode::new(name, directory, self.base_port + offset as u16, self.seed);
+        // Several hosts can share a machine, each on a loopback address of its own.
+        match self.hosts.get_node_addresses(node_index, self.base_port)[0].ip() {
+            ip_address if ip_address.is_loopback() && ip_address.is_ipv4() => {
+                WorkNode { ip_address, ..node }
+            }
+            _ => node,
+        }
     }
 
     pub(crate) fn create_enforcing_node(&self, node_index: usize) -> WorkNode {
         self.create_work_node(
             format!("the enforcing node of {}", format_node_name(node_index)),
             get_node_directory(node_index).join("work-chain"),
+            node_index,
             EXTRA_NODE_NAMES.len() + node_index / self.hosts.get_count(),
         )
     }
@@ -186,7 +200,12 @@ impl Layout {
     fn create_extra_nodes(&self) -> [WorkNode; 3] {
         std::array::from_fn(|index| {
             let name = EXTRA_NODE_NAMES[index];
-            self.create_work_node(format!("the {name} node"), name.into(), index)
+            self.create_work_node(
+                format!("the {name} node"),
+                name.into(),
+                GATEWAY_NODE_INDEX,
+                index,
+            )
         })
     }
 

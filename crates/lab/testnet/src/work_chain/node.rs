@@ -1,7 +1,7 @@
 //! The process of one node, which reaches nothing but loopback.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
@@ -32,7 +32,7 @@ const RPC_SALT: &str = "regtest";
 const WALLET_NAME: &str = "test";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-const ISOLATION_ARGUMENTS: [&str; 9] = [
+const ISOLATION_ARGUMENTS: [&str; 8] = [
     "-connect=0",
     "-listen=1",
     "-dnsseed=0",
@@ -40,7 +40,6 @@ const ISOLATION_ARGUMENTS: [&str; 9] = [
     "-discover=0",
     "-listenonion=0",
     "-onion=0",
-    "-rpcbind=127.0.0.1",
     "-rpcallowip=127.0.0.1",
 ];
 /// The settings of `docs/bitcoin.md`.
@@ -51,7 +50,7 @@ const ENFORCEMENT_ARGUMENTS: [&str; 4] = [
     "-rpcthreads=12",
 ];
 /// These let a machine run hundreds of nodes, and a wallet pay without a fee estimate.
-const TEST_ARGUMENTS: [&str; 10] = [
+const TEST_ARGUMENTS: [&str; 11] = [
     "-checkblockindex=0",
     "-checkmempool=0",
     "-maxsigcachesize=1",
@@ -59,6 +58,8 @@ const TEST_ARGUMENTS: [&str; 10] = [
     "-par=1",
     "-keypool=10",
     "-fallbackfee=0.0001",
+    // A node does not sync that file, and refuses to start once a power loss has emptied it.
+    "-nosettings",
     "-logtimemicros",
     "-shrinkdebugfile=0",
     "-printtoconsole=0",
@@ -69,6 +70,8 @@ pub struct WorkNode {
     pub name: String,
     /// The node's `-datadir`, relative to the network's directory.
     pub directory: PathBuf,
+    /// On loopback.
+    pub ip_address: IpAddr,
     pub first_port: u16,
     pub rpc_password: String,
 }
@@ -85,15 +88,15 @@ pub struct NodeLauncher {
 impl WorkNode {
     pub fn new(name: String, directory: PathBuf, first_port: u16, seed: u64) -> Self {
         let rpc_password = const_hex::encode(&hash_value("pawl/test-password", &seed).0[..16]);
-        Self { name, directory, first_port, rpc_password }
+        Self { name, directory, ip_address: Ipv4Addr::LOCALHOST.into(), first_port, rpc_password }
     }
 
     pub fn get_peer_address(&self) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.first_port).into()
+        (self.ip_address, self.first_port).into()
     }
 
     pub fn get_rpc_address(&self) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.first_port + 1).into()
+        (self.ip_address, self.first_port + 1).into()
     }
 
     /// Includes the credentials.
@@ -157,7 +160,8 @@ impl NodeLauncher {
             format!("-datadir={}", directory.display()),
             format!("-debuglogfile={}", self.get_log_path(node).display()),
             format!("-bind={}", node.get_peer_address()),
-            format!("-bind=127.0.0.1:{}=onion", node.first_port + 2),
+            format!("-bind={}:{}=onion", node.ip_address, node.first_port + 2),
+            format!("-rpcbind={}", node.ip_address),
             format!("-rpcport={}", node.get_rpc_address().port()),
             format!("-rpcauth={RPC_USER}:{RPC_SALT}${}", Hmac::from_engine(engine)),
         ]);
@@ -190,7 +194,7 @@ impl NodeLauncher {
     }
 }
 
-/// Creates the node's only wallet unless it has one, and lets it spend the coins of `key`.
+/// Loads or creates the node's only wallet, and lets it spend the coins of `key`.
 pub async fn ensure_wallet(client: &RpcClient, key: Option<SecretKey>) -> Result<()> {
     #[derive(Deserialize)]
     struct WalletInfo {
@@ -198,8 +202,9 @@ pub async fn ensure_wallet(client: &RpcClient, key: Option<SecretKey>) -> Result
         descriptors: bool,
     }
     if client.call::<Vec<String>>("listwallets", ()).await?.is_empty() {
-        let parameters = json!({ "wallet_name": WALLET_NAME, "load_on_startup": true });
-        client.call::<IgnoredAny>("createwallet", parameters).await?;
+        let wallets: serde_json::Value = client.call("listwalletdir", ()).await?;
+        let method = if wallets["wallets"] == json!([]) { "createwallet" } else { "loadwallet" };
+        client.call::<IgnoredAny>(method, [WALLET_NAME]).await?;
     }
     let info: WalletInfo = client.call("getwalletinfo", ()).await?;
     let Some(key) = key.filter(|_| info.txcount == 0) else { return Ok(()) };

@@ -38,7 +38,9 @@ pub(super) fn check_tip_changes(log: &str, reports: &[(u64, BlockId)]) -> Result
         if line.contains(START_MARKER) {
             previous_height = None;
         }
-        if !line.contains(TIP_MARKER) {
+        // A power loss can tear a line, and leave zeros before the next.
+        let line = line.rsplit('\0').next().unwrap_or(line);
+        if !(line.contains(TIP_MARKER) && line.contains(" version=")) {
             continue;
         }
         let (time_us, tip) =
