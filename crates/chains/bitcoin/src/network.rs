@@ -3,8 +3,12 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::Hash;
+use pawl_certificate::{Hash, Parameters};
 use serde::{Deserialize, Serialize};
+
+const TERM_DURATION_MS: u64 = 2 * 3600 * 1000;
+/// Ordinary reorgs end within this many blocks.
+const CONFIRMATION_BLOCK_COUNT: u64 = 4;
 
 /// The order of the variants is a part of the chain id.
 #[derive(
@@ -43,6 +47,24 @@ impl Network {
         matches!(self, Self::Litecoin | Self::LitecoinTestnet | Self::LitecoinRegtest)
     }
 
+    /// A regtest chain has no target interval, and gets the defaults of the built-in chain.
+    pub fn create_default_parameters(self) -> Parameters {
+        let defaults = Parameters::default();
+        let block_interval_ms = match self {
+            Self::Litecoin | Self::LitecoinTestnet => 150_000,
+            Self::Bitcoin | Self::BitcoinTestnet4 => 600_000,
+            Self::LitecoinRegtest | Self::BitcoinRegtest => return defaults,
+        };
+        Parameters {
+            block_interval_ms,
+            confirmation_delay_ms: CONFIRMATION_BLOCK_COUNT * block_interval_ms,
+            inclusion_grace_ms: block_interval_ms,
+            term_length: TERM_DURATION_MS / block_interval_ms,
+            evidence_terms: defaults.stake.lock_time_ms / TERM_DURATION_MS,
+            ..defaults
+        }
+    }
+
     /// Returns the hash of the block at height 0.
     pub fn get_genesis_hash(self) -> Hash {
         let digits = match self {
@@ -69,5 +91,19 @@ impl Network {
 impl fmt::Display for Network {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         Serialize::serialize(self, formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::PROTOCOL_VERSION;
+
+    use super::*;
+
+    #[test]
+    fn default_parameters_of_every_network_are_valid() {
+        for network in Network::ALL {
+            network.create_default_parameters().validate(PROTOCOL_VERSION).unwrap();
+        }
     }
 }

@@ -3,34 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use pawl_bitcoin::{BitcoinGenesis, GenesisStake, Network};
+use pawl_bitcoin::{BitcoinGenesis, GenesisStake};
 use pawl_bitcoin_driver::{NodeHash, RpcClient, identify_network};
 use pawl_certificate::{BlockId, PROTOCOL_VERSION, Parameters};
 use serde::Deserialize;
 
 use super::{StakeFile, find_output};
-
-const TERM_DURATION_MS: u64 = 2 * 3600 * 1000;
-/// Ordinary reorgs end within this many blocks.
-const CONFIRMATION_BLOCK_COUNT: u64 = 4;
-
-/// A regtest chain has no target interval, and gets the defaults of the built-in chain.
-fn create_default_parameters(network: Network) -> Parameters {
-    let defaults = Parameters::default();
-    let block_interval_ms = match network {
-        Network::Litecoin | Network::LitecoinTestnet => 150_000,
-        Network::Bitcoin | Network::BitcoinTestnet4 => 600_000,
-        Network::LitecoinRegtest | Network::BitcoinRegtest => return defaults,
-    };
-    Parameters {
-        block_interval_ms,
-        confirmation_delay_ms: CONFIRMATION_BLOCK_COUNT * block_interval_ms,
-        inclusion_grace_ms: block_interval_ms,
-        term_length: TERM_DURATION_MS / block_interval_ms,
-        evidence_terms: defaults.stake.lock_time_ms / TERM_DURATION_MS,
-        ..defaults
-    }
-}
 
 /// Returns the genesis at the node's block `anchor_height`. `create_parameters` receives its
 /// network's defaults.
@@ -54,7 +32,7 @@ pub async fn build_genesis(
         work_chain,
         anchor: BlockId { height: anchor_height, hash },
         time_ms,
-        parameters: create_parameters(create_default_parameters(work_chain))?,
+        parameters: create_parameters(work_chain.create_default_parameters())?,
         stakes,
     })
 }
@@ -89,16 +67,4 @@ pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -
         );
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn default_parameters_of_every_network_are_valid() {
-        for network in Network::ALL {
-            create_default_parameters(network).validate(PROTOCOL_VERSION).unwrap();
-        }
-    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_bitcoin::NodeRole;
+use pawl_bitcoin::{Network, NodeRole};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -10,6 +10,11 @@ use super::{BitcoinAction, BitcoinConfig, BitcoinSimulation, MachineKind, NodeDi
 use crate::{
     Conditions, Config, Hardware, Medium, NodeConfig, Outcome, Partition, outcome::catch_panic,
 };
+
+/// The last seed of this many runs with Litecoin's default parameters.
+const SLOW_CHAIN_SEED_PERIOD: u64 = 16;
+/// Multiplies the times of such a run, which then has 40 to 100 blocks.
+const SLOW_CHAIN_TIME_FACTOR: u32 = 100;
 
 #[derive(Clone, Debug)]
 pub struct BitcoinScenario {
@@ -78,7 +83,34 @@ impl BitcoinScenario {
                     Duration::from_secs(2 * lead / u64::from(base.parameters.max_epoch_blocks));
             }
         }
+        if seed % SLOW_CHAIN_SEED_PERIOD == SLOW_CHAIN_SEED_PERIOD - 1 {
+            scenario.convert_to_slow_chain();
+        }
         scenario
+    }
+
+    fn convert_to_slow_chain(&mut self) {
+        use BitcoinAction::*;
+        let (base, factor) = (&mut self.config.base, SLOW_CHAIN_TIME_FACTOR);
+        let old =
+            std::mem::replace(&mut base.parameters, Network::Litecoin.create_default_parameters());
+        let rate_factor = old.block_interval_ms as f64 / base.parameters.block_interval_ms as f64;
+        let lock_margin = Duration::from_millis(base.parameters.stake.lock_time_ms);
+        let convert_lock_end = |end: &mut Duration| *end = *end * factor + lock_margin;
+        base.nodes.iter_mut().for_each(|node| node.block_rate *= rate_factor);
+        base.traffic.deposits_per_second *= rate_factor;
+        base.heal_timeout *= factor;
+        self.duration *= factor;
+        self.config.machines.iter_mut().flat_map(|it| &mut it.lock_end).for_each(convert_lock_end);
+        for (time, action) in &mut self.actions {
+            *time *= factor;
+            match action {
+                Pause { duration, .. } | PauseNode { duration, .. } => *duration *= factor,
+                SetBlockRate { block_rate, .. } => *block_rate *= rate_factor,
+                LockStake { end, .. } => convert_lock_end(end),
+                _ => {}
+            }
+        }
     }
 
     fn add_fault(&mut self, rng: &mut ChaCha8Rng) {

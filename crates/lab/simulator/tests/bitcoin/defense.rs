@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_bitcoin::NodeRole;
+use pawl_bitcoin::{Network, NodeRole};
 use pawl_certificate::BlockId;
 use pawl_finality::{BlockState, WorkChain};
 use pawl_sim::{
@@ -49,13 +49,11 @@ fn censor_delays_no_deposit_by_20_seconds_and_no_invalid_block_is_required() {
     assert!(outcome.coverage.get_count("blocks_reconsidered") > 0, "no block was probed");
 }
 
-/// The parameters that `docs/protocol/bitcoin.md` gives for 150 s blocks.
+/// The parameters that `pawl genesis new` gives Litecoin.
 fn create_slow_config(censor_share: f64) -> BitcoinConfig {
     let mut config = create_config(seconds(600), 1);
     set_miners(&mut config, seconds(150), censor_share);
-    let parameters = &mut config.base.parameters;
-    (parameters.inclusion_grace_ms, parameters.term_length) = (150_000, 48);
-    (parameters.evidence_terms, parameters.is_test_network) = (168, false);
+    config.base.parameters = Network::Litecoin.create_default_parameters();
     (config.base.traffic.deposits_per_second, config.base.heal_timeout) = (0.02, seconds(4 * 3600));
     config
 }
