@@ -12,10 +12,11 @@ import { MARKUP, openPage, outputDirectory, runPawl, saveScreenshot, startPawl, 
 const RECIPIENT = `0x${"ab".repeat(32)}`;
 /** The unfinalized blocks of a 180 s delay at 2 blocks/s. */
 const LONG_DELAY_BLOCK_COUNT = 360;
+const [FIRST_PORT = 24_100, LAST_PORT = 24_900] = process.env.PAWL_PORT_RANGE?.split("-").map(Number) ?? [];
 
 /** Returns the first of 8 consecutive free ports. */
 async function findBasePort() {
-  const basePort = randomInt(24_100, 24_900);
+  const basePort = randomInt(FIRST_PORT, LAST_PORT - 8);
   for (let port = basePort; port < basePort + 8; port++) {
     const server = createServer().listen(port, "127.0.0.1");
     if (!(await once(server, "listening").catch(() => null))) return findBasePort();
@@ -64,7 +65,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   while (!(await fetch(`${url}/ready`).catch(() => null))?.ok) await setTimeout(100, null, { signal: context.signal });
   const { page, problems } = await openPage(context, url);
   const result = page.locator("#lookup-result");
-  const sendTransfer = async (amount, memo) => {
+  const sendTransfer = async (amount, memo, waitLevel) => {
     const args = [
       "--rpc-url",
       url,
@@ -76,6 +77,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
       amount,
       "--memo",
       memo,
+      `--wait=${waitLevel}`,
       "--json",
     ];
     return JSON.parse(await runPawl("wallet", "send", ...args)).transaction_hash;
@@ -102,7 +104,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   });
 
   await context.test("shows a final deposit's memo as text, and offers a proof that verifies", async () => {
-    finalHash = await sendTransfer(1234, `${MARKUP}\u202e`);
+    finalHash = await sendTransfer(1234, `${MARKUP}\u202e`, "final");
     await submitLookup(page, ` ${finalHash.toUpperCase()} `);
     await result.locator(".badge.final").waitFor();
     assert.equal(await result.locator(".memo").textContent(), JSON.stringify(MARKUP).replace(/"$/, '\\u{202e}"'));
@@ -127,7 +129,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
     // Two of four equal stakes hold about half of the seats, far from a quorum.
     await Promise.all(processes.slice(2).map((node) => node.stop()));
     await waitForText(page, "#finality", "paused");
-    minedHash = await sendTransfer(77, `FINAL ${MARKUP}`);
+    minedHash = await sendTransfer(77, `FINAL ${MARKUP}`, "mined");
     await submitLookup(page, minedHash);
     await waitForText(result, ".badge", "not final: mined");
     assert.equal(await result.locator(".final, a").count(), 0);
