@@ -580,7 +580,8 @@ impl ChainBackend for DagBackend {
             ChainInput::CheckpointsChanged => {
                 let checkpoints = &context.checkpoints;
                 self.is_catching_up = checkpoints.count_unexecuted() > MAX_ADMISSION_LAG_HEIGHTS;
-                self.is_mining_suspended = checkpoints.is_behind() && !checkpoints.is_halted();
+                self.is_mining_suspended =
+                    context.is_restoring || checkpoints.is_behind() && !checkpoints.is_halted();
                 self.block_sync.schedule_pass();
             }
             ChainInput::FetchBlock { hash, connection } => {

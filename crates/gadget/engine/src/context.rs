@@ -12,6 +12,8 @@ pub struct Context<M> {
     pub now: Duration,
     /// Only certificate sync and the finalizer change it.
     pub checkpoints: CheckpointChain,
+    /// Whether a snapshot sync is in progress, so that certificates and blocks are of no use (rule N4).
+    pub is_restoring: bool,
     pub peers: Peers<Message<M>>,
     pub persistence: Persistence,
     /// Events and jobs. They precede the frames of the same call.

@@ -113,6 +113,7 @@ impl<B: ChainBackend> Gadget<B> {
             context: Context {
                 now,
                 checkpoints,
+                is_restoring: false,
                 peers: Peers::default(),
                 persistence,
                 outputs: VecDeque::new(),
@@ -412,7 +413,7 @@ impl<B: ChainBackend> Gadget<B> {
                 }
             }
             Message::Snapshot(message) => history.handle_message(context, connection, message)?,
-            Message::Chain(_) if sync.is_suspended => {}
+            Message::Chain(_) if context.is_restoring => {}
             Message::Chain(message) => {
                 backend.handle_input(context, ChainInput::Received { connection, message })?;
             }
@@ -572,7 +573,10 @@ impl<B: ChainBackend> Gadget<B> {
             });
             self.context.start_verification(job);
         }
-        self.certificate_sync.is_suspended = self.history.advance_sync(&mut self.context, false)?;
+        let is_restoring = self.history.advance_sync(&mut self.context, false)?;
+        if mem::replace(&mut self.context.is_restoring, is_restoring) != is_restoring {
+            self.checkpoint_revision = None;
+        }
         self.certificate_sync.advance(&mut self.context)?;
         self.observe_revisions()?;
         let Self { context, backend, certificate_sync: sync, signing, finalizer, .. } = self;

@@ -43,8 +43,6 @@ pub(crate) struct CertificateSync<M> {
     disputed_heights: BTreeMap<ConnectionId, u64>,
     /// An upper bound on the certified heights that peers claim.
     claimed_height: u64,
-    /// Set while a snapshot is fetched in place of the certificates.
-    pub is_suspended: bool,
 }
 
 impl<M: BorshSerialize + Clone> CertificateSync<M> {
@@ -54,7 +52,6 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             imports: ImportQueue::default(),
             disputed_heights: BTreeMap::new(),
             claimed_height: 0,
-            is_suspended: false,
         }
     }
 
@@ -231,7 +228,7 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             self.fail_fetch(context, connection, purpose);
         }
         self.schedule_disputes(context);
-        if !self.is_suspended
+        if !context.is_restoring
             && !context.checkpoints.is_halted()
             && context.checkpoints.certificates.get_expiry().is_none()
         {

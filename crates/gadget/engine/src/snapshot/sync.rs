@@ -322,7 +322,10 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         }
         match batch.writes.is_empty() {
             true => self.fetches.record_failure(context.now, connection),
-            false => self.progress_at = Some(context.now),
+            false => {
+                self.progress_at = Some(context.now);
+                context.persistence.request_sync();
+            }
         }
         self.store.write(batch)
     }

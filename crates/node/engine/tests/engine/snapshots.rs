@@ -156,6 +156,7 @@ fn add_isolated_node(network: &mut Network, store: MemoryStore) -> usize {
     let configure = |config: &mut EngineConfig| {
         set_retention(config);
         config.bootstrap_addresses.clear();
+        config.hash_rate = 10.0 * DIFFICULTY as f64;
     };
     network.open_node(store, configure).unwrap();
     let index = network.engines.len() - 1;
@@ -198,12 +199,12 @@ fn forward_request(
 }
 
 #[test]
-fn node_that_gets_only_manifests_falls_back_to_certificates() {
+fn node_that_gets_only_manifests_resumes_mining_and_certificate_sync() {
     let mut network = create_network(1, |_| {});
     let index = add_isolated_node(&mut network, MemoryStore::default());
     for manifest_count in 1..=5 {
-        let reason = network.get_status(index).reason;
-        assert!(reason.contains("snapshot"), "before manifest {manifest_count}: {reason}");
+        let status = network.get_status(index);
+        assert!(status.reason.contains("snapshot") && status.tip_height == 0, "{status:?}");
         network.detach_peer(index);
         network.detach_peer(0);
         run_to_height(&mut network, 80 + manifest_count * TERM_LENGTH);
@@ -213,6 +214,7 @@ fn node_that_gets_only_manifests_falls_back_to_certificates() {
     }
     network.run_for(1.0);
     assert_eq!(network.take_certificate_requests().first().map(|(_, height)| *height), Some(1));
+    assert!(network.get_status(index).tip_height > 0);
 }
 
 #[test]
@@ -250,7 +252,11 @@ fn altered_chunk_costs_the_link_and_a_restart_keeps_the_others() {
     network.attach_peer(0, network.create_hello());
     let index = add_isolated_node(&mut network, MemoryStore::default());
     forward_request(&mut network, index, |_| {});
+    let get_ticket =
+        |network: &Network| network.engines[index].get_persistence().get_durable_ticket();
+    let ticket = get_ticket(&network);
     forward_request(&mut network, index, |_| {});
+    assert!(get_ticket(&network) > ticket, "the chunks were not synced");
     let request = forward_request(&mut network, index, |response| {
         let SnapshotResponse::Chunks(chunks) = response else { panic!("{response:?}") };
         *chunks[1].last_mut().unwrap() ^= 1;
