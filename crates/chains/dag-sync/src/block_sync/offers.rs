@@ -298,14 +298,9 @@ impl OfferTable {
         let message = DagMessage::Announce(announcement).into();
         match source {
             None => context.peers.broadcast(&message, |_, peer| peer.carries_blocks()),
-            Some(source) => { let t = context.peers.is_trusted(source); let from_member = context.peers.get(source).is_some_and(|p| p.signer.is_some());
-               let is_member = context.peers.iter().filter(|(_, p)| p.signer.is_some()).count() > 20;
-               context.peers.broadcast(&message, |connection, peer| {
-                let wide = pawl_peers::knob("D") && is_member && !from_member && peer.signer.is_some();
-                let skip = pawl_peers::knob("C") && t && !peer.remote_subscription.finality && !(is_member && peer.is_trusted);
-                let skip = skip || (pawl_peers::knob("F") && t && !peer.remote_subscription.finality);
-                (wide || (peer.is_relay && !skip)) && connection != source && self.get_offer(connection, hash).is_none()
-            }) },
+            Some(source) => context.peers.relay(&message, |connection, _| {
+                connection != source && self.get_offer(connection, hash).is_none()
+            }),
         }
     }
 

@@ -400,5 +400,5 @@ fn find_first_ancestor((first, last): (u64, u64), count: usize) -> u64 {
 
 /// Rule S6.
 fn needs_certificates(peer: &Peer) -> bool {
-    (peer.is_relay && !pawl_peers::knob("B")) || peer.remote_subscription.finality
+    peer.is_relay || peer.remote_subscription.finality
 }
