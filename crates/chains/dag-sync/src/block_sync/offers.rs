@@ -298,9 +298,15 @@ impl OfferTable {
         let message = DagMessage::Announce(announcement).into();
         match source {
             None => context.peers.broadcast(&message, |_, peer| peer.carries_blocks()),
-            Some(source) => context.peers.relay(&message, |connection, _| {
-                connection != source && self.get_offer(connection, hash).is_none()
-            }),
+            Some(source) => {
+                // The members send a block to every node once one of them has it.
+                let is_flooded = !context.peers.is_trusted(source);
+                context.peers.relay(&message, |connection, peer| {
+                    (is_flooded || peer.remote_subscription.finality)
+                        && connection != source
+                        && self.get_offer(connection, hash).is_none()
+                })
+            }
         }
     }
 

@@ -12,7 +12,7 @@ pub(crate) use import::CertificateVerdict;
 use import::{Import, ImportKind, ImportQueue};
 use pawl_certificate::{Certificate, VerifiedCertificate};
 use pawl_finality::certificate_chain::Outcome;
-use pawl_peers::{ConnectionId, Peer, PeerStatus, Quota};
+use pawl_peers::{ConnectionId, PeerStatus, Quota};
 use pawl_store::StoreResult;
 use tracing::debug;
 
@@ -140,9 +140,9 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         let certificate = Arc::new(Certificate::clone(&verified));
         if context.checkpoints.certificates.add_verified(verified)? == Outcome::Appended {
             let message = Message::Certificate(certificate);
-            context
-                .peers
-                .broadcast(&message, |_, peer| peer.signer.is_some() || needs_certificates(peer));
+            context.peers.broadcast(&message, |_, peer| {
+                peer.signer.is_some() || peer.remote_subscription.finality
+            });
         }
         Ok(())
     }
@@ -344,7 +344,7 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             let (height, message) =
                 (newest.checkpoint.height, Message::Certificate(Arc::new(newest)));
             context.peers.broadcast(&message, |_, peer| {
-                needs_certificates(peer) && peer.certified_height < height
+                peer.remote_subscription.finality && peer.certified_height < height
             });
         }
         Ok(())
@@ -396,9 +396,4 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
 /// Returns the first of the last `count` of the missing heights `first..=last`.
 fn find_first_ancestor((first, last): (u64, u64), count: usize) -> u64 {
     first.max(last.saturating_sub(count as u64 - 1))
-}
-
-/// Rule S6.
-fn needs_certificates(peer: &Peer) -> bool {
-    peer.is_relay || peer.remote_subscription.finality
 }
