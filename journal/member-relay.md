@@ -1,0 +1,31 @@
+# Relay from the members
+
+## Problem
+
+Blocks and certificates crossed nearly every link. Once two of each node's three peers were members ([peer-trust.md](peer-trust.md)), a member had about 14 relay links, and received ten copies of each.
+
+## Options
+
+Measured in the simulator: 45 signers among 300 nodes in four sites, 2 blocks and 11 deposits a second, a 3 s delay, means over 8 seeds. The waits are beyond the delay, over windows of 12 s without faults and 20 s around a fault, so compare rows and not absolute values.
+"Killed" is a third of the nodes. "Withheld" is a third of the members that announce no block and send no certificate to other nodes.
+
+| Relay | Frames per node and second | Block copies: signer | Block copies: other | Certificate copies: signer | Certificate copies: other | p99 (s) | p99, killed (s) | p99, withheld (s) |
+|---|---|---|---|---|---|---|---|---|
+| Flooding, random peers (before) | 20.8 | 3.5 | 4.6 | 3.7 | 5.0 | 5.03 | 5.27 | |
+| Flooding, two members | 21.5 | 9.3 | 3.5 | 10.2 | 4.9 | 3.94 | 4.97 | 3.44 |
+| Certificates to subscribers only | 18.6 | 9.3 | 3.5 | 4.3 | 2.6 | 3.99 | 4.86 | |
+| And blocks from trusted links to subscribers only | 14.9 | 2.5 | 1.8 | 4.3 | 2.6 | 3.95 | 4.37 | |
+| And both ends of a link between members subscribe (chosen) | 15.7 | 3.2 | 1.9 | 6.0 | 2.7 | 4.03 | 4.36 | 3.64 |
+| And a subscription wherever something new arrived in the last 30 s | 19.2 | 6.3 | 3.0 | 7.2 | 3.9 | 3.87 | 4.28 | 3.55 |
+| Members flood among themselves; the first sends a block to all members | 15.7 | 6.0 | 1.8 | 4.3 | 2.6 | 4.07 | 4.93 | |
+| Members flood among themselves; one subscription per node | 12.9 | 4.3 | 1.0 | 2.9 | 1.0 | 5.02 | 5.19 | |
+
+One copy per node costs a second at p99, so a node gets two. Subscribing both ends costs 0.8 frames, and keeps a member that nobody drew from being a dead end for blocks.
+The adaptive subscription gains about 0.1 s for 3.5 frames, and was dropped. Repair is the `Status` every 2 s, and a subscription on every relay link once the lease is 3.5 s old.
+
+Wrong guess: the first figures had a p99 of 8 s in every variant, and I bisected for a regression. The consumer's node did not sign and nobody queried it, so it synced its disk every 6 s (R2).
+
+## Links between members
+
+They have no periodic frame while checkpoints advance, except a ping after 120 s of silence, which needs no TCP keepalive and works in the simulator too. Rule G7 needs to know whether another process with a key is alive, so two links to one key are pinged after 10 s.
+A survivor redials a dead member every 8 s instead of every 2 s, and the restarted side dials at once. Delaying the first dial of the higher key by 8 s, as a prototype did, would keep half of a restarted signer's links closed for that long.

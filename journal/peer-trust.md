@@ -1,0 +1,37 @@
+# Which peers a node relies on
+
+## Problem
+
+A review halted finality with peers that had no stake and no hash power. They filled the 32 inbound slots, overwrote the address book so that "a peer that I dialed" was theirs, granted false leases,
+and took every fetch turn by reconnecting. Each rule had counted peers, or trusted one for having a key or being dialed.
+
+## Design
+
+One class of link is trusted: members, and the operator's bootstrap addresses. Leases, the address book, fetch order, quotas and eviction all read that one flag.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who may pass on a lease | Trusted links only. Each node has two links to members. | Any dialed peer: gossip decides whom a node dials. Signed leases: they need each node's nonce to reach the members, a second aggregation protocol. |
+| A member with more subscribers than relay slots | The evicted link stays open for leases and certificates, and asks again after 30 s. | Closing it: the node would lose its lease, and with few signers all nodes would evict each other without end. |
+| Relay as a property of a link | A subscription that changes in place. | A second dial, as before: each rotation would close a link between two members, which the voter reads as a dead proposer. |
+| Whom to evict | At random, except the half that last delivered something new, or are oldest. | Purely at random: at 20 dials a second a miner's link would last 1.6 s. By IP prefix: addresses are cheap too. |
+| Fetch turns | An untrusted fetch defers no trusted one. | Ranking by the time a link opened, alone: 32 silent links would still cost 400 ms each per page. Credit per delivered item: a peer can earn it with one certificate per response. |
+| The record in a `Hello` | Verified like gossip, after the link opens. | Before it opens, with a quota: the attacker could then keep new signers from opening any link. |
+
+The review's suspicion that a self-signed `Hello` costs an uncharged pairing was right: the code verified every unknown record, up to 256 at a time. 4,000 such connections now cause no pairing without stake, and at most the quota's burst with a staked key's name.
+
+## What failed
+
+- The first version let a member's record wait behind the quota for requests, which other peers had exhausted. Address records now have their own.
+- The test with ten times as many unstaked peers did not end within ten minutes of CPU. Each false tip became an offer, and each pass compared all offers with all fetches on 576 links. Untrusted tips are now ignored while 8 peers have offers, and a link has one tip.
+- A silent link counted as connected for 35 s, so a node whose members were all cut off found no other. It now gets a substitute after 5 s.
+
+## Freshness with faulty keys
+
+No bound holds against the whole network: a lease rests on 100 seats, of which 99 may lie, and one member may relay a false lease. What holds is the 5 s bound against each honest peer to which the node is subscribed.
+The simulator checks that in seeds with a malicious key or an old guard, and its malicious signers now claim in every lease that no certificate exists. 150 seeds made 911 such checks, and had 195,140 links of unstaked peers.
+
+## Clocks that step back
+
+The simulator's steps had been cut from 11.6 to 5.8 days, because a quorum with such clocks certified a first time that every node treated as expired. A genesis time prevents that, but a version 1 chain has none.
+A running signer now ignores such a step. A quorum that *starts* with clocks that far behind, at the upgrade from version 1, is outside U2's assumption.
