@@ -17,6 +17,15 @@ use tokio::{
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the other nodes may take once one has answered.
 const OTHER_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
+const METHOD_NOT_FOUND_CODE: i32 = -32601;
+
+/// Every node has failed a call, which may succeed later.
+#[derive(Debug, thiserror::Error)]
+#[error("no node has answered {method}: {reason}")]
+pub(crate) struct NoAnswer {
+    method: &'static str,
+    reason: String,
+}
 
 pub(crate) struct Nodes {
     clients: Vec<Client>,
@@ -30,8 +39,13 @@ impl Nodes {
         Ok(Self { clients: clients.collect::<Result<_, _>>()?, runtime })
     }
 
-    /// Returns the results of the nodes that answer in time.
-    fn call_nodes<M: Method + Clone>(&self, parameters: M) -> Vec<M::Output> {
+    /// Returns the results that `is_relevant` accepts, of the nodes that answer in time. There are none
+    /// only if a node is of a release without the method.
+    fn call_nodes<M: Method + Clone>(
+        &self,
+        parameters: M,
+        is_relevant: impl Fn(&M::Output) -> bool,
+    ) -> Result<Vec<M::Output>, NoAnswer> {
         self.runtime.block_on(async {
             let mut calls = JoinSet::new();
             for client in &self.clients {
@@ -39,26 +53,38 @@ impl Nodes {
                 calls.spawn(async move { client.call(parameters).await });
             }
             let (mut deadline, mut results) = (Instant::now() + FIRST_ANSWER_TIMEOUT, Vec::new());
+            let (mut is_method_missing, mut reason) = (false, "the calls timed out".to_owned());
             while let Ok(Some(Ok(result))) = timeout_at(deadline, calls.join_next()).await {
-                if !matches!(result, Err(ClientError::Transport { .. })) {
-                    deadline = deadline.min(Instant::now() + OTHER_ANSWERS_TIMEOUT);
+                match result {
+                    Ok(result) if is_relevant(&result) => results.push(result),
+                    Err(ClientError::Rpc(error)) if error.code == METHOD_NOT_FOUND_CODE => {
+                        is_method_missing = true
+                    }
+                    result => {
+                        reason = result
+                            .err()
+                            .map_or("it is on another chain".into(), |it| it.to_string());
+                        continue;
+                    }
                 }
-                results.extend(result);
+                deadline = deadline.min(Instant::now() + OTHER_ANSWERS_TIMEOUT);
             }
-            results
+            let has_answer = is_method_missing || !results.is_empty();
+            has_answer.then_some(results).ok_or(NoAnswer { method: M::NAME, reason })
         })
     }
 
     /// Returns the halted chain that `chain_id` continues, if a node proves that there is one.
-    pub fn find_halted_chain(&self, chain_id: Hash) -> Option<Hash> {
-        let mut links = self.call_nodes(GetRecovery {}).into_iter().flat_map(|info| info.links);
-        links.find(|link| link.compute_chain_id() == chain_id).map(|link| link.point.chain_id)
+    pub fn find_halted_chain(&self, chain_id: Hash) -> Result<Option<Hash>, NoAnswer> {
+        let mut links =
+            self.call_nodes(GetRecovery {}, |_| true)?.into_iter().flat_map(|it| it.links);
+        Ok(links.find(|link| link.compute_chain_id() == chain_id).map(|link| link.point.chain_id))
     }
 
     /// Returns the greatest confirmation delay that a node of `chain_id` reports. It is not verified.
-    pub fn fetch_confirmation_delay_ms(&self, chain_id: Hash) -> Option<u64> {
-        let statuses = self.call_nodes(GetStatus {}).into_iter();
-        statuses.filter(|it| it.chain_id == chain_id).map(|it| it.confirmation_delay_ms).max()
+    pub fn fetch_confirmation_delay_ms(&self, chain_id: Hash) -> Result<Option<u64>, NoAnswer> {
+        let statuses = self.call_nodes(GetStatus {}, |status| status.chain_id == chain_id)?;
+        Ok(statuses.iter().map(|status| status.confirmation_delay_ms).max())
     }
 
     /// Waits for a proof of the position before `height`, from the trusted `anchor` after it.

@@ -1,18 +1,20 @@
 //! Moves a database from a halted chain to its recovered successor. Rule V8.
 
 use std::{
+    collections::HashMap,
     io::{self, Write},
     mem,
     path::PathBuf,
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::Hash;
+use pawl_api::Deposit;
+use pawl_certificate::{Address, Hash};
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
 
 use crate::{
     database::CREDITS_TABLE,
-    state::{MissingRows, State},
+    state::State,
     store::{Store, TransferRow},
     watch_list::WatchList,
 };
@@ -55,6 +57,7 @@ pub(crate) fn apply_recovery(
     // The heights of removals and of `all_addresses_end_height` end with their chain.
     let missing_rows = &mut state.missing_rows;
     missing_rows.previous_chains += mem::take(&mut missing_rows.current_chain);
+    missing_rows.rewritten_count = 0;
     (state.all_addresses_end_height, state.previous_chain_last_change_id) =
         (0, state.address_log.last_id);
     credit_history(
@@ -79,7 +82,8 @@ pub(crate) fn apply_recovery(
     Ok(())
 }
 
-fn insert_history(
+/// Credits `history` from the chain and height `start`. The database has no row of a later chain.
+pub(crate) fn credit_history(
     history: &RecoveryHistory,
     (chain_id, first_height): (Hash, u64),
     store: &mut Store,
@@ -93,18 +97,6 @@ fn insert_history(
             state,
         )?;
     }
-    Ok(())
-}
-
-/// Credits `history` from the chain and height `start`. The database has no row of a later chain.
-pub(crate) fn credit_history(
-    history: &RecoveryHistory,
-    start: (Hash, u64),
-    store: &mut Store,
-    watch_list: Option<&WatchList>,
-    state: &mut State,
-) -> Result<()> {
-    insert_history(history, start, store, watch_list, state)?;
     state.previous_chain_last_credit_id = state.credits.last_id;
     state.previous_chain_last_internal_id = state.internal_transfers.last_id;
     state.previous_chain_row_count = state.count_rows();
@@ -118,18 +110,68 @@ pub(crate) fn rescan_history(
     watch_list: Option<&WatchList>,
     state: &mut State,
 ) -> Result<()> {
-    let start = state.history_start.unwrap_or((history.list_links()[0].point.chain_id, 1));
-    let (row_count, missing_rows) = (state.count_rows(), mem::take(&mut state.missing_rows));
-    insert_history(history, start, store, watch_list, state)?;
-    let new_count = state.count_rows() - row_count;
-    // A row that an earlier rescan of the history wrote counts as one of the current chain.
-    let excess_count = new_count.saturating_sub(missing_rows.previous_chains);
-    state.missing_rows = MissingRows {
-        current_chain: missing_rows.current_chain.saturating_sub(excess_count),
-        previous_chains: missing_rows.previous_chains.saturating_sub(new_count),
+    let Some((chain_id, first_height)) = find_history_start(history, store, state)? else {
+        tracing::warn!("the database has scanned no halted chain, so the rescan omits the history");
+        return Ok(());
     };
+    let (row_count, mut missing_rows) = (state.count_rows(), mem::take(&mut state.missing_rows));
+    let first_heights = load_first_watched_heights(store, state)?;
+    let was_watched = |transfer: &Deposit| {
+        let first_height = first_heights.get(&transfer.receipt.recipient);
+        first_heights.is_empty() || first_height.is_some_and(|it| *it <= transfer.checkpoint_height)
+    };
+    let mut restored_count = 0;
+    for transfers in history.read_deposits_from(chain_id, first_height)? {
+        // A late deposit must not offset a missing row that the history cannot restore.
+        let (watched, late): (Vec<_>, Vec<_>) =
+            transfers.context("--recovery-history")?.into_iter().partition(was_watched);
+        let previous_count = state.count_rows();
+        store.insert_watched_transfers(watched, watch_list, state)?;
+        restored_count += state.count_rows() - previous_count;
+        store.insert_watched_transfers(late, watch_list, state)?;
+    }
+    let new_count = state.count_rows() - row_count;
+    let restored_count = restored_count.min(missing_rows.previous_chains);
+    missing_rows.previous_chains -= restored_count;
+    // A row that an earlier rescan of the history wrote counts as one of the current chain.
+    missing_rows.add_rewritten_rows(new_count - restored_count, state.rescan.is_none());
+    state.missing_rows = missing_rows;
     tracing::info!(row_count = new_count, "rescanned the history of the halted chains");
     Ok(())
+}
+
+/// Returns the chain and the height from which the database has scanned `history`, if it has.
+fn find_history_start(
+    history: &RecoveryHistory,
+    store: &mut Store,
+    state: &State,
+) -> Result<Option<(Hash, u64)>> {
+    if state.history_start.is_some() {
+        return Ok(state.history_start);
+    }
+    // Release 0.2.0 did not record it. An earlier start would credit deposits that the operator skipped.
+    let last_link = history.list_links().last().copied().expect("a history has a link");
+    let height = store.find_first_credit_height(state.previous_chain_last_credit_id)?;
+    Ok(height.map(|height| (last_link.point.chain_id, height)))
+}
+
+/// Returns the height from which each address was watched on the halted chains.
+fn load_first_watched_heights(store: &mut Store, state: &State) -> Result<HashMap<Address, u64>> {
+    let (mut heights, mut last_id, mut initial_height) = (HashMap::new(), 0, None);
+    while let changes @ [.., last] = &store.load_address_changes(last_id)?[..] {
+        last_id = last.id;
+        for change in changes.iter().filter(|it| it.id <= state.previous_chain_last_change_id) {
+            // The first list also applied before schema version 2 began the log.
+            let is_initial =
+                *initial_height.get_or_insert(change.first_height) == change.first_height;
+            heights.entry(change.address).or_insert(if is_initial {
+                0
+            } else {
+                change.first_height
+            });
+        }
+    }
+    Ok(heights)
 }
 
 /// Prints each row of the halted chain whose transaction `history` lacks, and returns their number.

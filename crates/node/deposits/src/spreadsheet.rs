@@ -200,7 +200,7 @@ impl Layout {
             && (is_blank
                 || text.eq_ignore_ascii_case("address")
                 || is_total(record)
-                || is_comment(&record[0]))
+                || (is_comment(&record[0]) && !resembles_address(text.as_bytes())))
         {
             return Ok(None);
         }
@@ -347,6 +347,7 @@ mod tests {
             ("$A,$B\n", "several columns"),
             ("address,name\n,$A\n", "line 2"),
             ("address,name\n$A,\"open\n$B,b\n", "line 2: a quote"),
+            ("#,address\n#1,$A\n#2,0x0202\n", "line 3"),
             ("# note\n", "no address"),
             ("SECRET words\n", "no address"),
             ("SECRET0123456789abcdefgh\n", "line 1"),

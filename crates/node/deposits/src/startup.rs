@@ -171,7 +171,7 @@ impl Startup<'_> {
                 state.history_start = Some((first_chain_id, 1));
                 credit_history(history, (first_chain_id, 1), store, watch_list, &mut state)?;
             }
-            if config.rescan.is_some() {
+            if config.is_repair() {
                 rescan_history(history, store, watch_list, &mut state)?;
             }
         }

@@ -92,9 +92,21 @@ impl State {
 pub(crate) struct MissingRows {
     pub current_chain: u64,
     pub previous_chains: u64,
+    /// The rows that the pending rescan has written. They offset `current_chain` only at its end,
+    /// because until then it must keep covering every row that may be missing.
+    #[serde(default)]
+    pub rewritten_count: u64,
 }
 
 impl MissingRows {
+    /// Records `row_count` new rows of a rescan.
+    pub fn add_rewritten_rows(&mut self, row_count: u64, is_rescan_complete: bool) {
+        self.rewritten_count = (self.rewritten_count + row_count).min(self.current_chain);
+        if is_rescan_complete {
+            self.current_chain -= std::mem::take(&mut self.rewritten_count);
+        }
+    }
+
     pub fn compute_total(&self) -> u64 {
         self.current_chain + self.previous_chains
     }

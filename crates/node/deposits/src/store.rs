@@ -301,6 +301,16 @@ impl Store {
         Ok(transfers)
     }
 
+    /// Returns the lowest checkpoint height of the credits up to the row `last_id`.
+    pub fn find_first_credit_height(&mut self, last_id: i64) -> Result<Option<u64>> {
+        let query = format!(
+            "SELECT CAST(checkpoint_height AS text) AS height_text FROM pawl_credits
+             WHERE id <= {last_id} ORDER BY checkpoint_height LIMIT 1"
+        );
+        let rows = self.scan_database(|database| database.query_rows(&query, &[]))?;
+        Ok(rows.first().map(|row| row[0].parse()).transpose()?)
+    }
+
     pub fn load_credited_addresses(&mut self) -> Result<Vec<Address>> {
         let query = "SELECT DISTINCT recipient FROM pawl_credits";
         let rows = self.scan_database(|database| database.query_rows(query, &[]))?;

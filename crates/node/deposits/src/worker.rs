@@ -20,7 +20,7 @@ use crate::{
     Credit, ServiceConfig,
     address_file::AddressFile,
     metrics::Metrics,
-    nodes::Nodes,
+    nodes::{NoAnswer, Nodes},
     repair::require_no_missing_rows,
     row_audit::RowAudit,
     startup::{initialize_database, require_indexes_for_rescan},
@@ -147,7 +147,7 @@ impl Worker {
             return self.record_conflict(error);
         }
         let mut report_time = Instant::now();
-        // Nothing is received while a batch waits for a valid address file.
+        // Nothing is received while a batch waits for a valid address file, or for a node's answer.
         let (mut pending_batch, mut is_interrupted) = (None, false);
         while pending_batch.is_some() || !self.is_finished() {
             let result = self.runtime.clone().block_on(async {
@@ -178,7 +178,15 @@ impl Worker {
                 }
                 Ok(false) if batch.checkpoints.is_empty() => {}
                 Ok(_) => {
-                    let deposits = self.store_batch(&batch)?;
+                    let reported_delay_ms = match self.inspect_chain(&batch) {
+                        Err(error) if error.is::<NoAnswer>() => {
+                            tracing::warn!("crediting waits: {error}");
+                            pending_batch = Some(batch);
+                            continue;
+                        }
+                        result => result?,
+                    };
+                    let deposits = self.store_batch(&batch, reported_delay_ms)?;
                     let credits =
                         Vec::from_iter(deposits.into_iter().map(|it| self.create_credit(it)));
                     let report = || report_credits(&credits);
@@ -302,11 +310,11 @@ impl Worker {
         let Some(first) = batch.checkpoints.first().filter(|_| !batch.is_rescan) else {
             return Ok(None);
         };
-        let Some(state) = self.initial_state.take() else { return Ok(None) };
+        let Some(state) = &self.initial_state else { return Ok(None) };
         let chain_id = state.cursor.chain_id;
         if state.is_unused()
             && self.config.start_height.is_none()
-            && let Some(halted_chain_id) = self.nodes.find_halted_chain(chain_id)
+            && let Some(halted_chain_id) = self.nodes.find_halted_chain(chain_id)?
         {
             bail!(
                 "the database is new, and this chain continues the halted chain {halted_chain_id}; \
@@ -315,12 +323,18 @@ impl Worker {
         }
         let is_unknown = first.cursor.min_confirmation_delay_ms.is_none()
             && state.reported_confirmation_delay_ms == 0;
-        Ok(is_unknown.then(|| self.nodes.fetch_confirmation_delay_ms(chain_id)).flatten())
+        let delay_ms = is_unknown.then(|| self.nodes.fetch_confirmation_delay_ms(chain_id));
+        let delay_ms = delay_ms.transpose()?.flatten();
+        self.initial_state = None;
+        Ok(delay_ms)
     }
 
     /// Writes the rows and the cursor of `batch` in one transaction, and returns the new credits.
-    fn store_batch(&mut self, batch: &Batch) -> Result<Vec<Deposit>> {
-        let reported_delay_ms = self.inspect_chain(batch)?;
+    fn store_batch(
+        &mut self,
+        batch: &Batch,
+        reported_delay_ms: Option<u64>,
+    ) -> Result<Vec<Deposit>> {
         self.store.begin_transaction()?;
         self.store.require_no_conflict()?;
         let stored = self.load_state()?;
@@ -353,9 +367,8 @@ impl Worker {
         let credits =
             self.store.insert_watched_transfers(transfers, self.watch_list.as_ref(), &mut state)?;
         if batch.is_rescan {
-            let (missing_count, new_count) =
-                (state.missing_rows.current_chain, state.count_rows() - stored.count_rows());
-            state.missing_rows.current_chain = missing_count.saturating_sub(new_count);
+            let new_count = state.count_rows() - stored.count_rows();
+            state.missing_rows.add_rewritten_rows(new_count, state.rescan.is_none());
         }
         if let Some(delay_ms) = reported_delay_ms {
             state.reported_confirmation_delay_ms = delay_ms;

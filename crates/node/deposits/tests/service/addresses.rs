@@ -16,6 +16,7 @@ test_on_each_database!(
     an_interrupted_rescan_resumes,
     a_later_record_skips_only_the_deposits_below_the_start_height,
     a_rescan_restores_the_rows_of_pruned_addresses,
+    an_earlier_late_deposit_does_not_end_a_repair,
     a_transfer_between_watched_addresses_is_no_credit,
     a_bitcoin_address_is_stored_and_reported_as_it_is_listed,
 );
@@ -204,4 +205,19 @@ fn a_bitcoin_address_is_stored_and_reported_as_it_is_listed(database: TestDataba
     let query =
         "SELECT address FROM pawl_credits JOIN pawl_addresses USING (recipient) ORDER BY id";
     assert_eq!(database.query_rows(query).concat(), texts);
+}
+
+fn an_earlier_late_deposit_does_not_end_a_repair(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    setup.watch_recipients(&[0, 1, 3]);
+    setup.run_until(&database, 9).unwrap();
+    setup.watch_recipients(&[0, 1]);
+    let config = setup.create_config(&database, 9);
+    run_with(ServiceConfig { should_prune_addresses: true, ..config }, |_| {}).unwrap();
+    // Receipt 71 is in the third term and to the pruned address. Receipt 10, to address 2, is in the first.
+    let hash = create_receipt(71).transaction_hash;
+    database.execute_sql(&format!("DELETE FROM pawl_credits WHERE transaction_hash = '{hash}'"));
+    setup.watch_recipients(&[0, 1, 2]);
+    setup.run_rescan(&database, 9).unwrap();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(9)));
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use pawl_api::{RecoveredEntry, RecoveryLine};
+use pawl_api::{RecoveredEntry, RecoveryInfo, RecoveryLine};
 use pawl_certificate::{Address, Hash, Receipt, RecoveredTree, RecoveryLink, RecoveryPoint};
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
 use pawl_deposits::{RecoveryConfig, RescanRequest, ServiceConfig};
@@ -20,6 +20,8 @@ test_on_each_database!(
     a_lost_internal_transfer_is_counted,
     rows_from_before_a_recovery_are_missing_until_the_history_restores_them,
     a_database_moves_across_two_recoveries,
+    a_late_deposit_of_the_history_does_not_offset_a_missing_row,
+    a_rescan_omits_the_history_that_the_database_has_skipped,
 );
 
 struct RecoverySetup {
@@ -251,4 +253,42 @@ fn history_yields_the_deposits_after_each_cursor_that_it_contains() {
         assert!(matches!(read_receipts(cursor), Err(RecoveryError::CursorNotOnHistory(_))));
     }
     assert!(matches!(read_receipts(next), Err(RecoveryError::WrongChain { .. })));
+}
+
+fn a_late_deposit_of_the_history_does_not_offset_a_missing_row(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    [&setup.previous, &setup.next].iter().for_each(|chain| chain.watch_recipients(&[0, 1, 3]));
+    setup.previous.run_until(&database, 7).unwrap();
+    setup.run_recovery(&database, Some(2)).unwrap();
+    // Checkpoint 7 is lost, so no history has this row.
+    let hash = create_receipt(71).transaction_hash;
+    database.execute_sql(&format!("DELETE FROM pawl_credits WHERE transaction_hash = '{hash}'"));
+    setup.next.watch_recipients(&[0, 1, 2, 3]);
+    let rescan = Some(RescanRequest::Complete);
+    let config = ServiceConfig { rescan, ..setup.create_config(&database, None) };
+    assert_error(run_with(config, |_| {}), "--accept-missing-rows 1");
+    assert!(database.read_credits().contains(&create_receipt(10)));
+}
+
+fn a_rescan_omits_the_history_that_the_database_has_skipped(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    let config = ServiceConfig { start_height: Some(1), ..setup.next.create_config(&database, 1) };
+    run_with(config, |_| {}).unwrap();
+    for rescan in [RescanRequest::Complete, RescanRequest::FromHeight(1)].map(Some) {
+        run_with(ServiceConfig { rescan, ..setup.create_config(&database, None) }, |_| {}).unwrap();
+        setup.assert_credits(&database, 0);
+    }
+}
+
+#[test]
+fn a_new_database_waits_until_a_node_says_whether_the_chain_is_recovered() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
+    let RecoveryLine::Link(link) = serde_json::from_str(setup.lines.last().unwrap()).unwrap()
+    else {
+        panic!("a history ends with a link")
+    };
+    let info = RecoveryInfo { links: vec![link], has_history: true };
+    setup.next.node.set_recovery_answers([None, Some(info)]);
+    assert_error(setup.next.run_until(&database, 1), "continues the halted chain");
+    assert_eq!(database.read_credits(), []);
 }
