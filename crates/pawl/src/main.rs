@@ -31,6 +31,8 @@ enum Command {
     Signer(commands::signer::Arguments),
     /// Show a node's finality, chain and signer state
     Status(commands::status::Arguments),
+    /// Copy the data directory of a running or stopped node
+    Backup(commands::backup::Arguments),
     /// Credit verified deposits exactly once, into SQLite or PostgreSQL
     Deposits(commands::deposits::Arguments),
     /// Check certificates and deposit proofs offline
@@ -86,6 +88,7 @@ fn main() -> ExitCode {
         Command::Node(arguments) => commands::node::run(arguments),
         Command::Signer(arguments) => commands::signer::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
+        Command::Backup(arguments) => commands::backup::run(arguments),
         Command::Deposits(arguments) => commands::deposits::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),
         Command::Wallet(arguments) => commands::wallet::run(arguments),

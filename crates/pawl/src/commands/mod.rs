@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+pub mod backup;
 pub mod change;
 mod credit_output;
 #[cfg(feature = "lab")]

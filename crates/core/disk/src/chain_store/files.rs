@@ -5,7 +5,7 @@ use std::{
     fs::File,
     io::{self, BufWriter, Write},
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -83,6 +83,13 @@ impl Directory {
             path: data_directory.path.clone(),
             descriptor: data_directory.open_descriptor()?,
         })
+    }
+
+    /// For reading beside the process that has the lock.
+    pub fn open_unlocked(path: &Path) -> StoreResult<Self> {
+        let convert_error =
+            |error| StoreError::from_io(format_args!("data_directory {}", path.display()), &error);
+        Ok(Self { path: path.to_owned(), descriptor: File::open(path).map_err(convert_error)? })
     }
 
     fn describe_file(&self, name: impl Display) -> String {

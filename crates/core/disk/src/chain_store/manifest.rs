@@ -122,8 +122,12 @@ impl SyncMarker {
         write_file(directory, SYNC_MARKER_NAME, &position)
     }
 
+    pub fn read_position(directory: &Directory) -> StoreResult<LogPosition> {
+        Ok(read_file(directory, SYNC_MARKER_NAME)?.1)
+    }
+
     pub fn open(directory: &Directory) -> StoreResult<Self> {
-        let (_, position) = read_file(directory, SYNC_MARKER_NAME)?;
+        let position = Self::read_position(directory)?;
         Ok(Self { file: directory.open_file(SYNC_MARKER_NAME, OFlags::WRONLY)?, position })
     }
 

@@ -4,6 +4,7 @@
 //! receipts, stay in the log file that received them. Threads exist only while a memtable is flushed
 //! or runs are merged. `journal/chain-store.md` has the alternatives and their measurements.
 
+mod backup;
 mod block;
 mod bulk_load;
 mod compaction;
@@ -24,6 +25,7 @@ use std::{ops::RangeInclusive, path::Path, sync::Arc, time::Instant};
 
 use pawl_store::{Batch, Entry, Snapshot, Store, StoreError, StoreReader, StoreResult, Table};
 
+pub use self::backup::back_up_store;
 pub(crate) use self::{
     bulk_load::{TableLoader, estimate_store_bytes},
     manifest::FORMAT_VERSION,

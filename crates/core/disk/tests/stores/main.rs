@@ -1,5 +1,6 @@
 //! Tests of both stores on real files.
 
+mod backup;
 mod chain_store;
 mod file_damage;
 mod guard_store;

@@ -1,0 +1,82 @@
+//! Copies of a store that is being written.
+
+use std::{
+    fs,
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering},
+    thread,
+};
+
+use pawl_disk::{DiskStore, back_up_store};
+use pawl_store::{Batch, Store, StoreReader, Table};
+
+const KEY_COUNT: u64 = 50;
+
+/// Batch `index` adds one row, and overwrites one with a value that stays in the log.
+fn write_batch(store: &DiskStore, index: u64) {
+    let mut batch = Batch::default();
+    batch.put(Table::Accounts, &index.to_be_bytes(), &index);
+    batch.put(Table::Bodies, &(index % KEY_COUNT).to_be_bytes(), &vec![index; 600]);
+    store.write(batch).unwrap();
+}
+
+/// Returns the number of batches in `directory`, which must be a prefix of those written.
+fn count_batches(directory: &Path) -> u64 {
+    let store = DiskStore::open(directory).unwrap();
+    let rows = store.scan(Table::Accounts, &[], usize::MAX).unwrap();
+    let count = rows.len() as u64;
+    assert!(rows.into_iter().map(|row| row.0).eq((0..count).map(u64::to_be_bytes)));
+    for index in count.saturating_sub(KEY_COUNT)..count {
+        let key = (index % KEY_COUNT).to_be_bytes();
+        assert_eq!(<dyn Store>::load(&store, Table::Bodies, &key), Ok(Some(vec![index; 600])));
+    }
+    count
+}
+
+#[test]
+fn backup_during_flushes_and_merges_has_every_earlier_batch() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = directory.path().join("source");
+    let store = DiskStore::open_with_memtable_bytes(&source, 2048..=2048).unwrap();
+    let written_count = AtomicU64::new(0);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for index in 0..3000 {
+                write_batch(&store, index);
+                written_count.store(index + 1, Ordering::SeqCst);
+                if index % 8 == 0 {
+                    store.sync().unwrap();
+                }
+            }
+        });
+        loop {
+            let (is_last, target) = (writer.is_finished(), directory.path().join("copy"));
+            let min_count = written_count.load(Ordering::SeqCst);
+            back_up_store(&source, &target).unwrap();
+            assert!(count_batches(&target) >= min_count);
+            fs::remove_dir_all(target).unwrap();
+            if is_last {
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn damaged_or_missing_source_and_used_target_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = ["source", "target"].map(|name| directory.path().join(name));
+    let get_error = |target: &Path| back_up_store(&source, target).unwrap_err().to_string();
+    assert!(get_error(&target).contains("No such file") && !source.exists() && !target.exists());
+    let store = DiskStore::open_with_memtable_bytes(&source, 1..=1).unwrap();
+    write_batch(&store, 0);
+    store.wait_for_compaction();
+    assert!(get_error(&source).contains("expected a new or empty directory"));
+    let paths = fs::read_dir(&source).unwrap().map(|entry| entry.unwrap().path());
+    let largest_path = paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&largest_path).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(&largest_path, bytes).unwrap();
+    assert!(get_error(&target).contains("checksum"));
+    assert!(!target.join("chain.manifest").exists());
+}
