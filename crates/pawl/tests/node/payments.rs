@@ -40,11 +40,14 @@ fn start_proxy(
         for socket in listener.incoming() {
             let mut reader = BufReader::new(socket.unwrap());
             let headers =
-                (&mut reader).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+                (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
             let lengths =
                 headers.filter_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-            let mut body = vec![0; lengths.max().unwrap()];
-            reader.read_exact(&mut body).unwrap();
+            let mut body = vec![0; lengths.max().unwrap_or(0)];
+            // The wallet closes a connection whose call has timed out.
+            if body.is_empty() || reader.read_exact(&mut body).is_err() {
+                continue;
+            }
             let request: Value = serde_json::from_slice(&body).unwrap();
             let forward = || forward_request(&address, &request);
             let is_intercepted = request["method"] == method;
@@ -53,7 +56,7 @@ fn start_proxy(
             {
                 (response["jsonrpc"], response["id"]) = ("2.0".into(), request["id"].clone());
                 let text = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{response}");
-                reader.get_mut().write_all(text.as_bytes()).unwrap();
+                drop(reader.get_mut().write_all(text.as_bytes()));
             }
         }
     });
