@@ -43,7 +43,7 @@ pub struct Status {
     /// The oldest checkpoint whose receipts the node holds, or 0 if it has pruned none.
     #[serde(default)]
     pub first_retained_height: u64,
-    /// Time since this process last finalized a checkpoint, or started.
+    /// Time since that checkpoint's certified time, and at least since this process finalized it or started.
     pub checkpoint_age_ms: u64,
     pub tip_hash: Hash,
     pub tip_height: u64,
@@ -146,4 +146,7 @@ pub struct RefusedFork {
     /// This node's pivot height and finalized height at the time.
     pub own_tip_height: u64,
     pub finalized_height: u64,
+    /// That time, in Unix milliseconds.
+    #[serde(default)]
+    pub refused_at_ms: u64,
 }

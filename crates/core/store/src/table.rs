@@ -48,7 +48,7 @@ define_tables! {
     Accounts,
     /// Signing key to final stake.
     Stakes,
-    /// Checkpoint height to receipts.
+    /// Checkpoint height to the first chunk of its receipts.
     Receipts,
     /// Transaction hash to its position in the final ledger.
     TransactionIndex,
@@ -106,4 +106,6 @@ define_tables! {
     // RPC.
     /// The checkpoints and transactions of the halted chains that a recovered chain continues.
     RecoveredHistory,
+    /// Checkpoint height and chunk index to a further chunk of receipts; at index 0, all chunks' roots.
+    ReceiptChunks,
 }

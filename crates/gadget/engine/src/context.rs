@@ -21,6 +21,11 @@ pub struct Context<M> {
 }
 
 impl<M> Context<M> {
+    /// For display. No rule but the expiry of trust may depend on it.
+    pub fn get_unix_time(&self) -> Duration {
+        self.checkpoints.certificates.get_unix_time()
+    }
+
     pub fn emit_event(&mut self, event: Event) {
         self.outputs.push_back(Output::Event(event));
     }

@@ -70,6 +70,11 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         }
         let oldest_pivot_time = self.chain.oldest_pivot_time.unwrap_or_default();
         let finality_lag = oldest_pivot_time.saturating_sub(self.confirmation_delay);
+        // A restart or a late download must not make an old checkpoint look new.
+        let certified_age = match reported.time_ms {
+            0 => Duration::ZERO,
+            time_ms => self.context.get_unix_time().saturating_sub(Duration::from_millis(time_ms)),
+        };
         let mut status = Status {
             finality,
             reason,
@@ -83,7 +88,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             finalized_height: finalized.height,
             certified_height: checkpoints.get_certified_height(),
             first_retained_height: checkpoints.certificates.get_first_retained_height(),
-            checkpoint_age_ms: checkpoint_age.as_millis() as u64,
+            checkpoint_age_ms: checkpoint_age.max(certified_age).as_millis() as u64,
             tip_hash: self.tip.hash,
             tip_height: self.tip.height,
             term: checkpoints.get_committee().get_record().term,

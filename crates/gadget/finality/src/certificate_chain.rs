@@ -192,6 +192,10 @@ impl CertificateChain {
         Ok(())
     }
 
+    pub fn get_unix_time(&self) -> Duration {
+        self.unix_time
+    }
+
     pub fn set_unix_time(&mut self, unix_time: Duration) {
         self.unix_time = unix_time;
     }

@@ -4,7 +4,7 @@
 use pawl_certificate::Checkpoint;
 use pawl_store::{Batch, StoreReader, StoreResult, Table};
 
-use crate::{accumulator::prune_path, receipt_tables::load_receipts};
+use crate::{accumulator::prune_path, receipt_tables::delete_receipts};
 
 const FIRST_RETAINED_HEIGHT_KEY: &[u8] = b"retention/v1/first_height";
 
@@ -27,10 +27,7 @@ pub fn prune_checkpoint(
 ) -> StoreResult<()> {
     let (height, key) = (checkpoint.height, checkpoint.height.to_be_bytes());
     if checkpoint.receipt_count > 0 {
-        for receipt in load_receipts(store, height)? {
-            batch.delete(Table::TransactionIndex, &receipt.transaction_hash.0);
-        }
-        batch.delete(Table::Receipts, &key);
+        delete_receipts(store, height, batch)?;
     }
     if height.is_multiple_of(term_length) {
         batch.delete(Table::StakeTables, &(height / term_length - 1).to_be_bytes());

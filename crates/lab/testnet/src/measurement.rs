@@ -64,9 +64,10 @@ pub enum Measurement {
         node: NodeIndex,
         status: TransactionStatus,
     },
-    /// A node of the exchange has served a valid deposit proof.
+    /// A node of the exchange has served a valid deposit proof, and the page that starts at it.
     ProofVerified {
         latency_us: u64,
+        page_latency_us: u64,
     },
     /// The size of a node's data directory at the end.
     DiskUsage {

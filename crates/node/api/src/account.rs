@@ -79,6 +79,19 @@ pub struct TransactionInfo {
     pub halted_chain_id: Option<Hash>,
 }
 
+/// What a transaction says, whether or not it takes effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct TransactionContent {
+    pub sender: Address,
+    pub nonce: u64,
+    /// Null unless it is a transfer, as are `unconfirmed_amount` and `memo`.
+    pub recipient: Option<Address>,
+    pub unconfirmed_amount: Option<Amount>,
+    pub memo: Option<String>,
+    /// Null while it is pending. If several final blocks have it, the first.
+    pub block_hash: Option<Hash>,
+}
+
 /// A transfer that is not final and must not be credited. Its fields differ from a deposit's on purpose.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct UnfinalizedTransfer {

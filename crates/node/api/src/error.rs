@@ -7,9 +7,29 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cursor;
 
-/// The `code` of a JSON-RPC error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ErrorCode {
+macro_rules! define_error_codes {
+    ($($(#[doc = $line:literal])+ $name:ident = $code:literal,)*) => {
+        /// The `code` of a JSON-RPC error.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum ErrorCode {
+            $($(#[doc = $line])+ $name = $code,)*
+        }
+
+        impl ErrorCode {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            /// Returns the variant's documentation.
+            pub fn get_description(self) -> &'static str {
+                match self {
+                    $(Self::$name => concat!($($line),+).trim_start(),)*
+                }
+            }
+        }
+    };
+}
+
+define_error_codes! {
+    /// A parameter is invalid. The message names it.
     InvalidParams = -32602,
     /// The node is stopping.
     Unavailable = -32603,
@@ -19,6 +39,7 @@ pub enum ErrorCode {
     BehindCursor = 1002,
     /// The height or transaction is not final on this node.
     NotFinal = 1003,
+    /// The node is current, and has no such item.
     NotFound = 1004,
     /// The node has seen conflicting certificates and reports no new finality.
     Conflict = 1005,

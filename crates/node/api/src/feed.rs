@@ -109,6 +109,17 @@ pub struct DepositPage {
     pub finality: FinalityState,
 }
 
+/// The result of one step of a search from newer to older checkpoints.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct DepositSearch {
+    /// Newest first, and at most 100 of one checkpoint.
+    pub deposits: Vec<Deposit>,
+    /// The `height` at which to continue, or null if the search has ended.
+    pub next_height: Option<u64>,
+    /// The newest checkpoint that the node reports final.
+    pub checkpoint_height: u64,
+}
+
 /// A certificate and the receipts under its `receipts_root`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CheckpointEntry {

@@ -10,9 +10,13 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::*;
 
-/// The named parameters of one method.
+/// The parameters of one method.
 pub trait Method: JsonSchema + Serialize + DeserializeOwned + Send + 'static {
     const NAME: &'static str;
+    /// In the order of positional parameters, so a new one is appended. Required ones come first.
+    const PARAMETER_NAMES: &'static [&'static str];
+    /// The errors that it returns besides [`COMMON_ERRORS`].
+    const ERRORS: &'static [ErrorCode];
     /// The result; for a subscription, the content of each notification.
     type Output: JsonSchema + Serialize + DeserializeOwned + Clone + Send + 'static;
 }
@@ -22,18 +26,31 @@ pub trait Subscription: Method {
     const UNSUBSCRIBE_NAME: &'static str;
 }
 
+/// The errors that any method may return.
+pub const COMMON_ERRORS: &[ErrorCode] =
+    &[ErrorCode::InvalidParams, ErrorCode::Unavailable, ErrorCode::Syncing, ErrorCode::Conflict];
+
 /// The `method` of every notification.
 pub const NOTIFICATION_NAME: &str = "pawl_subscription";
 
 macro_rules! define_methods {
-    ($($(#[$documentation:meta])* $name:literal $type:ident $fields:tt -> $output:ty;)*) => {$(
+    ($(
+        $(#[$documentation:meta])*
+        $name:literal $type:ident {
+            $($(#[$attribute:meta])* pub $field:ident: $field_type:ty),* $(,)?
+        } -> $output:ty $(| $error:ident)*;
+    )*) => {$(
         $(#[$documentation])*
         #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
         #[serde(deny_unknown_fields)]
-        pub struct $type $fields
+        pub struct $type {
+            $($(#[$attribute])* pub $field: $field_type,)*
+        }
 
         impl Method for $type {
             const NAME: &'static str = $name;
+            const PARAMETER_NAMES: &'static [&'static str] = &[$(stringify!($field)),*];
+            const ERRORS: &'static [crate::ErrorCode] = &[$(crate::ErrorCode::$error),*];
             type Output = $output;
         }
     )*};
@@ -49,14 +66,14 @@ define_methods! {
         pub block: BlockSelector,
         /// Returns an unfinalized block by hash or height even if the node may be behind.
         pub allow_stale: Option<bool>,
-    } -> BlockInfo;
+    } -> BlockInfo | NotFound | Pruned;
 
     /// Returns the headers of consecutive final pivot blocks, in ascending order.
     "pawl_getHeaders" GetHeaders {
         /// The first pivot height, at least 1.
         pub height: u64,
         pub limit: Option<usize>,
-    } -> Vec<Header>;
+    } -> Vec<Header> | NotFinal | Pruned;
 
     /// Returns the epochs of consecutive pivot heights, and the refused forks.
     "pawl_getDag" GetDag {
@@ -66,20 +83,20 @@ define_methods! {
         pub limit: Option<usize>,
         /// Returns the node's own view even if it may be behind.
         pub allow_stale: Option<bool>,
-    } -> DagView;
+    } -> DagView | Pruned;
 
     /// Returns the certificate of a final checkpoint.
     "pawl_getCertificate" GetCertificate {
         /// A checkpoint height, at least 1. The newest by default.
         pub height: Option<u64>,
-    } -> Certificate;
+    } -> Certificate | NotFinal | Pruned;
 
     /// Returns the certificates of consecutive final checkpoints.
     "pawl_getCertificates" GetCertificates {
         /// The first checkpoint height, at least 1.
         pub height: u64,
         pub limit: Option<usize>,
-    } -> Vec<Certificate>;
+    } -> Vec<Certificate> | NotFinal | Pruned;
 
     /// Returns consecutive certificates of one term with their receipts.
     "pawl_getCheckpoints" GetCheckpoints {
@@ -89,23 +106,23 @@ define_methods! {
         pub include_committee: Option<bool>,
         /// How long to wait for `height` to become final; 0 by default.
         pub wait_ms: Option<u64>,
-    } -> CheckpointPage;
+    } -> CheckpointPage | BehindCursor | Pruned;
 
     /// Returns one page of a final checkpoint's receipts.
     "pawl_getReceipts" GetReceipts {
         pub height: u64,
         /// The index of the first receipt; 0 by default.
         pub index: Option<u32>,
-    } -> Vec<Receipt>;
+    } -> Vec<Receipt> | NotFinal | Pruned;
 
     /// Returns the committee record that certifies a checkpoint.
     "pawl_getCommittee" GetCommittee {
         /// A checkpoint height. The next one by default.
         pub height: Option<u64>,
-    } -> CommitteeRecord;
+    } -> CommitteeRecord | NotFinal | Pruned;
 
     /// Returns the stake table that the draw for a term reads.
-    "pawl_getStakeTable" GetStakeTable { pub term: u64 } -> StakeTable;
+    "pawl_getStakeTable" GetStakeTable { pub term: u64 } -> StakeTable | NotFinal | Pruned;
 
     /// Returns the conflicting certificates that the node has seen, or null.
     "pawl_getConflict" GetConflict {} -> Option<ConflictEvidence>;
@@ -120,7 +137,16 @@ define_methods! {
         /// The recipients to return. All by default.
         pub addresses: Option<Vec<Address>>,
         pub limit: Option<usize>,
-    } -> DepositPage;
+    } -> DepositPage | BehindCursor | ScanIncomplete | Pruned | MissingRecoveryHistory;
+
+    /// Returns the newest final transfers to an address, for display. Credit from `pawl_getDeposits`.
+    "pawl_findDeposits" FindDeposits {
+        pub address: Address,
+        /// The checkpoint at which the search starts. The newest by default.
+        pub height: Option<u64>,
+        /// The checkpoint at which it ends at the latest. The oldest retained one by default.
+        pub min_height: Option<u64>,
+    } -> DepositSearch;
 
     /// Returns a proof, which `pawl verify` checks offline, that a transfer is final.
     "pawl_getDepositProof" GetDepositProof {
@@ -131,14 +157,14 @@ define_methods! {
         /// The term of the committee record that the verifier has. The deposit's own by default.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub trusted_term: Option<u64>,
-    } -> DepositProof;
+    } -> DepositProof | NotFinal | NotFound | Pruned | MissingRecoveryHistory;
 
     /// Returns a proof that a checkpoint precedes the committee record of a later term.
     "pawl_getHistoryProof" GetHistoryProof {
         /// A checkpoint height, at least 1.
         pub height: u64,
         pub trusted_term: u64,
-    } -> HistoryProof;
+    } -> HistoryProof | NotFinal | Pruned;
 
     /// Returns pending and mined transfers to an address. They must not be credited.
     "pawl_getUnfinalizedTransfers" GetUnfinalizedTransfers {
@@ -147,7 +173,12 @@ define_methods! {
     } -> Vec<UnfinalizedTransfer>;
 
     /// Returns whether a transaction is pending, mined, final or failed.
-    "pawl_getTransaction" GetTransaction { pub transaction_hash: Hash } -> TransactionInfo;
+    "pawl_getTransaction" GetTransaction { pub transaction_hash: Hash } -> TransactionInfo | NotFound | Pruned | MissingRecoveryHistory;
+
+    /// Returns a transaction's content and a block that has it, for display. It is no proof of finality.
+    "pawl_getTransactionContent" GetTransactionContent {
+        pub transaction_hash: Hash,
+    } -> TransactionContent | NotFound | Pruned;
 
     /// Returns an account's balance, nonce and stake.
     "pawl_getAccount" GetAccount {
@@ -163,7 +194,7 @@ define_methods! {
         pub checkpoint_height: Option<u64>,
         /// Holds the checkpoint's state for further calls, until none has come for 30 s.
         pub hold: Option<bool>,
-    } -> BalancePage;
+    } -> BalancePage | MempoolFull;
 
     /// Returns the stake of a signing key, or null.
     "pawl_getStake" GetStake {
@@ -176,13 +207,14 @@ define_methods! {
     "pawl_sendTransaction" SendTransaction {
         /// The Borsh encoding, in hexadecimal.
         pub transaction: String,
-    } -> SentTransaction;
+    } -> SentTransaction | Pruned | InvalidTransaction | InapplicableTransaction | MempoolFull
+        | DeclinedTransaction | MissingRecoveryHistory;
 
     /// Sends several transactions, in order, and returns one outcome for each.
     "pawl_sendTransactions" SendTransactions {
         /// Borsh encodings, in hexadecimal.
         pub transactions: Vec<String>,
-    } -> Vec<SendOutcome>;
+    } -> Vec<SendOutcome> | MempoolFull;
 
     /// Sends every final transfer after a cursor, in pages that are never empty.
     "pawl_subscribeDeposits" SubscribeDeposits {
@@ -190,7 +222,7 @@ define_methods! {
         pub cursor: Option<Cursor>,
         /// The recipients to return. All by default.
         pub addresses: Option<Vec<Address>>,
-    } -> DepositPage;
+    } -> DepositPage | BehindCursor | Pruned | MissingRecoveryHistory;
 
     /// Sends every certificate from a height, one per notification.
     "pawl_subscribeCertificates" SubscribeCertificates {

@@ -20,14 +20,14 @@ define_methods! {
         pub block: BlockSelector,
         /// Returns an unfinalized block by hash or height even if the node may be behind.
         pub allow_stale: Option<bool>,
-    } -> LinearBlockInfo;
+    } -> LinearBlockInfo | NotFound;
 
     /// Returns the headers of consecutive final blocks, in ascending order.
     "pawl_getHeaders" GetLinearHeaders {
         /// The first height, above the anchor's.
         pub height: u64,
         pub limit: Option<usize>,
-    } -> Vec<BitcoinHeader>;
+    } -> Vec<BitcoinHeader> | NotFinal;
 
     /// Returns the pivot blocks of consecutive heights, and the refused forks.
     "pawl_getDag" GetLinearChain {
@@ -46,7 +46,7 @@ define_methods! {
     "pawl_sendTransaction" SendRawTransaction {
         /// The chain's own serialization, in hexadecimal.
         pub transaction: String,
-    } -> crate::SentTransaction;
+    } -> crate::SentTransaction | DeclinedTransaction;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -376,7 +376,7 @@ async fn send_transaction(
         }
         Err(CallError::Refused { message, .. }) => {
             let status = handle.get_status().await?;
-            Err(create_state_error(&status, ErrorCode::InapplicableTransaction, message))
+            Err(create_state_error(&status, ErrorCode::DeclinedTransaction, message))
         }
         Err(error) => Err(report_unavailable(error)),
     }

@@ -11,10 +11,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::{
     ServedEngine,
     read_queue::{Read, ReadContext},
-    receipt_cache::ReceiptCache,
     submission::{Submission, SubmissionResults, Submitter},
     transport::{Caller, Scheduler},
     view::{NodeView, require_trusted_history},
+    view_source::ViewSource,
 };
 
 /// Lookups that wait for the event loop. Further ones wait in the scheduler, in a fair order.
@@ -32,7 +32,6 @@ pub(crate) enum QueryError {
 }
 
 pub(crate) type QueryResult<T> = Result<T, QueryError>;
-type ViewRequest = oneshot::Sender<Arc<NodeView>>;
 
 /// The number of [`MAX_QUEUED_LOOKUPS`] that a lookup counts as.
 #[derive(Clone, Copy)]
@@ -56,7 +55,7 @@ pub(crate) struct EngineChannels {
 /// What all calls share.
 pub(crate) struct EngineClient {
     channels: EngineChannels,
-    view_requests: mpsc::Sender<ViewRequest>,
+    views: ViewSource,
     lookup_scheduler: Scheduler,
     submitter: Submitter,
 }
@@ -64,32 +63,14 @@ pub(crate) struct EngineClient {
 impl EngineClient {
     /// Starts, on the current runtime, the tasks that merge concurrent requests.
     pub fn start(channels: EngineChannels, store: Arc<dyn Store>) -> Arc<Self> {
-        let (view_requests, queue) = mpsc::channel(1024);
-        tokio::spawn(share_views(queue, channels.views.clone(), store));
+        let views = ViewSource::start(channels.clone(), store);
         let submitter = Submitter::start(channels.submissions.clone());
         let lookup_scheduler = Scheduler::new(MAX_QUEUED_LOOKUPS);
-        Arc::new(Self { channels, view_requests, lookup_scheduler, submitter })
+        Arc::new(Self { channels, views, lookup_scheduler, submitter })
     }
 
     pub fn create_handle(self: &Arc<Self>, caller: Caller) -> EngineHandle {
         EngineHandle { client: self.clone(), caller }
-    }
-}
-
-/// Answers all waiting requests with one view, which is created after each of them (rule R5).
-async fn share_views(
-    mut queue: mpsc::Receiver<ViewRequest>,
-    reads: mpsc::Sender<Read>,
-    store: Arc<dyn Store>,
-) {
-    let (mut requests, receipt_cache) = (Vec::new(), ReceiptCache::default());
-    while queue.recv_many(&mut requests, usize::MAX).await > 0 {
-        let (store, receipt_cache) = (store.clone(), receipt_cache.clone());
-        let create_view = move |context: &mut ReadContext| {
-            Arc::new(NodeView::new(context, store.create_snapshot(), receipt_cache))
-        };
-        let Ok(view) = run_read(&reads, create_view).await else { return };
-        requests.drain(..).for_each(|reply| drop(reply.send(view.clone())));
     }
 }
 
@@ -109,7 +90,7 @@ pub(crate) async fn send_request<R, T>(
 }
 
 /// Runs `read` on the event loop.
-async fn run_read<T: Send + 'static>(
+pub(crate) async fn run_read<T: Send + 'static>(
     queue: &mpsc::Sender<Read>,
     read: impl FnOnce(&mut ReadContext) -> T + Send + 'static,
 ) -> Result<T, RpcError> {
@@ -124,7 +105,7 @@ pub(crate) struct EngineHandle {
 
 impl EngineHandle {
     pub async fn get_view(&self) -> Result<Arc<NodeView>, RpcError> {
-        send_request(&self.client.view_requests, |reply| reply).await
+        self.client.views.get_new_view().await
     }
 
     pub async fn get_status(&self) -> Result<Status, RpcError> {
@@ -141,6 +122,24 @@ impl EngineHandle {
             answer(view)
         };
         self.read_any_view(answer_if_trusted).await
+    }
+
+    /// As [`Self::read_view`], but without a wait for the event loop if a recent view gives a result
+    /// that `is_permanent`, which means that no later checkpoint can contradict it.
+    pub async fn read_final_data<T: Send + 'static>(
+        &self,
+        answer: impl Fn(&NodeView) -> QueryResult<T> + Clone + Send + 'static,
+        is_permanent: impl FnOnce(&T) -> bool,
+    ) -> Result<T, RpcError> {
+        if let Some(view) = self.client.views.find_kept_view() {
+            let answer = answer.clone();
+            match self.caller.run_job(move || answer(&view)).await {
+                Ok(result) if is_permanent(&result) => return Ok(result),
+                // The new view repeats a store error.
+                _ => {}
+            }
+        }
+        self.read_view(answer).await
     }
 
     /// As [`Self::read_view`], but `answer` applies rule C13.

@@ -15,8 +15,8 @@ use crate::{
     engine_handle::{EngineHandle, QueryResult, create_shutdown_error},
     freshness::require_current,
     history::{
-        get_committee, load_certificate, load_certificates, load_receipts, report_absence,
-        resolve_limit,
+        get_committee, iter_receipts, load_certificate, load_certificates, load_receipt_page,
+        report_absence, resolve_limit,
     },
     recovered_history,
     view::NodeView,
@@ -62,7 +62,10 @@ impl DepositScan {
     /// Also returns whether the scan reached the end of the final ledger.
     async fn advance(&mut self, handle: &EngineHandle) -> Result<(DepositPage, bool), RpcError> {
         let scan = self.clone();
-        let (page, is_complete) = handle.read_view(move |view| scan.read_page(view)).await?;
+        let is_permanent =
+            |(page, is_complete): &(DepositPage, bool)| !is_complete || !page.deposits.is_empty();
+        let (page, is_complete) =
+            handle.read_final_data(move |view| scan.read_page(view), is_permanent).await?;
         self.cursor = Some(page.next_cursor);
         Ok((page, is_complete))
     }
@@ -121,24 +124,21 @@ impl DepositScan {
                 }
                 let create_cursor =
                     |count| Cursor::new(&chain_id, height, &certificate.checkpoint_hash, count);
-                let list = load_receipts(view, &certificate)?;
-                for (index, receipt) in (0..).zip(&list.receipts).skip(first_index as usize) {
-                    if self.is_selected(receipt) {
-                        deposits.push(Deposit::new(
-                            &certificate.checkpoint,
-                            index,
-                            receipt.clone(),
-                        ));
-                        if deposits.len() == self.limit {
-                            next_cursor = create_cursor(index + 1);
-                            break 'scan;
-                        }
+                for entry in iter_receipts(view, &certificate, first_index)? {
+                    let (index, receipt) = entry?;
+                    if self.is_selected(&receipt) {
+                        deposits.push(Deposit::new(&certificate.checkpoint, index, receipt));
+                    }
+                    cost += 1;
+                    if deposits.len() == self.limit || cost >= SCAN_BUDGET {
+                        next_cursor = create_cursor(index + 1);
+                        break 'scan;
                     }
                 }
                 let receipt_count = certificate.checkpoint.receipt_count;
                 if receipt_count > 0 || height - next_cursor.checkpoint_height >= SCAN_STEP as u64 {
                     next_cursor = create_cursor(receipt_count);
-                    cost += CHECKPOINT_SCAN_COST + (receipt_count - first_index) as usize;
+                    cost += CHECKPOINT_SCAN_COST;
                 }
                 (height, first_index, cost) = (height + 1, 0, cost + 1);
             }
@@ -197,8 +197,7 @@ fn read_checkpoints(view: &NodeView, parameters: &GetCheckpoints) -> QueryResult
         if receipt_count > MAX_PAGE_RECEIPTS && height > first {
             break;
         }
-        let list = load_receipts(view, &certificate)?;
-        let receipts = list.receipts.iter().take(MAX_PAGE_RECEIPTS).cloned().collect();
+        let receipts = load_receipt_page(view, &certificate, 0)?;
         page.checkpoints.push(CheckpointEntry { certificate, receipts });
         if is_end_of_term {
             break;
@@ -224,7 +223,8 @@ pub(crate) async fn get_checkpoints(
     let (deadline, mut changes) = (Instant::now() + wait, handle.watch_finality());
     loop {
         let parameters = parameters.clone();
-        let result = handle.read_view(move |view| read_checkpoints(view, &parameters)).await;
+        let read_page = move |view: &NodeView| read_checkpoints(view, &parameters);
+        let result = handle.read_final_data(read_page, |page| !page.checkpoints.is_empty()).await;
         let can_improve =
             result.as_ref().map_or_else(is_temporary, |page| page.checkpoints.is_empty());
         if !can_improve || Instant::now() >= deadline {

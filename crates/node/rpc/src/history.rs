@@ -1,16 +1,13 @@
 //! The methods that read certificates, committees and receipts from a snapshot.
 
-use std::sync::Arc;
-
 use pawl_api::{limits::*, methods::*, *};
 use pawl_certificate::{Certificate, CommitteeRecord, Receipt, StakeTable};
-use pawl_chain::ledger::FinalReader;
-use pawl_store::StoreError;
+use pawl_finality::receipt_tables::iter_verified_receipts;
+use pawl_store::{StoreError, StoreResult};
 
 use crate::{
     engine_handle::{EngineHandle, QueryError, QueryResult},
     freshness::{create_state_error, require_current},
-    receipt_cache::VerifiedReceipts,
     retention::{report_pruned, require_retained},
     view::NodeView,
 };
@@ -73,17 +70,23 @@ pub(crate) fn load_certificates(
     Ok(certificates)
 }
 
-pub(crate) fn load_receipts(
+/// Returns the receipts of `certificate` from `first_index`, each with its index.
+pub(crate) fn iter_receipts<'a>(
+    view: &'a NodeView,
+    certificate: &'a Certificate,
+    first_index: u32,
+) -> QueryResult<impl Iterator<Item = StoreResult<(u32, Receipt)>> + 'a> {
+    require_retained(&view.status, certificate.checkpoint.height)?;
+    Ok(iter_verified_receipts(&*view.snapshot, &certificate.checkpoint, first_index))
+}
+
+pub(crate) fn load_receipt_page(
     view: &NodeView,
     certificate: &Certificate,
-) -> QueryResult<Arc<VerifiedReceipts>> {
-    let checkpoint = &certificate.checkpoint;
-    require_retained(&view.status, checkpoint.height)?;
-    let read_receipts = || match checkpoint.receipt_count {
-        0 => Ok(Vec::new()),
-        _ => FinalReader::new(view.snapshot.clone()).get_receipts(checkpoint.height),
-    };
-    Ok(view.receipt_cache.get_receipts(checkpoint, read_receipts)?)
+    first_index: u32,
+) -> QueryResult<Vec<Receipt>> {
+    let entries = iter_receipts(view, certificate, first_index)?.take(MAX_PAGE_RECEIPTS);
+    entries.map(|entry| Ok(entry?.1)).collect()
 }
 
 pub(crate) fn get_certificate(
@@ -106,10 +109,14 @@ pub(crate) fn get_certificates(
     load_certificates(view, parameters.height, limit)
 }
 
-pub(crate) fn get_receipts(view: &NodeView, parameters: GetReceipts) -> QueryResult<Vec<Receipt>> {
-    let list = load_receipts(view, &load_certificate(view, parameters.height)?)?;
-    let index = parameters.index.unwrap_or(0) as usize;
-    Ok(list.receipts.iter().skip(index).take(MAX_PAGE_RECEIPTS).cloned().collect())
+pub(crate) async fn get_receipts(
+    handle: EngineHandle,
+    GetReceipts { height, index }: GetReceipts,
+) -> Result<Vec<Receipt>, RpcError> {
+    let read_page = move |view: &NodeView| {
+        load_receipt_page(view, &load_certificate(view, height)?, index.unwrap_or(0))
+    };
+    handle.read_final_data(read_page, |_| true).await
 }
 
 pub(crate) fn get_committee(

@@ -29,16 +29,17 @@ mod openrpc;
 mod page;
 mod proofs;
 mod read_queue;
-mod receipt_cache;
 mod recovered_history;
 mod refusals;
 mod retention;
 mod routes;
+mod search;
 mod served_engine;
 mod server;
 mod submission;
 mod transport;
 mod view;
+mod view_source;
 
 pub use recovered_history::{load_recovery_info, store_recovered_entries, store_recovery_info};
 pub use served_engine::ServedEngine;

@@ -18,7 +18,10 @@ use crate::{
     retention::{report_unknown, require_complete_history},
 };
 
-fn load_transaction_state(queries: &Queries, hash: &Hash) -> QueryResult<TransactionState> {
+pub(crate) fn load_transaction_state(
+    queries: &Queries,
+    hash: &Hash,
+) -> QueryResult<TransactionState> {
     let describe_transaction = || format!("transaction {hash}");
     let state = queries.mempool.get_transaction_state(queries.ledger, hash)?;
     let state = state.ok_or_else(|| report_unknown(&queries.status, describe_transaction()))?;

@@ -20,6 +20,7 @@ use crate::{
     openrpc::{DescribeMethod, create_document, describe_method, describe_subscription},
     proofs, recovered_history,
     refusals::submit_transactions,
+    search,
     transport::Registry,
     view::NodeView,
 };
@@ -35,6 +36,7 @@ pub(crate) fn register_builtin_methods(builder: &mut RegistryBuilder) {
     builder.add_method(proofs::get_deposit_proof);
     builder.add_method(lookups::get_unfinalized_transfers);
     builder.add_method(lookups::get_transaction);
+    builder.add_method(search::get_transaction_content);
     builder.add_lookup(LookupKind::Point, lookups::get_account);
     let held_states = HeldStates::default();
     builder.add_method(move |handle, parameters| {
@@ -56,12 +58,13 @@ pub(crate) fn create_registry(
     builder.add_read(history::get_certificate);
     builder.add_read(history::get_certificates);
     builder.add_method(feed::get_checkpoints);
-    builder.add_read(history::get_receipts);
+    builder.add_method(history::get_receipts);
     builder.add_read(history::get_committee);
     builder.add_read(history::get_stake_table);
     builder.add_method(history::get_conflict);
     builder.add_read(recovered_history::get_recovery);
     builder.add_method(feed::get_deposits);
+    builder.add_read(search::find_deposits);
     builder.add_read(proofs::get_history_proof);
     register_chain_methods(&mut builder);
     builder.add_subscription(feed::stream_deposits);
@@ -71,7 +74,7 @@ pub(crate) fn create_registry(
     registry.concurrent_method = SendTransaction::NAME;
     let descriptions = Arc::new(descriptions);
     let document = Arc::new(OnceLock::<Arc<RawValue>>::new());
-    registry.add_method("rpc.discover", move |_, _: IgnoredAny| {
+    registry.add_method("rpc.discover", &[], move |_, _: IgnoredAny| {
         let render_document =
             || to_raw_value(&create_document(&descriptions)).expect("a Value is valid JSON").into();
         std::future::ready(Ok(document.get_or_init(render_document).clone()))
@@ -110,7 +113,7 @@ impl RegistryBuilder<'_> {
     ) {
         let client = self.client.clone();
         self.descriptions.push(describe_method::<M>);
-        self.registry.add_method(M::NAME, move |caller, parameters| {
+        self.registry.add_method(M::NAME, M::PARAMETER_NAMES, move |caller, parameters| {
             answer(client.create_handle(caller), parameters)
         });
     }

@@ -5,12 +5,13 @@ use std::ops::Range;
 use pawl_api::{limits::MAX_PROOF_LINK_BYTES, methods::*, *};
 use pawl_certificate::{DepositProof, HandoffProof, Hash, HistoryProof, Receipt};
 use pawl_chain::ledger::FinalReader;
-use pawl_finality::accumulator::load_path;
+use pawl_finality::{accumulator::load_path, receipt_tables::VerifiedChunk};
+use pawl_store::StoreResult;
 use serde::Serialize;
 
 use crate::{
     engine_handle::{EngineHandle, LookupKind, QueryResult},
-    history::{load_certificate, load_committee, load_receipts, report_absence, report_corruption},
+    history::{iter_receipts, load_certificate, load_committee, report_absence, report_corruption},
     lookups::{is_absence, require_final_transaction},
     recovered_history,
     retention::require_retained,
@@ -22,9 +23,8 @@ pub(crate) async fn get_deposit_proof(
     GetDepositProof { transaction_hash: hash, output_index, trusted_term }: GetDepositProof,
 ) -> Result<DepositProof, RpcError> {
     loop {
-        let read =
-            handle.read_view(move |view| find_proof(view, &hash, output_index, trusted_term));
-        if let Some(proof) = read.await? {
+        let read = move |view: &NodeView| find_proof(view, &hash, output_index, trusted_term);
+        if let Some(proof) = handle.read_final_data(read, Option::is_some).await? {
             return Ok(proof);
         }
         // Succeeds only if the transaction became final after the view was created.
@@ -59,9 +59,10 @@ fn find_proof(
     };
     let height = position.checkpoint_height;
     let certificate = load_certificate(view, height)?;
-    let list = load_receipts(view, &certificate)?;
-    let index = select_output(view, &list.receipts, hash, first_index, output_index)?;
-    let receipt = list.receipts[index as usize].clone();
+    let receipts = iter_receipts(view, &certificate, first_index)?;
+    let index = select_output(view, receipts, hash, output_index)?;
+    let (receipt, path) =
+        VerifiedChunk::load(&*view.snapshot, &certificate.checkpoint, index)?.into_proof(index);
 
     let term = view.compute_term(height);
     let trusted_term = trusted_term.unwrap_or(term);
@@ -72,37 +73,41 @@ fn find_proof(
     let history = (trusted_term > term)
         .then(|| get_history_proof(view, GetHistoryProof { height, trusted_term }).map(Box::new))
         .transpose()?;
-    let path = list.tree.get_path(index as usize);
     Ok(Some(DepositProof { receipt, index, path, certificate, handoffs, history, recovery: None }))
 }
 
-/// Returns the index of the receipt for `output_index` of the transaction `hash`, whose first one is at `first_index`.
+/// Returns the index of the receipt for `output_index` of the transaction `hash`, with whose first
+/// receipt `receipts` starts.
 pub(crate) fn select_output(
     view: &NodeView,
-    receipts: &[Receipt],
+    receipts: impl Iterator<Item = StoreResult<(u32, Receipt)>>,
     hash: &Hash,
-    first_index: u32,
     output_index: Option<u32>,
 ) -> QueryResult<u32> {
-    if receipts.get(first_index as usize).is_none_or(|first| first.transaction_hash != *hash) {
-        return Err(report_corruption(format!("receipt {hash}")));
-    }
-    find_output(receipts, first_index, output_index).ok_or_else(|| {
+    find_output(receipts, hash, output_index)?.ok_or_else(|| {
         let message = format!("transaction {hash} has no deposit with this output_index");
         report_absence(&view.status, ErrorCode::NotFound, message)
     })
 }
 
-/// The receipts of a transaction are
-/// consecutive from `first_index`, and one without an `output_index` counts as output 0.
-fn find_output(receipts: &[Receipt], first_index: u32, output_index: Option<u32>) -> Option<u32> {
-    let Some(expected) = output_index else { return Some(first_index) };
-    let receipts = receipts.get(first_index as usize..)?;
-    (first_index..)
-        .zip(receipts)
-        .take_while(|(_, receipt)| receipt.transaction_hash == receipts[0].transaction_hash)
-        .find(|(_, receipt)| receipt.output_index.unwrap_or(0) == expected)
-        .map(|(index, _)| index)
+/// The receipts of a transaction are consecutive, and one without an `output_index` counts as output 0.
+fn find_output(
+    receipts: impl Iterator<Item = StoreResult<(u32, Receipt)>>,
+    hash: &Hash,
+    output_index: Option<u32>,
+) -> QueryResult<Option<u32>> {
+    let mut has_receipt = false;
+    for entry in receipts {
+        let (index, receipt) = entry?;
+        if receipt.transaction_hash != *hash {
+            break;
+        }
+        if output_index.is_none_or(|expected| receipt.output_index.unwrap_or(0) == expected) {
+            return Ok(Some(index));
+        }
+        has_receipt = true;
+    }
+    has_receipt.then_some(None).ok_or_else(|| report_corruption(format!("receipt {hash}")))
 }
 
 /// Rule F20.
@@ -178,9 +183,12 @@ mod tests {
             memo: String::new(),
             output_index,
         });
-        assert_eq!(find_output(&receipts, 0, Some(0)), Some(0));
-        let actual = [None, Some(0), Some(1), Some(3), Some(4)]
-            .map(|output_index| find_output(&receipts, 1, output_index));
+        let find_index = |first_index: usize, output_index| {
+            let entries = (0..).zip(receipts.clone()).skip(first_index).map(Ok);
+            find_output(entries, &receipts[first_index].transaction_hash, output_index).unwrap()
+        };
+        assert_eq!(find_index(0, Some(0)), Some(0));
+        let actual = [None, Some(0), Some(1), Some(3), Some(4)].map(|it| find_index(1, it));
         assert_eq!(actual, [Some(1), None, Some(1), Some(2), None]);
     }
 

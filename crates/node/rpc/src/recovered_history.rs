@@ -181,7 +181,9 @@ pub(crate) fn get_deposit_proof(
     })?;
     let Entry { checkpoint, transactions_hash, path } = load_entry(view, entry_index)?;
     let receipts = load_receipts(view, entry_index)?;
-    let index = select_output(view, &receipts, hash, first_index, output_index)?;
+    let entries = (0..).zip(&receipts).skip(first_index as usize);
+    let entries = entries.map(|(index, receipt)| Ok((index, receipt.clone())));
+    let index = select_output(view, entries, hash, output_index)?;
     let proof = DepositProof::create(RecoveryProof::wrap_checkpoint(checkpoint), &receipts, index);
     let recovery = Some(Box::new(RecoveryProof { link, entry_index, transactions_hash, path }));
     Ok(DepositProof { recovery, ..proof.expect("the index is that of a receipt") })

@@ -7,7 +7,7 @@ use pawl_certificate::Committee;
 use pawl_finality::{certificate_chain::Conflict, history_reader::HistoryReader};
 use pawl_store::Snapshot;
 
-use crate::{freshness::require_current, read_queue::ReadContext, receipt_cache::ReceiptCache};
+use crate::{freshness::require_current, read_queue::ReadContext};
 
 /// Everything up to `status.checkpoint_height` is durable and in `snapshot`. Certificates can
 /// have later heights, which are not final.
@@ -21,11 +21,10 @@ pub(crate) struct NodeView {
     /// Whether the history is shown to lead to the trusted checkpoint, if there is one.
     pub is_trusted: bool,
     pub refused_forks: Vec<RefusedFork>,
-    pub receipt_cache: ReceiptCache,
 }
 
 impl NodeView {
-    pub fn new(context: &ReadContext, snapshot: Snapshot, receipt_cache: ReceiptCache) -> Self {
+    pub fn new(context: &ReadContext, snapshot: Snapshot) -> Self {
         let checkpoints = context.engine.get_checkpoint_chain();
         let certificates = checkpoints.get_certificates();
         Self {
@@ -36,7 +35,6 @@ impl NodeView {
             conflict: certificates.get_conflict().cloned(),
             is_trusted: certificates.is_trusted(),
             refused_forks: context.engine.list_refused_forks(),
-            receipt_cache,
         }
     }
 

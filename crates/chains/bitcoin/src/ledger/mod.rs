@@ -6,10 +6,10 @@ mod stakes;
 use std::collections::BTreeMap;
 
 use bitcoin::Script;
-use pawl_certificate::{Amount, BlockId, Hash, Parameters, Receipt, compute_receipts_root};
+use pawl_certificate::{Amount, BlockId, Hash, Parameters, Receipt};
 use pawl_finality::{
     ExecutionResult,
-    receipt_tables::{index_transaction, write_receipts},
+    receipt_tables::{ChunkRoots, index_transaction, write_receipts},
 };
 use pawl_store::{Batch, StoreResult, Table};
 pub use stakes::StakeOutput;
@@ -112,6 +112,7 @@ pub(crate) struct Execution {
     pub stake_events: Vec<StakeEvent>,
     pub byte_count: usize,
     receipts: Vec<Receipt>,
+    chunk_roots: ChunkRoots,
     /// The transactions that pay no address.
     hashes_without_receipts: Vec<Hash>,
     /// The changed rows of [`Table::ImmatureReceipts`]. An empty list deletes its row.
@@ -148,8 +149,9 @@ impl Execution {
                 stake_events.extend(StakeEvent::extract_events(transaction));
             }
         }
+        let chunk_roots = ChunkRoots::new(&receipts);
         let (receipt_count, receipts_root) =
-            (receipts.len() as u32, compute_receipts_root(&receipts));
+            (receipts.len() as u32, chunk_roots.compute_receipts_root());
         Ok(Self {
             pivot_hash,
             result: ExecutionResult { block_count, receipt_count, receipts_root },
@@ -157,13 +159,14 @@ impl Execution {
             stake_events,
             byte_count,
             receipts,
+            chunk_roots,
             hashes_without_receipts,
             immature_receipts,
         })
     }
 
     pub fn write_receipts(&self, checkpoint_height: u64, batch: &mut Batch) {
-        write_receipts(checkpoint_height, &self.receipts, batch);
+        write_receipts(checkpoint_height, &self.receipts, &self.chunk_roots, batch);
         for hash in &self.hashes_without_receipts {
             index_transaction(checkpoint_height, hash, batch);
         }

@@ -73,6 +73,7 @@ impl BlockRelay {
             tip_height: tip.height,
             own_tip_height,
             finalized_height,
+            refused_at_ms: context.get_unix_time().as_millis() as u64,
         };
         // A fork that grows keeps one entry and one event.
         if self.refused_root.replace(root) == Some(root) {

@@ -1,6 +1,7 @@
 //! The effects of a possible next checkpoint. Rules L6 and L7.
 
-use pawl_certificate::{Hash, Receipt, compute_receipts_root};
+use pawl_certificate::{Hash, Receipt};
+use pawl_finality::receipt_tables::ChunkRoots;
 use pawl_store::StoreResult;
 
 use super::{
@@ -17,6 +18,8 @@ pub(super) struct Candidate {
     block_count: u32,
     pub changes: Changes,
     pub receipts: Vec<Receipt>,
+    /// Set by [`Self::compute_summary`].
+    pub chunk_roots: ChunkRoots,
     pub stake_transaction_hashes: Vec<Hash>,
 }
 
@@ -67,11 +70,12 @@ impl Candidate {
         }
     }
 
-    pub fn compute_summary(&self) -> ExecutionSummary {
+    pub fn compute_summary(&mut self) -> ExecutionSummary {
+        self.chunk_roots = ChunkRoots::new(&self.receipts);
         ExecutionSummary {
             block_count: self.block_count,
             receipt_count: self.receipts.len() as u32,
-            receipts_root: compute_receipts_root(&self.receipts),
+            receipts_root: self.chunk_roots.compute_receipts_root(),
         }
     }
 }

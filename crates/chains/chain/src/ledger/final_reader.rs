@@ -1,7 +1,9 @@
 //! Reads the final state and its history from a store or a snapshot, on any thread.
 
 use pawl_certificate::{Address, Hash, Receipt};
-use pawl_finality::receipt_tables::{FinalPosition, load_position, load_receipts};
+use pawl_finality::receipt_tables::{
+    FinalPosition, complete_receipts, load_position, load_receipts,
+};
 use pawl_store::{Snapshot, StoreResult, Table, decode_value};
 
 use super::{Account, Stake};
@@ -42,7 +44,8 @@ impl FinalReader {
         let entries = self.0.scan(Table::Receipts, &height.to_be_bytes(), limit)?;
         let decode = |(key, value): (Vec<u8>, Vec<u8>)| {
             let height = u64::from_be_bytes(decode_value(Table::Receipts, &key, &key)?);
-            Ok((height, decode_value(Table::Receipts, &key, &value)?))
+            let first_chunk = decode_value(Table::Receipts, &key, &value)?;
+            Ok((height, complete_receipts(&*self.0, height, first_chunk)?))
         };
         entries.into_iter().map(decode).collect()
     }

@@ -91,7 +91,8 @@ impl FinalState {
         handoff: Option<&Handoff>,
         batch: &mut Batch,
     ) -> StoreResult<TermEffects> {
-        let Candidate { mut changes, receipts, stake_transaction_hashes, .. } = candidate;
+        let Candidate { mut changes, receipts, chunk_roots, stake_transaction_hashes, .. } =
+            candidate;
         for (key, stake) in &changes.stakes {
             batch.put(Table::Stakes, &key.0, stake);
         }
@@ -107,7 +108,7 @@ impl FinalState {
         for hash in stake_transaction_hashes {
             index_transaction(checkpoint_height, &hash, batch);
         }
-        write_receipts(checkpoint_height, &receipts, batch);
+        write_receipts(checkpoint_height, &receipts, &chunk_roots, batch);
         self.metadata.checkpoint_height = checkpoint_height;
         self.metadata.add_to_batch(batch);
         Ok(term_effects)

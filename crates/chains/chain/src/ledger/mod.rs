@@ -125,7 +125,7 @@ impl Ledger {
             return Ok(*summary);
         }
         let execute_blocks = || Candidate::execute_blocks(&self.final_state, dag, pivot);
-        let candidate = match self.latest_state.iter_effects(load_block_id(dag, pivot)?) {
+        let mut candidate = match self.latest_state.iter_effects(load_block_id(dag, pivot)?) {
             None => execute_blocks()?,
             Some(blocks) => {
                 let candidate = Candidate::merge_effects(dag, blocks)?;

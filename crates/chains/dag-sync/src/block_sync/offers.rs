@@ -351,6 +351,7 @@ impl OfferTable {
             tip_height: tip.height,
             own_tip_height: mirror.dag.get_tip().height,
             finalized_height: mirror.dag.get_checkpoint().height,
+            refused_at_ms: context.get_unix_time().as_millis() as u64,
         };
         if !self.refused_forks.iter().any(|known| known.tip_hash == tip.hash) {
             if self.refused_forks.len() == MAX_REPORTED_FORKS {

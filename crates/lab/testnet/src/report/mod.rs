@@ -71,6 +71,8 @@ pub struct Report {
     /// The sampled proofs that verified, and the latency of the calls that returned them.
     pub proof_count: usize,
     pub proof_latency_ms: Percentiles,
+    /// That of `pawl_getDeposits` from each of those deposits.
+    pub page_latency_ms: Percentiles,
     #[serde(flatten)]
     pub run: IntervalReport,
     pub windows: BTreeMap<String, IntervalReport>,
@@ -230,6 +232,9 @@ impl Analysis<'_> {
             unverified_count: observations.promises.omissions.len(),
             checked_tip_change_count: observations.checked_tip_change_count,
             proof_count: observations.proof_latencies_ms.len(),
+            page_latency_ms: Percentiles::from_samples(
+                observations.page_latencies_ms.iter().copied(),
+            ),
             proof_latency_ms: Percentiles::from_samples(
                 observations.proof_latencies_ms.iter().copied(),
             ),

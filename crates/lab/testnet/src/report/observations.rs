@@ -63,6 +63,7 @@ pub struct Observations {
     pub checked_tip_change_count: u64,
     pub samples: BTreeMap<NodeIndex, Vec<(u64, Sample)>>,
     pub proof_latencies_ms: Vec<f64>,
+    pub page_latencies_ms: Vec<f64>,
     pub disk_bytes: BTreeMap<NodeIndex, u64>,
     /// By tick.
     pub views: BTreeMap<u64, Vec<View>>,
@@ -204,7 +205,8 @@ impl Reader {
             Measurement::StakeStatus { fault, node, status } => {
                 observations.stake_statuses.push((fault, node, status));
             }
-            Measurement::ProofVerified { latency_us } => {
+            Measurement::ProofVerified { latency_us, page_latency_us } => {
+                observations.page_latencies_ms.push(page_latency_us as f64 / 1e3);
                 observations.proof_latencies_ms.push(latency_us as f64 / 1e3)
             }
             Measurement::DiskUsage { node, byte_count } => {

@@ -12,6 +12,8 @@ const MAX_POINT_COUNT: u64 = 600;
 #[derive(Serialize)]
 pub struct Series {
     version: u32,
+    /// The start of the run. Violations give Unix times.
+    start_unix_us: u64,
     confirmation_delay_s: f64,
     faults: Vec<FaultInterval>,
     /// The times at which a pool released a fork of more than one block.
@@ -23,6 +25,8 @@ pub struct Series {
 #[derive(Serialize)]
 struct FaultInterval {
     name: String,
+    /// The `kind` of its action.
+    kind: serde_json::Value,
     start_s: f64,
     end_s: f64,
 }
@@ -79,11 +83,13 @@ impl Analysis<'_> {
             let range = self.get_fault_range(fault);
             let [start_s, end_s] =
                 [range.start, range.end].map(|it| self.to_run_seconds(it.min(end_us)));
-            FaultInterval { name: fault.name.clone(), start_s, end_s }
+            let kind = serde_json::json!(self.plan.get_action(fault))["kind"].take();
+            FaultInterval { name: fault.name.clone(), kind, start_s, end_s }
         });
         let releases = self.observations.releases.iter().filter(|(.., it)| it.block_count > 1);
         Series {
             version: REPORT_VERSION,
+            start_unix_us: start_us,
             confirmation_delay_s: to_seconds(self.get_delay_us()),
             faults: faults.collect(),
             release_times_s: releases.map(|(time_us, ..)| self.to_run_seconds(*time_us)).collect(),

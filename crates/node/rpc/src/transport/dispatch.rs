@@ -1,9 +1,12 @@
 //! Runs the calls of one HTTP request or WebSocket message.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use futures::{StreamExt, future::join_all, stream};
-use pawl_api::{RpcError, limits::MAX_RESPONSE_BYTES};
+use pawl_api::{RpcError, limits::*};
 use serde_json::value::RawValue;
 
 use super::{
@@ -17,6 +20,9 @@ use super::{
 
 /// Upper bound on the memory of a parsed batch entry, which is many times its text.
 const BATCH_ENTRY_BYTES: usize = 1024;
+/// Leaves room for an error, with its `id`, for each call whose result does not fit.
+const MAX_BATCH_RESULT_BYTES: usize =
+    (MAX_RESPONSE_BYTES - MAX_REQUEST_BYTES - 128 * MAX_BATCH_CALLS) as usize;
 
 struct ParsedCall {
     /// `None` for a notification.
@@ -105,28 +111,37 @@ impl Dispatcher<'_> {
         reservation.set_byte_count(calls.len() * BATCH_ENTRY_BYTES);
         let concurrent_method = self.connection.server.application.registry.concurrent_method;
         let is_concurrent = |call: &ParsedCall| matches!(call.operation, Ok((method, _)) if method == concurrent_method);
-        let mut responses = if calls.iter().all(is_concurrent) {
+        let ids = Vec::from_iter(calls.iter().map(|call| call.id.clone()));
+        let is_full = &AtomicBool::new(false);
+        let responses = if calls.iter().all(is_concurrent) {
             // Without the cooperative budget, all calls start in order and in one poll.
             let responses = join_all(calls.into_iter().map(|call| self.run_call(call)));
             stream::iter(tokio::task::unconstrained(responses).await).boxed()
         } else {
-            let run_call = |call| async {
+            let run_call = |call: ParsedCall| async {
                 // Some calls never wait, and other connections share this thread.
                 tokio::task::yield_now().await;
-                self.run_call(call).await
+                match call.id.is_some() && is_full.load(Ordering::Relaxed) {
+                    true => None,
+                    false => self.run_call(call).await,
+                }
             };
             stream::iter(calls).then(run_call).boxed()
         };
+        let mut responses = responses.zip(stream::iter(ids));
         let mut batch =
             ChargedBuffer::new(Vec::new(), self.connection.create_response_reservation());
-        while let Some(response) = responses.next().await {
-            let Some(response) = response else { continue };
+        while let Some((response, id)) = responses.next().await {
+            let Some(id) = id else { continue };
             batch.append_bytes(if batch.bytes.is_empty() { b"[" } else { b"," });
-            if batch.bytes.len() + response.bytes.len() >= MAX_RESPONSE_BYTES as usize {
-                let error = ProtocolError::OversizedBatchResponse;
-                return Some(create_error(self.connection, RequestId::default(), error));
+            match response.filter(|it| batch.bytes.len() + it.bytes.len() <= MAX_BATCH_RESULT_BYTES)
+            {
+                Some(response) => batch.append_bytes(&response.bytes),
+                None => {
+                    is_full.store(true, Ordering::Relaxed);
+                    batch.append_bytes(&encode_error(id, ProtocolError::OversizedBatchResponse));
+                }
             }
-            batch.append_bytes(&response.bytes);
         }
         (!batch.bytes.is_empty()).then(|| {
             batch.append_bytes(b"]");

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use pawl_api::{ErrorCode, RpcError, limits::*, methods::NOTIFICATION_NAME};
+use pawl_api::{RpcError, limits::*, methods::NOTIFICATION_NAME};
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{DeserializeOwned, IgnoredAny, SeqAccess, Visitor},
@@ -18,11 +18,12 @@ pub(super) type RequestId = Box<RawValue>;
 
 /// The errors that are not those of a method.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(super) enum ProtocolError {
+pub(crate) enum ProtocolError {
     #[error("the request is not valid JSON")]
     Parse = -32700,
     #[error(
-        "expected an object with `jsonrpc` \"2.0\", a string `method` and a string or number `id`"
+        "expected an object with `jsonrpc` \"2.0\", a string `method`, an object or array as `params` and a \
+         string or number `id`"
     )]
     InvalidRequest = -32600,
     #[error("the method does not exist; rpc.discover lists all methods")]
@@ -39,7 +40,7 @@ pub(super) enum ProtocolError {
     OversizedResponse = -32008,
     #[error("the batch exceeds {MAX_BATCH_CALLS} calls")]
     OversizedBatch = -32010,
-    #[error("the batch's response exceeds {MAX_RESPONSE_BYTES} bytes")]
+    #[error("the batch's response exceeds {MAX_RESPONSE_BYTES} bytes; repeat this call")]
     OversizedBatchResponse = -32011,
 }
 
@@ -83,9 +84,11 @@ impl<'a> Request<'a> {
             return Err(RequestId::default());
         }
         let parse_string = |field: Option<&RawValue>| String::deserialize(field?).ok();
+        // A null `params` counts as absent, because many clients send that.
+        let parameters = params.map_or("{}", RawValue::get);
         match (parse_string(jsonrpc).as_deref(), parse_string(method)) {
-            (Some(VERSION), Some(method)) => {
-                Ok(Self { id, method, parameters: params.map_or("{}", RawValue::get) })
+            (Some(VERSION), Some(method)) if parameters.starts_with(['{', '[']) => {
+                Ok(Self { id, method, parameters })
             }
             _ => Err(id.unwrap_or_default()),
         }
@@ -98,40 +101,56 @@ pub(super) fn split_message(bytes: &[u8]) -> Result<(Vec<&RawValue>, bool), Prot
     if !json.get().starts_with('[') {
         return Ok((vec![json], false));
     }
-    Ok((json.deserialize_seq(BatchVisitor).map_err(|_| ProtocolError::Parse)??, true))
+    match json.deserialize_seq(ArrayVisitor).map_err(|_| ProtocolError::Parse)? {
+        None => Err(ProtocolError::OversizedBatch),
+        Some(requests) if requests.is_empty() => Err(ProtocolError::InvalidRequest),
+        Some(requests) => Ok((requests, true)),
+    }
 }
 
-struct BatchVisitor;
+/// Returns the elements of an array, unless there are more than [`MAX_BATCH_CALLS`].
+struct ArrayVisitor;
 
-impl<'a> Visitor<'a> for BatchVisitor {
-    type Value = Result<Vec<&'a RawValue>, ProtocolError>;
+impl<'a> Visitor<'a> for ArrayVisitor {
+    type Value = Option<Vec<&'a RawValue>>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("an array")
     }
 
     fn visit_seq<A: SeqAccess<'a>>(self, mut access: A) -> Result<Self::Value, A::Error> {
-        let mut requests = Vec::new();
-        while let Some(request) = access.next_element()? {
-            if requests.len() == MAX_BATCH_CALLS as usize {
-                return IgnoredAny.visit_seq(access).map(|_| Err(ProtocolError::OversizedBatch));
+        let mut elements = Vec::new();
+        while let Some(element) = access.next_element()? {
+            if elements.len() == MAX_BATCH_CALLS as usize {
+                return IgnoredAny.visit_seq(access).map(|_| None);
             }
-            requests.push(request);
+            elements.push(element);
         }
-        Ok(if requests.is_empty() { Err(ProtocolError::InvalidRequest) } else { Ok(requests) })
+        Ok(Some(elements))
     }
 }
 
-pub(super) fn parse_parameters<T: DeserializeOwned>(text: &str) -> Result<T, RpcError> {
-    let text = match text {
-        _ if text.starts_with('{') => text,
-        _ if serde_json::from_str::<[(); 0]>(text).is_ok() => "{}",
+/// Returns the object that has the elements of the array `text` under `names`.
+fn name_parameters(text: &str, names: &[&str]) -> Result<String, RpcError> {
+    let values = match serde_json::Deserializer::from_str(text).deserialize_seq(ArrayVisitor) {
+        Ok(Some(values)) if values.len() <= names.len() => values,
         _ => {
-            let message = "`params` must be an object: parameters are passed by name";
-            return Err(RpcError::new(ErrorCode::InvalidParams, message));
+            let reason = format!("expected at most the {} values {names:?}", names.len());
+            return Err(RpcError::for_parameter("params", reason));
         }
     };
-    let mut deserializer = serde_json::Deserializer::from_str(text);
+    let members = names.iter().zip(values).map(|(name, value)| format!("\"{name}\":{value}"));
+    Ok(format!("{{{}}}", Vec::from_iter(members).join(",")))
+}
+
+/// `text` is an object, or an array in the order of `names`.
+pub(super) fn parse_parameters<T: DeserializeOwned>(
+    text: &str,
+    names: &[&str],
+) -> Result<T, RpcError> {
+    let named_text = text.starts_with('[').then(|| name_parameters(text, names)).transpose()?;
+    let mut deserializer =
+        serde_json::Deserializer::from_str(named_text.as_deref().unwrap_or(text));
     serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
         let [path, reason] = [error.path().to_string(), error.inner().to_string()]
             .map(|text| format!("{text:.MAX_ERROR_CHARACTERS$}"));

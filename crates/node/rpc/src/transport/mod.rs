@@ -19,6 +19,7 @@ pub use access::{AllowedHost, AllowedOrigin};
 pub(crate) use caller::Caller;
 pub use config::RpcConfig;
 pub(crate) use listener::{Application, start_listener};
+pub(crate) use message::ProtocolError;
 pub(crate) use registry::Registry;
 pub(crate) use scheduler::{Permit, Scheduler};
 

@@ -41,6 +41,7 @@ impl Registry {
     pub fn add_method<P, T, F>(
         &mut self,
         name: &'static str,
+        parameter_names: &'static [&'static str],
         answer: impl Fn(Caller, P) -> F + Clone + Send + Sync + 'static,
     ) where
         P: DeserializeOwned + Send + 'static,
@@ -48,7 +49,7 @@ impl Registry {
         F: Future<Output = Result<T, RpcError>> + Send,
     {
         self.add_parser(name, move |text| {
-            let (parameters, answer) = (parse_parameters(text)?, answer.clone());
+            let (parameters, answer) = (parse_parameters(text, parameter_names)?, answer.clone());
             let call = async move |caller: Caller, id| {
                 let result = caller.wait_for_result(answer(caller.clone(), parameters)).await;
                 caller.serialize_message(Response::new(id, result)).await
@@ -67,7 +68,8 @@ impl Registry {
         F: Future<Output = Result<S, RpcError>> + Send,
     {
         self.add_parser(M::NAME, move |text| {
-            let (parameters, open_stream) = (parse_parameters(text)?, open_stream.clone());
+            let (parameters, open_stream) =
+                (parse_parameters(text, M::PARAMETER_NAMES)?, open_stream.clone());
             let subscribe = async move |caller: Caller, id| {
                 let items = caller.wait_for_result(open_stream(caller.clone(), parameters)).await?;
                 let notifications = stream::unfold(
@@ -89,9 +91,7 @@ impl Registry {
             struct Parameters {
                 subscription: u64,
             }
-            // The first alternative also reads `[id]`.
-            let Parameters { subscription } =
-                serde_json::from_str(text).or_else(|_| parse_parameters(text))?;
+            let Parameters { subscription } = parse_parameters(text, &["subscription"])?;
             Ok(Operation::Unsubscribe { method: M::NAME, subscription })
         });
     }

@@ -18,7 +18,7 @@ use crate::node::TestNode;
 const TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_UNSENT_BYTES: usize = 4 << 20;
 /// `rpc.discover` calls whose results total between a quarter and half of `MAX_UNSENT_BYTES`.
-const CALL_COUNT: usize = 30;
+const CALL_COUNT: usize = 18;
 const UPLOAD_BYTES: usize = 500_000;
 
 type Socket = Compat<TcpStream>;

@@ -17,7 +17,10 @@ use pawl_inline_host::{InlineEngine, create_hello};
 use pawl_rpc::{RpcConfig, RpcServer};
 use pawl_signer::{BlsSecretKey, SecretKey, create_registration};
 use pawl_store::{Batch, Entry, MemoryStore, Snapshot, Store, StoreReader, StoreResult, Table};
-use tokio::{sync::Notify, task::JoinSet};
+use tokio::{
+    sync::{Notify, watch},
+    task::JoinSet,
+};
 
 pub const TERM_LENGTH: u64 = 4;
 const NOW: Duration = Duration::ZERO;
@@ -77,6 +80,8 @@ pub struct TestNode {
     engine: Arc<Mutex<InlineEngine>>,
     has_outputs: Arc<Notify>,
     pub event_loop: JoinSet<()>,
+    /// While true, the event loop serves nothing.
+    pub is_paused: watch::Sender<bool>,
 }
 
 pub fn get_signing_key() -> BlsSecretKey {
@@ -142,10 +147,21 @@ impl TestNode {
         let server = RpcServer::start(&rpc_config, store.clone()).await.unwrap();
         let (address, has_outputs) = (server.get_local_address(), Arc::<Notify>::default());
         let mut event_loop = JoinSet::new();
-        event_loop.spawn(run_event_loop(server, engine.clone(), has_outputs.clone()));
+        let (is_paused, receiver) = watch::channel(false);
+        event_loop.spawn(run_event_loop(server, engine.clone(), has_outputs.clone(), receiver));
         let client = Client::new(&format!("http://{address}")).unwrap();
         let chain_id = genesis.compute_chain_id();
-        Self { client, address, chain_id, store, counters, engine, has_outputs, event_loop }
+        Self {
+            client,
+            address,
+            chain_id,
+            store,
+            counters,
+            engine,
+            has_outputs,
+            event_loop,
+            is_paused,
+        }
     }
 
     fn handle_input(&self, input: Input) {
@@ -267,12 +283,14 @@ async fn run_event_loop(
     mut server: RpcServer,
     engine: Arc<Mutex<InlineEngine>>,
     has_outputs: Arc<Notify>,
+    mut is_paused: watch::Receiver<bool>,
 ) {
     loop {
         tokio::select! {
             () = server.wait_for_requests() => {}
             () = has_outputs.notified() => {}
         }
+        drop(is_paused.wait_for(|is_paused| !is_paused).await);
         let mut engine = engine.lock().unwrap();
         let render_metrics =
             |status: &pawl_api::Status| format!("height {}\n", status.checkpoint_height);

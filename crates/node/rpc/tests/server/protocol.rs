@@ -19,6 +19,21 @@ async fn malformed_requests_get_the_standard_error_and_id() {
         (r#"{"jsonrpc":"2.0","method":1}"#, -32600, json!(null)),
         (r#"{"jsonrpc":"1.0","id":"a","method":"pawl_getStatus"}"#, -32600, json!("a")),
         (r#"{"jsonrpc":"2.0","id":[1],"method":"pawl_getStatus"}"#, -32600, json!(null)),
+        (r#"{"jsonrpc":"2.0","id":true,"method":"pawl_getStatus"}"#, -32600, json!(null)),
+        (r#"{"id":2,"method":"pawl_getStatus"}"#, -32600, json!(2)),
+        (r#"{"jsonrpc":2.0,"id":2,"method":"pawl_getStatus"}"#, -32600, json!(2)),
+        (r#"{"jsonrpc":"2.0","id":2,"Method":"pawl_getStatus"}"#, -32600, json!(2)),
+        (r#"{"jsonrpc":"2.0","id":2,"method":"pawl_getStatus","params":3}"#, -32600, json!(2)),
+        (r#"{"jsonrpc":"2.0","method":"pawl_getStatus","params":"bar"}"#, -32600, json!(null)),
+        (
+            r#"{"jsonrpc":"2.0","id":2,"method":"pawl_getBlock","params":[0,true,1]}"#,
+            -32602,
+            json!(2),
+        ),
+        (r#"{"jsonrpc":"2.0","id":2,"method":"pawl_getBlock"}"#, -32602, json!(2)),
+        (r#"{"jsonrpc":"2.0","id":"","method":"PAWL_GETSTATUS"}"#, -32601, json!("")),
+        (r#"{"jsonrpc":"2.0","id":2,"method":"rpc.absent"}"#, -32601, json!(2)),
+        (r#"{"jsonrpc":"2.0","id":2,"method":"pawl_getStatus"} 1"#, -32700, json!(null)),
         (r#"{"jsonrpc":"2.0","id":-1.5,"method":"absent"}"#, -32601, json!(-1.5)),
         (r#"{"jsonrpc":"2.0","id":null,"method":"pawl_subscribeDeposits"}"#, -32004, json!(null)),
     ] {
@@ -26,7 +41,76 @@ async fn malformed_requests_get_the_standard_error_and_id() {
         let response: Value = serde_json::from_str(&body).unwrap();
         assert_eq!(response["error"]["code"], expected_code, "{request}");
         assert_eq!(response.get("id"), Some(&expected_id), "{request}");
+        assert!(response["jsonrpc"] == "2.0" && response["error"]["message"].is_string());
+        assert_eq!(response.get("result"), None);
     }
+}
+
+#[tokio::test]
+async fn response_repeats_the_id_exactly_and_has_a_null_result() {
+    let node = TestNode::start().await;
+    for id in ["null", "0", "1e3", "123456789012345678901234567890", r#""\u00e9 \"""#] {
+        for parameters in ["", r#","params":{}"#, r#","params":[ ]"#, r#","params":null"#] {
+            let request = format!(
+                r#" {{"method":"pawl_getConflict","id":{id},"jsonrpc":"2.0"{parameters}}}"#
+            );
+            let expected = format!(r#"{{"jsonrpc":"2.0","id":{id},"result":null}}"#);
+            assert_eq!(send_http(&node, "POST /", request.len(), &request).await, (200, expected));
+        }
+    }
+}
+
+#[tokio::test]
+async fn parameters_by_position_equal_those_by_name() {
+    let node = TestNode::start().await;
+    (0..3).for_each(|_| drop(node.finalize_transactions(&[])));
+    let call =
+        async |parameters| post_json(&node, create_call("pawl_getCertificates", parameters)).await;
+    for (values, members, count) in [
+        (json!([2]), json!({ "height": 2 }), Some(2)),
+        (json!([2, 1]), json!({ "limit": 1, "height": 2 }), Some(1)),
+        (json!([]), json!({}), None),
+    ] {
+        let response = call(values).await;
+        assert_eq!(response["result"].as_array().map(Vec::len), count);
+        assert_eq!(response, call(members).await);
+    }
+}
+
+/// The batches of section 7 of the specification.
+#[tokio::test]
+async fn batch_has_one_response_for_each_entry_that_is_no_notification() {
+    let node = TestNode::start().await;
+    let create_notification = |method| json!({ "jsonrpc": "2.0", "method": method });
+    let notifications = ["absent", "pawl_getBlock", "pawl_subscribeDeposits", "pawl_getStatus"];
+    let notifications = notifications.map(create_notification);
+    for body in notifications.iter().chain([&json!(notifications)]).map(Value::to_string) {
+        assert_eq!(send_http(&node, "POST /", body.len(), &body).await, (204, String::new()));
+    }
+    let call = |id, method| json!({ "jsonrpc": "2.0", "id": id, "method": method });
+    for (batch, expected) in [
+        (json!([1]), json!([[null, -32600]])),
+        (json!([1, [], null]), json!([[null, -32600], [null, -32600], [null, -32600]])),
+        (
+            json!([call("1", "pawl_getStatus"), notifications[0], { "foo": "boo" }, call("5", "foo.get")]),
+            json!([["1", null], [null, -32600], ["5", -32601]]),
+        ),
+    ] {
+        let responses = post_json(&node, batch).await;
+        let summarize = |response: &Value| json!([response["id"], response["error"]["code"]]);
+        assert_eq!(Value::from_iter(responses.as_array().unwrap().iter().map(summarize)), expected);
+    }
+}
+
+#[tokio::test]
+async fn oversized_batch_response_keeps_its_first_results_and_every_id() {
+    let node = TestNode::start().await;
+    let batch = (0..1000).map(|id| json!({ "jsonrpc": "2.0", "id": id, "method": "rpc.discover" }));
+    let responses = post_json(&node, batch.collect()).await;
+    assert!(responses.to_string().len() <= pawl_api::limits::MAX_RESPONSE_BYTES as usize);
+    let ids = responses.as_array().unwrap().iter().map(|response| response["id"].as_u64().unwrap());
+    assert!(ids.eq(0..1000));
+    assert!(responses[0]["result"].is_object() && responses[999]["error"]["code"] == -32011);
 }
 
 #[tokio::test]

@@ -180,3 +180,45 @@ async fn held_checkpoint_keeps_its_balances_while_later_ones_become_final() {
     assert_eq!(get_balances(None, None).await.unwrap(), (4, 4, 6));
     assert!(get_balances(Some(3), None).await.unwrap_err().has_code(ErrorCode::InvalidParams));
 }
+
+#[tokio::test]
+async fn transaction_content_names_its_block_once_it_is_mined() {
+    let node = TestNode::start().await;
+    let transfers = [0, 1, 2].map(|nonce| node.create_transfer(nonce, 9));
+    let get_content = async |index: usize| {
+        let transaction_hash = transfers[index].get_hash();
+        node.client.call(GetTransactionContent { transaction_hash }).await
+    };
+    assert!(get_content(0).await.unwrap_err().has_code(ErrorCode::NotFound));
+    node.client.send_transaction(&transfers[0]).await.unwrap();
+    let content = get_content(0).await.unwrap();
+    assert_eq!((content.recipient, content.block_hash), (Some(Address([9; 32])), None));
+    let block_hashes = [0, 1, 2].map(|index| node.mine_block(&transfers[index..=index]));
+    for is_final in [false, true] {
+        if is_final {
+            node.certify_checkpoint(node.create_checkpoint(&transfers));
+        }
+        for (index, block_hash) in block_hashes.into_iter().enumerate() {
+            let content = get_content(index).await.unwrap();
+            assert_eq!((content.nonce, content.block_hash), (index as u64, Some(block_hash)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn deposit_search_goes_from_newer_to_older_checkpoints() {
+    let node = TestNode::start().await;
+    for nonces in [0..4, 4..4, 4..304, 304..308] {
+        let transfers = nonces.map(|nonce| node.create_transfer(nonce, nonce as u8 % 2));
+        node.finalize_transactions(&Vec::from_iter(transfers));
+    }
+    let search = async |height, min_height| {
+        let parameters = FindDeposits { address: Address([1; 32]), height, min_height };
+        let result = node.client.call(parameters).await.unwrap();
+        (Vec::from_iter(result.deposits.iter().map(|it| it.receipt.amount.0)), result.next_height)
+    };
+    assert_eq!(search(None, None).await, ((106..=308).rev().step_by(2).collect(), Some(2)));
+    assert_eq!(search(Some(2), None).await, (vec![4, 2], None));
+    assert_eq!(search(Some(u64::MAX), Some(4)).await, (vec![308, 306], None));
+    assert_eq!(search(None, Some(5)).await, (vec![], None));
+}

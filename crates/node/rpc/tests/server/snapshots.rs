@@ -1,10 +1,11 @@
 //! History is read from snapshots, off the event loop, and checked against its certificates.
 
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
-use pawl_api::{ErrorCode, methods::*};
+use pawl_api::{Cursor, ErrorCode, methods::*};
 use pawl_store::{Batch, Table};
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::{
     node::{TestNode, create_receipt},
@@ -36,19 +37,46 @@ async fn event_loop_reads_no_row_for_history_methods() {
 }
 
 #[tokio::test]
-async fn proofs_of_a_large_checkpoint_share_its_receipt_list() {
+async fn proofs_and_pages_of_a_large_checkpoint_read_only_their_chunks() {
     let node = TestNode::start().await;
-    let transfers = Vec::from_iter((0..1025).map(|nonce| node.create_transfer(nonce, 1)));
-    node.finalize_transactions(&transfers);
-    let hashes = Vec::from_iter(transfers.iter().step_by(32).map(|transfer| transfer.get_hash()));
+    let transfers = Vec::from_iter((0..1100).map(|nonce| node.create_transfer(nonce, 1)));
+    let certificate = node.finalize_transactions(&transfers);
+    let hashes =
+        Vec::from_iter(transfers[1024..].iter().step_by(3).map(|transfer| transfer.get_hash()));
     let proofs =
         futures::future::join_all(hashes.iter().map(|hash| node.client.get_deposit_proof(*hash)))
             .await;
     for (proof, hash) in proofs.into_iter().map(Result::unwrap).zip(&hashes) {
         assert_eq!((proof.verify_path(), proof.receipt.transaction_hash), (Ok(()), *hash));
     }
-    // An entry can expire on a loaded machine.
-    assert!((1..8).contains(&node.counters.receipt_reads.load(Ordering::Relaxed)));
+    let get_hashes = async |index| {
+        let cursor = Some(Cursor::new(&node.chain_id, 1, &certificate.checkpoint_hash, index));
+        let page = node.client.call(GetDeposits { cursor, addresses: None, limit: None }).await;
+        let receipts = node.client.call(GetReceipts { height: 1, index: Some(index) }).await;
+        let receipts = receipts.unwrap();
+        assert!(page.unwrap().deposits.iter().map(|it| &it.receipt).eq(&receipts));
+        Vec::from_iter(receipts.iter().map(|receipt| receipt.transaction_hash))
+    };
+    let hashes = Vec::from_iter(transfers.iter().map(|transfer| transfer.get_hash()));
+    assert_eq!(get_hashes(1050).await, hashes[1050..]);
+    assert_eq!(node.counters.receipt_reads.load(Ordering::Relaxed), 0, "reads of chunk 0");
+    assert_eq!(get_hashes(1000).await, hashes[1000..]);
+}
+
+#[tokio::test]
+async fn final_data_needs_no_event_loop_and_an_empty_page_does() {
+    let node = TestNode::start().await;
+    let transfers = [0, 1].map(|nonce| node.create_transfer(nonce, 1));
+    let get_page = |cursor| GetDeposits { cursor, addresses: None, limit: None };
+    for (index, transfer) in transfers.iter().enumerate() {
+        node.finalize_transactions(std::slice::from_ref(transfer));
+        assert_eq!(node.client.call(get_page(None)).await.unwrap().deposits.len(), index + 1);
+    }
+    node.is_paused.send_replace(true);
+    let page = node.client.call(get_page(None)).await.unwrap();
+    node.client.get_deposit_proof(transfers[1].get_hash()).await.unwrap();
+    let empty_page = node.client.call(get_page(Some(page.next_cursor)));
+    assert!(timeout(Duration::from_millis(200), empty_page).await.is_err());
 }
 
 #[tokio::test]

@@ -85,7 +85,7 @@ async fn parameter_errors_name_the_field() {
     for (method, parameters, expected) in [
         ("pawl_getBlock", json!({ "block": "safe" }), "`block`"),
         ("pawl_getBlock", json!({}), "`block`"),
-        ("pawl_getBlock", json!(["latest"]), "by name"),
+        ("pawl_getBlock", json!(["latest", true, 1]), "at most the 2 values"),
         ("pawl_getCertificate", json!({ "height": -1 }), "`height`"),
         ("pawl_getCertificate", json!({ "height": 0 }), "`height`"),
         ("pawl_getCheckpoints", json!({ "height": 0 }), "`height`"),
@@ -210,15 +210,16 @@ async fn every_method_matches_the_openrpc_document() {
         "block": "latest", "cursor": null, "height": 1, "include_committee": true, "index": 0,
         "limit": 5, "public_key": get_signing_key().get_public_key(), "term": 0, "wait_ms": 0,
         "transaction": encode_transfer(&node, 3), "transaction_hash": transfers[1].get_hash(),
-        "transactions": [encode_transfer(&node, 4)], "trusted_term": 1,
+        "transactions": [encode_transfer(&node, 4)], "trusted_term": 1, "min_height": 1,
     });
     let reference = include_str!("../../../../../docs/rpc.md");
     let methods = document["methods"].as_array().unwrap();
-    assert_eq!(methods.len(), 26);
+    assert_eq!(methods.len(), 28);
     for method in methods {
         let name = method["name"].as_str().unwrap();
         assert!(reference.contains(&format!("`{name}`")), "docs/rpc.md lacks {name}");
         assert!(method["description"].is_string(), "{name}");
+        assert!(!method["errors"].as_array().unwrap().is_empty(), "{name}");
         if name.starts_with("pawl_unsubscribe") {
             assert_valid(&method["result"], &client.request(name, rpc_params![0]).await.unwrap());
             continue;
