@@ -1,13 +1,22 @@
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { MARKUP, openPage, outputDirectory, runPawl, saveScreenshot, startPawl, TEST_OPTIONS } from "./support.js";
+import {
+  checkPhoneLayout,
+  MARKUP,
+  openPage,
+  outputDirectory,
+  runPawl,
+  saveScreenshot,
+  startPawl,
+  TEST_OPTIONS,
+} from "./support.js";
 
 const RECIPIENT = `0x${"ab".repeat(32)}`;
 /** The unfinalized blocks of a 180 s delay at 2 blocks/s. */
@@ -105,18 +114,21 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
 
   await context.test("shows a final deposit's memo as text, and offers a proof that verifies", async () => {
     finalHash = await sendTransfer(1234, `${MARKUP}\u202e`, "final");
-    await submitLookup(page, ` ${finalHash.toUpperCase()} `);
+    await submitLookup(page, ` “${finalHash.toUpperCase().replace(/.{40}/, "$& \u200b")}”, `);
     await result.locator(".badge.final").waitFor();
     assert.equal(await result.locator(".memo").textContent(), JSON.stringify(MARKUP).replace(/"$/, '\\u{202e}"'));
-    assert.match(await result.textContent(), /Amount1,234/);
-    const [download] = await Promise.all([page.waitForEvent("download"), result.locator("a").click()]);
-    const proofPath = await download.path();
-    const { height } = JSON.parse(readFileSync(proofPath)).certificate.checkpoint;
-    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "pawl_getCommittee", params: { height } });
-    const response = await fetch(url, { method: "POST", headers: { "content-type": "application/json" }, body });
-    const committeePath = join(directory, "signing-committee.json");
-    writeFileSync(committeePath, await response.text());
-    assert.match(await runPawl("verify", "--committee", committeePath, proofPath), new RegExp(finalHash));
+    const text = await result.textContent();
+    assert.match(
+      text,
+      new RegExp(`Amount1,234Recipient${RECIPIENT}.*Block0x\\w{64} at height.*CreditableSince \\d{4}-`),
+    );
+    for (const link of await result.locator("a").all()) {
+      const [download] = await Promise.all([page.waitForEvent("download"), link.click()]);
+      await download.saveAs(join(outputDirectory, download.suggestedFilename()));
+    }
+    const [program, ...args] = (await result.locator(".command").textContent()).split(" ");
+    assert.equal(program, "pawl");
+    assert.match(await runPawl(...args), new RegExp(finalHash));
     await saveScreenshot(page, "final-deposit");
   });
 
@@ -125,14 +137,65 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
     assert.match(await result.textContent(), /^Expected a transaction hash/);
   });
 
+  await context.test("describes a signer's key", async () => {
+    await submitLookup(page, `"${nodes[1].public_key}"`);
+    await waitForText(result, "dl", /Stake[\d,]+Seats\d+, included in \d+ of/);
+  });
+
+  await context.test("continues the search for an address to the oldest checkpoint", async (subtest) => {
+    // Each step covers no checkpoint but its first, and the first step none.
+    subtest.after(() => page.unrouteAll({ behavior: "wait" }));
+    await page.route(`${url}/`, async (route) => {
+      const request = route.request().postDataJSON();
+      if (request?.method !== "pawl_findDeposits" || request.params.min_height > 1) return route.fallback();
+      const { height } = request.params;
+      request.params.min_height = height ?? 1e9;
+      const json = await (await route.fetch({ postData: request })).json();
+      json.result.next_height = height ? height - 1 || null : json.result.checkpoint_height;
+      await route.fulfill({ json });
+    });
+    await submitLookup(page, RECIPIENT);
+    await waitForText(result, "p", "No older deposit since genesis");
+    assert.equal(await result.locator("tr", { hasText: finalHash }).count(), 1);
+  });
+
+  await context.test("says when finality is late, and when defense is on", async (subtest) => {
+    await rewriteAnswers(subtest, "pawl_getStatus", (json) =>
+      Object.assign(json.result, { finality: "advancing", finality_lag_ms: 240_000, is_defending: true }),
+    );
+    await waitForText(page, "#reason", "240 s late");
+    assert.equal(await page.title(), "late · pawl node");
+    assert.match(await page.textContent("#defense"), /^Defense is on/);
+    await saveScreenshot(page, "late");
+  });
+
+  await context.test("in a hidden tab, shows only a bad state in the title", async (subtest) => {
+    const setHidden = (value) =>
+      page.evaluate((value) => {
+        Object.defineProperty(document, "hidden", { value, configurable: true });
+        document.dispatchEvent(new Event("visibilitychange"));
+      }, value);
+    await waitForText(page, "#finality", "advancing");
+    await setHidden(true);
+    assert.equal(await page.title(), "pawl node");
+    await rewriteAnswers(subtest, "pawl_getStatus", (json) => Object.assign(json.result, { finality: "paused" }));
+    await page.waitForFunction(() => document.title === "paused · pawl node");
+    await setHidden(false);
+  });
+
   await context.test("in a pause, never shows a mined deposit as final", async () => {
     // Two of four equal stakes hold about half of the seats, far from a quorum.
     await Promise.all(processes.slice(2).map((node) => node.stop()));
-    await waitForText(page, "#finality", "paused");
+    await waitForText(page, "#reason", "No quorum");
+    await waitForText(page, ".outdated #quorum", "has seen no quorum");
     minedHash = await sendTransfer(77, `FINAL ${MARKUP}`, "mined");
     await submitLookup(page, minedHash);
     await waitForText(result, ".badge", "not final: mined");
     assert.equal(await result.locator(".final, a").count(), 0);
+    assert.match(
+      await result.textContent(),
+      new RegExp(`Unconfirmed amount77Recipient${RECIPIENT}.*Block0x\\w{64} at height.*Not before finality resumes`),
+    );
     await submitLookup(page, RECIPIENT);
     await waitForText(result, "tr", minedHash);
     assert.match(await result.textContent(), /final balance is 1,234\./);
@@ -188,29 +251,45 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
     );
     await waitForText(page, "#reason", MARKUP);
     await submitLookup(page, finalHash);
-    await waitForText(result, ".badge", "not final: unknown");
+    await waitForText(result, ".badge", /^unknown$/);
+  });
+
+  await context.test("keeps the checkpoint's age across a restart, also in the metric", async () => {
+    const readAge = async () => {
+      const text = await (await fetch(`${url}/metrics`).catch(() => null))?.text();
+      return Number(/^pawl_checkpoint_age_seconds (\S+)/m.exec(text)?.[1] ?? (await setTimeout(100).then(readAge)));
+    };
+    const age = await readAge();
+    await processes[0].stop();
+    processes[0] = startNode(nodes[0]);
+    assert.ok(age > 4 && (await readAge()) >= age);
   });
 
   await context.test("shows the mined deposit as final once the quorum returns", async () => {
     await submitLookup(page, minedHash);
-    await waitForText(result, ".badge", "not final: mined");
+    await waitForText(result, ".badge", /not final: mined|unknown/);
     nodes.slice(2).forEach(startNode);
     await result.locator(".badge.final").waitFor();
   });
 
   await context.test("fits a phone's width", async () => {
-    await page.setViewportSize({ width: 390, height: 800 });
     await page.emulateMedia({ colorScheme: "dark" });
-    await page.waitForFunction(() => document.getElementById("dag").viewBox.baseVal.width < 600);
-    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+    await checkPhoneLayout(page);
     await checkFinalityLine(page);
     await saveScreenshot(page, "phone");
+    await submitLookup(page, RECIPIENT);
+    await waitForText(result, "tr", minedHash);
+    await checkPhoneLayout(page);
+    await saveScreenshot(page, "phone-address");
   });
 
   await context.test("says that its data is out of date when the node stops", async () => {
     await processes[0].stop();
     await waitForText(page, "#finality", "unreachable");
     assert.match(await page.textContent("#reason"), /out of date/);
+    await submitLookup(page, finalHash);
+    await waitForText(result, ".badge", /^unknown$/);
+    assert.doesNotMatch(await result.textContent(), /not final/i);
   });
 
   assert.equal(await page.locator("#injected").count(), 0);
@@ -224,10 +303,15 @@ test("the page shows the fork that the demo's node refused", TEST_OPTIONS, async
     lines.on("line", (line) => line.includes("web page") && resolve(/http:\S+/.exec(line)[0]));
   });
   const { page, problems } = await openPage(context, url);
-  await waitForText(page, "#dag .label.refused", "refused fork");
-  assert.match(await page.textContent("#forks"), /does not descend from the final block/);
+  await waitForText(page, "#forks", /At \d{4}-.* UTC .* \d+ blocks? longer than .*Final deposits are unaffected/);
+  const [forkWidth, ownWidth] = await page
+    .locator("#fork-comparison rect")
+    .evaluateAll((bars) => bars.map((bar) => bar.getBBox().width));
+  assert.ok(forkWidth > ownWidth);
   await page.locator("#wait .bar.final").nth(4).waitFor();
   await checkFinalityLine(page);
   await saveScreenshot(page, "node-page");
+  await checkPhoneLayout(page);
+  await saveScreenshot(page, "node-page-phone");
   assert.deepEqual(problems, []);
 });

@@ -3,7 +3,15 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
-import { MARKUP, openPage, outputDirectory, runPawl, saveScreenshot, TEST_OPTIONS } from "./support.js";
+import {
+  checkPhoneLayout,
+  MARKUP,
+  openPage,
+  outputDirectory,
+  runPawl,
+  saveScreenshot,
+  TEST_OPTIONS,
+} from "./support.js";
 
 const createScenario = (duration, absenceDuration) => `
 version = 1
@@ -24,6 +32,12 @@ ${absenceDuration ? `duration = "${absenceDuration}"` : ""}
 target = { seats = 150 }
 action = { kind = "pause" }
 breaks_quorum = true
+
+[faults.slow-links]
+start = "1s"
+duration = "1s"
+target = { groups = ["exchange"] }
+action = { kind = "lag", delay = "20ms" }
 
 [expectations]
 block_count = { min = 1 }
@@ -49,13 +63,31 @@ for (const [verdict, duration, absenceDuration] of [
     assert.deepEqual(problems, []);
     assert.ok((await page.textContent("#verdict h2")).startsWith(verdict));
     assert.equal(await page.textContent("#verdict p"), MARKUP);
-    assert.deepEqual(await page.locator("#verdict li").allTextContents(), report.violations);
+    const violations = await page.locator("#verdict li").allTextContents();
+    assert.equal(violations.length, report.violations.length);
+    report.violations.forEach((violation, index) => {
+      const [, message, timeUs] = /^(?:P\d: )?(.*?)(?:(\d+) us)?$/.exec(violation);
+      const [, remainder] = violations[index].split(message);
+      if (timeUs) assert.ok(Math.abs(parseFloat(remainder) - (timeUs - series.start_unix_us) / 1e6) < 0.1, remainder);
+      else assert.equal(remainder, "");
+    });
+    const violatedPromises = await page.locator("#promises tr", { hasText: "violated" }).allTextContents();
+    assert.deepEqual(violatedPromises, report.passed ? [] : ["P6: Every valid deposit becomes finalviolated"]);
+    const faultRows = await page.locator("#faults tr").allInnerTexts();
+    assert.deepEqual(
+      faultRows.map((row) => row.replaceAll("\u00a0", " ").split("\t").slice(0, 3)),
+      [
+        ["Fault", "Kind", "Start"],
+        ["slow-links", "lag", "1 s"],
+        ["absence", "pause", "3 s"],
+      ],
+    );
     assert.deepEqual(await page.locator("#expectations strong").allTextContents(), [
       "met",
       report.passed ? "met" : "missed",
     ]);
     assert.equal(await page.textContent("#figures dd"), `${report.credited_count} of ${report.deposit_count}`);
-    assert.doesNotMatch(await page.innerText("body"), /NaN|undefined|null/);
+    assert.doesNotMatch(await page.innerText("body"), /NaN|undefined|null|-0(?![.\d])|\d us\b/);
 
     assert.equal((await page.locator("#wait .infinite").count()) === 0, report.passed);
 
@@ -77,5 +109,8 @@ for (const [verdict, duration, absenceDuration] of [
       );
       assert.ok(curve.width > 0 || (id === "wait" && !report.passed), `${id}: the curve`);
     }
+
+    await checkPhoneLayout(page);
+    await saveScreenshot(page, `report-${verdict.toLowerCase()}-phone`);
   });
 }

@@ -23,7 +23,8 @@ assert.ok(pawlBinary, "set PAWL_BINARY to the absolute path of the pawl binary")
 export const outputDirectory = mkdtempSync(join(tmpdir(), "pawl-browser-"));
 process.on("exit", () => rmSync(outputDirectory, { recursive: true, force: true }));
 
-export const runPawl = async (...args) => (await promisify(execFile)(pawlBinary, args.map(String))).stdout;
+export const runPawl = async (...args) =>
+  (await promisify(execFile)(pawlBinary, args.map(String), { cwd: outputDirectory })).stdout;
 
 /** Starts `pawl` until `stop` is called or the test ends. */
 export function startPawl(context, ...args) {
@@ -60,4 +61,23 @@ export async function openPage(context, url) {
 export async function saveScreenshot(page, name) {
   const directory = process.env.SCREENSHOT_DIRECTORY;
   if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+}
+
+/** Asserts that a phone shows all of the page without horizontal scrolling, and no text below 10 px. */
+export async function checkPhoneLayout(page) {
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.waitForFunction(() =>
+    [...document.querySelectorAll("svg[viewBox]")].every((svg) => svg.viewBox.baseVal.width < 390),
+  );
+  const hiddenTexts = await page.evaluate(() => {
+    const isHidden = (element) => {
+      const { left, right, width } = element.getBoundingClientRect();
+      const limits = (element.ownerSVGElement ?? document.documentElement).getBoundingClientRect();
+      const isSmall =
+        element.tagName === "text" && parseFloat(getComputedStyle(element).fontSize) * element.getScreenCTM().a < 10;
+      return width > 0 && (left < limits.left - 1 || right > limits.right + 1 || isSmall);
+    };
+    return [...document.body.querySelectorAll("*")].filter(isHidden).map((element) => element.outerHTML.slice(0, 200));
+  });
+  assert.deepEqual(hiddenTexts, []);
 }

@@ -1,10 +1,24 @@
 // Draws report.json and series.json, in which null is an infinite or undefined number. Strings only become text nodes.
 const { report, series, seed } = JSON.parse(document.getElementById("data").textContent);
 
-const [WIDTH, PLOT_LEFT, PLOT_RIGHT, PLOT_TOP, PLOT_BOTTOM] = [1200, 56, 1185, 32, 156];
+const [PLOT_LEFT, PLOT_TOP, PLOT_BOTTOM] = [48, 10, 134];
 const TIMELINE_ROW_HEIGHT = 30;
 const [BLUE, LIGHT_BLUE, GREEN, GRAY] = ["#2457c5", "#8fb0f2", "#0b7a55", "#7b8595"];
 const endTime = Math.max(1, series.points.at(-1)?.time_s ?? 0);
+
+const PROMISES = {
+  P1: "A block reported final is never reverted",
+  P2: "Every certificate has a quorum and extends the previous one",
+  P3: "Only blocks confirmed for the delay are certified",
+  P4: "No signer signs conflicting checkpoints",
+  P5: "Fork choice extends the newest checkpoint",
+  P6: "Every valid deposit becomes final",
+  ExactlyOnce: "Every deposit is credited once, and only when final",
+  CommitteeAgreement: "All nodes have the same committees",
+};
+
+/** The plots are drawn at the width that they have on the screen, so that their text keeps its size. */
+let [width, plotRight] = [0, 0];
 
 /** Creates an HTML element, or an SVG element if `tag` starts with `svg:`. */
 function createNode(tag, attributes = {}, children = []) {
@@ -18,7 +32,8 @@ function createNode(tag, attributes = {}, children = []) {
 
 function formatNumber(value, unit = "") {
   if (value === null) return "infinite";
-  return value.toLocaleString("en-US", { maximumFractionDigits: Math.abs(value) < 10 ? 2 : 1 }) + (unit && ` ${unit}`);
+  const options = { maximumFractionDigits: Math.abs(value) < 10 ? 2 : 1, signDisplay: "negative" };
+  return value.toLocaleString("en-US", options) + (unit && `\u00a0${unit}`);
 }
 
 /** Formats a number that cannot be infinite. */
@@ -32,12 +47,14 @@ const createList = (lines) =>
     lines.map((line) => createNode("li", {}, [line])),
   );
 const createLabel = (x, y, text, attributes = {}) => createNode("svg:text", { x, y, ...attributes }, [text]);
-const getX = (time) => PLOT_LEFT + ((PLOT_RIGHT - PLOT_LEFT) * time) / endTime;
+const getX = (time) => PLOT_LEFT + ((plotRight - PLOT_LEFT) * time) / endTime;
 
 /** Returns a section with one row per entry of `items` and one cell per entry of `columns`, or none if there is no item. */
 function createTableSection(id, title, items, columns) {
   const headings = Object.keys(columns).map((heading) => createNode("th", {}, [heading]));
-  const rows = items.map((item) => Object.values(columns).map((getCell) => createNode("td", {}, [getCell(item)])));
+  const rows = items.map((item) =>
+    Object.entries(columns).map(([label, getCell]) => createNode("td", { "data-label": label }, [getCell(item)])),
+  );
   return items.length
     ? [
         createSection(id, title, [
@@ -49,6 +66,21 @@ function createTableSection(id, title, items, columns) {
         ]),
       ]
     : [];
+}
+
+const isViolationOf = (violation, promise) => violation.startsWith(`${promise}: `);
+
+/** Names a violation's promise, and replaces its Unix microseconds by the time in the run. */
+function formatViolation(violation) {
+  const promise = Object.keys(PROMISES).find((promise) => isViolationOf(violation, promise));
+  const text = promise
+    ? `${promise} (${PROMISES[promise].toLowerCase()})${violation.slice(promise.length)}`
+    : violation;
+  return text.replace(/\b(\d{16}) us\b/g, (_, time) => formatNumber((time - series.start_unix_us) / 1e6, "s"));
+}
+
+function createResult(isMet, text) {
+  return createNode("strong", { class: isMet ? "passed" : "failed" }, [text]);
 }
 
 function createVerdict() {
@@ -63,7 +95,7 @@ function createVerdict() {
     section.append(
       `Checks that lack an event because of a kill or power loss: ${formatNumber(report.unverified_count)}`,
     );
-  if (!report.passed) section.append(createList(report.violations));
+  if (!report.passed) section.append(createList(report.violations.map(formatViolation)));
   section.className = verdict.toLowerCase();
   document.title = `${verdict} · ${document.title}`;
   return section;
@@ -119,12 +151,12 @@ function createTimeline() {
   const shapes = rows.flatMap(({ name, start, draw }, index) => {
     const y = index * TIMELINE_ROW_HEIGHT + 17;
     return [
-      createLabel(getX(start), y - 4, name, { "text-anchor": start > 0.85 * endTime ? "end" : "start" }),
+      createLabel(getX(start), y - 4, name, { "text-anchor": start > 0.6 * endTime ? "end" : "start" }),
       ...draw(y),
     ];
   });
   return rows.length
-    ? [createNode("svg:svg", { id: "timeline", viewBox: `0 0 ${WIDTH} ${rows.length * TIMELINE_ROW_HEIGHT}` }, shapes)]
+    ? [createNode("svg:svg", { id: "timeline", viewBox: `0 0 ${width} ${rows.length * TIMELINE_ROW_HEIGHT}` }, shapes)]
     : [];
 }
 
@@ -139,10 +171,10 @@ function createPlot(id, title, lines) {
     (PLOT_BOTTOM - ((PLOT_BOTTOM - PLOT_TOP) * (value - ticks[0])) / (ticks.at(-1) - ticks[0])).toFixed(1);
   const axes = [
     ...ticks.flatMap((tick) => [
-      createNode("svg:path", { class: "gridline", d: `M${PLOT_LEFT} ${getY(tick)}H${PLOT_RIGHT}` }),
+      createNode("svg:path", { class: "gridline", d: `M${PLOT_LEFT} ${getY(tick)}H${plotRight}` }),
       createLabel(PLOT_LEFT - 8, getY(tick), formatNumber(tick), { "text-anchor": "end", dy: 4 }),
     ]),
-    ...listTicks(0, endTime, 14)
+    ...listTicks(0, endTime, Math.floor(width / 80))
       .filter((time) => time <= endTime)
       .map((time) => createLabel(getX(time), PLOT_BOTTOM + 17, formatNumber(time, "s"), { "text-anchor": "middle" })),
   ];
@@ -166,26 +198,35 @@ function createPlot(id, title, lines) {
   );
   const legend = lines.filter((_, index) => samples[index].length).map(({ name, color }) => ["━", name, color]);
   if (infiniteTimes.size) legend.push(["▲", "never credited", "#c22f3a"]);
-  const legendSpans = legend.flatMap(([symbol, name, fill]) => [
-    createNode("svg:tspan", { fill, dx: 16 }, [symbol]),
-    ` ${name}`,
+  if (series.faults.length) legend.push(["■", "fault", "#ecd3a3"]);
+  if (series.release_times_s.length) legend.push(["┆", "fork released", "#c22f3a"]);
+  const createLegendItem = ([symbol, name, color]) =>
+    createNode("li", {}, [createNode("span", { style: `color: ${color}` }, [symbol]), ` ${name}`]);
+  const caption = createNode("figcaption", {}, [
+    createNode("h3", {}, [title]),
+    createNode("ul", {}, legend.map(createLegendItem)),
   ]);
-  return createNode("svg:svg", { id, viewBox: `0 0 ${WIDTH} ${PLOT_BOTTOM + 22}`, role: "img", "aria-label": title }, [
-    createLabel(0, 16, title, { class: "title" }),
-    createNode("svg:text", { x: PLOT_RIGHT, y: 16, "text-anchor": "end" }, legendSpans),
-    ...series.faults.map((fault) => createFaultRectangle(fault, PLOT_TOP, PLOT_BOTTOM - PLOT_TOP, "fault band")),
-    ...axes,
-    ...createTimeMarkers(series.release_times_s, PLOT_TOP, PLOT_BOTTOM, "release"),
-    ...curves,
-    ...infiniteMarkers,
-  ]);
+  const svg = createNode(
+    "svg:svg",
+    { id, viewBox: `0 0 ${width} ${PLOT_BOTTOM + 22}`, role: "img", "aria-label": title },
+    [
+      ...series.faults.map((fault) => createFaultRectangle(fault, PLOT_TOP, PLOT_BOTTOM - PLOT_TOP, "fault band")),
+      ...axes,
+      ...createTimeMarkers(series.release_times_s, PLOT_TOP, PLOT_BOTTOM, "release"),
+      ...curves,
+      ...infiniteMarkers,
+    ],
+  );
+  return createNode("figure", {}, [caption, svg]);
 }
 
-function createPlots() {
+function drawPlots(container) {
+  if (container.clientWidth === width) return;
+  [width, plotRight] = [container.clientWidth, container.clientWidth - 16];
   const selectWait = (percentile) => (point) => (point.deposit_count ? point.excess_wait_s[percentile] : undefined);
   // A sample without memory is from a time in which no such node ran.
   const selectMemory = (role) => (point) => point[role].peak_rss_mib.max || undefined;
-  return createSection("plots", series.faults.length ? "Faults and their effects" : "Time series", [
+  container.replaceChildren(
     ...createTimeline(),
     createPlot("wait", "Excess wait: submission to credit, minus the delay, by time of submission (s)", [
       { name: "p99", color: LIGHT_BLUE, getValue: selectWait("p99") },
@@ -202,32 +243,53 @@ function createPlots() {
       { name: "non-signers", color: LIGHT_BLUE, getValue: selectMemory("non_signers") },
       { name: "signers", color: BLUE, getValue: selectMemory("signers") },
     ]),
-  ]);
+  );
 }
 
 const formatBound = (bound) => (bound === null || bound === undefined ? "" : formatNumber(bound));
 const formatWait = (interval, percentile) =>
-  interval.deposit_count ? formatNumber(interval.excess_wait_s[percentile], "s") : "";
+  interval.deposit_count ? formatNumber(interval.excess_wait_s[percentile], "s") : "no deposit";
+
+/** One entry for each fault, in order of time. A repeated one starts with its first occurrence and ends with its last. */
+const faults = [
+  ...Map.groupBy(
+    series.faults.toSorted((a, b) => a.start_s - b.start_s),
+    (fault) => fault.name,
+  ),
+].map(([name, occurrences]) => ({ ...report.faults[name], ...occurrences[0], end_s: occurrences.at(-1).end_s }));
+const formatRecovery = (duration) => (duration === null ? "not in this run" : formatNumber(duration, "s"));
+const plotContainer = createNode("div");
 
 document.body.append(
   createVerdict(),
   createFigures(),
-  createPlots(),
+  ...createTableSection("promises", "Promises", Object.entries(PROMISES), {
+    Promise: ([name, text]) => `${name}: ${text}`,
+    Result: ([name]) => {
+      const hasHeld = !report.violations.some((violation) => isViolationOf(violation, name));
+      // A failed run may lack the records that would show a violation.
+      return hasHeld && !report.passed ? "no violation found" : createResult(hasHeld, hasHeld ? "held" : "violated");
+    },
+  }),
+  createSection("plots", series.faults.length ? "Faults and their effects" : "Time series", [plotContainer]),
   ...createTableSection("expectations", "Expectations", report.expectations, {
     "Value in report.json": ({ path }) => path,
     "At least": ({ min }) => formatBound(min),
     "At most": ({ max }) => formatBound(max),
     Actual: ({ actual }) => (actual === null ? "infinite or absent" : formatNumber(actual)),
-    Result: ({ is_met }) => createNode("strong", { class: is_met ? "passed" : "failed" }, [is_met ? "met" : "missed"]),
+    Result: ({ is_met }) => createResult(is_met, is_met ? "met" : "missed"),
   }),
-  ...createTableSection("faults", "Faults", Object.entries(report.faults), {
-    Fault: ([name]) => name,
-    Occurrences: ([, fault]) => formatNumber(fault.occurrence_count),
-    Nodes: ([, fault]) => formatNumber(fault.node_count),
-    "Most seats": ([, fault]) => formatBound(fault.seats.max),
-    "p99 wait during": ([, fault]) => formatWait(fault.during, "p99"),
-    "First certificate after": ([, fault]) => formatNumber(fault.first_certificate_after_s, "s"),
-    "Backlog credited after": ([, fault]) => formatNumber(fault.backlog_credited_after_s, "s"),
+  ...createTableSection("faults", "Faults", faults, {
+    Fault: (fault) => fault.name,
+    Kind: (fault) => fault.kind.replaceAll("_", " "),
+    Start: (fault) => formatNumber(fault.start_s, "s"),
+    End: (fault) => formatNumber(fault.end_s, "s"),
+    Occurrences: (fault) => formatNumber(fault.occurrence_count),
+    Nodes: (fault) => formatNumber(fault.node_count),
+    "Most seats": (fault) => formatBound(fault.seats.max),
+    "p99 wait during": (fault) => formatWait(fault.during, "p99"),
+    "First certificate after": (fault) => formatRecovery(fault.first_certificate_after_s),
+    "Backlog credited after": (fault) => formatRecovery(fault.backlog_credited_after_s),
   }),
   ...createTableSection("windows", "Windows", [["whole run", report], ...Object.entries(report.windows)], {
     Window: ([name, { start_s, end_s }]) => `${name} (${formatNumber(start_s)} to ${formatNumber(end_s, "s")})`,
@@ -241,3 +303,5 @@ document.body.append(
   }),
   ...(report.notes.length ? [createSection("notes", "Notes", [createList(report.notes)])] : []),
 );
+drawPlots(plotContainer);
+addEventListener("resize", () => drawPlots(plotContainer));

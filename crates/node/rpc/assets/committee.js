@@ -1,5 +1,14 @@
 // Shows the committee, and which members signed the recent checkpoints.
-import { createElement, createShortHex, createSvgElement, createTable, formatInteger, setChildren } from "./dom.js";
+import {
+  createElement,
+  createShortHex,
+  createSvgElement,
+  createTable,
+  formatDuration,
+  formatInteger,
+  getElement,
+  setChildren,
+} from "./dom.js";
 import { callRpc } from "./rpc.js";
 
 const HISTORY_LENGTH = 20;
@@ -38,7 +47,8 @@ async function fetchSignatures(newestHeight) {
   for (const height of signatures.keys()) if (height <= newestHeight - HISTORY_LENGTH) signatures.delete(height);
 }
 
-function renderSeats({ members, seat_holders }, checkpointHeight) {
+function renderSeats({ members, seat_holders }, status, isOutdated) {
+  const checkpointHeight = status.checkpoint_height;
   const total = seat_holders.length;
   const quorum = Math.floor((2 * total) / 3) + 1;
   const entry = signatures.get(checkpointHeight);
@@ -51,11 +61,15 @@ function renderSeats({ members, seat_holders }, checkpointHeight) {
     createSvgElement("line", { class: "marker", x1: toPercent(quorum), x2: toPercent(quorum), y1: 14, y2: 34 }),
     createSvgElement("text", { x: toPercent(quorum), y: 9, "text-anchor": "middle" }, `quorum ${quorum}`),
   );
+  const summary = entry
+    ? `${signed} of ${total} seats certified checkpoint ${formatInteger(checkpointHeight)}`
+    : `No checkpoint is certified yet. The committee has ${total} seats`;
+  const age = formatDuration(status.checkpoint_age_ms);
+  const warning = `This node has seen no quorum for ${age}, and the signatures below are from before. `;
   setChildren(
     "quorum",
-    entry
-      ? `${signed} of ${total} seats certified checkpoint ${formatInteger(checkpointHeight)}.`
-      : `No checkpoint is certified yet. The committee has ${total} seats.`,
+    isOutdated && entry ? createElement("strong", { class: "unfinalized" }, warning) : "",
+    `${summary}.`,
   );
 }
 
@@ -82,18 +96,30 @@ function renderMembers({ members }, ownKey) {
   );
 }
 
+/** Describes the recent signatures of `publicKey`, if it is a member. */
+export function summarizeMember(publicKey) {
+  const member = records[0]?.members.find((member) => member.public_key === publicKey);
+  const results = [...signatures.values()].filter((entry) => entry.has(publicKey));
+  const signedCount = results.filter((entry) => entry.get(publicKey)).length;
+  return member && `included in ${signedCount} of the last ${results.length} certificates`;
+}
+
 function describeSigner(signer) {
   if (!signer) return "This node does not sign.";
   const state = signer.state.replace("_", " ") + (signer.reason ? ` (${signer.reason})` : "");
-  return `This node's signer: ${state}, ${signer.seats} seats, round ${signer.round}; ${signer.reachable_seats} seats reachable.`;
+  const text = `This node's signer: ${state}, ${signer.seats} seats, round ${signer.round}; ${signer.reachable_seats} seats reachable.`;
+  const isWorking = ["active", "standby"].includes(signer.state);
+  return isWorking ? text : createElement("strong", { class: "unfinalized" }, text);
 }
 
-export async function updateCommittee(status) {
+/** `isOutdated` means that the newest signatures say nothing about the present. */
+export async function updateCommittee(status, isOutdated) {
+  getElement("committee").classList.toggle("outdated", isOutdated);
   await fetchSignatures(status.checkpoint_height);
   const record = findRecord(status.checkpoint_height + 1);
   const heights = `checkpoints ${formatInteger(record.first_height)} to ${formatInteger(record.last_height)}`;
   setChildren("term", `term ${formatInteger(record.term)} · ${heights} · ${record.members.length} members`);
   setChildren("signer", describeSigner(status.signer));
-  renderSeats(findRecord(Math.max(status.checkpoint_height, 1)), status.checkpoint_height);
+  renderSeats(findRecord(Math.max(status.checkpoint_height, 1)), status, isOutdated);
   renderMembers(record, status.signer?.public_key);
 }

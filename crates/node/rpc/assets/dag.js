@@ -1,26 +1,17 @@
 // Draws one column per pivot height. If the unfinalized heights do not fit, it fetches and draws only those
 // next to the finality line and next to the tip, so that neither the drawing nor the request grows in a pause.
-import {
-  createElement,
-  createShortHex,
-  createSvgElement,
-  createTable,
-  formatInteger,
-  getElement,
-  setChildren,
-} from "./dom.js";
+import { createSvgElement, formatInteger, getElement } from "./dom.js";
+import { renderForks } from "./forks.js";
 import { callRpc } from "./rpc.js";
 
 /** On a narrower screen the drawing is scaled down. */
-const MIN_WIDTH = 560;
+const MIN_WIDTH = 324;
 const COLUMN_WIDTH = 34;
-const GAP_COLUMN_COUNT = 5;
+const GAP_COLUMN_COUNT = 3;
 const PIVOT_Y = 96;
 /** The vertical offsets of an epoch's other blocks. Those beyond are counted. */
 const LANE_OFFSETS = [-30, 30, -50, 50];
 const AXIS_Y = 176;
-const FORK_Y = 214;
-const MAX_LISTED_FORKS = 3;
 
 let view = { key: "", blocks: [] };
 
@@ -101,12 +92,14 @@ function drawBlocks(ranges, blocks) {
   return [...edges, ...labels, ...[...positions.values()].map(createBlock)];
 }
 
-function drawFinalityLine(x, checkpointHeight) {
-  const label = `finality line · checkpoint ${formatInteger(checkpointHeight)}`;
+function drawFinalityLine(x, checkpointHeight, width) {
+  const label = `${width < 560 ? "" : "finality line · "}checkpoint ${formatInteger(checkpointHeight)}`;
   return [
     createSvgElement("rect", { class: "region final", width: x, height: AXIS_Y + 10, rx: 4 }),
     createSvgElement("path", { id: "finality-line", class: "marker final", d: `M${x} 0V${AXIS_Y + 10}` }),
-    x > 260 ? createText(x - 8, 18, label, "label final", "end") : createText(x + 8, 18, label, "label final", "start"),
+    x > width / 2
+      ? createText(x - 8, 18, label, "label final", "end")
+      : createText(x + 8, 18, label, "label final", "start"),
   ];
 }
 
@@ -123,37 +116,6 @@ function drawGap(ranges) {
   ];
 }
 
-/** The node has none of a refused fork's blocks, so only its announced tip is drawn. */
-function drawFork(ranges, fork, width) {
-  const tipX = getHeightX(ranges, fork.tip_height);
-  const x = Math.min(Math.max(tipX, 16), width - 16);
-  const suffix = tipX === x ? "" : ", out of view";
-  const label = `refused fork · tip height ${formatInteger(fork.tip_height)}${suffix}`;
-  return [
-    createEdge({ x: 0, y: FORK_Y }, { x: x - 9, y: FORK_Y }, "refused"),
-    createSvgElement("rect", { class: "block refused", x: x - 9, y: FORK_Y - 9, width: 18, height: 18, rx: 3 }),
-    createSvgElement("path", { class: "marker refused", d: `M${x - 4} ${FORK_Y - 4}l8 8m0 -8l-8 8` }),
-    x > width / 2
-      ? createText(x - 18, FORK_Y - 8, label, "label refused", "end")
-      : createText(x + 18, FORK_Y + 4, label, "label refused", "start"),
-  ];
-}
-
-function renderForkTable(forks) {
-  const createRow = (fork) => [
-    createElement("span", { class: "badge refused" }, "refused"),
-    createShortHex(fork.tip_hash),
-    formatInteger(fork.tip_height),
-    formatInteger(fork.own_tip_height),
-    `It does not descend from the final block at height ${formatInteger(fork.finalized_height)}.`,
-  ];
-  const headings = ["Newest forks", "Tip", "Announced height", "This node's height then", "Reason"];
-  setChildren(
-    "forks",
-    ...(forks.length ? [createTable(headings, forks.slice(-MAX_LISTED_FORKS).reverse().map(createRow))] : []),
-  );
-}
-
 /** Redraws the DAG if it has changed. Returns the blocks in view. */
 export async function updateDag(status) {
   const svg = getElement("dag");
@@ -166,18 +128,16 @@ export async function updateDag(status) {
     ranges.map(({ height, limit }) => callRpc("pawl_getDag", { height, limit, allow_stale: true })),
   );
   const blocks = results.flatMap((result) => result.blocks);
-  const forks = results[0].refused_forks;
   // The blocks can be newer than `status`, and the line must agree with their colors.
   const finalPivot = blocks.findLast((block) => block.is_pivot && block.is_final);
   const lineX = getHeightX(ranges, finalPivot?.height ?? status.finalized_height) + 13;
-  svg.setAttribute("viewBox", `0 0 ${width} ${forks.length ? FORK_Y + 12 : AXIS_Y + 10}`);
+  svg.setAttribute("viewBox", `0 0 ${width} ${AXIS_Y + 10}`);
   svg.replaceChildren(
-    ...drawFinalityLine(lineX, finalPivot?.checkpoint_height ?? status.checkpoint_height),
+    ...drawFinalityLine(lineX, finalPivot?.checkpoint_height ?? status.checkpoint_height, width),
     ...drawGap(ranges),
     ...drawBlocks(ranges, blocks),
-    ...(forks.length ? drawFork(ranges, forks.at(-1), width) : []),
   );
-  renderForkTable(forks);
+  renderForks(results[0].refused_forks);
   view = { key, blocks };
   return blocks;
 }

@@ -22,10 +22,35 @@ export function setChildren(id, ...children) {
   if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
 }
 
+export const createParagraph = (...children) => createElement("p", {}, ...children);
+export const createNote = (...children) => createElement("p", { class: "muted" }, ...children);
+export const createCode = (text) => createElement("code", {}, text);
+export const createBadge = (className, text) => createElement("strong", { class: `badge ${className}` }, text);
+
+/** On a narrow screen each row becomes a list, whose labels are the cells' `data-label`. */
 export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell, index) => createElement(tag, { "data-label": headings[index] }, cell)));
   return createElement("table", {}, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
 }
+
+/** Lists the entries of `fields` that have a value. */
+export function createFields(fields) {
+  const entries = Object.entries(fields).filter(([, value]) => value);
+  const createEntry = ([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, ...[value].flat())];
+  return createElement("dl", {}, ...entries.flatMap(createEntry));
+}
+
+/** Quotes a memo, and escapes the characters that could hide or reorder text. */
+export function createMemo(memo) {
+  const text = JSON.stringify(memo).replace(
+    /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu,
+    (character) => `\\u{${character.codePointAt(0).toString(16)}}`,
+  );
+  return createElement("bdi", { class: "memo" }, createCode(text));
+}
+
+export const formatTime = (unixMs) => `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 export const createShortHex = (hex) => createElement("code", { title: hex }, `${hex.slice(0, 10)}…${hex.slice(-4)}`);
 

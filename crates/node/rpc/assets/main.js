@@ -1,31 +1,38 @@
-// Polls the node while the page is visible, and shows its status.
+// Polls the node and shows its status. A hidden page polls only the status, for its title.
 import { updateCommittee } from "./committee.js";
 import { updateDag } from "./dag.js";
 import { createElement, createShortHex, formatDuration, formatInteger, getElement, setChildren } from "./dom.js";
+import { assessHealth, isHealthy } from "./health.js";
 import { updateLookup } from "./lookup.js";
 import { callRpc } from "./rpc.js";
 import { updateWait } from "./wait.js";
 
 const POLL_INTERVAL_MS = 1000;
+const HIDDEN_POLL_INTERVAL_MS = 5000;
 /** The poll interval grows with the blocks in view, so that a very large epoch costs the node little more. */
 const MAX_BLOCKS_PER_INTERVAL = 200;
 
-const CONSEQUENCES = {
-  syncing: "What this page shows may be out of date.",
-  paused: "Nothing new is final.",
-  conflict: "Stop crediting, and export pawl_getConflict.",
-};
+const DEFENSE_TEXT =
+  "Defense is on: a miner has been leaving out transactions, so the committee selects among forks. " +
+  "Mined blocks are replaced more often. Final deposits are unaffected.";
+
+/** The blocks in view. */
+let blocks = [];
+let pollTimer = null;
 
 function renderState(state, reason) {
   getElement("status").dataset.state = state;
   setChildren("finality", state);
   setChildren("reason", reason);
-  document.title = `${state} · pawl node`;
+  // A browser may freeze a hidden page, whose title must then not go on to claim health.
+  const isShown = !document.hidden || !(isHealthy(state) || state === "connecting");
+  document.title = `${isShown ? `${state} · ` : ""}pawl node`;
 }
 
-function renderStatus(status) {
-  const { finality, reason, checkpoint_height, checkpoint_age_ms } = status;
-  renderState(finality, `${reason.charAt(0).toUpperCase()}${reason.slice(1)}. ${CONSEQUENCES[finality] ?? ""}`);
+function renderStatus(status, { state, reason, lagMs }) {
+  const { checkpoint_height, checkpoint_age_ms } = status;
+  renderState(state, reason);
+  setChildren("defense", ...(status.is_defending ? [DEFENSE_TEXT] : []));
   setChildren("chain", "chain ", createShortHex(status.chain_id));
   const figures = [
     [
@@ -33,6 +40,7 @@ function renderStatus(status) {
       formatInteger(checkpoint_height),
       checkpoint_height ? `${formatDuration(checkpoint_age_ms)} ago` : "genesis",
     ],
+    ["Finality lag", formatDuration(lagMs), "beyond the delay"],
     ["Final pivot height", formatInteger(status.finalized_height), createShortHex(status.finalized_hash)],
     ["Tip height", formatInteger(status.tip_height), createShortHex(status.tip_hash)],
     [
@@ -53,27 +61,39 @@ function renderStatus(status) {
   setChildren("figures", ...figures.map(createFigure));
 }
 
-/** Returns the number of blocks in view. */
-async function updatePage() {
-  const status = await callRpc("pawl_getStatus");
-  const statusTimeMs = Date.now();
-  renderStatus(status);
-  const [blocks] = await Promise.all([updateDag(status), updateCommittee(status), updateLookup(status)]);
+async function updateViews(status, statusTimeMs, { state }) {
+  const isOutdated = !isHealthy(state) && !(state === "late" && status.finality === "advancing");
+  [blocks] = await Promise.all([updateDag(status), updateCommittee(status, isOutdated)]);
   updateWait(status, statusTimeMs, blocks);
-  return blocks.length;
 }
 
 async function pollNode() {
-  let blockCount = 0;
+  pollTimer = null;
+  let status = null;
   try {
-    if (!document.hidden) blockCount = await updatePage();
+    status = await callRpc("pawl_getStatus");
+    const health = assessHealth(status, blocks);
+    renderStatus(status, health);
+    if (!document.hidden) await updateViews(status, Date.now(), health);
   } catch (error) {
+    // An error with a code is an answer of the node, to the call for one view.
+    const state = status && error.code ? "incomplete" : "unreachable";
+    const summary = status && error.code ? `The node reports "${status.finality}": ${status.reason}. ` : "";
     renderState(
-      "unreachable",
-      `The request to the node failed (${error.message}). What this page shows is out of date.`,
+      state,
+      `${summary}A request to the node failed (${error.message}). What this page shows is out of date.`,
     );
   }
-  setTimeout(pollNode, POLL_INTERVAL_MS * Math.max(1, blockCount / MAX_BLOCKS_PER_INTERVAL));
+  if (!document.hidden) updateLookup(status);
+  const intervalMs = POLL_INTERVAL_MS * Math.max(1, blocks.length / MAX_BLOCKS_PER_INTERVAL);
+  pollTimer = setTimeout(pollNode, document.hidden ? HIDDEN_POLL_INTERVAL_MS : intervalMs);
 }
+
+document.addEventListener("visibilitychange", () => {
+  if (isHealthy(getElement("status").dataset.state)) renderState("connecting", "");
+  if (document.hidden || pollTimer === null) return;
+  clearTimeout(pollTimer);
+  pollNode();
+});
 
 pollNode();

@@ -1,6 +1,6 @@
 const TIMEOUT_MS = 5000;
 
-export const NOT_FOUND_CODE = 1004;
+const [METHOD_NOT_FOUND_CODE, NOT_FOUND_CODE] = [-32601, 1004];
 
 /** Calls `method` on the node that served the page. A JSON-RPC error is thrown with its `code`. */
 export async function callRpc(method, params = {}) {
@@ -15,3 +15,9 @@ export async function callRpc(method, params = {}) {
   if (error) throw Object.assign(new Error(error.message), { code: error.code });
   return result;
 }
+
+/** As `callRpc`, but resolves to null if the node has no such item, or its work chain no such method. */
+export const findItem = (method, params) =>
+  callRpc(method, params).catch((error) =>
+    [METHOD_NOT_FOUND_CODE, NOT_FOUND_CODE].includes(error.code) ? null : Promise.reject(error),
+  );

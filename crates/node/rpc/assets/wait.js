@@ -1,5 +1,6 @@
 // Plots the wait beyond the confirmation delay, from what the other views have fetched.
 import { createSvgElement, formatDuration, getElement, setChildren } from "./dom.js";
+import { LATE_THRESHOLD_MS } from "./health.js";
 
 const MAX_SAMPLE_COUNT = 60;
 const [AXIS_WIDTH, PLOT_TOP, PLOT_BOTTOM] = [50, 8, 190];
@@ -50,7 +51,7 @@ export function updateWait(status, statusTimeMs, blocks) {
     const height = Math.max(1, PLOT_BOTTOM - getY(excessMs));
     const x = width - (samples.length - index) * step;
     return createSvgElement("rect", {
-      class: `bar ${isFinal ? "final" : "unfinalized"}`,
+      class: `bar ${isFinal && excessMs <= LATE_THRESHOLD_MS ? "final" : "unfinalized"}`,
       x,
       y: PLOT_BOTTOM - height,
       width: 0.75 * step,

@@ -1,0 +1,34 @@
+// Decides which state the page shows. It is never better than the one that the node reports.
+import { formatDuration } from "./dom.js";
+
+/** Finality that trails the confirmation delay by more is late. */
+export const LATE_THRESHOLD_MS = 10_000;
+/** Allows for the clocks of a miner and of this browser. */
+const TIMESTAMP_TOLERANCE_MS = 50_000;
+
+const CONSEQUENCES = {
+  syncing: "What this page shows may be out of date.",
+  paused: "Nothing new is final.",
+  conflict: "Stop crediting, and export pawl_getConflict.",
+};
+
+export const isHealthy = (state) => state === "advancing" || state === "waiting";
+
+/** A restart resets `finality_lag_ms`, but neither the checkpoint's age nor the timestamps of `blocks`. */
+function estimateLagMs(status, blocks) {
+  const oldest = blocks.find((block) => block.is_pivot && block.height === status.finalized_height + 1);
+  const overdueMs = oldest ? Date.now() - oldest.timestamp_ms - status.confirmation_delay_ms : 0;
+  const estimateMs = Math.min(overdueMs, status.checkpoint_age_ms);
+  return Math.max(status.finality_lag_ms, estimateMs > LATE_THRESHOLD_MS + TIMESTAMP_TOLERANCE_MS ? estimateMs : 0);
+}
+
+/** Returns the `state` and its `reason`, and `lagMs`, by which finality trails the delay. */
+export function assessHealth(status, blocks) {
+  const { finality } = status;
+  const lagMs = estimateLagMs(status, blocks);
+  const reason = `${status.reason.charAt(0).toUpperCase()}${status.reason.slice(1)}.`;
+  if (isHealthy(finality) && lagMs > LATE_THRESHOLD_MS) {
+    return { state: "late", lagMs, reason: `Deposits become final ${formatDuration(lagMs)} late. ${reason}` };
+  }
+  return { state: finality, lagMs, reason: `${reason} ${CONSEQUENCES[finality] ?? ""}` };
+}

@@ -1,0 +1,86 @@
+// Lists the transfers to an address, from the newest checkpoint back to the oldest.
+import {
+  createCode,
+  createElement,
+  createMemo,
+  createNote,
+  createParagraph,
+  createTable,
+  formatInteger,
+  formatTime,
+} from "./dom.js";
+import { createStatusBadge } from "./lookup-transaction.js";
+import { callRpc, findItem } from "./rpc.js";
+
+export const DEPOSITS_PER_PAGE = 20;
+/** The search pauses after this long, so that its progress is shown. */
+const SEARCH_STEP_MS = 500;
+
+/** `deposits` are those of the checkpoints after `nextHeight`, up to `newestHeight`, newest first. */
+export const createSearch = () => ({ deposits: [], newestHeight: 0, nextHeight: null, limit: DEPOSITS_PER_PAGE });
+
+async function addNewDeposits(search, address) {
+  const result = await callRpc("pawl_findDeposits", { address, min_height: search.newestHeight + 1 });
+  // After a gap, the earlier results no longer adjoin the new ones.
+  if (result.next_height !== null) Object.assign(search, { deposits: [], nextHeight: result.next_height });
+  search.deposits.unshift(...result.deposits);
+  search.newestHeight = result.checkpoint_height;
+}
+
+const isSearching = (search) => search.nextHeight !== null && search.deposits.length < search.limit;
+
+async function addOldDeposits(search, address) {
+  for (const endMs = performance.now() + SEARCH_STEP_MS; isSearching(search) && performance.now() < endMs;) {
+    const result = await callRpc("pawl_findDeposits", { address, height: search.nextHeight });
+    search.deposits.push(...result.deposits);
+    search.nextHeight = result.next_height;
+  }
+}
+
+function describeCoverage(search, { first_retained_height }) {
+  if (isSearching(search))
+    return createNote(`Searching checkpoint ${formatInteger(search.nextHeight)} and older ones…`);
+  if (search.nextHeight !== null || search.deposits.length > search.limit)
+    return createParagraph(createElement("button", { id: "older-deposits" }, "Show older deposits"));
+  const start = first_retained_height
+    ? `checkpoint ${formatInteger(first_retained_height)}, the oldest on this node`
+    : "genesis";
+  return createNote(`${search.deposits.length ? "No older" : "No final"} deposit since ${start}.`);
+}
+
+function createTransferTable(amountHeading, transfers) {
+  const describeTime = ({ checkpoint_height, certified_time_ms }) =>
+    certified_time_ms
+      ? formatTime(certified_time_ms)
+      : checkpoint_height
+        ? `checkpoint ${checkpoint_height}`
+        : "not yet";
+  const createRow = (transfer) => [
+    createStatusBadge(transfer.status ?? "final"),
+    formatInteger(transfer.amount ?? transfer.unconfirmed_amount),
+    describeTime(transfer),
+    createCode(transfer.transaction_hash),
+    createMemo(transfer.memo),
+  ];
+  const headings = ["Status", amountHeading, "Creditable since", "Transaction", "Memo"];
+  return transfers.length ? [createTable(headings, transfers.map(createRow))] : [];
+}
+
+/** Advances `search`, and returns the elements that show it. */
+export async function describeAddress(status, address, search) {
+  const transfers = (await findItem("pawl_getUnfinalizedTransfers", { address, limit: DEPOSITS_PER_PAGE })) ?? [];
+  await addNewDeposits(search, address);
+  await addOldDeposits(search, address);
+  const account = await findItem("pawl_getAccount", { address, block: "finalized" });
+  const finalHashes = new Set(search.deposits.map((deposit) => deposit.transaction_hash));
+  const balance = account ? `its final balance is ${formatInteger(account.balance)}` : "it has these deposits";
+  return [
+    createParagraph(`This node has no transaction with this hash. As an address, ${balance}.`),
+    ...createTransferTable(
+      "Unconfirmed amount",
+      transfers.filter((transfer) => !finalHashes.has(transfer.transaction_hash)),
+    ),
+    ...createTransferTable("Amount", search.deposits.slice(0, search.limit)),
+    describeCoverage(search, status),
+  ];
+}

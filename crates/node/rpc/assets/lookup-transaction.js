@@ -1,0 +1,123 @@
+// Describes a transaction. Only what has a receipt in a certified checkpoint is shown as final.
+import {
+  createBadge,
+  createCode,
+  createElement,
+  createFields,
+  createMemo,
+  createNote,
+  createParagraph,
+  formatDuration,
+  formatInteger,
+  formatTime,
+} from "./dom.js";
+import { isHealthy } from "./health.js";
+import { callRpc, findItem } from "./rpc.js";
+
+const NOT_FINAL_CODE = 1003;
+
+const UNFINALIZED_EXPLANATIONS = {
+  pending: "Do not credit. It is in no block yet, and may never be.",
+  mined: "Do not credit. It is in a block that a fork can still replace.",
+  failed: "Do not credit. It has no effect, and never will.",
+};
+
+export const createStatusBadge = (state) =>
+  state === "final"
+    ? createBadge("final", "final")
+    : createBadge(state === "failed" ? "refused" : "unfinalized", `not final: ${state}`);
+
+const findBlock = (hash) => hash && findItem("pawl_getBlock", { block: hash, allow_stale: true });
+
+const describeBlock = (block) =>
+  block && [
+    createCode(block.hash),
+    ` at height ${formatInteger(block.height)}, mined ${formatTime(block.timestamp_ms)}`,
+  ];
+
+function predictCredit(status, block) {
+  if (!isHealthy(status.finality)) return "Not before finality resumes";
+  const waitMs = status.confirmation_delay_ms + status.finality_lag_ms;
+  if (!block) return `About ${formatDuration(waitMs)} after it is mined`;
+  const timeMs = block.timestamp_ms + waitMs;
+  if (timeMs <= Date.now()) return "Expected with one of the next checkpoints";
+  return `Expected in ${formatDuration(timeMs - Date.now())}, at ${formatTime(timeMs)}, if its block stays`;
+}
+
+async function describeUnfinalized(status, { transaction_hash, status: state, block_hash }) {
+  const content = await findItem("pawl_getTransactionContent", { transaction_hash });
+  const block = await findBlock(block_hash);
+  return [
+    createParagraph(createStatusBadge(state), " ", UNFINALIZED_EXPLANATIONS[state]),
+    createFields({
+      ...(content?.recipient && {
+        "Unconfirmed amount": formatInteger(content.unconfirmed_amount),
+        Recipient: createCode(content.recipient),
+        Memo: createMemo(content.memo),
+      }),
+      Sender: content && createCode(content.sender),
+      Block: describeBlock(block),
+      Creditable: state !== "failed" && predictCredit(status, block),
+    }),
+  ];
+}
+
+/** Returns a proof and the newest record that verifies it, because an old record may have expired. */
+async function fetchProof(status, transaction_hash, term = status.term) {
+  try {
+    const proof = await findItem("pawl_getDepositProof", { transaction_hash, trusted_term: term });
+    return { proof, committee: await callRpc("pawl_getCommittee", { height: term * status.term_length + 1 }) };
+  } catch (error) {
+    // A term's record proves the past only from its first checkpoint on.
+    if (error.code !== NOT_FINAL_CODE || term < status.term || !term) throw error;
+    return fetchProof(status, transaction_hash, term - 1);
+  }
+}
+
+function createDownloads({ proof, committee }) {
+  const { term } = committee;
+  const proofName = `proof-${proof.receipt.transaction_hash.slice(2, 10)}-term-${term}.json`;
+  const committeeName = `committee-${committee.chain_id.slice(2, 10)}-term-${term}.json`;
+  const createLink = (download, value, text) =>
+    createElement("a", { download, href: `data:application/json,${encodeURIComponent(JSON.stringify(value))}` }, text);
+  return [
+    createParagraph(
+      "Download ",
+      createLink(proofName, proof, "the proof"),
+      " and ",
+      createLink(committeeName, committee, `the committee record of term ${formatInteger(term)}`),
+      ", and check them offline:",
+    ),
+    createElement("code", { class: "command" }, `pawl verify --committee ${committeeName} ${proofName}`),
+    createNote("Unless you trust this node, take the record of that term from one that you do."),
+  ];
+}
+
+async function describeFinal(status, { transaction_hash, checkpoint_height, halted_chain_id }) {
+  const checkpoint = `checkpoint ${formatInteger(checkpoint_height)}${halted_chain_id ? " of a halted chain" : ""}`;
+  const { proof, committee } = await fetchProof(status, transaction_hash);
+  if (!proof) return [createParagraph(`Not a deposit: this transaction of ${checkpoint} is not a transfer.`)];
+  const { amount, recipient, sender, memo } = proof.receipt;
+  const { time_ms, pivot_hash, pivot_height } = proof.certificate.checkpoint;
+  const content = halted_chain_id ? null : await findItem("pawl_getTransactionContent", { transaction_hash });
+  return [
+    createParagraph(createStatusBadge("final"), ` This node reports it in ${checkpoint}.`),
+    createFields({
+      Amount: formatInteger(amount),
+      Recipient: createCode(recipient),
+      Memo: createMemo(memo),
+      Sender: createCode(sender),
+      Block: describeBlock(await findBlock(content?.block_hash)) ?? [
+        "In or before ",
+        createCode(pivot_hash),
+        ` at height ${formatInteger(pivot_height)}`,
+      ],
+      Creditable: `Since ${time_ms ? `${formatTime(time_ms)}, the time of ` : ""}${checkpoint}`,
+    }),
+    ...createDownloads({ proof, committee }),
+  ];
+}
+
+/** `transaction` is a result of `pawl_getTransaction`. */
+export const describeTransaction = (status, transaction) =>
+  (transaction.status === "final" ? describeFinal : describeUnfinalized)(status, transaction);
