@@ -1,6 +1,6 @@
 //! Translates the backend's requests into RPC calls.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use pawl_bitcoin::{
     Branch, Network, NodeRequest, NodeResponse, RawBlock, RawHeader, RawTransaction, SubmitResult,
@@ -86,8 +86,8 @@ pub async fn execute_request(
         }
         NodeRequest::InvalidateBlock(hash) => mark_block(client, "invalidateblock", hash).await?,
         NodeRequest::ReconsiderBlock(hash) => mark_block(client, "reconsiderblock", hash).await?,
-        NodeRequest::ListBranches { min_height } => {
-            NodeResponse::Branches(list_branches(client, min_height).await?)
+        NodeRequest::ListBranches { min_tip_height, root_heights } => {
+            NodeResponse::Branches(list_branches(client, min_tip_height, root_heights).await?)
         }
         NodeRequest::GetTransactions(hashes) => NodeResponse::Transactions(
             get_raw_items(client, "getrawtransaction", hashes, RawTransaction).await?,
@@ -100,6 +100,8 @@ pub async fn execute_request(
         }
         NodeRequest::GetTemplate => NodeResponse::Template(get_template(client, network).await?),
         NodeRequest::Flush => {
+            // A timeout would start a second scan beside the first. The health check finds a stalled node.
+            let client = client.clone().with_timeout(Duration::MAX);
             client.call::<IgnoredAny>("gettxoutsetinfo", ["none"]).await?;
             NodeResponse::Flushed
         }
@@ -153,7 +155,11 @@ async fn mark_block(
     }
 }
 
-async fn list_branches(client: &RpcClient, min_height: u64) -> Result<Vec<Branch>, CallError> {
+async fn list_branches(
+    client: &RpcClient,
+    min_tip_height: u64,
+    root_heights: Range<u64>,
+) -> Result<Vec<Branch>, CallError> {
     #[derive(Deserialize)]
     struct ChainTip {
         height: u64,
@@ -162,12 +168,16 @@ async fn list_branches(client: &RpcClient, min_height: u64) -> Result<Vec<Branch
     }
     let mut branches = Vec::new();
     for entry in client.call::<Vec<ChainTip>>("getchaintips", ()).await? {
-        if entry.branchlen == 0 || entry.height < min_height {
+        let root_height = (entry.height + 1).saturating_sub(entry.branchlen);
+        if entry.branchlen == 0
+            || entry.height < min_tip_height
+            || !root_heights.contains(&root_height)
+        {
             continue;
         }
         let tip = BlockId { height: entry.height, hash: entry.hash.0 };
         let mut root = tip;
-        for _ in 1..entry.branchlen.min(entry.height) {
+        while root.height > root_height {
             let HexBytes(bytes) =
                 client.call("getblockheader", (NodeHash(root.hash), false)).await?;
             root = BlockId { height: root.height - 1, hash: RawHeader(bytes).get_parent_hash() };

@@ -41,7 +41,7 @@ pub(crate) struct CertifiedBlocks {
     bodies: BTreeMap<Hash, (Source, RawBlock)>,
     /// Set while this node may lack certificates that the network has.
     catch_up_deadline: Option<Duration>,
-    last_reading: Duration,
+    last_lease_time: Duration,
 }
 
 impl CertifiedBlocks {
@@ -53,7 +53,7 @@ impl CertifiedBlocks {
             needed_hashes: Vec::new(),
             bodies: BTreeMap::new(),
             catch_up_deadline: Some(now + CATCH_UP_TIMEOUT),
-            last_reading: now,
+            last_lease_time: now,
         }
     }
 
@@ -83,8 +83,9 @@ impl CertifiedBlocks {
         Ok(())
     }
 
-    fn update_catch_up(&mut self, Context { now, checkpoints, peers, .. }: &Context) {
-        let was_paused = *now > std::mem::replace(&mut self.last_reading, *now) + CATCH_UP_TIMEOUT;
+    fn update_catch_up(&mut self, Context { now, lease_time, checkpoints, peers, .. }: &Context) {
+        let was_paused = *lease_time
+            > std::mem::replace(&mut self.last_lease_time, *lease_time) + CATCH_UP_TIMEOUT;
         if was_paused || checkpoints.count_unexecuted() > MAX_NORMAL_LAG && !checkpoints.is_halted()
         {
             self.catch_up_deadline = Some(*now + CATCH_UP_TIMEOUT);
@@ -93,7 +94,7 @@ impl CertifiedBlocks {
         self.catch_up_deadline.take_if(|deadline| {
             *now >= *deadline
                 || !was_paused
-                    && peers.get_leases().is_valid(*now)
+                    && peers.get_leases().is_valid(*lease_time)
                     && !checkpoints.is_behind()
                     && peers
                         .iter()

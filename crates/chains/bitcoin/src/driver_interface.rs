@@ -2,6 +2,8 @@
 //!
 //! A [`Hash`] has the byte order in which a node displays it.
 
+use std::ops::Range;
+
 use pawl_certificate::{BlockId, Hash};
 
 use crate::{RawBlock, RawHeader, RawTransaction};
@@ -52,9 +54,9 @@ pub enum NodeRequest {
     InvalidateBlock(Hash),
     /// `reconsiderblock`, then the tip. An unknown block is no error. Answered by [`NodeResponse::Tip`].
     ReconsiderBlock(Hash),
-    /// The entries of `getchaintips`, also invalid ones, except the active one, whose height is at least `min_height`.
-    /// Answered by [`NodeResponse::Branches`].
-    ListBranches { min_height: u64 },
+    /// The inactive entries of `getchaintips` within these bounds, also invalid ones. Finding a root takes
+    /// one call per block. Answered by [`NodeResponse::Branches`].
+    ListBranches { min_tip_height: u64, root_heights: Range<u64> },
     /// `getrawtransaction` for each. Answered by [`NodeResponse::Transactions`].
     GetTransactions(Vec<Hash>),
     /// `sendrawtransaction` for each, without a fee limit. Answered by [`NodeResponse::Sent`].

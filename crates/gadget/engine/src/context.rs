@@ -10,6 +10,8 @@ use crate::{CheckpointChain, Event, Job, Message, Output, Persistence, Verificat
 pub struct Context<M> {
     /// The newest clock reading.
     pub now: Duration,
+    /// `now` on the clock of leases, which also runs while the machine is suspended.
+    pub lease_time: Duration,
     /// Only certificate sync and the finalizer change it.
     pub checkpoints: CheckpointChain,
     /// Whether a snapshot sync is in progress, so that certificates and blocks are of no use (rule N4).

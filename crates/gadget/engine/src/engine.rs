@@ -111,6 +111,7 @@ impl<B: ChainBackend> Gadget<B> {
             finalizer: Finalizer::new(voter.is_some(), &checkpoints, now),
             signing: voter.map(|voter| Signing::new(voter, scheme.clone())),
             context: Context {
+                lease_time: now,
                 now,
                 checkpoints,
                 is_restoring: false,
@@ -333,8 +334,8 @@ impl<B: ChainBackend> Gadget<B> {
     /// A repeated reading may predate the last call's changes, so it starts no timer (rule T1).
     fn set_time(&mut self, now: Duration) -> StoreResult<()> {
         if now > self.context.now {
-            self.context.now = now;
-            let unix_time = self.initial_time_origin + self.links.get_lease_time(now);
+            (self.context.now, self.context.lease_time) = (now, self.links.get_lease_time(now));
+            let unix_time = self.initial_time_origin + self.context.lease_time;
             self.context.checkpoints.certificates.set_unix_time(unix_time);
             self.backend.advance_clock(now)?;
         }

@@ -97,8 +97,9 @@ impl Checker<'_> {
         (0..count).map(extend).collect()
     }
 
-    fn list_branches(&mut self, min_height: u64) -> Vec<Branch> {
-        match (self.execute)(NodeRequest::ListBranches { min_height }) {
+    fn list_branches(&mut self, min_tip_height: u64, root_height: u64) -> Vec<Branch> {
+        let root_heights = root_height..root_height + 1;
+        match (self.execute)(NodeRequest::ListBranches { min_tip_height, root_heights }) {
             NodeResponse::Branches(branches) => branches,
             response => panic!("expected branches, got {response:?}"),
         }
@@ -147,11 +148,13 @@ impl Checker<'_> {
         let blocks = (self.execute)(NodeRequest::GetBlocks(vec![second[1].0.hash]));
         assert_eq!(blocks, NodeResponse::Blocks(vec![Some(second[1].1.clone())]));
         let branch = Branch { root: second[0].0, tip: second[2].0 };
-        assert_eq!(self.list_branches(fork.height + 2), [branch]);
+        assert_eq!(self.list_branches(fork.height + 3, fork.height + 1), [branch]);
+        assert_eq!(self.list_branches(fork.height + 4, fork.height + 1), []);
+        assert_eq!(self.list_branches(fork.height + 3, fork.height + 2), []);
 
         assert_eq!(self.request_tip(NodeRequest::InvalidateBlock(first[0].0.hash)), second[2].0);
         let branch = Branch { root: first[0].0, tip: first[2].0 };
-        assert_eq!(self.list_branches(fork.height + 2), [branch]);
+        assert_eq!(self.list_branches(fork.height + 3, fork.height + 1), [branch]);
         assert_eq!(self.submit_block(&first[1].1), reject("duplicate-invalid"));
         assert_eq!(self.request_tip(NodeRequest::ReconsiderBlock(first[0].0.hash)), first[2].0);
 

@@ -203,8 +203,10 @@ impl ModelNode {
                 self.reconsider_block(hash);
                 NodeResponse::Tip(self.get_tip())
             }
-            NodeRequest::ListBranches { min_height } => {
-                NodeResponse::Branches(self.list_branches(min_height))
+            NodeRequest::ListBranches { min_tip_height, root_heights } => {
+                let mut branches = self.list_branches(min_tip_height);
+                branches.retain(|branch| root_heights.contains(&branch.root.height));
+                NodeResponse::Branches(branches)
             }
             NodeRequest::GetTransactions(hashes) => {
                 let get_transaction = |hash| Some(self.mempool.get_transaction(hash)?.raw.clone());

@@ -59,6 +59,8 @@ pub struct WorkChainInfo {
     pub enforcing_height: Option<u64>,
     pub border_height: Option<u64>,
     pub final_only_height: Option<u64>,
+    /// Whether the final-only node is connected and its tip is final, so that one confirmation there means final.
+    pub is_final_only_ready: bool,
     /// The least amount of a stake output.
     pub minimum_stake: Amount,
     /// The least total with which a new key is drawn.

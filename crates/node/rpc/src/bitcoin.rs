@@ -73,7 +73,7 @@ impl RpcServer<BitcoinGadget> {
         let node = Arc::new(MempoolNode { client, permits: Semaphore::new(MAX_NODE_CALLS) });
         let register_methods = move |builder: &mut RegistryBuilder| {
             add_lookup(builder, LookupKind::Point, move |gadget, _, _: GetWorkChain| {
-                Ok(describe_work_chain(gadget, network.to_string(), anchor))
+                describe_work_chain(gadget, network.to_string(), anchor)
             });
             add_lookup(builder, LookupKind::Point, get_block);
             add_lookup(builder, LookupKind::Scan, move |gadget, status, parameters| {
@@ -112,7 +112,11 @@ fn add_node_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + 
     builder.add_method(move |handle, parameters| answer(node.clone(), handle, parameters));
 }
 
-fn describe_work_chain(gadget: &BitcoinGadget, network: String, anchor: BlockId) -> WorkChainInfo {
+fn describe_work_chain(
+    gadget: &BitcoinGadget,
+    network: String,
+    anchor: BlockId,
+) -> QueryResult<WorkChainInfo> {
     let get_height = |role| gadget.get_backend().get_node_tip(role).map(|tip| tip.height);
     let election = gadget.get_checkpoints().get_election();
     let parameters = &election.get_context().parameters;
@@ -120,20 +124,21 @@ fn describe_work_chain(gadget: &BitcoinGadget, network: String, anchor: BlockId)
         election.get_pending_stake().map(|it| it.compute_seat_share(parameters.seat_count));
     let term_ms =
         parameters.term_length.saturating_mul(parameters.get_block_interval().as_millis() as u64);
-    WorkChainInfo {
+    Ok(WorkChainInfo {
         network,
         anchor_hash: anchor.hash,
         anchor_height: anchor.height,
         enforcing_height: get_height(NodeRole::Enforcing),
         border_height: get_height(NodeRole::Border),
         final_only_height: get_height(NodeRole::FinalOnly),
+        is_final_only_ready: gadget.get_backend().is_final_only_ready()?,
         minimum_stake: parameters.minimum_stake,
         minimum_first_stake: parameters.minimum_stake.max(seat_share.unwrap_or(Amount(0))),
         lock_margin_ms: parameters.stake.lock_time_ms,
         min_lock_duration_ms: parameters.stake.lock_time_ms
             + parameters.confirmation_delay_ms
             + term_ms,
-    }
+    })
 }
 
 fn describe_block(status: &Status, block: pawl_bitcoin::BlockInfo) -> LinearBlockInfo {

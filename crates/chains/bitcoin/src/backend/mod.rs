@@ -155,6 +155,11 @@ impl BitcoinBackend {
         }
     }
 
+    /// Returns whether the final-only node is connected, and its tip is final.
+    pub fn is_final_only_ready(&self) -> StoreResult<bool> {
+        self.final_only.get_node_tip().map_or(Ok(false), |tip| self.is_final(&tip.hash))
+    }
+
     pub(crate) fn is_final(&self, hash: &Hash) -> StoreResult<bool> {
         let final_chain = &self.mirror.final_chain;
         Ok(*hash == final_chain.anchor.hash || final_chain.reader.get_by_hash(hash)?.is_some())

@@ -1,4 +1,5 @@
-//! The `sender` of a receipt, which lets an exchange tell its own transfers from deposits (rule B9).
+//! The `sender` of a receipt, as far as the first input shows it (rule B9). A miner can hide it, but
+//! cannot change it to another address.
 
 use bitcoin::{
     PubkeyHash, Script, ScriptBuf, Transaction, TxIn, WPubkeyHash, hashes::Hash,

@@ -182,11 +182,6 @@ impl Mirror {
         self.store.write(batch).map(|()| Some(transactions))
     }
 
-    /// Returns whether a flush is known to have covered any block above the anchor.
-    pub fn has_flushed_anchor(&self) -> bool {
-        self.flushed_height > self.final_chain.anchor.height
-    }
-
     pub fn has_flushed_bodies(&self) -> bool {
         self.first_body_height <= self.flushed_height
     }

@@ -73,7 +73,7 @@ pub(crate) struct Enforcer {
 impl Enforcer {
     pub fn open(mirror: &Mirror, may_probe: bool, now: Duration) -> StoreResult<Self> {
         let (state, prober) = (SessionState::default(), Prober::open(&*mirror.store)?);
-        Ok(Self { state, prober, may_probe, flusher: Flusher::new(mirror, now), last_step_at: now })
+        Ok(Self { state, prober, may_probe, flusher: Flusher::default(), last_step_at: now })
     }
 
     /// Forgets all that is known of the node, whose session has ended.

@@ -28,6 +28,7 @@ pub(crate) struct Feeder {
     /// Blocks from the [`HistoryReader`].
     read_blocks: Vec<RawBlock>,
     retry_at: Duration,
+    has_reported_uncertified_tip: bool,
     /// Only the border node is read.
     reader: Option<BorderReader>,
 }
@@ -41,6 +42,7 @@ impl Feeder {
             first_height: 0,
             read_blocks: Vec::new(),
             retry_at: Duration::ZERO,
+            has_reported_uncertified_tip: false,
             reader: (role == NodeRole::Border).then(BorderReader::default),
         }
     }
@@ -135,6 +137,7 @@ impl Feeder {
                         (self.accepted, self.retry_at) = (None, now + RETRY_DELAY);
                         request = Some(NodeRequest::InvalidateBlock(hash));
                     }
+                    (None, _) => self.report_uncertified_tip(step),
                     _ => {}
                 }
                 if request.is_none() && now >= self.retry_at {
@@ -143,6 +146,23 @@ impl Feeder {
             }
         }
         Ok(request.or_else(|| self.locator.is_stale.then(|| self.locator.request_tip())))
+    }
+
+    /// A node that had other peers keeps their newest blocks. Invalidating those would not hide them,
+    /// because `reconsiderblock` on the first that becomes final also restores its descendants.
+    fn report_uncertified_tip(&mut self, Step { context, mirror, certified, .. }: &Step) {
+        let finalized_height = mirror.tree.get_checkpoint().height;
+        if let Some(tip) = self.get_node_tip().filter(|tip| tip.height > finalized_height)
+            && certified.admits_uncertified(context)
+            && !std::mem::replace(&mut self.has_reported_uncertified_tip, true)
+        {
+            error!(
+                tip_height = tip.height,
+                finalized_height,
+                "the final-only node has blocks that are not final; \
+                 credit nothing from its wallet until pawl_getWorkChain shows is_final_only_ready"
+            );
+        }
     }
 
     /// Submits the next blocks after `common`, or has them read from the enforcing node.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Step;
-use crate::{Lane, NodeRequest, NodeRole, mirror::Mirror};
+use crate::{Lane, NodeRequest, NodeRole};
 
 const ROLE: NodeRole = NodeRole::Enforcing;
 /// The node is asked to flush after this much time or this many final bytes.
@@ -12,6 +12,9 @@ const MAX_UNFLUSHED_BYTES: usize = 256 << 20;
 /// A flush also reads the whole set of unspent outputs, and defense invalidates blocks often.
 const MIN_FLUSH_GAP: Duration = Duration::from_secs(10);
 
+/// The first flush is due at the start. The mirror has no copy of the anchor and its ancestors, and a
+/// process that restarts within each interval would otherwise never delete a body.
+#[derive(Default)]
 pub(super) struct Flusher {
     due_at: Duration,
     earliest_start: Duration,
@@ -20,12 +23,6 @@ pub(super) struct Flusher {
 }
 
 impl Flusher {
-    pub fn new(mirror: &Mirror, now: Duration) -> Self {
-        // The mirror has no copy of the anchor and its ancestors.
-        let due_at = if mirror.has_flushed_anchor() { now + FLUSH_INTERVAL } else { now };
-        Self { due_at, earliest_start: now, flushing_height: None }
-    }
-
     pub fn request_flush(&mut self) {
         self.due_at = Duration::ZERO;
     }

@@ -26,10 +26,10 @@ impl Sweeper {
     pub fn request_branches(&mut self, mirror: &Mirror, active: BlockId) -> Option<NodeRequest> {
         let height = mirror.tree.get_checkpoint().height;
         let heights = (height, active.height.min(height));
-        let min_height =
-            self.swept_height.map_or(height.saturating_sub(HEIGHT_MARGIN), |it| it + 1);
+        let min_tip_height = height.saturating_sub(HEIGHT_MARGIN);
+        let root_heights = self.swept_height.map_or(0, |it| it + 1)..height + 1;
         (self.requested_heights.replace(heights) != Some(heights))
-            .then_some(NodeRequest::ListBranches { min_height })
+            .then_some(NodeRequest::ListBranches { min_tip_height, root_heights })
     }
 
     /// A branch whose tip is invalid is no exception, since its other blocks may be valid.
@@ -41,10 +41,7 @@ impl Sweeper {
         let Some((height, active_height)) = self.requested_heights else { return Ok(Vec::new()) };
         let mut requests = Vec::new();
         for root in BTreeSet::from_iter(branches.iter().map(|branch| branch.root)) {
-            if Some(root.height) > self.swept_height
-                && root.height <= height
-                && mirror.get_chain_hash(root.height)?.is_some_and(|hash| hash != root.hash)
-            {
+            if mirror.get_chain_hash(root.height)?.is_some_and(|hash| hash != root.hash) {
                 requests.push(NodeRequest::InvalidateBlock(root.hash));
             }
         }

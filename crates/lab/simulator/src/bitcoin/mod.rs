@@ -61,6 +61,11 @@ pub enum BitcoinAction {
         machine: usize,
         duration: Duration,
     },
+    /// Tells the process that its monotonic clock has stood still for `duration` in all.
+    ReportSuspension {
+        machine: usize,
+        duration: Duration,
+    },
     KillNode {
         machine: usize,
         role: NodeRole,
@@ -291,6 +296,11 @@ impl BitcoinSimulation {
                     .iter_mut()
                     .for_each(|it| it.paused_until = it.paused_until.max(end));
                 "pause"
+            }
+            BitcoinAction::ReportSuspension { machine, duration } => {
+                let process = self.machines[machine].process.iter_mut();
+                process.for_each(|it| it.gadget.set_suspended_time(duration));
+                "suspension"
             }
             BitcoinAction::KillNode { machine, role } => {
                 self.stop_node(machine, role);

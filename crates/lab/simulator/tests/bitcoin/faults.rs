@@ -2,7 +2,7 @@
 
 use pawl_bitcoin::NodeRole;
 use pawl_sim::{
-    Medium,
+    Medium, Partition,
     bitcoin::{BitcoinAction::*, BitcoinSimulation, NodeDisk},
 };
 
@@ -97,5 +97,36 @@ fn reindexed_node_leaves_the_heavier_branch_again() {
     assert_ne!(get_hash(&simulation), Some(status.finalized_hash));
     simulation.run_for(seconds(1));
     assert_eq!(get_hash(&simulation), Some(status.finalized_hash));
+    finish_run(simulation);
+}
+
+#[test]
+fn node_gets_no_uncertified_block_after_a_suspension_until_the_lease_is_renewed() {
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(3), 1));
+    simulation.run_for(seconds(10));
+    let partition =
+        Partition { sides: vec![0, 0, 0, 0, 1], is_one_way: false, holds_frames: false };
+    simulation.apply_action(SetPartition(Some(partition)));
+    simulation.run_for(seconds(1));
+    simulation.apply_action(ReportSuspension { machine: 4, duration: seconds(600) });
+    simulation.run_for(seconds(1) / 1000);
+    let tip = simulation.get_node(4, ENFORCING).get_tip();
+    simulation.push_block(tip, true);
+    simulation.run_for(seconds(2));
+    assert_eq!(simulation.get_node(4, ENFORCING).get_tip(), tip);
+    finish_run(simulation);
+}
+
+#[test]
+fn process_that_restarts_within_each_flush_interval_deletes_final_bodies() {
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(3), 0));
+    for _ in 0..2 {
+        simulation.run_for(seconds(30));
+        let stored_bytes = simulation.count_stored_bytes(0);
+        simulation.apply_action(Kill { machine: 0, is_power_loss: false });
+        simulation.apply_action(Start { machine: 0, disk: Medium::Intact });
+        simulation.run_for(seconds(1));
+        assert!(simulation.count_stored_bytes(0) < stored_bytes);
+    }
     finish_run(simulation);
 }

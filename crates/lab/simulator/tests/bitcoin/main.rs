@@ -47,6 +47,13 @@ fn random_faults_break_no_promise() {
 }
 
 #[test]
+fn random_faults_break_no_promise_with_150_second_blocks() {
+    let scenario = BitcoinScenario::from_seed(15);
+    assert_eq!(scenario.config.base.parameters.block_interval_ms, 150_000);
+    assert_eq!(scenario.run().list_failures(), Vec::<String>::new());
+}
+
+#[test]
 fn seed_determines_the_run() {
     let scenario = BitcoinScenario { duration: seconds(20), ..BitcoinScenario::from_seed(1) };
     let (first, second) = (scenario.run(), scenario.run());

@@ -21,7 +21,7 @@ use super::{
     },
     ensure_wallet,
 };
-use crate::{files::remove_directory, ports::reserve_ports};
+use crate::ports::reserve_ports;
 
 /// The directory of a network from which a new node's data directory is copied.
 pub const HISTORY_DIRECTORY: &str = "history";
@@ -76,7 +76,9 @@ impl ChainHistory {
             seed,
         );
         let mock_time = format!("-mocktime={}", (time - HISTORY_AGE).as_secs());
-        let mut process = launcher.start_node(&node, &[&mock_time])?;
+        // Keeps the wallet out of the directory that every node copies.
+        let wallet_directory = format!("-walletdir={}", directory.path().display());
+        let mut process = launcher.start_node(&node, &[&mock_time, &wallet_directory])?;
         launcher.wait_for_height(&node, &mut process, 0).await?;
         let mut builder = Builder { client: node.create_client(), chain, block_hashes: Vec::new() };
         let miner_script = create_miner_witness_script().to_p2wsh();
@@ -95,8 +97,6 @@ impl ChainHistory {
         while process.get_exit_status()?.is_none() {
             tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         }
-        let history_directory = directory.path().join(HISTORY_DIRECTORY);
-        remove_directory(&history_directory.join("regtest/wallets"))?;
         Ok((Self { chain, time_ms, anchor, funding_hashes }, directory))
     }
 

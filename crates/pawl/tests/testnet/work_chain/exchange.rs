@@ -5,7 +5,7 @@ use std::{path::Path, process::Command};
 use pawl_api::{
     BlockSelector, ErrorCode, TransactionStatus,
     methods::{GetDepositProof, GetDeposits, GetStatus, GetTransaction},
-    work_chain::{GetLinearBlock, GetLinearHeaders, SendRawTransaction},
+    work_chain::{GetLinearBlock, GetLinearHeaders, GetWorkChain, SendRawTransaction},
 };
 use pawl_certificate::Hash;
 use pawl_testnet::{
@@ -147,7 +147,19 @@ fn public_client_lists_a_deposit_only_once_it_is_final() {
     let request =
         GetDepositProof { transaction_hash: second_hash, output_index: None, trusted_term: None };
     call_pawl(url, request).unwrap_err();
+
+    // A block from another source is reported, and invalidated once it conflicts with a certificate.
+    let is_ready = || call_pawl(url, GetWorkChain {}).unwrap().is_final_only_ready;
+    assert!(is_ready());
+    let miner_address = call_node(customer, "getnewaddress", json!([]));
+    call_node(&work_chain.final_only_node, "generatetoaddress", json!([1, miner_address]));
+    wait_for_line(
+        &directory.path().join("network/nodes/node-0/node.log"),
+        "blocks that are not final",
+    );
+    assert!(!is_ready());
     send_signal(signer_id, rustix::process::Signal::CONT);
+    wait_until("the final-only node is ready", is_ready);
     wait_until("the exchange lists the second deposit", || {
         list_deposits(exchange_url, &cursor).1 == [second_hash]
     });
