@@ -48,6 +48,7 @@ const PASS_COST: Duration = Duration::from_micros(200);
 const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
 /// A node that is further behind cannot tell which transactions apply, and mines none.
 const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
+const MAX_MEMORY_FACTOR: usize = 5;
 
 /// Local settings. None affects safety.
 #[derive(Clone, Debug, Default)]
@@ -81,6 +82,17 @@ pub fn convert_genesis(genesis: &Genesis, chain_id: Hash) -> GadgetGenesis {
         stake_table: genesis.get_stake_table(),
         anchor: None,
     }
+}
+
+/// The memory limits suit blocks of the default size and rate. Returns the factor by which they grow
+/// on a chain whose blocks carry more.
+fn compute_memory_factor(parameters: &Parameters) -> usize {
+    let compute_byte_rate = |parameters: &Parameters| {
+        let block_bytes = f64::from(parameters.limits.max_block_transaction_bytes);
+        block_bytes / parameters.get_block_interval().as_secs_f64()
+    };
+    let factor = compute_byte_rate(parameters) / compute_byte_rate(&Parameters::default());
+    (factor as usize).clamp(1, MAX_MEMORY_FACTOR)
 }
 
 pub struct DagBackend {
@@ -118,9 +130,12 @@ impl DagBackend {
         let (chain_id, parameters) = (gadget_genesis.chain_id, genesis.parameters);
         let committee = gadget_genesis.create_committee();
         let seated = Vec::from_iter(committee.get_record().members.iter().map(|it| it.public_key));
-        let dag = Dag::open(store.clone(), chain_id, &parameters, now)?;
-        let ledger = Ledger::open(store.clone(), genesis, &seated, LATEST_STATE_BYTES)?;
-        let mempool = Mempool::open(store.clone(), MEMPOOL_BYTES)?;
+        let mut dag = Dag::open(store.clone(), chain_id, &parameters, now)?;
+        let memory_factor = compute_memory_factor(&parameters);
+        dag.scale_body_cache(memory_factor);
+        let ledger =
+            Ledger::open(store.clone(), genesis, &seated, memory_factor * LATEST_STATE_BYTES)?;
+        let mempool = Mempool::open(store.clone(), memory_factor * MEMPOOL_BYTES)?;
         let mut miner = Miner::new(parameters.difficulty, config.unix_time_origin, rng);
         miner.set_hash_rate(now, config.hash_rate);
         Ok(Self {
@@ -406,6 +421,10 @@ impl DagBackend {
                 break;
             }
         }
+        if self.is_saturated() && self.block_sync.is_downloading_blocks() {
+            // Gossip would fill the queues in which each block then waits (rule S3).
+            self.fetcher.postpone_pass(context.now);
+        }
         self.fetcher.run_pass(context, &mut self.mirror, &self.admission);
         if self.is_mining_suspended || self.mirror.mempool.is_recovering() {
             Ok(())
@@ -486,9 +505,11 @@ impl ChainBackend for DagBackend {
     fn reload_tables(&mut self, now: Duration) -> StoreResult<()> {
         let Mirror { dag, ledger, mempool, parameters, .. } = &mut self.mirror;
         *dag = Dag::open(self.store.clone(), self.chain_id, parameters, now)?;
-        ledger.reload_tables(self.store.clone(), LATEST_STATE_BYTES)?;
+        let memory_factor = compute_memory_factor(dag.get_parameters());
+        dag.scale_body_cache(memory_factor);
+        ledger.reload_tables(self.store.clone(), memory_factor * LATEST_STATE_BYTES)?;
         self.latest_updated_at = None;
-        mempool.reload_tables(self.store.clone(), MEMPOOL_BYTES)
+        mempool.reload_tables(self.store.clone(), memory_factor * MEMPOOL_BYTES)
     }
 
     fn prune_history(&mut self, pivot_height: u64) {

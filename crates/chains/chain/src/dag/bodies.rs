@@ -41,8 +41,8 @@ pub struct BodyStore {
 
 impl super::Dag {
     /// Multiplies the memory for decoded bodies by `factor`.
-    pub fn scale_body_cache(&mut self, factor: f64) {
-        self.bodies.recent.byte_limit = (RECENT_BODY_BYTES as f64 * factor) as usize;
+    pub fn scale_body_cache(&mut self, factor: usize) {
+        self.bodies.recent.byte_limit = factor * RECENT_BODY_BYTES;
     }
 }
 
