@@ -2,20 +2,16 @@
 
 use std::{collections::BTreeMap, convert::Infallible, mem, sync::Arc, time::Duration};
 
-use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme, hash_value};
+use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme};
 use pawl_chain::{
-    AccountKey, Action, Genesis, Parameters, Transaction,
-    dag::{BlockStatus, Dag, is_window_complete, restore_window},
-    ledger::{LATEST_STATE_BYTES, Ledger, StateView, restore_ledger},
-    mempool::{MEMPOOL_BYTES, Mempool},
-    verifier::Verifier,
+    Genesis, Parameters, Transaction,
+    dag::{BlockStatus, is_window_complete, restore_window},
+    ledger::{StateView, restore_ledger},
 };
-use pawl_finality::election::Handoff;
-use pawl_finality::pivot_time::PivotChain;
+use pawl_finality::{election::Handoff, pivot_time::PivotChain};
 use pawl_gadget::{
-    ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis,
-    MESSAGE_COST, Manifest, StakeAction, StakeStatus, SyncTicket, count_bytes,
-    estimate_response_cost,
+    ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis, Manifest,
+    StakeStatus, SyncTicket,
 };
 use pawl_peers::{ConnectionId, Quota};
 use pawl_status::RefusedFork;
@@ -24,86 +20,24 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
-    SubmissionResults,
-    admission::{AdmissionQueue, Source},
-    block_sync::BlockSync,
-    inbox::Inbox,
-    load_monitor::{LoadMonitor, LoadSample},
-    message::TRANSACTION_COST,
-    miner::Miner,
-    peer_error::PeerError,
-    request_tracker::RequestTracker,
-    serve::answer_request,
-    transaction_fetcher::TransactionFetcher,
-    transaction_rate::TransactionRate,
-    transaction_relay::TransactionRelay,
+    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
+    SubmissionResults, admission::Source, block_sync::BlockSync, inbox::Inbox,
+    load_monitor::LoadSample, miner::Miner, peer_error::PeerError, serve::answer_request,
+    transaction_pipeline::TransactionPipeline, transaction_relay::TransactionRelay,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
 const SLICE_COST: Duration = Duration::from_millis(1);
 /// The estimated cost of a pass of block sync, which stores at most one block.
 const PASS_COST: Duration = Duration::from_micros(200);
-/// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
-const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
 /// A node that is further behind cannot tell which transactions apply, and mines none.
 const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
-const MAX_MEMORY_FACTOR: usize = 5;
-
-/// Local settings. None affects safety.
-#[derive(Clone, Debug, Default)]
-pub struct DagConfig {
-    /// Simulated hashes per second. Zero does not mine.
-    pub hash_rate: f64,
-    /// How long relayed transactions wait to share a frame.
-    pub transaction_batch_delay: Duration,
-    /// How many links get a frame when that time is over.
-    pub transaction_push_count: usize,
-    /// From this many transactions per second, they are announced by short id.
-    pub max_transaction_push_rate: usize,
-    /// Whether pivot times are written at every tick, as a signer needs (rule T3).
-    pub saves_pivot_times: bool,
-    /// Unix time at monotonic time zero. Used for block timestamps only.
-    pub unix_time_origin: Duration,
-}
-
-/// Returns the part of `genesis` that the gadget reads.
-pub fn create_gadget_genesis(genesis: &Genesis) -> GadgetGenesis {
-    convert_genesis(genesis, genesis.compute_chain_id())
-}
-
-/// As [`create_gadget_genesis`], without a pass over the accounts.
-pub fn convert_genesis(genesis: &Genesis, chain_id: Hash) -> GadgetGenesis {
-    GadgetGenesis {
-        chain_id,
-        version: genesis.version,
-        time_ms: genesis.time_ms,
-        parameters: genesis.parameters,
-        stake_table: genesis.get_stake_table(),
-        anchor: None,
-    }
-}
-
-/// The memory limits suit blocks of the default size and rate. Returns the factor by which they grow
-/// on a chain whose blocks carry more.
-fn compute_memory_factor(parameters: &Parameters) -> usize {
-    let compute_byte_rate = |parameters: &Parameters| {
-        let block_bytes = f64::from(parameters.limits.max_block_transaction_bytes);
-        block_bytes / parameters.get_block_interval().as_secs_f64()
-    };
-    let factor = compute_byte_rate(parameters) / compute_byte_rate(&Parameters::default());
-    (factor as usize).clamp(1, MAX_MEMORY_FACTOR)
-}
 
 pub struct DagBackend {
     pub mirror: Mirror,
-    store: Arc<dyn Store>,
-    chain_id: Hash,
     inbox: Inbox,
     block_sync: BlockSync,
-    admission: AdmissionQueue,
-    relay: TransactionRelay,
-    fetcher: TransactionFetcher,
+    transactions: TransactionPipeline,
     miner: Miner,
     saves_pivot_times: bool,
     /// A miner that lacks a certified block waits for it (rule S6).
@@ -113,7 +47,6 @@ pub struct DagBackend {
     is_discard_due: bool,
     /// The final epochs below this height may be deleted.
     prunable_height: u64,
-    latest_updated_at: Option<Duration>,
     pub(crate) is_catching_up: bool,
 }
 
@@ -127,42 +60,20 @@ impl DagBackend {
         rng: &mut ChaCha8Rng,
         now: Duration,
     ) -> StoreResult<Self> {
-        let (chain_id, parameters) = (gadget_genesis.chain_id, genesis.parameters);
-        let committee = gadget_genesis.create_committee();
-        let seated = Vec::from_iter(committee.get_record().members.iter().map(|it| it.public_key));
-        let mut dag = Dag::open(store.clone(), chain_id, &parameters, now)?;
-        let memory_factor = compute_memory_factor(&parameters);
-        dag.scale_body_cache(memory_factor);
-        let ledger =
-            Ledger::open(store.clone(), genesis, &seated, memory_factor * LATEST_STATE_BYTES)?;
-        let mempool = Mempool::open(store.clone(), memory_factor * MEMPOOL_BYTES)?;
-        let mut miner = Miner::new(parameters.difficulty, config.unix_time_origin, rng);
+        let mirror = Mirror::open(config, (genesis, gadget_genesis), store, scheme, now)?;
+        let mut miner = Miner::new(mirror.parameters.difficulty, config.unix_time_origin, rng);
         miner.set_hash_rate(now, config.hash_rate);
         Ok(Self {
-            mirror: Mirror {
-                parameters,
-                load: LoadMonitor::new(now, dag.get_next_arrival_index()),
-                dag,
-                ledger,
-                mempool,
-                verifier: Verifier::new(scheme, chain_id),
-                requests: RequestTracker::default(),
-                transaction_rate: TransactionRate::new(config.max_transaction_push_rate, now),
-            },
-            store,
-            chain_id,
+            mirror,
             prunable_height: 0,
             inbox: Inbox::default(),
             block_sync: BlockSync::default(),
-            admission: AdmissionQueue::default(),
-            relay: TransactionRelay::new(config, ChaCha8Rng::from_rng(rng)),
-            fetcher: TransactionFetcher::new(config.transaction_batch_delay / 2),
+            transactions: TransactionPipeline::new(config, ChaCha8Rng::from_rng(rng)),
             miner,
             saves_pivot_times: config.saves_pivot_times,
             is_mining_suspended: true,
             is_tick_due: false,
             is_discard_due: false,
-            latest_updated_at: None,
             is_catching_up: false,
         })
     }
@@ -193,7 +104,12 @@ impl DagBackend {
         transactions: &[Transaction],
     ) -> StoreResult<SubmissionId> {
         self.sample_load(context.now);
-        self.start_admission(context, Source::Client, transactions.to_vec())
+        self.transactions.start_admission(
+            context,
+            &mut self.mirror,
+            Source::Client,
+            transactions.to_vec(),
+        )
     }
 
     /// Returns the oldest submission's results, once its accepted transactions are durable.
@@ -201,47 +117,22 @@ impl DagBackend {
         &mut self,
         durable_ticket: SyncTicket,
     ) -> Option<(SubmissionId, SubmissionResults)> {
-        self.admission.poll_results(durable_ticket)
+        self.transactions.admission.poll_results(durable_ticket)
     }
 
     /// Brings the latest state and the mempool to the pivot tip.
     pub fn update_latest(&mut self, context: &mut Context) -> StoreResult<()> {
-        self.mirror.mempool.update(&self.mirror.dag, &mut self.mirror.ledger)?;
-        self.record_update(context);
-        Ok(())
+        self.transactions.update_latest(context, &mut self.mirror)
     }
 
-    /// As [`Self::update_latest`], but leaves all but one slice of the mempool's recovery to timers.
-    fn update_latest_slice(&mut self, context: &mut Context) -> StoreResult<()> {
-        self.mirror.mempool.update_slice(&self.mirror.dag, &mut self.mirror.ledger)?;
-        self.record_update(context);
-        Ok(())
-    }
-
-    fn record_update(&mut self, context: &mut Context) {
-        self.latest_updated_at = Some(context.now);
-        let restored = self.mirror.mempool.take_restored_transactions();
-        let short_ids = Vec::from_iter(restored.iter().map(Transaction::get_short_id));
-        self.relay.queue_transactions(context, &self.mirror, &short_ids, None);
-    }
-
-    /// As [`Self::update_latest`], but at a high rate only every `MAX_LATEST_STATE_AGE`, and with at
-    /// most one slice of the mempool's recovery.
+    /// As [`Self::update_latest`], but at a high rate only twice a second, and in a bounded step.
     pub fn update_latest_for_admission(&mut self, context: &mut Context) -> StoreResult<()> {
-        let is_recent =
-            self.latest_updated_at.is_some_and(|time| context.now < time + MAX_LATEST_STATE_AGE);
-        if is_recent
-            && (self.mirror.transaction_rate.is_high() || self.mirror.mempool.is_recovering())
-        {
-            Ok(())
-        } else {
-            self.update_latest_slice(context)
-        }
+        self.transactions.update_latest_for_admission(context, &mut self.mirror)
     }
 
     /// The mempool takes back the transactions of a block before its body is deleted.
     fn continue_recovery(&mut self, context: &mut Context) -> StoreResult<()> {
-        self.update_latest_slice(context)?;
+        self.transactions.update_latest_slice(context, &mut self.mirror)?;
         if !self.mirror.mempool.is_recovering() && mem::take(&mut self.is_discard_due) {
             self.mirror.dag.discard_dead_blocks(&self.block_sync.list_pinned_blocks())?;
             self.mirror.dag.prune_epochs(self.prunable_height)?;
@@ -252,7 +143,7 @@ impl DagBackend {
     fn sample_load(&mut self, now: Duration) {
         let times = [
             self.inbox.find_oldest_time(),
-            self.admission.find_oldest_time(),
+            self.transactions.admission.find_oldest_time(),
             self.block_sync.find_oldest_verification_time(),
         ];
         let Mirror { parameters, dag, mempool, load, .. } = &mut self.mirror;
@@ -265,20 +156,6 @@ impl DagBackend {
         });
         let limits = load.compute_selection_limits(parameters.get_block_interval());
         mempool.set_selection_limits(now, limits);
-    }
-
-    fn start_admission(
-        &mut self,
-        context: &mut Context,
-        source: Source,
-        transactions: Vec<Transaction>,
-    ) -> StoreResult<SubmissionId> {
-        self.update_latest_for_admission(context)?;
-        // Only a peer relays again a transaction that an incomplete mempool refuses.
-        if self.mirror.mempool.is_recovering() && !matches!(source, Source::Peer(_)) {
-            self.update_latest(context)?;
-        }
-        self.admission.start_batch(context, &mut self.mirror, source, transactions)
     }
 
     /// Charges `message` to its sender (rule S9), and queues it if that is within its share.
@@ -300,7 +177,7 @@ impl DagBackend {
             DagMessage::RequestedTransactions(_) => {
                 // The debt delays the next request.
                 charge_quota(Quota::Transactions, cost);
-                self.fetcher.accept_response(connection)
+                self.transactions.fetcher.accept_response(connection)
             }
             DagMessage::Transactions(_) | DagMessage::TransactionIds(_) => {
                 charge_quota(Quota::Transactions, cost)
@@ -347,30 +224,8 @@ impl DagBackend {
                     context.peers.send(connection, DagMessage::Response { id, response });
                 }
             }
-            DagMessage::Transactions(transactions) => {
-                self.relay.unqueue_transactions(
-                    connection,
-                    transactions.iter().map(Transaction::get_short_id),
-                );
-                self.start_admission(context, Source::Peer(connection), transactions)?;
-            }
-            DagMessage::TransactionIds(short_ids) => {
-                self.fetcher.add_announced_ids(connection, &short_ids);
-                self.relay.unqueue_transactions(connection, short_ids.into_iter());
-            }
-            DagMessage::GetTransactions(short_ids) => {
-                if context.peers.charge_quota(now, connection, Quota::Requests, Duration::ZERO) {
-                    let find_transaction = |id| mirror.mempool.find_by_short_id(&mirror.dag, id);
-                    let found = short_ids.into_iter().filter_map(find_transaction);
-                    let response = DagMessage::RequestedTransactions(found.collect());
-                    cost += estimate_response_cost(count_bytes(&response));
-                    context.peers.charge_quota(now, connection, Quota::Requests, cost);
-                    context.peers.send(connection, response);
-                }
-            }
-            DagMessage::RequestedTransactions(transactions) => {
-                self.fetcher.finish_request(mirror, connection, &transactions);
-                self.start_admission(context, Source::Peer(connection), transactions)?;
+            gossip => {
+                cost = self.transactions.handle_message(context, mirror, connection, gossip)?
             }
         }
         Ok(cost)
@@ -379,11 +234,13 @@ impl DagBackend {
     /// Handles up to one message per peer, and adds to `cost`. Returns whether there was any. A pass
     /// reads every peer's offers, so one per message would cost the square of the peer count.
     fn handle_round(&mut self, context: &mut Context, cost: &mut Duration) -> StoreResult<bool> {
-        let peer_count = self.inbox.count_ready_peers(|id, it| self.admission.is_ready(id, it));
+        let peer_count =
+            self.inbox.count_ready_peers(|id, it| self.transactions.admission.is_ready(id, it));
         for _ in 0..peer_count {
             if *cost < SLICE_COST
-                && let Some((connection, message)) =
-                    self.inbox.pop_message(context.now, |id, it| self.admission.is_ready(id, it))
+                && let Some((connection, message)) = self
+                    .inbox
+                    .pop_message(context.now, |id, it| self.transactions.admission.is_ready(id, it))
             {
                 *cost += self.handle_message(context, connection, message)?;
             }
@@ -394,7 +251,7 @@ impl DagBackend {
     /// Does the periodic work, handles messages up to `SLICE_COST`, and mines a block, each if it is due.
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
         self.sample_load(context.now);
-        self.relay.handle_timer(context, &self.mirror);
+        self.transactions.relay.handle_timer(context, &self.mirror);
         if self.mirror.mempool.is_recovering() {
             // No block is stored meanwhile, so no peer can prolong the recovery.
             return self.continue_recovery(context);
@@ -407,25 +264,15 @@ impl DagBackend {
             // A pass follows each round, so that a burst of announcements overflows no offer queue.
             if self.block_sync.run_pass(context, &mut self.mirror)? {
                 cost += PASS_COST;
-            } else if self.admission.has_verified_batch() {
-                self.update_latest_for_admission(context)?;
-                if self.mirror.mempool.is_recovering() {
-                    break;
-                }
-                let count =
-                    self.admission.finish_batch(context, &mut self.mirror, &mut self.relay)?;
+            } else if self.transactions.admission.has_verified_batch() {
+                cost += self.transactions.finish_batch(context, &mut self.mirror)?;
                 self.block_sync.retry_offers();
-                self.fetcher.schedule_pass();
-                cost += MESSAGE_COST + TRANSACTION_COST * count as u32;
             } else if !self.handle_round(context, &mut cost)? {
                 break;
             }
         }
-        if self.is_saturated() && self.block_sync.is_downloading_blocks() {
-            // Gossip would fill the queues in which each block then waits (rule S3).
-            self.fetcher.postpone_pass(context.now);
-        }
-        self.fetcher.run_pass(context, &mut self.mirror, &self.admission);
+        let is_downloading = self.block_sync.is_downloading_blocks();
+        self.transactions.request_transactions(context, &mut self.mirror, is_downloading);
         if self.is_mining_suspended || self.mirror.mempool.is_recovering() {
             Ok(())
         } else {
@@ -435,18 +282,11 @@ impl DagBackend {
 
     fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
         self.block_sync.schedule_pass();
-        self.fetcher.schedule_pass();
-        self.mirror.requests.remove_expired(context.now);
-        self.mirror.transaction_rate.record_sample(
-            context.now,
-            self.mirror.mempool.count_insertions(),
-            self.mirror.load.is_saturated(),
-        );
         if !context.checkpoints.is_behind() {
             self.is_discard_due = true;
             self.continue_recovery(context)?;
         }
-        self.relay.rebroadcast_stale(context, &mut self.mirror);
+        self.transactions.handle_tick(context, &mut self.mirror);
         if self.saves_pivot_times { self.mirror.dag.save_clock() } else { Ok(()) }
     }
 
@@ -461,23 +301,6 @@ impl DagBackend {
         }
         // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
         self.update_latest(context)
-    }
-
-    /// The sender is derived from the action, so that repeating it yields the same transaction.
-    fn submit_stake_action(
-        &mut self,
-        context: &mut Context,
-        action: StakeAction,
-    ) -> StoreResult<()> {
-        let action = match action {
-            StakeAction::Resume { public_key, suspended_term, proof } => {
-                Action::ResumeStake { public_key, suspended_term, proof }
-            }
-            StakeAction::SubmitEvidence(evidence) => Action::SubmitEvidence(evidence),
-        };
-        let sender = AccountKey::from_seed(hash_value("pawl/throwaway-account", &action).0);
-        let transaction = sender.sign_transaction(&context.checkpoints.get_chain_id(), 0, action);
-        self.start_admission(context, Source::Signer, vec![transaction]).map(drop)
     }
 }
 
@@ -503,13 +326,8 @@ impl ChainBackend for DagBackend {
     }
 
     fn reload_tables(&mut self, now: Duration) -> StoreResult<()> {
-        let Mirror { dag, ledger, mempool, parameters, .. } = &mut self.mirror;
-        *dag = Dag::open(self.store.clone(), self.chain_id, parameters, now)?;
-        let memory_factor = compute_memory_factor(dag.get_parameters());
-        dag.scale_body_cache(memory_factor);
-        ledger.reload_tables(self.store.clone(), memory_factor * LATEST_STATE_BYTES)?;
-        self.latest_updated_at = None;
-        mempool.reload_tables(self.store.clone(), memory_factor * MEMPOOL_BYTES)
+        self.transactions.invalidate_latest();
+        self.mirror.reload_tables(now)
     }
 
     fn prune_history(&mut self, pivot_height: u64) {
@@ -569,7 +387,7 @@ impl ChainBackend for DagBackend {
         let (Mirror { dag, ledger, .. }, height, pivot) =
             (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
         // The mempool must see the new final state before it admits a transaction.
-        self.latest_updated_at = None;
+        self.transactions.invalidate_latest();
         let stake_table = ledger.finalize(dag, height, pivot, handoff.as_ref(), batch)?;
         let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
         Ok(FinalizationEffects { stake_table, reorg_depth })
@@ -595,8 +413,7 @@ impl ChainBackend for DagBackend {
             ChainInput::LinkClosed(connection) => {
                 self.inbox.remove_peer(connection);
                 self.block_sync.remove_peer(connection);
-                self.relay.remove_peer(connection);
-                self.fetcher.remove_peer(&mut self.mirror, connection);
+                self.transactions.remove_peer(&mut self.mirror, connection);
             }
             ChainInput::CheckpointsChanged => {
                 let checkpoints = &context.checkpoints;
@@ -608,9 +425,11 @@ impl ChainBackend for DagBackend {
             ChainInput::FetchBlock { hash, connection } => {
                 self.block_sync.fetch_block(context.now, hash, connection);
             }
-            ChainInput::SubmitStakeAction(action) => self.submit_stake_action(context, action)?,
+            ChainInput::SubmitStakeAction(action) => {
+                self.transactions.submit_stake_action(context, &mut self.mirror, action)?
+            }
             ChainInput::Verified(verdict) => match verdict.downcast() {
-                Ok(verdict) => self.admission.handle_verdict(verdict),
+                Ok(verdict) => self.transactions.admission.handle_verdict(verdict),
                 Err(verdict) => {
                     self.block_sync
                         .queue_verdict(verdict.downcast().expect("there are two kinds of verdict"));
@@ -629,23 +448,21 @@ impl ChainBackend for DagBackend {
     }
 
     fn take_deferred_messages(&mut self, connection: ConnectionId) -> Vec<DagMessage> {
-        self.relay.take_messages(&self.mirror, connection)
+        self.transactions.relay.take_messages(&self.mirror, connection)
     }
 
     fn get_deadline(&self) -> Option<Duration> {
         let is_due = self.is_tick_due
             || self.mirror.mempool.is_recovering()
             || self.mirror.dag.has_unstarted_timers()
-            || self.admission.has_verified_batch()
             || self
                 .inbox
-                .find_ready_peer(|id, message| self.admission.is_ready(id, message))
+                .find_ready_peer(|id, message| self.transactions.admission.is_ready(id, message))
                 .is_some();
         let deadlines = [
             is_due.then_some(Duration::ZERO),
             self.block_sync.get_deadline(),
-            self.relay.get_deadline(),
-            self.fetcher.get_deadline(),
+            self.transactions.get_deadline(),
             self.miner.get_deadline().filter(|_| !self.is_mining_suspended),
         ];
         deadlines.into_iter().flatten().min()

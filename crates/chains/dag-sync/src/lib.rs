@@ -6,6 +6,7 @@ mod admission;
 mod backend;
 mod block_sync;
 mod client_limit;
+mod config;
 mod inbox;
 mod load_monitor;
 mod message;
@@ -15,12 +16,14 @@ mod peer_error;
 mod request_tracker;
 mod serve;
 mod transaction_fetcher;
+mod transaction_pipeline;
 mod transaction_rate;
 mod transaction_relay;
 mod work_chain;
 
 pub use admission::{SubmissionId, SubmissionResults};
-pub use backend::{DagBackend, DagConfig, convert_genesis, create_gadget_genesis};
+pub use backend::DagBackend;
+pub use config::{DagConfig, convert_genesis, create_gadget_genesis};
 pub use message::{
     Announcement, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, MAX_MESSAGE_TRANSACTIONS, Request,
     Response,

@@ -57,7 +57,10 @@ impl LoadMonitor {
             *average +=
                 (integral - *average * interval_s) / (interval_s + averaging_time.as_secs_f64());
         };
-        let delay_integral = sample.delay.min(MAX_DELAY_SAMPLE).as_secs_f64() * interval_s;
+        // The delay has grown linearly to the sample, which follows a long step of the engine.
+        let delay_s = sample.delay.min(MAX_DELAY_SAMPLE).as_secs_f64();
+        let growth_s = delay_s.min(interval_s);
+        let delay_integral = (delay_s - growth_s / 2.0) * growth_s;
         update_average(&mut self.delay_s, delay_integral, DELAY_AVERAGING_TIME);
         let insertion_count = (sample.insertion_count - previous.insertion_count) as f64;
         update_average(&mut self.transaction_rate, insertion_count, RATE_AVERAGING_TIME);
@@ -123,7 +126,7 @@ mod tests {
 
     #[test]
     fn limits_follow_the_rate_and_fall_with_the_delay() {
-        let monitor = create_monitor(4010, 2 * TARGET_DELAY);
+        let monitor = create_monitor(4010, Duration::from_millis(250));
         assert_eq!(monitor.compute_backlog_limit() / 100, 40);
         let limits = monitor.compute_selection_limits(BLOCK_INTERVAL);
         assert_eq!((limits.max_count, limits.min_age.as_secs()), (100, 2));

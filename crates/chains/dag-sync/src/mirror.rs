@@ -1,20 +1,35 @@
 //! This node's copy of the chain.
 
-use pawl_certificate::Hash;
+use std::{sync::Arc, time::Duration};
+
+use pawl_certificate::{Hash, SignatureScheme};
 use pawl_chain::{
-    Block, Parameters,
+    Block, Genesis, Parameters,
     dag::{BlockError, BlockStatus, Dag},
-    ledger::Ledger,
-    mempool::Mempool,
+    ledger::{LATEST_STATE_BYTES, Ledger},
+    mempool::{MEMPOOL_BYTES, Mempool},
     verifier::Verifier,
 };
-use pawl_gadget::Event;
-use pawl_store::StoreResult;
+use pawl_gadget::{Event, GadgetGenesis};
+use pawl_store::{Store, StoreResult};
 
 use crate::{
-    Context, load_monitor::LoadMonitor, request_tracker::RequestTracker,
+    Context, DagConfig, load_monitor::LoadMonitor, request_tracker::RequestTracker,
     transaction_rate::TransactionRate,
 };
+
+const MAX_MEMORY_FACTOR: usize = 5;
+
+/// The memory limits suit blocks of the default size and rate. Returns the factor by which they grow
+/// on a chain whose blocks carry more.
+fn compute_memory_factor(parameters: &Parameters) -> usize {
+    let compute_byte_rate = |parameters: &Parameters| {
+        let block_bytes = f64::from(parameters.limits.max_block_transaction_bytes);
+        block_bytes / parameters.get_block_interval().as_secs_f64()
+    };
+    let factor = compute_byte_rate(parameters) / compute_byte_rate(&Parameters::default());
+    (factor as usize).clamp(1, MAX_MEMORY_FACTOR)
+}
 
 pub struct Mirror {
     pub parameters: Parameters,
@@ -25,9 +40,48 @@ pub struct Mirror {
     pub(crate) load: LoadMonitor,
     pub(crate) requests: RequestTracker,
     pub(crate) transaction_rate: TransactionRate,
+    store: Arc<dyn Store>,
+    chain_id: Hash,
 }
 
 impl Mirror {
+    pub(crate) fn open(
+        config: &DagConfig,
+        (genesis, gadget_genesis): (&Genesis, &GadgetGenesis),
+        store: Arc<dyn Store>,
+        scheme: Arc<dyn SignatureScheme>,
+        now: Duration,
+    ) -> StoreResult<Self> {
+        let (chain_id, parameters) = (gadget_genesis.chain_id, genesis.parameters);
+        let committee = gadget_genesis.create_committee();
+        let seated = Vec::from_iter(committee.get_record().members.iter().map(|it| it.public_key));
+        let factor = compute_memory_factor(&parameters);
+        let mut dag = Dag::open(store.clone(), chain_id, &parameters, now)?;
+        dag.scale_body_cache(factor);
+        Ok(Self {
+            parameters,
+            load: LoadMonitor::new(now, dag.get_next_arrival_index()),
+            dag,
+            ledger: Ledger::open(store.clone(), genesis, &seated, factor * LATEST_STATE_BYTES)?,
+            mempool: Mempool::open(store.clone(), factor * MEMPOOL_BYTES)?,
+            verifier: Verifier::new(scheme, chain_id),
+            requests: RequestTracker::default(),
+            transaction_rate: TransactionRate::new(config.max_transaction_push_rate, now),
+            store,
+            chain_id,
+        })
+    }
+
+    /// Reads the tables again, after a snapshot has replaced them.
+    pub(crate) fn reload_tables(&mut self, now: Duration) -> StoreResult<()> {
+        let factor = compute_memory_factor(&self.parameters);
+        self.dag = Dag::open(self.store.clone(), self.chain_id, &self.parameters, now)?;
+        self.dag.scale_body_cache(factor);
+        self.load = LoadMonitor::new(now, self.dag.get_next_arrival_index());
+        self.ledger.reload_tables(self.store.clone(), factor * LATEST_STATE_BYTES)?;
+        self.mempool.reload_tables(self.store.clone(), factor * MEMPOOL_BYTES)
+    }
+
     pub(crate) fn has_block(&self, hash: &Hash) -> StoreResult<bool> {
         Ok(self.dag.get_arrival_index(hash)?.is_some())
     }
