@@ -15,8 +15,8 @@ const BURST_SHARE: f64 = 0.2;
 /// A burst holds this much time's worth of traffic, and arrives within [`BURST_DURATION_S`].
 const BURST_VOLUME_S: f64 = 2.0;
 const BURST_DURATION_S: f64 = 0.25;
-/// Upper bound on generated transfers; at 48 bytes each, 2.4 GB.
-const MAX_GENERATED_COUNT: f64 = 50e6;
+/// Upper bound on generated transfers; at 48 bytes each, 4.8 GB.
+const MAX_GENERATED_COUNT: f64 = 100e6;
 
 /// One line of a trace. Indexes name deterministic test accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -216,7 +216,7 @@ fn full_scenarios_resolve_at_full_size() {
             "standard" | "hour" | "machines" => (2000, 300),
             "ten-thousand" => (10_000, 300),
             "outscore" => (100, 30),
-            "throughput" => (50, 30),
+            "throughput" => (16, 10),
             "overload-rate" | "overload-recovery" => (12, 4),
             "transfer-cost" => (3, 1),
             name if name.starts_with("litecoin-") => (320, 300),

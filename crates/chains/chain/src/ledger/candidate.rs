@@ -44,7 +44,12 @@ impl Candidate {
         dag: &Dag,
         blocks: impl Iterator<Item = &'a BlockEffects>,
     ) -> StoreResult<Self> {
-        let mut candidate = Self::default();
+        let blocks = Vec::from_iter(blocks);
+        let mut candidate = Self {
+            changes: Changes::with_capacity(blocks.iter().map(|it| it.accounts.len()).sum()),
+            receipts: Vec::with_capacity(blocks.iter().map(|it| it.transaction_hashes.len()).sum()),
+            ..Self::default()
+        };
         for effects @ BlockEffects { accounts, stakes, .. } in blocks {
             candidate.block_count += 1;
             candidate.changes.accounts.extend(accounts.iter().copied());

@@ -51,6 +51,13 @@ pub(crate) struct Changes {
     pub stakes: BTreeMap<PublicKey, Stake>,
 }
 
+impl Changes {
+    pub fn with_capacity(account_count: usize) -> Self {
+        let accounts = IndexMap::with_capacity_and_hasher(account_count, Default::default());
+        Self { accounts, stakes: BTreeMap::new() }
+    }
+}
+
 /// What one transaction writes, apart from a recipient's balance.
 pub(crate) struct Update {
     sender: Option<Account>,

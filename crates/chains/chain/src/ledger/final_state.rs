@@ -101,6 +101,7 @@ impl FinalState {
             Some(handoff) => self.start_term(handoff, &mut changes, batch)?,
             None => TermEffects::default(),
         };
+        batch.writes.reserve(changes.accounts.len() + receipts.len());
         for (address, account) in changes.accounts {
             batch.put(Table::Accounts, &address.0, &account);
             self.account_cache.get_mut().update_account(address, account);

@@ -26,7 +26,7 @@ pub use schema::restore_ledger;
 use self::{
     candidate::Candidate,
     epoch_quota::load_quota,
-    execution::{Executor, State},
+    execution::{Changes, Executor, State},
     final_state::{FinalState, TermEffects},
     latest::{BlockEffects, LatestState},
 };
@@ -208,9 +208,10 @@ impl Ledger {
         block_hash: Hash,
         quota: usize,
     ) -> StoreResult<()> {
-        let mut executor = Executor::new(self);
-        let (mut transaction_hashes, mut skipped_hashes) = (Vec::new(), Vec::new());
         let body = load_body(dag, &block_hash)?;
+        let mut executor = Executor::with_changes(self, Changes::with_capacity(2 * body.len()));
+        let (mut transaction_hashes, mut skipped_hashes) =
+            (Vec::with_capacity(body.len()), Vec::new());
         for (index, transaction) in body.iter().enumerate() {
             match index < quota && executor.apply(transaction.get_body())? {
                 true => transaction_hashes.push(transaction.get_hash()),

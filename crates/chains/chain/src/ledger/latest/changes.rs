@@ -2,8 +2,8 @@
 
 use pawl_certificate::{Address, Hash};
 
-/// 2 MiB.
-const MAX_ADDRESSES: usize = 1 << 16;
+/// 16 MiB, or 2.6 s at 100,000 transfers a second.
+const MAX_ADDRESSES: usize = 1 << 19;
 
 /// Totals over executed blocks.
 #[derive(Clone, Copy, Default)]
