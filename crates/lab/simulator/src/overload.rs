@@ -55,8 +55,8 @@ impl Default for Overload {
             deposits_per_second: 400.0,
             burst_factor: 15.0,
             burst: Duration::from_secs(8)..Duration::from_secs(14),
-            // At 1,500 deposits a second, the backlog cannot be final before second 46.
-            duration: Duration::from_secs(70),
+            // At 70 µs a deposit, the backlog needs 42 s after the burst.
+            duration: Duration::from_secs(90),
         }
     }
 }
