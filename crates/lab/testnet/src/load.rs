@@ -141,6 +141,7 @@ pub async fn submit_trace(
         }
         Ok(output.flush()?)
     };
-    submitter.submit_all(wallet.into_submissions(trace, get_unix_time()), write_outcomes).await?;
+    let submissions = wallet.into_submissions(trace, get_unix_time(), |_| true);
+    submitter.submit_all(submissions, write_outcomes).await?;
     Ok(summary)
 }

@@ -91,6 +91,10 @@ pub enum Measurement {
         submitted_count: u32,
         final_count: u32,
     },
+    /// The numbers of background transfers whose excess waits, in µs, were in each short interval.
+    BackgroundWaits {
+        counts: Vec<(u64, u32)>,
+    },
     /// An overloaded node refused this many transfers before one accepted them.
     TransfersDeferred {
         deferred_count: u64,

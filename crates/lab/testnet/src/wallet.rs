@@ -64,11 +64,12 @@ impl Wallet<'_> {
         UnsignedTransfer { index, transfer, nonce: *next_nonce - 1, recipient }
     }
 
-    /// Each transfer is due `at_ms` after the Unix time `start`.
+    /// Signs the transfers that `is_selected`. Each is due `at_ms` after the Unix time `start`.
     pub fn into_submissions(
         mut self,
         trace: &[Transfer],
         start: Duration,
+        is_selected: impl Fn(&Transfer) -> bool,
     ) -> impl Iterator<Item = Submission> {
         let mut chunks =
             (0..).step_by(CHUNK_TRANSFERS).zip(trace.chunks(CHUNK_TRANSFERS)).peekable();
@@ -80,8 +81,8 @@ impl Wallet<'_> {
                     .is_none_or(|(end_ms, _)| chunk[0].at_ms <= end_ms.saturating_add(LOOKAHEAD_MS))
             }) {
                 let transfers = (first_index..).zip(chunk);
-                let unsigned =
-                    transfers.map(|(index, it)| self.prepare_transfer(index, *it)).collect();
+                let unsigned = transfers.map(|(index, it)| self.prepare_transfer(index, *it));
+                let unsigned = unsigned.filter(|it| is_selected(&it.transfer)).collect();
                 let ((sender, receiver), chain_id) = (sync_channel(1), self.chain_id);
                 rayon::spawn(move || drop(sender.send(sign_transfers(chain_id, start, unsigned))));
                 jobs.push_back((chunk[chunk.len() - 1].at_ms, receiver));

@@ -64,6 +64,8 @@ pub struct Report {
     pub transfer_count: u64,
     pub unfinalized_transfer_count: u64,
     pub deferred_transfer_count: u64,
+    /// With `--digest`, the excess waits of the background transfers, rounded up to 100 ms.
+    pub background_wait_s: Percentiles,
     /// Unrecorded blocks and signatures, of which each restart explains at most one.
     pub unverified_count: usize,
     /// The changes of tip, in the logs of work-chain nodes, that were compared with the checkpoints.
@@ -229,6 +231,10 @@ impl Analysis<'_> {
             transfer_count,
             unfinalized_transfer_count: transfer_count.saturating_sub(final_count),
             deferred_transfer_count: observations.deferred_transfer_count,
+            background_wait_s: transfers::compute_background_waits(
+                &observations.background_wait_counts,
+                transfer_count.saturating_sub(final_count),
+            ),
             unverified_count: observations.promises.omissions.len(),
             checked_tip_change_count: observations.checked_tip_change_count,
             proof_count: observations.proof_latencies_ms.len(),

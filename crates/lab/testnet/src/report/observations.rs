@@ -59,6 +59,8 @@ pub struct Observations {
     pub submitted_transfers: EventCounts,
     /// The exchange's credits of those.
     pub final_transfers: EventCounts,
+    /// As in `Measurement::BackgroundWaits`.
+    pub background_wait_counts: Vec<(u64, u32)>,
     pub deferred_transfer_count: u64,
     pub checked_tip_change_count: u64,
     pub samples: BTreeMap<NodeIndex, Vec<(u64, Sample)>>,
@@ -223,6 +225,7 @@ impl Reader {
                 observations.submitted_transfers.add_events(time_us, submitted_count);
                 observations.final_transfers.add_events(time_us, final_count);
             }
+            Measurement::BackgroundWaits { counts } => observations.background_wait_counts = counts,
             Measurement::TransfersDeferred { deferred_count } => {
                 let total = &mut observations.deferred_transfer_count;
                 *total = total.saturating_add(deferred_count);

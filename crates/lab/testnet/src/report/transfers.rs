@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::Serialize;
 
-use super::{Analysis, to_seconds};
+use super::{Analysis, Percentiles, to_seconds};
+use crate::background::COUNT_INTERVAL_US;
 
 /// An excess wait above this is not normal.
 const NORMAL_WAIT_S: f64 = 5.0;
@@ -60,6 +61,23 @@ fn measure_recovery(waits: &[(u64, f64)], end_us: u64) -> f64 {
     earlier.last().map_or(0.0, |(time_us, _)| to_seconds(time_us.saturating_sub(end_us)))
 }
 
+/// `wait_counts` is sorted. A further `uncredited_count` transfers have an infinite wait.
+pub(super) fn compute_background_waits(
+    wait_counts: &[(u64, u32)],
+    uncredited_count: u64,
+) -> Percentiles {
+    let credited_count: u64 = wait_counts.iter().map(|(_, count)| u64::from(*count)).sum();
+    let find_wait = |share: f64| {
+        let mut rank = (share * (credited_count + uncredited_count) as f64).ceil();
+        let interval = wait_counts.iter().find(|(_, count)| {
+            rank -= f64::from(*count);
+            rank <= 0.0
+        });
+        interval.map_or(f64::INFINITY, |(wait_us, _)| to_seconds(wait_us + COUNT_INTERVAL_US))
+    };
+    Percentiles { p50: find_wait(0.5), p99: find_wait(0.99), max: find_wait(1.0) }
+}
+
 impl Analysis<'_> {
     pub(super) fn measure_overload(
         &self,
@@ -91,6 +109,12 @@ impl Analysis<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn uncredited_background_transfer_has_an_infinite_wait() {
+        let waits = compute_background_waits(&[(0, 50), (1_900_000, 49)], 1);
+        assert_eq!([waits.p50, waits.p99, waits.max], [0.1, 2.0, f64::INFINITY]);
+    }
 
     #[test]
     fn recovery_needs_a_normal_wait_after_the_window() {

@@ -16,6 +16,7 @@ use crate::{
     measurement::Measurement,
     scenario::Action,
     submitter::{Outcome, Submission, Submitter},
+    trace::Transfer,
     wallet::Wallet,
 };
 
@@ -38,14 +39,16 @@ fn create_wallet(network: &Network) -> Wallet<'_> {
     Wallet { chain_id: network.manifest.chain_id, known_accounts, nonces: HashMap::new() }
 }
 
-/// Submits the trace and the faults' public transactions, except those that the history has.
+/// Submits this host's share of the trace and of the faults' public transactions, except those that
+/// the history has.
 pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
     let Shared { plan, network, trace, journal, .. } = &*shared;
     let chain_id = network.manifest.chain_id;
     let mut fault_transactions = plan.create_fault_transactions(&chain_id);
     let stake_changes = &journal.get_past().stake_changes;
     fault_transactions.retain(|item| {
-        item.node_index.is_none_or(|node| !stake_changes.contains(&(item.fault_index, node)))
+        shared.roles.runs_exchange()
+            && item.node_index.is_none_or(|node| !stake_changes.contains(&(item.fault_index, node)))
     });
     let fault_submissions = (trace.len()..).zip(&fault_transactions).filter_map(|(index, item)| {
         let (unix_time, transaction) = (plan.to_unix_time(item.public_time), item.public.clone()?);
@@ -53,7 +56,7 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
     });
     let start = plan.to_unix_time(Duration::ZERO);
     let submissions = create_wallet(network)
-        .into_submissions(trace, start)
+        .into_submissions(trace, start, |transfer| shared.roles.sends_transfer(transfer))
         .merge_by(fault_submissions, |left, right| left.unix_time <= right.unix_time);
     let is_new = |submission: &Submission| {
         !journal
@@ -63,14 +66,18 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
     };
     let entry_nodes = list_entry_nodes(&shared);
     let record_outcomes = |outcomes: Vec<Outcome>| {
-        let mut events = Vec::new();
+        let (mut events, mut background_times) = (Vec::new(), Vec::new());
         let deferred_count = outcomes.iter().filter(|it| it.was_deferred).count();
         journal.add_deferred_count(deferred_count as u64);
         for Outcome { submission, result, .. } in outcomes {
             let entry_index = *result.as_ref().unwrap_or(&submission.entry_node_index);
             let node_index = entry_nodes[entry_index % entry_nodes.len()];
             let transfer = trace.get(submission.index);
-            if let Some(mut description) = describe_transfer(node_index, &submission.transaction) {
+            if shared.counts_background && transfer.is_some_and(|transfer| !transfer.is_deposit) {
+                background_times.extend(result.is_ok().then_some(submission.unix_time));
+            } else if let Some(mut description) =
+                describe_transfer(node_index, &submission.transaction)
+            {
                 description.is_accepted = result.is_ok();
                 description.is_deposit = transfer.is_none_or(|transfer| transfer.is_deposit);
                 description.is_double_spent = transfer.is_none();
@@ -82,6 +89,7 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
                 journal.record_measurement(Measurement::Failure { message })?;
             }
         }
+        journal.count_background_submissions(&background_times);
         journal.record_events(events)
     };
     let urls: Vec<_> = entry_nodes.iter().map(|&index| shared.get_url(index)).collect();
@@ -97,13 +105,14 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
 /// Records the deposits of the trace that no node has answered, so that their wait is infinite.
 pub(super) fn record_unanswered_deposits(shared: &Shared) -> Result<()> {
     let Shared { plan, network, trace, journal, .. } = shared;
-    let submissions =
-        create_wallet(network).into_submissions(trace, plan.to_unix_time(Duration::ZERO));
+    let is_selected = |it: &Transfer| it.is_deposit && shared.roles.sends_transfer(it);
+    let start = plan.to_unix_time(Duration::ZERO);
+    let submissions = create_wallet(network).into_submissions(trace, start, is_selected);
     let answered = journal.read_submissions()?;
     let describe_deposit = |submission: Submission| {
         let mut description = describe_transfer(0, &submission.transaction)?;
         (description.is_deposit, description.is_accepted) = (true, false);
-        (trace[submission.index].is_deposit && !answered.contains(&description.transaction))
+        (!answered.contains(&description.transaction))
             .then_some((submission.unix_time, Event::Submitted(description)))
     };
     journal.record_events(submissions.filter_map(describe_deposit))

@@ -18,6 +18,7 @@ use super::{
     work_chain::list_watched_recipients,
 };
 use crate::{
+    background::CreditChecker,
     clock::{get_unix_time, sleep_until},
     files::write_json,
     measurement::{Measurement, counter},
@@ -32,8 +33,12 @@ struct Consumer<'a> {
     scheme: Bls,
     /// `None` credits every receipt.
     recipients: Option<HashSet<Address>>,
-    /// The checkpoints that are credited, by height. A replay must repeat them exactly.
-    checkpoints: HashMap<u64, Id>,
+    /// The checkpoints that are credited, by height, and when. A replay must repeat them exactly.
+    checkpoints: HashMap<u64, (Id, Duration)>,
+    /// If present, background transfers get no events.
+    background_checker: Option<CreditChecker<'a>>,
+    /// The newest checkpoint that `background_checker` has seen.
+    checked_height: u64,
     /// Every cursor since this process started, with the time at which it was reached.
     cursors: Vec<(Duration, StreamCursor)>,
     committee_hash: Option<Hash>,
@@ -44,12 +49,49 @@ struct Consumer<'a> {
 }
 
 impl Consumer<'_> {
+    /// Checks and counts the background transfers that were credited at the Unix time `time`, and
+    /// returns the other receipts.
+    fn check_background<'r>(
+        &mut self,
+        verified: &'r VerifiedCheckpoint,
+        time: Duration,
+    ) -> Result<Vec<&'r Receipt>> {
+        let Shared { plan, journal, .. } = self.shared;
+        let height = verified.cursor.checkpoint_height;
+        let is_new = height > self.checked_height;
+        let Some(checker) = self.background_checker.as_mut().filter(|_| is_new) else {
+            return Ok(verified.receipts.iter().collect());
+        };
+        self.checked_height = height;
+        let (mut others, mut waits, mut first_error) = (Vec::new(), Vec::new(), None);
+        let delay = plan.get_scenario().chain.confirmation_delay;
+        let eligible_time = time.saturating_sub(plan.to_unix_time(Duration::ZERO) + delay);
+        for receipt in &verified.receipts {
+            match checker.check_receipt(receipt) {
+                Ok(Some(transfer)) if !transfer.is_deposit => {
+                    waits.push(eligible_time.saturating_sub(Duration::from_millis(transfer.at_ms)));
+                }
+                Ok(_) => others.push(receipt),
+                Err(message) => _ = first_error.get_or_insert(message),
+            }
+        }
+        if !waits.is_empty() {
+            journal.count_background_credits(time, height, &waits);
+        }
+        if let Some(message) = first_error {
+            journal.record_measurement(Measurement::Failure { message })?;
+        }
+        Ok(others)
+    }
+
     fn credit_checkpoint(&mut self, verified: &VerifiedCheckpoint) -> Result<()> {
         let (journal, time) = (&self.shared.journal, get_unix_time());
         self.cursors.push((time, verified.cursor));
         let (height, id) =
             (verified.cursor.checkpoint_height, to_id(&verified.certificate.checkpoint_hash));
-        if let Some(credited_id) = self.checkpoints.insert(height, id) {
+        let credited = self.checkpoints.get(&height).copied();
+        let receipts = self.check_background(verified, credited.map_or(time, |it| it.1))?;
+        if let Some((credited_id, _)) = credited {
             // The checkpoint's hash covers its receipts, which the stream has verified.
             if credited_id != id {
                 let message = format!("height {height} was {credited_id}, and {id} in a replay");
@@ -59,6 +101,7 @@ impl Consumer<'_> {
                 |fault| journal.record_effect(fault, counter::REPLAYED_CHECKPOINTS, 1);
             return self.restart_index.map_or(Ok(()), record_replay);
         }
+        self.checkpoints.insert(height, (id, time));
         let mut events = Vec::new();
         let committee_hash = Some(verified.committee.get_hash());
         if std::mem::replace(&mut self.committee_hash, committee_hash) != committee_hash {
@@ -66,7 +109,7 @@ impl Consumer<'_> {
         }
         let is_watched =
             |it: &&Receipt| self.recipients.as_ref().is_none_or(|set| set.contains(&it.recipient));
-        for receipt in verified.receipts.iter().filter(is_watched) {
+        for receipt in receipts.into_iter().filter(is_watched) {
             let transaction = to_id(&receipt.transaction_hash);
             if !journal.get_past().incomplete_credits.contains(&transaction) {
                 events.push(describe_credit(0, receipt, height));
@@ -135,6 +178,9 @@ async fn credit_deposits(
         recipients: network.manifest.work_chain.as_ref().map(|_| list_watched_recipients(shared)),
         proof_samples,
         checkpoints: journal.get_past().checkpoints.clone(),
+        background_checker: (shared.counts_background)
+            .then(|| CreditChecker::new(&shared.trace, &network.test_accounts)),
+        checked_height: 0,
         cursors: Vec::new(),
         committee_hash: None,
         has_written_proof: false,

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use pawl_history::{Event, Id, Record};
 
 use crate::{
+    background::IntervalCounts,
     clock::get_unix_time,
     measurement::{Measurement, MeasurementRecord},
     recorder::{HISTORY_FILE, MEASUREMENTS_FILE, Recorder, read_records},
@@ -42,8 +43,8 @@ pub struct Past {
     pub submissions: HashSet<Id>,
     /// The fault and the node of each stake transaction that the exchange's node has seen.
     pub stake_changes: HashSet<(usize, usize)>,
-    /// The checkpoints whose deposits are all credited, by height.
-    pub checkpoints: HashMap<u64, Id>,
+    /// The checkpoints whose deposits are all credited, by height, and the Unix time of that.
+    pub checkpoints: HashMap<u64, (Id, Duration)>,
     /// The credits of a checkpoint whose records a power loss tore.
     pub incomplete_credits: HashSet<Id>,
 }
@@ -55,6 +56,11 @@ struct State {
     balances: HashMap<Id, i32>,
     /// The positive entries of `balances`.
     uncredited_count: usize,
+    /// The background transfers that have no events. A resumed run counts them all again.
+    background_submissions: IntervalCounts,
+    background_credits: IntervalCounts,
+    background_waits: IntervalCounts,
+    uncredited_background_count: i64,
     /// The clients that have yet to finish.
     open_task_count: usize,
     end_time_us: Option<u64>,
@@ -117,6 +123,10 @@ impl Journal {
             progress: Progress::default(),
             balances: HashMap::new(),
             uncredited_count: 0,
+            background_submissions: IntervalCounts::default(),
+            background_credits: IntervalCounts::default(),
+            background_waits: IntervalCounts::default(),
+            uncredited_background_count: 0,
             open_task_count: Self::CLIENT_TASK_COUNT,
             end_time_us: None,
             failures: Vec::new(),
@@ -131,7 +141,8 @@ impl Journal {
                     _ = past.incomplete_credits.insert(transaction)
                 }
                 Event::Certificate(certificate) => {
-                    past.checkpoints.insert(certificate.height, certificate.checkpoint);
+                    let time = Duration::from_micros(time_us);
+                    past.checkpoints.insert(certificate.height, (certificate.checkpoint, time));
                     past.incomplete_credits.clear();
                 }
                 _ => {}
@@ -220,6 +231,45 @@ impl Journal {
         Ok(records.filter_map(get_transaction).collect())
     }
 
+    /// Counts accepted background transfers, by their scheduled Unix times.
+    pub fn count_background_submissions(&self, unix_times: &[Duration]) {
+        let mut state = self.lock_state();
+        for time in unix_times {
+            state.background_submissions.add_count(time.as_micros() as u64, 1);
+        }
+        state.progress.submitted_count += unix_times.len() as u64;
+        state.progress.traffic_count += unix_times.len() as u64;
+        state.uncredited_background_count += unix_times.len() as i64;
+    }
+
+    /// Counts the background transfers of the checkpoint at `height`, which have these excess `waits`.
+    pub fn count_background_credits(&self, unix_time: Duration, height: u64, waits: &[Duration]) {
+        let (mut state, count) = (self.lock_state(), waits.len() as u32);
+        waits.iter().for_each(|wait| state.background_waits.add_count(wait.as_micros() as u64, 1));
+        state.background_credits.add_count(unix_time.as_micros() as u64, count);
+        state.progress.credited_count += u64::from(count);
+        state.progress.last_credit_height = state.progress.last_credit_height.max(height);
+        state.uncredited_background_count -= i64::from(count);
+    }
+
+    /// Records the counts of background transfers. Called once, at the end of the run.
+    pub fn record_background_counts(&self) -> Result<()> {
+        let State {
+            recorder, background_submissions, background_credits, background_waits, ..
+        } = &mut *self.lock_state();
+        let submissions = background_submissions.0.iter().map(|(time, count)| (time, *count, 0));
+        let credits = background_credits.0.iter().map(|(time, count)| (time, 0, *count));
+        for (time_us, submitted_count, final_count) in submissions.chain(credits) {
+            let counts = Measurement::BackgroundTransfers { submitted_count, final_count };
+            recorder.record_measurement(Duration::from_micros(*time_us), counts);
+        }
+        if !background_waits.0.is_empty() {
+            let counts = background_waits.0.clone().into_iter().collect();
+            recorder.record_measurement(get_unix_time(), Measurement::BackgroundWaits { counts });
+        }
+        recorder.flush().context("cannot record a measurement")
+    }
+
     pub fn add_deferred_count(&self, count: u64) {
         self.lock_state().progress.deferred_count += count;
     }
@@ -231,7 +281,9 @@ impl Journal {
     /// Returns whether the clients have finished and every accepted transfer is credited.
     pub fn is_settled(&self) -> bool {
         let state = self.lock_state();
-        state.open_task_count == 0 && state.uncredited_count == 0
+        state.open_task_count == 0
+            && state.uncredited_count == 0
+            && state.uncredited_background_count == 0
     }
 
     pub fn get_progress(&self, plan: &Plan) -> Progress {

@@ -6,6 +6,7 @@ mod injector;
 mod journal;
 mod output;
 mod proof_sampler;
+mod roles;
 mod work_chain;
 mod workspace;
 
@@ -21,7 +22,7 @@ use pawl_client::Client;
 use pawl_history::Event;
 use tokio::task::JoinSet;
 
-use self::{injector::Injector, journal::Journal};
+use self::{injector::Injector, journal::Journal, roles::ClientRoles};
 pub use self::{
     journal::Progress,
     output::{PROOF_COMMITTEE_FILE, PROOF_FILE, RUN_FILE},
@@ -36,7 +37,7 @@ use crate::{
     trace::Transfer,
 };
 
-/// The host that runs the traffic and the exchange.
+/// The host that announces faults, and runs the clients unless a host has no node.
 const CLIENT_HOST_INDEX: usize = 0;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long all nodes may take to reach the last credited checkpoint, and the exchange theirs.
@@ -69,7 +70,10 @@ pub struct RunOptions {
 struct Shared {
     plan: Plan,
     network: Network,
+    roles: ClientRoles,
     trace: Vec<Transfer>,
+    /// Whether background transfers are checked and counted during the run, and get no events.
+    counts_background: bool,
     journal: Journal,
     output_directory: PathBuf,
 }
@@ -105,6 +109,11 @@ impl Run {
         &self.shared.network
     }
 
+    /// Returns whether this host sends transfers, and so has progress to show.
+    pub fn is_client(&self) -> bool {
+        self.shared.roles.is_client()
+    }
+
     /// Starts the nodes and runs the scenario to its end. The nodes keep running. Call it on the
     /// main thread.
     pub async fn execute(&mut self, mut show_progress: impl FnMut(&Progress)) -> Result<()> {
@@ -116,11 +125,13 @@ impl Run {
         let has_work_chain = shared.network.manifest.work_chain.is_some();
         if has_work_chain {
             work_chain::spawn_tasks(&shared, host_index, &mut clients);
-        } else if host_index == CLIENT_HOST_INDEX {
+        } else if shared.roles.is_client() {
             clients.spawn(clients::submit_traffic(shared.clone()));
-            clients.spawn(clients::watch_stake_changes(shared.clone()));
         }
-        if host_index == CLIENT_HOST_INDEX {
+        if shared.roles.runs_exchange() {
+            if !has_work_chain {
+                clients.spawn(clients::watch_stake_changes(shared.clone()));
+            }
             clients.spawn(consumer::consume_deposits(shared.clone()));
         }
         self.injector.start_nodes().await?;
@@ -146,8 +157,10 @@ impl Run {
         let Progress { traffic_count: accepted_count, deferred_count, .. } =
             shared.journal.get_progress(&shared.plan);
         shared.journal.record_measurement(Measurement::TransfersDeferred { deferred_count })?;
-        let transfer_count = shared.trace.len();
-        if host_index == CLIENT_HOST_INDEX && accepted_count < transfer_count as u64 {
+        shared.journal.record_background_counts()?;
+        let transfer_count =
+            shared.trace.iter().filter(|it| shared.roles.sends_transfer(it)).count();
+        if accepted_count < transfer_count as u64 {
             match has_work_chain {
                 true => work_chain::record_unanswered_deposits(&shared)?,
                 false => clients::record_unanswered_deposits(&shared)?,

@@ -7,7 +7,6 @@ use pawl_history::{Record, write_header, write_record};
 
 use super::{RunOptions, Shared};
 use crate::{
-    background::compact_background,
     digest::compact_records,
     files::{create_file, write_bytes, write_json_line},
     layout::get_node_directory,
@@ -41,11 +40,6 @@ pub(super) fn write_output(shared: &Shared, options: &RunOptions) -> Result<()> 
             records.retain(|record| {
                 record.time_us <= end_us || directory == options.network_directory
             });
-            if directory == options.network_directory {
-                for record in compact_background(header.clone(), &mut records) {
-                    write_json_line(&mut measurements, &record)?;
-                }
-            }
             let (records, digests) = compact_records(records);
             records.iter().try_for_each(|record| write_record(&mut history, record))?;
             digests.iter().try_for_each(|digest| write_json_line(&mut measurements, digest))?;

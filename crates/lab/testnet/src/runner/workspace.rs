@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use pawl_disk::sync_directory;
 use rayon::prelude::*;
 
-use super::{RunOptions, Shared, journal::Journal};
+use super::{RunOptions, Shared, journal::Journal, roles::ClientRoles};
 use crate::{
     clock::get_unix_time,
     files::{create_directory, read_json, remove_directory, write_bytes},
@@ -118,13 +118,17 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
         "--host-index is {host_index}, but there are {host_count} hosts"
     );
     let mut scenario = options.scenario.clone();
+    let node_count = scenario.groups.values().map(|group| group.count).sum();
+    // The clients of a work chain use the nodes of their own host.
+    let first_spare_index = if scenario.work_chain.is_some() { host_count } else { node_count };
+    let roles = ClientRoles::new(host_index, host_count, first_spare_index);
+    let counts_background = options.writes_digests && scenario.work_chain.is_none();
     // Every host mines a work chain's history, which has a coin for each transfer.
     let trace = match scenario.take_trace()? {
-        _ if host_index != super::CLIENT_HOST_INDEX && scenario.work_chain.is_none() => Vec::new(),
+        _ if !roles.is_client() && scenario.work_chain.is_none() => Vec::new(),
         Some(trace) => trace,
         None => scenario.generate_traffic(seed)?,
     };
-    let node_count = scenario.groups.values().map(|group| group.count).sum();
     let port_count = count_ports(hosts, node_count, scenario.work_chain.is_some());
     let needs_ports = options.base_port.is_none() && host_count == 1;
     let ports = needs_ports.then(|| reserve_ports(port_count)).transpose()?;
@@ -155,5 +159,8 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
         journal.record_measurement(Measurement::HostStarted { host_index, is_resumed })?;
     }
     let output_directory = options.output_directory.clone();
-    Ok((Shared { plan, network, trace, journal, output_directory }, ports))
+    Ok((
+        Shared { plan, network, roles, trace, counts_background, journal, output_directory },
+        ports,
+    ))
 }

@@ -41,7 +41,7 @@ pub struct Arguments {
     /// A file with one host name or address per line; each host runs this command
     #[arg(long, value_name = "FILE", requires_all = ["host_index", "start_at"])]
     hosts: Option<PathBuf>,
-    /// This host's position in the hosts file, from 0. Host 0 also runs the traffic and the exchange
+    /// This host's position in the hosts file, from 0. The hosts without a node, or else host 0, run the clients
     #[arg(long, requires = "hosts")]
     host_index: Option<usize>,
     /// When the scenario's clock starts, in seconds of Unix time [default: once the nodes are up]
@@ -93,10 +93,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let plan = run.get_plan();
     eprintln!("{}", plan.get_scenario().description);
     eprintln!("{} nodes, seed {}", plan.nodes.len(), plan.settings.seed);
-    let mut last_line_time = Instant::now();
+    let (is_client, mut last_line_time) = (run.is_client(), Instant::now());
     let show_progress = |progress: &Progress| {
-        // Only host 0 has the traffic and the exchange, whose progress this is.
-        if arguments.host_index.unwrap_or(0) == 0 && last_line_time.elapsed() >= PROGRESS_INTERVAL {
+        if is_client && last_line_time.elapsed() >= PROGRESS_INTERVAL {
             last_line_time = Instant::now();
             eprintln!("{progress}");
         }
