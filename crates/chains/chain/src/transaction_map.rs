@@ -1,8 +1,8 @@
 //! Transactions by hash and by short id, in one hash table.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, RandomState};
 
-use hashbrown::{DefaultHashBuilder, HashTable, hash_table};
+use hashbrown::{HashTable, hash_table};
 use pawl_certificate::Hash;
 
 use crate::Transaction;
@@ -22,13 +22,13 @@ impl<V> Entry<V> {
 
 /// It has no iterator, so no behavior depends on the hasher's random key.
 pub(crate) struct TransactionMap<V> {
-    hasher: DefaultHashBuilder,
+    hasher: RandomState,
     entries: HashTable<Entry<V>>,
 }
 
 impl<V> Default for TransactionMap<V> {
     fn default() -> Self {
-        Self { hasher: DefaultHashBuilder::default(), entries: HashTable::new() }
+        Self { hasher: RandomState::default(), entries: HashTable::new() }
     }
 }
 

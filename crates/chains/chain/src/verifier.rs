@@ -1,9 +1,8 @@
 //! The checks of transactions and block bodies that read no state. They can run on any thread.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use ed25519_zebra::{VerificationKeyBytes, batch};
-use hashbrown::HashSet;
 use pawl_certificate::{
     FORMAT_VERSION, Hash, MAX_MEMO_BYTES, SignatureScheme, VerifyError, compute_resume_hash,
     hash_value,

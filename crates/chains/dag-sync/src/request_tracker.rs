@@ -1,8 +1,6 @@
 //! The transactions that have been requested, so that gossip and block sync request each once.
 
-use std::{mem, time::Duration};
-
-use hashbrown::HashMap;
+use std::{collections::HashMap, mem, time::Duration};
 
 /// An entry is kept for one or two generations.
 const GENERATION_TIME: Duration = Duration::from_secs(2);

@@ -1,8 +1,11 @@
 //! Sends transactions, or at a high rate their short ids, to the relay peers, in batches (rule S3).
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
-use hashbrown::HashSet;
 use pawl_chain::Transaction;
 use pawl_peers::{ConnectionId, Peer};
 use rand_chacha::ChaCha8Rng;

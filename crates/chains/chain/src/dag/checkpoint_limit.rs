@@ -1,6 +1,7 @@
 //! Bounds what one checkpoint makes final. Rule W8.
 
-use hashbrown::HashSet;
+use std::collections::HashSet;
+
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 

@@ -1,8 +1,7 @@
 //! A read cache of final accounts. It holds the recently read ones, and all while the node is busy.
 
-use std::{mem, time::Duration};
+use std::{collections::HashMap, mem, time::Duration};
 
-use hashbrown::HashMap;
 use pawl_certificate::Address;
 use pawl_store::{StoreReader, StoreResult, Table, decode_value};
 

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use hashbrown::DefaultHashBuilder;
 use indexmap::IndexMap;
 use pawl_certificate::{Address, Amount, PublicKey};
 use pawl_store::StoreResult;
@@ -47,7 +46,7 @@ pub(crate) enum SkipReason {
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct Changes {
     /// In the order of their first change, which is the same in every process.
-    pub accounts: IndexMap<Address, Account, DefaultHashBuilder>,
+    pub accounts: IndexMap<Address, Account>,
     pub stakes: BTreeMap<PublicKey, Stake>,
 }
 

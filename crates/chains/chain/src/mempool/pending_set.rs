@@ -5,10 +5,9 @@
 
 use std::{
     cell::{Cell, OnceCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
 };
 
-use hashbrown::HashMap;
 use pawl_certificate::{Address, Hash, PublicKey};
 
 use super::{

@@ -1,8 +1,10 @@
 //! The pending transfers by recipient.
 
-use std::{collections::BTreeSet, hash::BuildHasher};
+use std::{
+    collections::{BTreeSet, HashMap, hash_map},
+    hash::BuildHasher,
+};
 
-use hashbrown::{HashMap, hash_map};
 use pawl_certificate::Address;
 
 use crate::{Action, Transaction, transaction_map::compute_retained_capacity};

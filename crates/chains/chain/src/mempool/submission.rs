@@ -1,9 +1,8 @@
 //! A batch of transactions from a client or a peer, on its way through three steps: the checks that
 //! read state, the signatures, and the insertion. The second step can run on any thread.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
-use hashbrown::HashMap;
 use pawl_store::{Batch, StoreResult};
 
 use super::{

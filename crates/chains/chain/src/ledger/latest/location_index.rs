@@ -1,8 +1,8 @@
 //! Finds a 32-byte key among the records of the memory layer, in 12 bytes per key.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, RandomState};
 
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::HashTable;
 
 use crate::transaction_map::compute_retained_capacity;
 
@@ -31,7 +31,7 @@ fn compute_table_hash(fingerprint: u32) -> u64 {
 /// The records hold the full keys, so the caller confirms each candidate with `is_match`.
 #[derive(Default)]
 pub(super) struct LocationIndex {
-    hasher: DefaultHashBuilder,
+    hasher: RandomState,
     shards: [HashTable<Entry>; SHARD_COUNT],
 }
 
