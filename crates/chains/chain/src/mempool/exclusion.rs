@@ -30,13 +30,33 @@ struct ReadyEntry<'a> {
     is_match: bool,
 }
 
-/// Keeps the `MAX_COUNT` entries with the least keys, in order.
-fn keep_least<K: Ord>(entries: &mut Vec<ReadyEntry>, get_key: fn(&ReadyEntry) -> K) {
-    if entries.len() > MAX_COUNT {
-        entries.select_nth_unstable_by_key(MAX_COUNT, get_key);
-        entries.truncate(MAX_COUNT);
+/// Collects the `MAX_COUNT + 1` items with the least keys, in bounded memory.
+struct LeastItems<K, T> {
+    items: Vec<(K, T)>,
+    /// That many items have a key up to this one.
+    max_key: Option<K>,
+}
+
+impl<K: Ord + Copy, T> LeastItems<K, T> {
+    fn new() -> Self {
+        Self { items: Vec::new(), max_key: None }
     }
-    entries.sort_unstable_by_key(get_key);
+
+    fn insert_item(&mut self, key: K, item: T) {
+        if self.max_key.is_none_or(|max_key| key < max_key) {
+            self.items.push((key, item));
+            if self.items.len() == 2 * MAX_COUNT {
+                self.max_key =
+                    Some(self.items.select_nth_unstable_by_key(MAX_COUNT, |it| it.0).1.0);
+                self.items.truncate(MAX_COUNT + 1);
+            }
+        }
+    }
+
+    fn into_sorted(mut self) -> impl Iterator<Item = T> {
+        self.items.sort_unstable_by_key(|(key, _)| *key);
+        self.items.into_iter().take(MAX_COUNT + 1).map(|(_, item)| item)
+    }
 }
 
 fn get_stake_key(entry: &Entry) -> Option<&PublicKey> {
@@ -63,18 +83,16 @@ impl Mempool {
             return Ok(Vec::new());
         }
         let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize / 2;
-        let mut entries = self.list_ready_entries(ledger, |entry| entry.is_mined)?;
-        let total_bytes: usize = entries
-            .iter()
-            .take(MAX_COUNT + 1)
-            .map(|it| it.entry.transaction.get_byte_count())
-            .sum();
+        let mut best = LeastItems::new();
+        self.visit_ready_entries(ledger, |it| it.is_mined, |it| best.insert_item(it.position, it))?;
+        let entries = Vec::from_iter(best.into_sorted());
+        let total_bytes: usize =
+            entries.iter().map(|it| it.entry.transaction.get_byte_count()).sum();
         let mut resources = if total_bytes > max_bytes {
             self.list_referenced_resources(dag, ledger)?
         } else {
             Vec::new()
         };
-        keep_least(&mut entries, |it| it.position);
         let (mut byte_count, mut pairing_count) = (0, 0);
         for ReadyEntry { entry: Entry { transaction, .. }, is_match, .. } in entries {
             byte_count += transaction.get_byte_count();
@@ -99,17 +117,26 @@ impl Mempool {
         }
         let is_referenced =
             |entry: &Entry| entry.is_mined && hashes.contains(&entry.transaction.get_hash());
-        let mut entries = self.list_ready_entries(ledger, is_referenced)?;
-        entries.retain(|it| it.is_match);
-        keep_least(&mut entries, |it| it.entry.sequence);
-        Ok(entries.iter().map(|it| it.entry.transaction.get_body().get_resource()).collect())
+        let mut oldest = LeastItems::new();
+        self.visit_ready_entries(
+            ledger,
+            is_referenced,
+            |ReadyEntry { entry, is_match, .. }| {
+                if is_match {
+                    oldest.insert_item(entry.sequence, entry);
+                }
+            },
+        )?;
+        let entries = oldest.into_sorted().take(MAX_COUNT);
+        Ok(entries.map(|entry| entry.transaction.get_body().get_resource()).collect())
     }
 
     /// Returns the stake keys on which the pending transactions of several senders act. An honest block
     /// skips some of those, and only the key's holder can cause that.
     fn list_conflicting_keys(&self) -> HashSet<&PublicKey> {
         let pending = self.pool.get_pending();
-        let queues = pending.iter_queues().filter(|(_, queue)| queue.stake_count > 0);
+        let queues = pending.has_stake_entries().then(|| pending.iter_queues()).into_iter();
+        let queues = queues.flatten().filter(|(_, queue)| queue.stake_count > 0);
         let entries = queues.flat_map(|(_, queue)| queue.iter_entries());
         let (mut senders, mut keys) = (HashMap::new(), HashSet::new());
         for entry in entries.chain(pending.iter_nonceless()) {
@@ -120,11 +147,12 @@ impl Mempool {
         keys
     }
 
-    fn list_ready_entries(
-        &self,
+    fn visit_ready_entries<'a>(
+        &'a self,
         ledger: &Ledger,
         predicate: impl Fn(&Entry) -> bool,
-    ) -> StoreResult<Vec<ReadyEntry<'_>>> {
+        mut visit_entry: impl FnMut(ReadyEntry<'a>),
+    ) -> StoreResult<()> {
         let pending = self.pool.get_pending();
         let conflicting_keys = self.list_conflicting_keys();
         let is_conflicting =
@@ -135,11 +163,9 @@ impl Mempool {
         };
         let nonceless =
             pending.iter_nonceless().filter(|it| is_evidence(it) || !is_conflicting(it)).zip(0..);
-        let mut entries = Vec::from_iter(nonceless.map(|(entry, index)| ReadyEntry {
-            entry,
-            position: (0, index),
-            is_match: predicate(entry),
-        }));
+        for (entry, index) in nonceless {
+            visit_entry(ReadyEntry { entry, position: (0, index), is_match: predicate(entry) });
+        }
         for (_, queue) in pending.iter_queues() {
             let (mut balance, mut is_match) = (queue.account.balance.0, true);
             let consecutive = queue.iter_entries().take_while(|it| it.nonce < queue.next_nonce);
@@ -157,9 +183,9 @@ impl Mempool {
                 }
                 is_match = is_match && predicate(entry);
                 let position = (compute_rank(queue.account, entry.nonce), entry.sequence);
-                entries.push(ReadyEntry { entry, position, is_match });
+                visit_entry(ReadyEntry { entry, position, is_match });
             }
         }
-        Ok(entries)
+        Ok(())
     }
 }

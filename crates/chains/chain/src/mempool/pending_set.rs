@@ -5,10 +5,11 @@
 
 use std::{
     cell::{Cell, OnceCell},
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, hash_map},
 };
 
 use pawl_certificate::{Address, Hash, PublicKey};
+use pawl_store::StoreResult;
 
 use super::{
     client_queue::WaitingTransaction,
@@ -18,7 +19,7 @@ use super::{
 };
 use crate::{
     Action, Transaction, TransactionBody,
-    ledger::Account,
+    ledger::{Account, Ledger, StateView},
     transaction_map::{TransactionMap, compute_retained_capacity},
 };
 
@@ -57,6 +58,8 @@ pub(super) struct PendingSet {
     mined_count: usize,
     /// The sum of `count_ready_entries` over `by_sender`.
     ready_count: usize,
+    /// The sum of `stake_count` over `by_sender`.
+    stake_count: usize,
     next_sequence: u64,
     by_hash: TransactionMap<()>,
     by_sender: HashMap<Address, SenderQueue>,
@@ -185,8 +188,24 @@ impl PendingSet {
         }
     }
 
+    /// Marks `mined` as retained and as named by a block. Returns whether a sender's queue has it.
+    pub fn mark_queued(&mut self, mined: &Transaction) -> bool {
+        let body = mined.get_body();
+        let Some(queue) = self.by_sender.get_mut(&body.sender) else { return false };
+        let entry = queue.get_entry_mut(body.nonce);
+        let entry = entry.filter(|entry| entry.transaction.get_hash() == mined.get_hash());
+        let is_queued = entry.map(|entry| entry.is_retained = true).is_some();
+        self.mined_count += usize::from(is_queued && queue.mark_mined(mined));
+        is_queued
+    }
+
     pub fn has_mined_entries(&self) -> bool {
         self.mined_count > 0 || self.iter_nonceless().any(|entry| entry.is_mined)
+    }
+
+    /// Returns whether a sender's queue locks or unlocks stake.
+    pub fn has_stake_entries(&self) -> bool {
+        self.stake_count > 0
     }
 
     fn is_full(&self) -> bool {
@@ -251,23 +270,30 @@ impl PendingSet {
         }
     }
 
-    /// Changes the queue of `sender`, if it has one, and keeps the eviction index in line.
+    /// Changes the queue of `sender`, and keeps the eviction index in line. A missing queue is created
+    /// if `account` is given.
     fn update_queue<T>(
         &mut self,
-        sender: Address,
+        (sender, account): (Address, Option<Account>),
         update: impl FnOnce(&mut SenderQueue) -> T,
     ) -> Option<T> {
-        let queue = self.by_sender.get_mut(&sender)?;
+        let mut slot = match self.by_sender.entry(sender) {
+            hash_map::Entry::Occupied(slot) => slot,
+            hash_map::Entry::Vacant(slot) => slot.insert_entry(SenderQueue::new(account?)),
+        };
+        let queue = slot.get_mut();
+        self.stake_count -= queue.stake_count;
         if let Some(index) = &mut self.eviction_index {
             index.remove_queue(sender, queue);
         }
         self.mined_count -= queue.mined_count;
         self.ready_count -= queue.count_ready_entries();
         let result = update(queue);
+        self.stake_count += queue.stake_count;
         self.mined_count += queue.mined_count;
         self.ready_count += queue.count_ready_entries();
         if queue.get_last_entry().is_none() {
-            self.by_sender.remove(&sender);
+            slot.remove();
         } else if let Some(index) = &mut self.eviction_index {
             index.insert_queue(sender, queue);
         }
@@ -283,8 +309,7 @@ impl PendingSet {
         if let Some(effect) = get_effect(&body.action) {
             self.by_effect.insert(effect, entry);
         } else {
-            self.by_sender.entry(body.sender).or_insert_with(|| SenderQueue::new(account));
-            self.update_queue(body.sender, |queue| queue.insert_entry(entry));
+            self.update_queue((body.sender, Some(account)), |queue| queue.insert_entry(entry));
         }
         if let Some(index) = self.by_recipient.get_mut() {
             index.insert_transaction(&transaction);
@@ -304,7 +329,9 @@ impl PendingSet {
         let body = transaction.get_body();
         let entry = match get_effect(&body.action) {
             Some(effect) => self.by_effect.remove(&effect),
-            None => self.update_queue(body.sender, |queue| queue.remove_entry(body.nonce))?,
+            None => {
+                self.update_queue((body.sender, None), |queue| queue.remove_entry(body.nonce))?
+            }
         }?;
         self.remove_from_indexes(&entry.transaction);
         Some(entry)
@@ -320,16 +347,23 @@ impl PendingSet {
         }
     }
 
-    /// Records an account in the latest state, and moves the transactions whose nonces it has used
-    /// to `removed`.
-    pub fn set_account(
+    /// Reads from the latest state those of `addresses` that have a queue, and moves the transactions
+    /// whose nonces they have used to `removed`.
+    pub fn refresh_accounts(
         &mut self,
-        sender: Address,
-        account: Account,
+        ledger: &Ledger,
+        addresses: &[Address],
         removed: &mut Vec<Transaction>,
-    ) {
+    ) -> StoreResult<()> {
         let start = removed.len();
-        self.update_queue(sender, |queue| queue.set_account(account, removed));
+        for address in addresses {
+            let refresh_account = |queue: &mut SenderQueue| {
+                let account = ledger.get_account(address, StateView::Latest);
+                account.map(|account| queue.set_account(account, removed))
+            };
+            self.update_queue((*address, None), refresh_account).transpose()?;
+        }
         removed[start..].iter().for_each(|transaction| self.remove_from_indexes(transaction));
+        Ok(())
     }
 }

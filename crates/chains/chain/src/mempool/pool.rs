@@ -136,8 +136,10 @@ impl Pool {
 
     /// As [`Self::recover_transactions`], for the body of a stored block.
     pub fn recover_body(&mut self, ledger: &Ledger, body: &[Transaction]) -> StoreResult<()> {
-        self.recover_transactions(ledger, body)?;
-        body.iter().for_each(|transaction| self.pending.mark_mined(transaction));
+        let others =
+            Vec::from_iter(body.iter().filter(|it| !self.pending.mark_queued(it)).cloned());
+        self.recover_transactions(ledger, &others)?;
+        others.iter().for_each(|transaction| self.pending.mark_mined(transaction));
         Ok(())
     }
 
@@ -233,12 +235,7 @@ impl Pool {
         }
         let all_senders =
             if addresses.is_none() { self.pending.list_senders() } else { Vec::new() };
-        for address in addresses.unwrap_or(&all_senders) {
-            if self.pending.get_queue(address).is_some() {
-                let account = ledger.get_account(address, StateView::Latest)?;
-                self.pending.set_account(*address, account, &mut removed);
-            }
-        }
+        self.pending.refresh_accounts(ledger, addresses.unwrap_or(&all_senders), &mut removed)?;
         let mut batch = Batch::default();
         for transaction in removed {
             if !ledger.has_taken_effect(&transaction.get_hash())? {

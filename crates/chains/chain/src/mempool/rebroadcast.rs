@@ -36,11 +36,13 @@ impl RebroadcastCursor {
         limit: usize,
     ) -> Vec<Transaction> {
         // Whether it is blocked, its rank, and its position among equals.
+        let nonceless = pending.iter_nonceless().filter(|entry| entry.sequence < end_sequence);
         let mut entries: Vec<((bool, u64, u64), &Entry)> =
-            pending.iter_nonceless().map(|entry| ((false, 0, entry.sequence), entry)).collect();
+            nonceless.map(|entry| ((false, 0, entry.sequence), entry)).collect();
         for (_, queue) in pending.iter_queues() {
             let ready_count = queue.count_ready_entries();
-            entries.extend(queue.iter_entries().enumerate().map(|(index, entry)| {
+            let stale = queue.iter_entries().enumerate().filter(|it| it.1.sequence < end_sequence);
+            entries.extend(stale.map(|(index, entry)| {
                 let key = match index < ready_count {
                     true => (false, compute_rank(queue.account, entry.nonce), entry.sequence),
                     false => (true, 0, entry.sequence.wrapping_sub(self.blocked_sequence)),
@@ -48,7 +50,6 @@ impl RebroadcastCursor {
                 (key, entry)
             }));
         }
-        entries.retain(|(_, entry)| entry.sequence < end_sequence);
         if entries.len() > limit {
             entries.select_nth_unstable_by_key(limit, |(key, _)| *key);
             entries.truncate(limit);

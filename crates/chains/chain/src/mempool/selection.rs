@@ -1,7 +1,7 @@
 //! Chooses the pending transactions for a new block. Rule L16.
 
 use std::{
-    cmp::Reverse,
+    cmp::Ordering,
     collections::{BinaryHeap, HashSet},
 };
 
@@ -10,7 +10,7 @@ use pawl_store::StoreResult;
 
 use super::{
     pending_set::PendingSet,
-    sender_queue::{SenderQueue, compute_rank},
+    sender_queue::{Entry, SenderQueue, compute_rank},
     sharding::ShardFilter,
 };
 use crate::{
@@ -60,6 +60,35 @@ impl State for SenderState<'_> {
     }
 }
 
+/// The next transaction of one sender. The greatest head has the least `order`.
+struct Head<'a> {
+    /// Ends with the sequence number, so the order of the hash table decides nothing.
+    order: (u64, u64, u64),
+    sender: &'a Address,
+    queue: &'a SenderQueue,
+    entry: &'a Entry,
+}
+
+impl Ord for Head<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.order.cmp(&self.order)
+    }
+}
+
+impl PartialOrd for Head<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Head<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.order == other.order
+    }
+}
+
+impl Eq for Head<'_> {}
+
 /// Transactions that take effect one after the other, within the limits of a body.
 struct BodyBuilder<'a> {
     executor: Executor<'a>,
@@ -93,8 +122,8 @@ impl BodyBuilder<'_> {
 
 /// Returns the transactions for a block on `template`: first those without a nonce, then those that
 /// `filter` accepts, by rank and age. `pending` is in line with the latest state.
-pub(super) fn select_transactions(
-    pending: &PendingSet,
+pub(super) fn select_transactions<'a>(
+    pending: &'a PendingSet,
     dag: &Dag,
     ledger: &Ledger,
     template: &BlockTemplate,
@@ -127,31 +156,32 @@ pub(super) fn select_transactions(
 
     let body_capacity = body.free_bytes / MIN_TRANSACTION_BYTES;
     let is_limited = filter.max_count < pending.count_ready_transactions().min(body_capacity);
-    let queues = Vec::from_iter(pending.iter_queues());
-    // Sequence numbers are distinct, so the order of `queues` decides nothing.
-    let create_head = |queue_index: usize, nonce| {
-        let (sender, queue): (_, &SenderQueue) = queues[queue_index];
+    let create_head = |sender: &'a Address, queue: &'a SenderQueue, nonce| {
         let entry = queue.get_entry(nonce).filter(|it| filter.has_min_age(it.sequence))?;
         let order = if is_limited {
             // A sender without a backlog goes first. Concurrent blocks draw different senders.
             (u64::from(nonce != queue.first_nonce), filter.hash_sender(sender))
-        } else if filter.is_in_shard(sender, entry.sequence) {
-            (compute_rank(queue.account, nonce), 0)
         } else {
-            return None;
+            let position = filter.find_shard_position(sender, entry.sequence)?;
+            (compute_rank(queue.account, nonce), position)
         };
-        Some(Reverse((order, entry.sequence, queue_index, nonce)))
+        Some(Head { order: (order.0, order.1, entry.sequence), sender, queue, entry })
     };
-    let create_first_head = |(queue_index, (sender, queue)): (_, &(&Address, &SenderQueue))| {
-        create_head(queue_index, state.merged.accounts.get(*sender).unwrap_or(&queue.account).nonce)
+    let get_merged_nonce = |sender: &Address| state.merged.accounts.get(sender).map(|it| it.nonce);
+    // Most heads are never taken, so the referenced blocks are consulted only for those that are.
+    let create_first_head = |(sender, queue): (&'a Address, &'a SenderQueue)| {
+        let is_next = queue.next_nonce > queue.account.nonce;
+        let nonce = if is_next { queue.account.nonce } else { get_merged_nonce(sender)? };
+        create_head(sender, queue, nonce)
     };
-    let mut heads = BinaryHeap::from_iter(queues.iter().enumerate().filter_map(create_first_head));
+    let mut heads = BinaryHeap::from_iter(pending.iter_queues().filter_map(create_first_head));
     while !body.is_full()
-        && let Some(Reverse((_, _, queue_index, nonce))) = heads.pop()
+        && let Some(Head { sender, queue, entry, .. }) = heads.pop()
     {
-        let entry = queues[queue_index].1.get_entry(nonce).expect("heads come from entries");
-        if body.add_transaction(&entry.transaction)? {
-            heads.extend(create_head(queue_index, nonce + 1));
+        if let Some(nonce) = get_merged_nonce(sender).filter(|nonce| *nonce > entry.nonce) {
+            heads.extend(create_head(sender, queue, nonce));
+        } else if body.add_transaction(&entry.transaction)? {
+            heads.extend(create_head(sender, queue, entry.nonce + 1));
         }
     }
     Ok(body.transactions)

@@ -1,6 +1,8 @@
 //! The pending transactions of one account, and their rank among those of other accounts.
 
-use std::{cmp::Ordering, collections::VecDeque};
+use std::{cmp::Ordering, ops::Range};
+
+use smallvec::SmallVec;
 
 use super::client_queue::WaitingTransaction;
 use crate::{Transaction, ledger::Account};
@@ -53,8 +55,9 @@ impl Entry {
 }
 
 pub(super) struct SenderQueue {
-    /// In ascending order of nonce.
-    entries: VecDeque<Entry>,
+    /// In ascending order of nonce. Most senders have one, which a scan of all queues then reads
+    /// without following a pointer.
+    entries: SmallVec<[Entry; 1]>,
     /// The account in the latest state.
     pub account: Account,
     /// The first nonce from that of `account` that no entry has.
@@ -69,10 +72,8 @@ pub(super) struct SenderQueue {
 
 impl SenderQueue {
     pub fn new(account: Account) -> Self {
-        // Most senders have one pending transaction, and the default capacity is four.
-        let entries = VecDeque::with_capacity(1);
         Self {
-            entries,
+            entries: SmallVec::new(),
             account,
             next_nonce: account.nonce,
             first_nonce: account.nonce,
@@ -87,11 +88,11 @@ impl SenderQueue {
     }
 
     pub fn get_last_entry(&self) -> Option<&Entry> {
-        self.entries.back()
+        self.entries.last()
     }
 
     fn find_index(&self, nonce: u64) -> Result<usize, usize> {
-        let Some(first) = self.entries.front() else { return Err(0) };
+        let Some(first) = self.entries.first() else { return Err(0) };
         // Nonces are usually consecutive, which makes the offset the index.
         let offset = nonce.checked_sub(first.nonce).ok_or(0_usize)?;
         let index = offset.min(self.entries.len() as u64 - 1) as usize;
@@ -167,26 +168,32 @@ impl SenderQueue {
     }
 
     pub fn remove_entry(&mut self, nonce: u64) -> Option<Entry> {
-        let entry = self.entries.remove(self.find_index(nonce).ok()?)?;
-        let action = &entry.transaction.get_body().action;
-        self.total_debit -= u128::from(action.get_debit().0);
-        self.mined_count -= usize::from(entry.is_mined);
-        self.stake_count -= usize::from(!action.is_transfer());
+        let (index, mut removed) = (self.find_index(nonce).ok()?, None);
+        self.remove_entries(index..index + 1, |entry| removed = Some(entry));
         if nonce >= self.account.nonce {
             self.next_nonce = self.next_nonce.min(nonce);
         }
-        if !self.entries.is_empty() && 4 * self.entries.len() < self.entries.capacity() {
-            self.entries.shrink_to(2 * self.entries.len());
+        removed
+    }
+
+    fn remove_entries(&mut self, indexes: Range<usize>, mut take_entry: impl FnMut(Entry)) {
+        for entry in self.entries.drain(indexes) {
+            let action = &entry.transaction.get_body().action;
+            self.total_debit -= u128::from(action.get_debit().0);
+            self.mined_count -= usize::from(entry.is_mined);
+            self.stake_count -= usize::from(!action.is_transfer());
+            take_entry(entry);
         }
-        Some(entry)
+        if 4 * self.entries.len() <= self.entries.capacity() {
+            self.entries.shrink_to_fit();
+        }
     }
 
     /// Records the account in the latest state, and removes the entries whose nonces it has used.
     pub fn set_account(&mut self, account: Account, removed: &mut Vec<Transaction>) {
         self.account = account;
         self.next_nonce = self.find_gap(account.nonce);
-        while let Some(first) = self.entries.front().filter(|first| first.nonce < account.nonce) {
-            removed.extend(self.remove_entry(first.nonce).map(|entry| entry.transaction));
-        }
+        let used_count = self.entries.partition_point(|entry| entry.nonce < account.nonce);
+        self.remove_entries(0..used_count, |entry| removed.push(entry.transaction));
     }
 }

@@ -183,9 +183,15 @@ impl ShardFilter {
         (prefix | 1).wrapping_mul(self.multiplier)
     }
 
-    pub fn is_in_shard(&self, sender: &Address, sequence: u64) -> bool {
+    /// Returns the order of a transaction among those of its rank, or `None` if it is outside the
+    /// shard. With shards that order is random, so that full blocks differ too.
+    pub fn find_shard_position(&self, sender: &Address, sequence: u64) -> Option<u64> {
+        if self.shard_count == 1 {
+            return Some(0);
+        }
         let halving_count = self.end_sequences.iter().filter(|end| sequence < **end).count();
-        self.hash_sender(sender) <= u64::MAX / (self.shard_count >> halving_count).max(1)
+        let hash = self.hash_sender(sender);
+        hash.checked_mul((self.shard_count >> halving_count).max(1)).map(|_| hash >> halving_count)
     }
 }
 
