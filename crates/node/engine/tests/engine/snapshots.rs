@@ -274,6 +274,8 @@ fn altered_chunk_costs_the_link_and_a_restart_keeps_the_others() {
     );
     let status = network.get_status(index);
     assert!(status.checkpoint_height == 72 && !status.is_current(), "{status:?}");
+    network.run_for(1.0);
+    assert_eq!(network.get_status(index).tip_hash, status.finalized_hash, "the node has mined");
     let root = compute_state_root::<DagBackend>(
         network.stores[index].create_snapshot(),
         network.engines[index].get_election(),
