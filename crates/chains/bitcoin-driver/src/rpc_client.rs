@@ -1,6 +1,6 @@
 //! A client for the JSON-RPC 1.0 server of a Bitcoin-family node.
 
-use std::{error::Error, fmt, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{error::Error, fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use base64::prelude::*;
 use http::{Request, StatusCode, Uri, header};
@@ -10,6 +10,7 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
+use pawl_text_file::open_text_file;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
@@ -164,8 +165,8 @@ impl RpcClient {
 
     fn read_credentials(&self) -> Result<Vec<u8>, CallError> {
         let read_line = |path: &PathBuf| {
-            let text = fs::read_to_string(path)?;
-            let line = text.trim_start_matches('\u{feff}').lines().next();
+            let text = open_text_file(path).and_then(std::io::read_to_string)?;
+            let line = text.lines().next();
             std::io::Result::Ok(line.unwrap_or_default().to_owned())
         };
         match &*self.authentication {

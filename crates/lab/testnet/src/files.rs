@@ -7,12 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use encoding_rs_io::DecodeReaderBytes;
+use pawl_text_file::open_text_file;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Reads UTF-8 text, or text in the encoding that its byte order mark names.
 pub fn read_text(path: &Path) -> Result<String> {
-    let text = File::open(path).map(DecodeReaderBytes::new).and_then(io::read_to_string);
+    let text = open_text_file(path).and_then(io::read_to_string);
     text.with_context(|| format!("cannot read {}", path.display()))
 }
 

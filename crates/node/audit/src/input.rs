@@ -1,13 +1,13 @@
 //! Reads the JSON that the RPC returns, and recognizes each object by its fields.
 
-use std::{fs::File, io::Read, path::Path, sync::Arc};
+use std::{fs, io::Read, path::Path, sync::Arc};
 
-use encoding_rs_io::DecodeReaderBytes;
 use pawl_api::{CheckpointEntry, ConflictEvidence};
 use pawl_certificate::{
     BitcoinHeader, Certificate, Committee, CommitteeRecord, DepositProof, Hash, Header, MAX_SEATS,
     SignerSet, StakeTable,
 };
+use pawl_text_file::open_text_file;
 use serde::de::DeserializeOwned;
 
 use crate::{Refusal, duplicate_fields::check_duplicate_fields, strict_json::StrictJson};
@@ -59,13 +59,13 @@ impl Evidence {
     pub fn add_file(&mut self, path: &Path) -> Result<usize, Refusal> {
         let source = path.display().to_string();
         let refuse = |error| Refusal::for_unreadable(&source, error);
-        let file = File::open(path).map_err(refuse)?;
+        let reader = open_text_file(path).map_err(refuse)?;
         let mut text = String::new();
-        let mut byte_count = file.metadata().map_err(refuse)?.len();
+        let mut byte_count = fs::metadata(path).map_or(0, |metadata| metadata.len());
         if byte_count <= MAX_FILE_BYTES {
             text.reserve_exact(byte_count as usize);
-            let mut reader = DecodeReaderBytes::new(file).take(MAX_FILE_BYTES + 1);
-            byte_count = reader.read_to_string(&mut text).map_err(refuse)? as u64;
+            byte_count =
+                reader.take(MAX_FILE_BYTES + 1).read_to_string(&mut text).map_err(refuse)? as u64;
         }
         if byte_count > MAX_FILE_BYTES {
             let reason = format!("the file exceeds {MAX_FILE_BYTES} bytes; split it");

@@ -2,15 +2,14 @@
 
 use std::{
     collections::HashSet,
-    fs::File,
-    io::{self, BufRead, BufReader},
+    io::{self, BufRead},
     mem,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
-use encoding_rs_io::DecodeReaderBytes;
 use pawl_api::{Deposit, RecoveredEntry, RecoveryLine};
 use pawl_certificate::{Hash, RecoveredTree, RecoveryLink, RecoveryPoint, VerifyError};
+use pawl_text_file::TextFile;
 
 use crate::StreamCursor;
 
@@ -46,15 +45,15 @@ struct Segment {
 
 /// The history file of `pawl genesis recover`, verified against the new chain's id alone.
 pub struct RecoveryHistory {
-    path: PathBuf,
+    file: TextFile,
     /// Oldest first, and not empty.
     segments: Vec<Segment>,
     /// One for each entry.
     leaves: Vec<Hash>,
 }
 
-fn read_lines(path: &Path) -> io::Result<impl Iterator<Item = io::Result<String>> + use<>> {
-    let lines = BufReader::new(DecodeReaderBytes::new(File::open(path)?)).lines();
+fn read_lines(file: &TextFile) -> io::Result<impl Iterator<Item = io::Result<String>> + use<>> {
+    let lines = file.create_reader()?.lines();
     Ok(lines.filter(|line| !line.as_ref().is_ok_and(|line| line.trim().is_empty())))
 }
 
@@ -65,9 +64,10 @@ fn parse_line(line: io::Result<String>) -> Result<RecoveryLine, RecoveryError> {
 impl RecoveryHistory {
     /// Verifies that the file at `path` holds the history that the trusted `new_chain_id` continues.
     pub fn open(path: &Path, new_chain_id: Hash) -> Result<Self, RecoveryError> {
-        let mut history = Self { path: path.to_owned(), segments: Vec::new(), leaves: Vec::new() };
+        let mut history =
+            Self { file: TextFile::open(path)?, segments: Vec::new(), leaves: Vec::new() };
         let (mut hashes, mut has_transaction_hashes) = (Vec::new(), false);
-        for line in read_lines(path)? {
+        for line in read_lines(&history.file)? {
             match parse_line(line)? {
                 RecoveryLine::Entry(entry) => {
                     let checkpoint = &entry.checkpoint;
@@ -198,7 +198,7 @@ impl RecoveryHistory {
     {
         let is_skipped = |it: &&Segment| it.first_index + it.hashes.len() - 1 <= first_index;
         let link_count = self.segments.iter().filter(is_skipped).count();
-        let lines = read_lines(&self.path)?.skip(first_index + link_count).map(parse_line);
+        let lines = read_lines(&self.file)?.skip(first_index + link_count).map(parse_line);
         let mut lines = lines.filter(|line| !matches!(line, Ok(RecoveryLine::Link(_))));
         Ok(self.leaves.iter().skip(first_index).map(move |leaf| {
             match lines.next().transpose()? {

@@ -5,13 +5,14 @@ use std::{
     fs,
     hash::{BuildHasher, RandomState},
     mem,
-    os::unix::fs::{FileTypeExt, MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use pawl_certificate::Address;
+use pawl_text_file::{expand_path, is_pipe};
 
 use crate::spreadsheet::{Layout, read_file};
 
@@ -47,7 +48,7 @@ pub(crate) struct AddressFile {
 impl AddressFile {
     pub fn open(path: &Path) -> Result<Self> {
         let mut file = Self {
-            path: path.into(),
+            path: expand_path(path),
             version: FileVersion::default(),
             version_time: Instant::now(),
             is_version_read: false,
@@ -70,8 +71,7 @@ impl AddressFile {
 
     fn read_file(&mut self) -> Result<()> {
         let metadata = fs::metadata(&self.path)?;
-        // A pipe can be read only once.
-        if metadata.file_type().is_fifo() && !self.addresses.is_empty() {
+        if !self.addresses.is_empty() && is_pipe(&self.path) {
             return Ok(());
         }
         let change_time = (metadata.ctime(), metadata.ctime_nsec());

@@ -2,12 +2,12 @@
 //!
 //! No error quotes a field that does not resemble an address, because the wrong file may hold a password.
 
-use std::{fs::File, io::Read, path::Path};
+use std::{fs, io::Read, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
-use encoding_rs_io::DecodeReaderBytes;
 use pawl_certificate::{Address, Amount};
+use pawl_text_file::open_text_file;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A Base58 address has at least 26 characters, and a truncated one must not pass for a title.
@@ -15,11 +15,11 @@ const MIN_ADDRESS_LENGTH: usize = 20;
 /// A longer header or first row is not examined.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
-/// Returns the contents of `path`, in UTF-8 if it has a byte order mark.
+/// Returns the contents of `path`, converted from UTF-16 if necessary.
 pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {
-    let (file, mut bytes) = (File::open(path)?, Vec::new());
-    bytes.reserve_exact(file.metadata()?.len() as usize);
-    DecodeReaderBytes::new(file).read_to_end(&mut bytes)?;
+    let (mut reader, mut bytes) = (open_text_file(path)?, Vec::new());
+    bytes.reserve_exact(fs::metadata(path).map_or(0, |metadata| metadata.len() as usize));
+    reader.read_to_end(&mut bytes)?;
     Ok(bytes)
 }
 

@@ -16,8 +16,8 @@ use crate::{
     event_loop::{EventLoop, Signals},
     genesis_check::verify_once,
     hosted_chain::HostedChain,
-    read_bitcoin_genesis_file,
-    startup::{self, OpenedNode},
+    json_file::read_bitcoin_genesis_file,
+    startup::{OpenedNode, run_event_loop},
     work_chain_config::get_section_name,
 };
 
@@ -37,26 +37,10 @@ pub(crate) struct BitcoinNode {
     monitor: Option<Box<dyn NodeMonitor>>,
 }
 
-/// Runs the node that the file at `config_path` describes, until SIGTERM, SIGINT or a fatal error.
-///
-/// It takes over the process: it installs signal handlers and a log subscriber, and a panic exits.
-pub fn run_node(config_path: &Path) -> Result<()> {
-    match NodeConfig::load(config_path)?.work_chain {
-        Some(_) => run_monitored_node(config_path, None),
-        None => startup::run_node(config_path),
-    }
-}
-
-/// As [`run_node`], for a config file with a `work_chain`.
+/// As [`crate::run_node`], for a config file with a `work_chain`.
 pub fn run_monitored_node(config_path: &Path, monitor: Option<Box<dyn NodeMonitor>>) -> Result<()> {
     let config = NodeConfig::load(config_path)?;
-    #[cfg(target_env = "gnu")]
-    crate::allocator::set_allocator_thresholds();
-    crate::initialize_logging(&config.log);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(tokio::task::unconstrained(async {
-        start_bitcoin_node(config_path, config, monitor).await?.run_until_stopped().await
-    }))
+    run_event_loop(config, async |config| start_bitcoin_node(config_path, config, monitor).await)
 }
 
 pub(crate) async fn start_bitcoin_node(

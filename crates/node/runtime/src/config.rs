@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use pawl_certificate::Hash;
 use pawl_engine::{CheckpointId, EngineConfig, NodeId};
 use pawl_rpc::{AllowedHost, AllowedOrigin};
+use pawl_text_file::{expand_path, get_base_directory};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use crate::work_chain_config::{WorkChainConfig, WorkNodeConfig};
@@ -265,9 +266,8 @@ impl NodeConfig {
     /// Reads and validates the file at `path`. All paths in the result are absolute.
     pub fn load(path: &Path) -> Result<Self> {
         let load = || {
-            let path = path::absolute(path)?;
-            let mut config = Self::parse_toml(&read_text_file(&path)?)?;
-            config.resolve_paths(&path)?;
+            let mut config = Self::parse_toml(&read_text_file(path)?)?;
+            config.resolve_paths(path)?;
             anyhow::Ok(config)
         };
         load().with_context(|| format!("config file {}", path.display()))
@@ -366,10 +366,10 @@ impl NodeConfig {
 
     /// Makes paths absolute, and checks that deleting `data_directory` loses nothing irreplaceable.
     fn resolve_paths(&mut self, config_path: &Path) -> Result<()> {
-        let base_directory = config_path.parent().context("the path has no parent directory")?;
+        let base_directory = &get_base_directory(config_path)?;
         self.data_directory =
             resolve_setting(base_directory, "data_directory", &self.data_directory)?;
-        let mut config_path = config_path.to_owned();
+        let mut config_path = path::absolute(expand_path(config_path))?;
         let mut paths =
             vec![("the config file", &mut config_path), ("genesis_file", &mut self.genesis_file)];
         if let Some(signer) = &mut self.signer {

@@ -338,6 +338,9 @@ impl<C: HostedChain> EventLoop<C> {
 
     /// Applies the file's hash rate. An invalid file changes nothing.
     fn reload_config(&mut self, now: Duration) {
+        if pawl_text_file::is_pipe(&self.config_path) {
+            return error!("config not reloaded, because it came from a pipe");
+        }
         match NodeConfig::load(&self.config_path) {
             Ok(config) => {
                 let hash_rate = config.get_hash_rate();

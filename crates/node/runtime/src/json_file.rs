@@ -1,24 +1,18 @@
 //! Reads the JSON files that users supply.
 
 use std::{
-    fs::File,
-    io::{self, BufReader, Read},
+    io::{self, BufRead, Read},
     path::Path,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
-use encoding_rs_io::DecodeReaderBytes;
+use anyhow::{Context, Result, bail, ensure};
 use pawl_bitcoin::BitcoinGenesis;
 use pawl_chain::Genesis;
+use pawl_text_file::{TextFile, open_text_file};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 /// Upper bound on a config, keystore, password, registration, account or guard export file.
 const MAX_FILE_BYTES: u64 = 1 << 20;
-
-/// Opens a file in UTF-8, or in the encoding that its byte order mark names.
-fn open_text_file(path: &Path) -> io::Result<BufReader<impl Read + use<>>> {
-    Ok(BufReader::new(DecodeReaderBytes::new(File::open(path)?)))
-}
 
 /// Reads a text file of at most [`MAX_FILE_BYTES`].
 pub(crate) fn read_text_file(path: &Path) -> io::Result<String> {
@@ -34,37 +28,54 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse_json(path, read_text_file(path).map(io::Cursor::new))
 }
 
-/// Parses a genesis of any size, without holding its text in memory.
+/// The genesis of either kind of work chain.
+pub enum AnyGenesis {
+    Builtin(Box<Genesis>),
+    Bitcoin(Box<BitcoinGenesis>),
+}
+
+/// Parses a genesis of any size, without holding the text of a regular file in memory.
+pub fn read_any_genesis_file(path: &Path) -> Result<AnyGenesis> {
+    #[derive(serde::Deserialize)]
+    struct Kind {
+        work_chain: Option<IgnoredAny>,
+    }
+    let file = TextFile::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    parse_json(path, file.create_reader()).map(AnyGenesis::Builtin).or_else(
+        |error| match parse_json(path, file.create_reader()) {
+            Ok(Kind { work_chain: Some(_) }) => {
+                parse_json(path, file.create_reader()).map(AnyGenesis::Bitcoin)
+            }
+            _ => Err(error),
+        },
+    )
+}
+
 pub fn read_genesis_file(path: &Path) -> Result<Genesis> {
-    parse_json(path, open_text_file(path)).map_err(|error| match is_bitcoin_genesis_file(path) {
-        Ok(true) => anyhow!(
+    match read_any_genesis_file(path)? {
+        AnyGenesis::Builtin(genesis) => Ok(*genesis),
+        AnyGenesis::Bitcoin(_) => bail!(
             "{} is for a Bitcoin-family chain, whose node needs the section work_chain",
             path.display()
         ),
-        _ => error,
-    })
-}
-
-pub fn read_bitcoin_genesis_file(path: &Path) -> Result<BitcoinGenesis> {
-    ensure!(
-        is_bitcoin_genesis_file(path)?,
-        "{} is for the built-in chain, whose node has no section work_chain",
-        path.display()
-    );
-    parse_json(path, open_text_file(path))
-}
-
-pub fn is_bitcoin_genesis_file(path: &Path) -> Result<bool> {
-    #[derive(serde::Deserialize)]
-    struct Genesis {
-        work_chain: Option<IgnoredAny>,
     }
-    Ok(parse_json::<Genesis>(path, open_text_file(path))?.work_chain.is_some())
 }
 
-fn parse_json<T: DeserializeOwned>(path: &Path, reader: io::Result<impl Read>) -> Result<T> {
+pub(crate) fn read_bitcoin_genesis_file(path: &Path) -> Result<BitcoinGenesis> {
+    match read_any_genesis_file(path)? {
+        AnyGenesis::Bitcoin(genesis) => Ok(*genesis),
+        AnyGenesis::Builtin(_) => bail!(
+            "{} is for the built-in chain, whose node has no section work_chain",
+            path.display()
+        ),
+    }
+}
+
+fn parse_json<T: DeserializeOwned>(path: &Path, reader: io::Result<impl BufRead>) -> Result<T> {
     let parse = || {
-        let mut deserializer = serde_json::Deserializer::from_reader(reader?);
+        let mut reader = reader?;
+        ensure!(!reader.fill_buf()?.is_empty(), "the file is empty");
+        let mut deserializer = serde_json::Deserializer::from_reader(reader);
         let value = serde_path_to_error::deserialize(&mut deserializer)?;
         deserializer.end()?;
         anyhow::Ok(value)

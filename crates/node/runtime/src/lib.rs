@@ -27,16 +27,14 @@ mod suspend;
 mod timestamp;
 mod work_chain_config;
 
-pub use bitcoin_node::{NodeMonitor, run_monitored_node, run_node};
+pub use bitcoin_node::{NodeMonitor, run_monitored_node};
 pub use bootstrap::BootstrapAddress;
 pub use change_file::{ApprovedChange, read_change_file};
 pub use config::NodeConfig;
-pub use json_file::{
-    is_bitcoin_genesis_file, read_bitcoin_genesis_file, read_genesis_file, read_json_file,
-};
+pub use json_file::{AnyGenesis, read_any_genesis_file, read_genesis_file, read_json_file};
 pub use line_writer::{EXIT_FLUSH_TIMEOUT, LineWriter, STANDARD_ERROR};
 pub use logging::{format_state, initialize_logging};
 pub use remote_signer::run_signer;
 pub use start_context::StartContext;
-pub use startup::run_wrapped_node;
+pub use startup::{run_node, run_wrapped_node};
 pub use timestamp::parse_timestamp;

@@ -19,6 +19,7 @@ use tracing::{error, info};
 
 use crate::{
     NodeConfig, StartContext,
+    bitcoin_node::start_bitcoin_node,
     bootstrap::BootstrapResolver,
     config::{KeySource, RpcConfig, SignerConfig},
     descriptors::SocketLimits,
@@ -44,6 +45,9 @@ const MIN_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// It takes over the process: it installs signal handlers and a log subscriber, and a panic exits.
 pub fn run_node(config_path: &Path) -> Result<()> {
     let config = NodeConfig::load(config_path)?;
+    if config.work_chain.is_some() {
+        return run_event_loop(config, async |it| start_bitcoin_node(config_path, it, None).await);
+    }
     run_event_loop(config, async |config| {
         start_builtin_node(config_path, config, false, |engine, _| Ok(Box::new(engine))).await
     })
@@ -60,7 +64,7 @@ pub fn run_wrapped_node(
     })
 }
 
-fn run_event_loop<C: HostedChain>(
+pub(crate) fn run_event_loop<C: HostedChain>(
     config: NodeConfig,
     start_node: impl AsyncFnOnce(NodeConfig) -> Result<EventLoop<C>>,
 ) -> Result<()> {

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
-use pawl_node::{read_change_file, read_genesis_file};
+use pawl_node::{AnyGenesis, read_any_genesis_file, read_change_file};
 
 use crate::parameter_assignment::{assign_parameters, format_field, list_fields};
 
@@ -48,15 +48,18 @@ struct Files {
 
 pub fn run(Arguments { command }: Arguments) -> Result<ExitCode> {
     let (Command::New { files, .. } | Command::Check(files)) = &command;
-    let genesis = read_genesis_file(&files.genesis_file)?;
+    let (chain_id, genesis_parameters) = match read_any_genesis_file(&files.genesis_file)? {
+        AnyGenesis::Builtin(genesis) => (genesis.compute_chain_id(), genesis.parameters),
+        AnyGenesis::Bitcoin(genesis) => (genesis.compute_chain_id(), genesis.parameters),
+    };
     let committee = pawl_audit::read_committee(&files.committee)?;
-    let (record, chain_id) = (committee.get_record(), genesis.compute_chain_id());
+    let record = committee.get_record();
     ensure!(
         record.chain_id == chain_id,
         "--committee is for chain {}, --genesis-file for {chain_id}",
         record.chain_id
     );
-    let parameters = record.parameters.unwrap_or(genesis.parameters);
+    let parameters = record.parameters.unwrap_or(genesis_parameters);
     let current = Announcement { version: record.version, parameters };
     let change = match &command {
         Command::New { assignments, protocol_version, .. } => {

@@ -12,10 +12,7 @@ use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::BitcoinGenesis;
 use pawl_certificate::{Amount, Bls};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
-use pawl_node::{
-    is_bitcoin_genesis_file, read_bitcoin_genesis_file, read_genesis_file,
-    signer_files::write_private_file,
-};
+use pawl_node::{AnyGenesis, read_any_genesis_file, signer_files::write_private_file};
 use unicode_normalization::UnicodeNormalization;
 
 use super::genesis_recover;
@@ -116,9 +113,6 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Command::New(new @ NewArguments { anchor_height: Some(anchor_height), .. }) => {
             return create_bitcoin_genesis(&new, anchor_height, &arguments.work_node);
         }
-        Command::Check { genesis_file } if is_bitcoin_genesis_file(&genesis_file)? => {
-            return check_bitcoin_genesis(&genesis_file, &arguments.work_node);
-        }
         Command::New(arguments) => {
             let genesis = build_genesis(&arguments)?;
             genesis.validate()?;
@@ -129,7 +123,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         Command::Recover(arguments) => genesis_recover::recover_genesis(&arguments)?,
         Command::Check { genesis_file } => {
-            let genesis = read_genesis_file(&genesis_file)?;
+            let genesis = match read_any_genesis_file(&genesis_file)? {
+                AnyGenesis::Builtin(genesis) => *genesis,
+                AnyGenesis::Bitcoin(genesis) => {
+                    return check_bitcoin_genesis(&genesis, &genesis_file, &arguments.work_node);
+                }
+            };
             let result =
                 genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
             result.with_context(|| genesis_file.display().to_string())?;
@@ -190,20 +189,23 @@ async fn create_bitcoin_genesis(
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn check_bitcoin_genesis(path: &Path, node: &WorkNodeOptions) -> Result<ExitCode> {
-    let genesis = read_bitcoin_genesis_file(path)?;
+async fn check_bitcoin_genesis(
+    genesis: &BitcoinGenesis,
+    path: &Path,
+    node: &WorkNodeOptions,
+) -> Result<ExitCode> {
     let result = genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
     result.with_context(|| path.display().to_string())?;
     check_genesis_time(genesis.time_ms).context("time_ms")?;
     match node.work_chain_url {
         Some(_) => {
-            work_chain::genesis::check_against_chain(&node.create_client()?, &genesis).await?
+            work_chain::genesis::check_against_chain(&node.create_client()?, genesis).await?
         }
         None => eprintln!(
             "The anchor and the stake outputs are not checked; --work-chain-url names a node for that."
         ),
     }
-    Ok(print_bitcoin_genesis(&genesis))
+    Ok(print_bitcoin_genesis(genesis))
 }
 
 fn print_bitcoin_genesis(genesis: &BitcoinGenesis) -> ExitCode {

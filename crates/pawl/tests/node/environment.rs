@@ -1,6 +1,11 @@
 //! A node on a machine with few descriptors, no DNS, an earlier suspension, or files from Windows.
 
-use std::{fs, io::Write, net::TcpStream};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpStream,
+    process::Stdio,
+};
 
 use crate::fixture::Fixture;
 
@@ -61,6 +66,29 @@ fn files_in_utf_16_give_the_same_chain() {
     }
     assert_eq!(fixture.run_pawl("genesis check genesis.json"), expected);
     assert_eq!(fixture.start_node().wait_for_checkpoint(1).chain_id.to_string(), expected.trim());
+}
+
+#[test]
+fn genesis_and_config_may_come_from_a_pipe() {
+    let fixture = Fixture::new();
+    let run_piped = |name, arguments| {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(fixture.read_file(name).as_bytes()).unwrap();
+        drop(writer);
+        let mut command = fixture.create_command(arguments);
+        command.stdin(reader).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let expected = fixture.run_pawl("genesis check genesis.json");
+    for arguments in ["genesis check -", "genesis check /dev/stdin"] {
+        let output = run_piped("genesis.json", arguments).wait_with_output().unwrap();
+        assert_eq!(String::from_utf8(output.stdout).unwrap(), expected, "{arguments}");
+    }
+    let mut node = run_piped("node.toml", "node --config -");
+    let first_line = BufReader::new(node.stderr.take().unwrap()).lines().next();
+    node.kill().and_then(|()| node.wait()).unwrap();
+    let first_line = first_line.unwrap().unwrap();
+    assert!(first_line.contains("node started"), "{first_line}");
+    assert!(fixture.get_path("data/chain.manifest").exists());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     io,
     net::SocketAddr,
-    path::{self, Path, PathBuf},
+    path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::Instant,
 };
@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use pawl_certificate::{Bls, Hash};
 use pawl_network::{Channel, ChannelKeys};
 use pawl_signer::GuardServer;
+use pawl_text_file::get_base_directory;
 use serde::Deserialize;
 use tokio::{
     net::TcpListener,
@@ -51,9 +52,8 @@ struct ServerConfig {
 
 impl ServerConfig {
     fn load(path: &Path) -> Result<Self> {
-        let path = path::absolute(path)?;
-        let mut config: Self = parse_versioned_toml(&read_text_file(&path)?)?;
-        let base_directory = path.parent().context("the path has no parent directory")?;
+        let mut config: Self = parse_versioned_toml(&read_text_file(path)?)?;
+        let base_directory = &get_base_directory(path)?;
         let paths = [
             ("secret_file", &mut config.secret_file),
             ("keystore_file", &mut config.keystore_file),

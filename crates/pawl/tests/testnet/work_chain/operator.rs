@@ -2,7 +2,10 @@
 
 use std::{fs, path::Path};
 
-use pawl_api::{methods::GetStatus, work_chain::GetLockedStake};
+use pawl_api::{
+    methods::{GetCommittee, GetStatus},
+    work_chain::GetLockedStake,
+};
 use pawl_bitcoin::Network;
 use pawl_bitcoin_driver::identify_network;
 use pawl_node::{
@@ -152,6 +155,10 @@ fn stakers_launch_a_network_join_it_and_leave_it() {
     wait_until("finality has started", || {
         call_pawl(&url, GetStatus {}).is_ok_and(|it| it.checkpoint_height > 0)
     });
+    let record = call_pawl(&url, GetCommittee { height: Some(1) }).unwrap();
+    fs::write(directory.join("record.json"), json!(record).to_string()).unwrap();
+    let change = "change new delay.json --committee record.json --set confirmation_delay=1s";
+    assert!(run_with_wallet(directory, &node, change, 0).contains("confirmation_delay_ms"));
 
     // The second signer's node starts with an empty chain, and its key has no stake yet.
     let public_key = register_key(directory, "second", owner.trim()).get_public_key();
