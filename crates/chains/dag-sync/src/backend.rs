@@ -135,7 +135,6 @@ impl DagBackend {
         self.transactions.update_latest_slice(context, &mut self.mirror)?;
         if !self.mirror.mempool.is_recovering() && mem::take(&mut self.is_discard_due) {
             self.mirror.dag.discard_dead_blocks(&self.block_sync.list_pinned_blocks())?;
-            self.mirror.dag.prune_epochs(self.prunable_height)?;
         }
         Ok(())
     }
@@ -281,6 +280,7 @@ impl DagBackend {
     }
 
     fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.mirror.dag.prune_epochs(self.prunable_height)?;
         self.block_sync.schedule_pass();
         if !context.checkpoints.is_behind() {
             self.is_discard_due = true;
