@@ -126,7 +126,7 @@ export function auditObjects(
       const { certificate } = object.history ?? object;
       if (certificate) certificates.push(certificate);
     } else if ("certificate" in object) certificates.push(object.certificate);
-    if (object.kind === "entry") verifyCompleteness(object);
+    if (object.kind === "entry") verifyCompleteness(object.certificate.checkpoint, object.receipts);
     if (object.kind === "record") records.set(hashRecord(object.record), object.record);
     if (object.kind === "header") {
       const hash = hashHeader(object.header);

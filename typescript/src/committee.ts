@@ -9,6 +9,7 @@ import {
   type DepositProof,
   hashCheckpoint,
   hashRecord,
+  hashRecoveredEntry,
   hashRecoveryLink,
   type HistoryProof,
   type RecoveryProof,
@@ -180,14 +181,15 @@ export class Committee {
     );
     assertEqual("the hash of recovery.link", hashRecoveryLink(link), this.record.chain_id);
     assertEqual(`certificate ${checkpoint.height}: checkpoint_hash`, checkpoint_hash, hashCheckpoint(checkpoint));
-    const leaf = hashWithDomain("pawl/recovered-entry", toBytes(checkpoint_hash), toBytes(transactions_hash));
+    assertValid(link.tree !== null, "recovery.link has no tree");
+    const leaf = hashRecoveredEntry(checkpoint_hash, transactions_hash);
     const root = foldPath(leaf, entry_index, link.tree.entry_count, path);
     assertEqual(`the root of checkpoint ${checkpoint.height} and recovery.path`, root, link.tree.root);
   }
 
   /** Rule F13. */
   verifyEntry(entry: CheckpointEntry): void {
-    verifyCompleteness(entry);
+    verifyCompleteness(entry.certificate.checkpoint, entry.receipts);
     this.verifyCertificate(entry.certificate);
   }
 

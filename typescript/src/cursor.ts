@@ -1,6 +1,6 @@
 /** The stored position of a feed (rules F16, F21 and F22). */
 import { stringify } from "lossless-json";
-import { addDefault, createOptionCodec, createStructCodec, type Decoded, hash, u16, u64 } from "./codec.js";
+import { addDefault, createOptionCodec, createStructCodec, type Decoded, hash, type Hex, u16, u64 } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { assertEqual } from "./errors.js";
 import { type Certificate, type CommitteeRecord, hashCheckpoint } from "./formats.js";
@@ -40,19 +40,18 @@ export function createCursor(committee: Committee): Cursor {
   };
 }
 
-/** Returns the position after a certificate that is valid under `record`. */
+/** Returns the position after a verified checkpoint. */
 export function advanceCursor(
   cursor: Cursor,
-  { checkpoint, checkpoint_hash }: Certificate,
-  record: CommitteeRecord,
-): Cursor {
+  { checkpoint, checkpoint_hash }: Pick<Certificate, "checkpoint" | "checkpoint_hash">,
+): Cursor & { parent_hash: Hex } {
   return {
     ...cursor,
+    chain_id: checkpoint.chain_id,
     next_height: checkpoint.height + 1n,
     parent_hash: checkpoint_hash,
     committee_hash: checkpoint.next_committee_hash,
     time_ms: checkpoint.time_ms > cursor.time_ms ? checkpoint.time_ms : cursor.time_ms,
-    trusting_period_ms: getTrustingPeriod(record),
   };
 }
 

@@ -33,6 +33,11 @@ export class ConfirmationDelayError extends Error {
   override name = "ConfirmationDelayError";
 }
 
+/** The chain continues a halted one, and the feed lacks a history file that contains its position (rule V8). */
+export class RecoveryError extends Error {
+  override name = "RecoveryError";
+}
+
 /** Throws an `InvalidError` with `message` unless `condition` holds. */
 export function assertValid(condition: boolean, message: string): asserts condition {
   if (!condition) throw new InvalidError(message);

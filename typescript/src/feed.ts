@@ -4,14 +4,31 @@ import { setImmediate, setTimeout } from "node:timers/promises";
 import { createOptionCodec, createStructCodec, createVectorCodec, type Hex } from "./codec.js";
 import { Committee, verifyParentLink } from "./committee.js";
 import { ConflictMonitor } from "./conflict-monitor.js";
-import { advanceCursor, serializeCursor } from "./cursor.js";
-import { assertEqual, assertValid, ConfirmationDelayError, ConflictError, ExpiredError } from "./errors.js";
-import { CheckpointEntry, CommitteeRecord, HistoryProof, type Receipt, ReceiptList } from "./formats.js";
+import { advanceCursor, type Cursor, getTrustingPeriod, serializeCursor } from "./cursor.js";
+import {
+  assertEqual,
+  assertValid,
+  ConfirmationDelayError,
+  ConflictError,
+  ExpiredError,
+  RecoveryError,
+} from "./errors.js";
+import {
+  CheckpointEntry,
+  CommitteeRecord,
+  hashRecoveryLink,
+  HistoryProof,
+  type Receipt,
+  ReceiptList,
+  RecoveryLink,
+} from "./formats.js";
 import { verifyCompleteness } from "./receipts.js";
+import { readRecoveredCheckpoints } from "./recovery.js";
 import { callRpc, RpcError, runWithTimeout } from "./rpc.js";
 import { type TrustOptions, TrustPolicy } from "./trust.js";
 import { redactUrl } from "./url.js";
 
+const METHOD_NOT_FOUND_CODE = -32601;
 const NODE_SYNCING_CODE = 1001;
 const PAGE_LIMIT = 100;
 
@@ -19,6 +36,8 @@ const Page = createStructCodec({
   checkpoints: createVectorCodec(CheckpointEntry),
   committee: createOptionCodec(CommitteeRecord),
 });
+
+const RecoveryStatus = createStructCodec({ links: createVectorCodec(RecoveryLink) });
 
 export interface FeedOptions extends TrustOptions {
   /** The HTTP RPC addresses of one or more nodes. */
@@ -37,11 +56,34 @@ export interface FeedOptions extends TrustOptions {
 
 /** All transfers that one checkpoint made final, in ledger order. */
 export interface DepositBatch {
+  /** After a recovery, heights start again at 1 under a new id. */
+  chainId: Hex;
   checkpointHeight: bigint;
   checkpointHash: Hex;
   receipts: Receipt[];
   /** Store it in the database transaction that credits `receipts`, to credit each exactly once. */
   cursor: string;
+}
+
+const createBatch = (cursor: Cursor & { parent_hash: Hex }, receipts: Receipt[]): DepositBatch => ({
+  chainId: cursor.chain_id,
+  checkpointHeight: cursor.next_height - 1n,
+  checkpointHash: cursor.parent_hash,
+  receipts,
+  cursor: serializeCursor(cursor),
+});
+
+/** Throws a `RecoveryError` if the node shows that `chainId` continues a halted chain. */
+async function checkNoRecovery(url: string, chainId: Hex, signal: AbortSignal): Promise<void> {
+  const result = await callRpc(url, "pawl_getRecovery", {}, signal).catch((error: unknown) => {
+    if (error instanceof RpcError && error.code === METHOD_NOT_FOUND_CODE) return { links: [] };
+    throw error;
+  });
+  const link = RecoveryStatus.decode(result, "result").links.find((link) => hashRecoveryLink(link) === chainId);
+  if (link)
+    throw new RecoveryError(
+      `this chain continues the halted chain ${link.point.chain_id}: pass recoveryHistoryPath to read its deposits too, or startHeight to skip them`,
+    );
 }
 
 /** Fetches the receipts that the node's page left out, then verifies the list. The certificate must be verified. */
@@ -58,21 +100,30 @@ async function completeReceipts(url: string, entry: CheckpointEntry, signal: Abo
     );
     entry.receipts = entry.receipts.concat(receipts);
   }
-  verifyCompleteness(entry);
+  verifyCompleteness(entry.certificate.checkpoint, entry.receipts);
 }
 
 /**
  * Yields one verified batch per checkpoint height, with no gap and no repetition, until `signal` aborts.
  * Fails over when a node is unreachable, has nothing new, or sends anything that does not verify.
  * Throws a `ConflictError` if a quorum has signed a checkpoint that does not extend the last one delivered,
- * or if any node proves a conflict. Throws an `ExpiredError` or a `ConfirmationDelayError` by rules F21 and F22.
+ * or if any node proves a conflict. Throws an `ExpiredError` or a `ConfirmationDelayError` by rules F21 and F22,
+ * and a `RecoveryError` by rule V8.
  */
 export async function* streamDeposits(options: FeedOptions): AsyncGenerator<DepositBatch, void> {
   const { urls, signal, waitMs = 2000, timeoutMs = 10_000, retryDelayMs = 250 } = options;
   if (urls.length === 0) throw new RangeError("urls is empty, expected at least one RPC address");
   const policy = new TrustPolicy(options);
   let committee = policy.trusted;
+  const { chain_id } = committee.record;
   let cursor = policy.initialCursor;
+  if (policy.haltedCursor && options.recoveryHistoryPath !== undefined) {
+    for await (const item of readRecoveredCheckpoints(options.recoveryHistoryPath, chain_id, policy.haltedCursor)) {
+      if (signal?.aborted) return;
+      yield createBatch(item.cursor, item.receipts);
+    }
+  }
+  const maySkipHaltedChain = (options.cursor ?? options.startHeight ?? options.recoveryHistoryPath) === undefined;
 
   const controller = new AbortController();
   const endSignal = AbortSignal.any([controller.signal, ...(signal ? [signal] : [])]);
@@ -104,6 +155,8 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
     const include_committee = committee.hash !== cursor.committee_hash;
     const params = { height: cursor.next_height, limit: PAGE_LIMIT, include_committee, wait_ms: waitMs };
     const page = Page.decode(await callNode(url, "pawl_getCheckpoints", params), "result");
+    if (maySkipHaltedChain && cursor === policy.initialCursor && page.checkpoints.length > 0)
+      await runRequest((signal) => checkNoRecovery(url, chain_id, signal));
     const isBeforeAnchor = policy.getAnchor(cursor) !== null;
     if (isBeforeAnchor) await verifyPageHistory(url, page.checkpoints);
     for (const entry of page.checkpoints) {
@@ -116,7 +169,7 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
         committee = offered;
         if (!isBeforeAnchor) monitor.applyRecord(committee.record);
       }
-      const { checkpoint, checkpoint_hash } = entry.certificate;
+      const { checkpoint } = entry.certificate;
       assertEqual("the height of the offered checkpoint", checkpoint.height, cursor.next_height);
       committee.verifyCertificate(entry.certificate);
       // An expired committee proves no conflict either.
@@ -132,15 +185,11 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
       // The monitor's requests need turns of the event loop, also within a long page.
       await setImmediate();
       controller.signal.throwIfAborted();
-      cursor = advanceCursor({ ...cursor, min_confirmation_delay_ms }, entry.certificate, committee.record);
+      const trusting_period_ms = getTrustingPeriod(committee.record);
+      const nextCursor = advanceCursor({ ...cursor, trusting_period_ms, min_confirmation_delay_ms }, entry.certificate);
+      cursor = nextCursor;
       if (!isBeforeAnchor) monitor.recordDelivery(checkpoint, cursor);
-      if (checkpoint.height < policy.startHeight) continue;
-      yield {
-        checkpointHeight: checkpoint.height,
-        checkpointHash: checkpoint_hash,
-        receipts: entry.receipts,
-        cursor: serializeCursor(cursor),
-      };
+      if (checkpoint.height >= policy.startHeight) yield createBatch(nextCursor, entry.receipts);
     }
   }
 
@@ -161,7 +210,8 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
           if (
             error instanceof ConflictError ||
             error instanceof ExpiredError ||
-            error instanceof ConfirmationDelayError
+            error instanceof ConfirmationDelayError ||
+            error instanceof RecoveryError
           )
             throw error;
           if (signal?.aborted) return;

@@ -114,11 +114,19 @@ export type HistoryProof = Decoded<typeof HistoryProof>;
 
 const Handoff = createStructCodec({ certificate: Certificate, committee: CommitteeRecord });
 
+const RecoveryTree = createStructCodec({ entry_count: u64, root: hash });
+
+/** Rule V4. A link of release 0.2.0 has no tree, and no byte in its place. */
+const optionalRecoveryTree: Codec<Decoded<typeof RecoveryTree> | null> = {
+  ...createOptionCodec(RecoveryTree),
+  encode: (value) => (value === null ? Uint8Array.of() : RecoveryTree.encode(value)),
+};
+
 /** Rule V4: the values that the id of a recovered chain hashes, in that order. */
 export const RecoveryLink = createStructCodec({
   point: createStructCodec({ chain_id: hash, checkpoint_height: u64, checkpoint_hash: hash }),
   genesis_hash: hash,
-  tree: createStructCodec({ entry_count: u64, root: hash }),
+  tree: optionalRecoveryTree,
 });
 export type RecoveryLink = Decoded<typeof RecoveryLink>;
 
@@ -171,6 +179,10 @@ export const hashCheckpoint = (checkpoint: Checkpoint): Hex =>
   hashWithDomain("pawl/checkpoint", Checkpoint.encode(checkpoint));
 export const hashReceipt = (receipt: Receipt): Hex => hashWithDomain("pawl/receipt", Receipt.encode(receipt));
 export const hashRecoveryLink = (link: RecoveryLink): Hex => hashWithDomain("pawl/recovery", RecoveryLink.encode(link));
+export const hashRecoveredTransactions = (hashes: Hex[]): Hex =>
+  hashWithDomain("pawl/recovered-transactions", createVectorCodec(hash).encode(hashes));
+export const hashRecoveredEntry = (checkpointHash: Hex, transactionsHash: Hex): Hex =>
+  hashWithDomain("pawl/recovered-entry", toBytes(checkpointHash), toBytes(transactionsHash));
 export const hashStakeTable = (table: StakeTable): Hex => hashWithDomain("pawl/stake-table", StakeTable.encode(table));
 
 const hashSha256 = (bytes: Uint8Array): Uint8Array => createHash("sha256").update(bytes).digest();

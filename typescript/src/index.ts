@@ -2,7 +2,14 @@ export { auditObjects, type AuditResult } from "./audit.js";
 export type { Codec, Hex } from "./codec.js";
 export { Committee, verifyParentLink } from "./committee.js";
 export { verifyDraw } from "./draw.js";
-export { ConfirmationDelayError, ConflictError, ExpiredError, InvalidError, UnreadableError } from "./errors.js";
+export {
+  ConfirmationDelayError,
+  ConflictError,
+  ExpiredError,
+  InvalidError,
+  RecoveryError,
+  UnreadableError,
+} from "./errors.js";
 export { type DepositBatch, type FeedOptions, streamDeposits } from "./feed.js";
 export * from "./formats.js";
 export { type AuditObject, parseObjects, parseRecord } from "./input.js";

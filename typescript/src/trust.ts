@@ -2,7 +2,7 @@
 import { hash, type Hex } from "./codec.js";
 import { Committee } from "./committee.js";
 import { createCursor, type Cursor, getTrustingPeriod, parseCursor } from "./cursor.js";
-import { assertEqual, ConfirmationDelayError, ExpiredError } from "./errors.js";
+import { assertEqual, ConfirmationDelayError, ExpiredError, RecoveryError } from "./errors.js";
 import { type CommitteeRecord, ZERO_HASH } from "./formats.js";
 
 export interface TrustOptions {
@@ -12,6 +12,8 @@ export interface TrustOptions {
   cursor?: string;
   /** The height of the first batch if there is no `cursor`. Default 1, so that a lost cursor skips no deposit. */
   startHeight?: bigint;
+  /** The `history.jsonl` of a recovery. The feed first delivers its deposits after `cursor`, unless `startHeight` skips them. */
+  recoveryHistoryPath?: string;
   /** The `hash` of an `ExpiredError`, once an operator has confirmed it. It has no effect on any other position. */
   pinnedHash?: Hex;
   /** Replaces the least accepted confirmation delay, which the cursor stores and `trustedRecord` raises. */
@@ -29,8 +31,15 @@ function getStartPosition(recordPosition: Cursor, startHeight: bigint): Cursor {
       `trustedRecord has no time_ms, so it cannot verify checkpoint ${startHeight}: pass a cursor, an earlier ` +
         `trustedRecord, or startHeight ${recordPosition.next_height} to skip the earlier deposits`,
     );
-  // The anchor's history proofs authenticate the checkpoints and their records.
-  return { ...recordPosition, next_height: startHeight, parent_hash: null, committee_hash: ZERO_HASH, time_ms: 0n };
+  // The anchor's history proofs authenticate the checkpoints and their records, whatever their delays.
+  return {
+    ...recordPosition,
+    next_height: startHeight,
+    parent_hash: null,
+    committee_hash: ZERO_HASH,
+    time_ms: 0n,
+    min_confirmation_delay_ms: 0n,
+  };
 }
 
 export class TrustPolicy {
@@ -38,27 +47,43 @@ export class TrustPolicy {
   readonly initialCursor: Cursor;
   /** Checkpoints below this height are verified, but not delivered. */
   readonly startHeight: bigint;
+  /** The position from which to read `recoveryHistoryPath`, or null if the feed starts on the trusted chain. */
+  readonly haltedCursor: Cursor | null;
   readonly #anchor: Cursor | null;
   readonly #minDelayOverrideMs: bigint | null;
 
   /** Throws an `ExpiredError` if the feed may not start, and an `InvalidError` if the cursor contradicts the record. */
-  constructor({ trustedRecord, cursor, startHeight = 1n, pinnedHash, minConfirmationDelayMs }: TrustOptions) {
+  constructor({
+    trustedRecord,
+    cursor,
+    startHeight,
+    recoveryHistoryPath,
+    pinnedHash,
+    minConfirmationDelayMs,
+  }: TrustOptions) {
     const normalizedHash = pinnedHash === undefined ? null : hash.decode(pinnedHash, "pinnedHash");
     const applyPin = (position: Cursor): Cursor =>
       getPinHash(position) === normalizedHash ? { ...position, time_ms: BigInt(Date.now()) } : position;
     this.trusted = new Committee(trustedRecord);
     const recordPosition = applyPin(createCursor(this.trusted));
-    const position =
-      cursor === undefined ? getStartPosition(recordPosition, startHeight) : applyPin(parseCursor(cursor));
-    assertEqual("the cursor's chain_id", position.chain_id, trustedRecord.chain_id);
+    const stored = cursor === undefined ? null : applyPin(parseCursor(cursor));
+    const isResumed = stored?.chain_id === trustedRecord.chain_id;
+    if (stored && !isResumed && recoveryHistoryPath === undefined)
+      throw new RecoveryError(
+        `the cursor's chain_id is ${stored.chain_id}, expected ${trustedRecord.chain_id}: after a recovery, pass recoveryHistoryPath`,
+      );
+    this.startHeight = (stored ? undefined : startHeight) ?? 1n;
+    const position = isResumed ? stored : getStartPosition(recordPosition, this.startHeight);
+    const { min_confirmation_delay_ms } = stored ?? position;
+    const readsHistory = stored ? !isResumed : startHeight === undefined && recoveryHistoryPath !== undefined;
+    this.haltedCursor = readsHistory ? (stored ?? { ...position, parent_hash: null }) : null;
     if (position.next_height === trustedRecord.first_height)
       assertEqual("the cursor's committee_hash", position.committee_hash, this.trusted.hash);
-    this.initialCursor = position;
-    this.startHeight = cursor === undefined ? startHeight : position.next_height;
+    this.initialCursor = { ...position, min_confirmation_delay_ms };
     this.#anchor = trustedRecord.time_ms === 0n ? null : recordPosition;
     this.#minDelayOverrideMs = minConfirmationDelayMs === undefined ? null : BigInt(minConfirmationDelayMs);
     // A cursor of release 0.2.0 stores no minimum, and the delay may have fallen since its first record with parameters.
-    const hasMinimum = position.min_confirmation_delay_ms !== null || this.#minDelayOverrideMs !== null;
+    const hasMinimum = min_confirmation_delay_ms !== null || this.#minDelayOverrideMs !== null;
     if (!hasMinimum && position.trusting_period_ms !== null && !trustedRecord.parameters)
       throw new ConfirmationDelayError(
         "neither cursor nor trustedRecord has a confirmation delay: pass minConfirmationDelayMs once",

@@ -47,6 +47,7 @@ async function startProxy(context: TestContext, url: string, rewrite: (result: u
 
 const listHashes = (batches: DepositBatch[]) =>
   batches.flatMap((batch) => batch.receipts.map((receipt) => receipt.transaction_hash));
+const omitCursor = (batch: DepositBatch) => ({ ...batch, cursor: undefined });
 const getEntries = (page: unknown) => (getField(page, "checkpoints") ?? []) as { receipts: { amount: string }[] }[];
 
 test("a live network", binaryTestOptions, async (context) => {
@@ -174,7 +175,7 @@ test("a live network", binaryTestOptions, async (context) => {
         { ...feedOptions, trustedRecord, startHeight },
         ({ length }) => length === expected.length,
       );
-      assert.deepEqual(received, expected);
+      assert.deepEqual(received.map(omitCursor), expected.map(omitCursor));
     }
   });
 

@@ -29,27 +29,35 @@ async function findFreePorts(portCount: number): Promise<number> {
   }
 }
 
-/** Runs `pawl testnet init` with `options`, then `up` until the test ends. Returns the manifest's nodes. */
-export async function startNetwork(
-  context: TestContext,
-  directory: string,
-  portCount: number,
-  options: Record<string, string | number>,
-) {
+/** Runs `pawl testnet init` with `options`, and returns the manifest's nodes. */
+export async function createNetwork(directory: string, portCount: number, options: Record<string, string | number>) {
   const args = Object.entries(options).map(([name, value]) => `--${name}=${value}`);
   await runPawl("testnet", "init", directory, "--base-port", await findFreePorts(portCount), ...args);
-  const network = spawn(pawlBinary, ["testnet", "up", directory], { stdio: ["ignore", "pipe", "inherit"] });
-  const exited = once(network, "exit");
-  context.after(async () => {
-    network.kill("SIGINT");
-    await exited;
-  });
-  await Promise.race([once(network.stdout, "data"), exited]);
-  assert.equal(network.exitCode, null, "pawl testnet up exited");
   const manifest = JSON.parse(readFileSync(join(directory, "manifest.json"), "utf8")) as {
-    nodes: { rpc_url: string; work_chain_rpc_url?: string }[];
+    nodes: { config_path: string; rpc_url: string; work_chain_rpc_url?: string }[];
   };
   return manifest.nodes;
+}
+
+/** Runs `pawl` until `stop` is called or the test ends. */
+export function startPawl(context: TestContext, ...args: string[]) {
+  const child = spawn(pawlBinary, args, { stdio: ["ignore", "pipe", "inherit"] });
+  const exited = once(child, "exit");
+  const stop = () => {
+    child.kill("SIGINT");
+    return exited;
+  };
+  context.after(stop);
+  return { child, exited, stop };
+}
+
+/** Creates a network as `createNetwork` does, and runs it until the test ends. */
+export async function startNetwork(context: TestContext, ...parameters: Parameters<typeof createNetwork>) {
+  const nodes = await createNetwork(...parameters);
+  const { child, exited } = startPawl(context, "testnet", "up", parameters[0]);
+  await Promise.race([once(child.stdout, "data"), exited]);
+  assert.equal(child.exitCode, null, "pawl testnet up exited");
+  return nodes;
 }
 
 export async function collectBatches(
