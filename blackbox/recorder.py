@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Coroutine
 from typing import Any, TextIO
 
+from .commands import Commands
 from .encoding import Json
 from .rpc import NodeClient
 from .run import AUDIT_TIMEOUT_S, DRAIN_TIMEOUT_S, FORMAT_VERSION, Run
@@ -20,6 +21,7 @@ from .wallet import Account
 
 FUNDING_AMOUNT = 10**11
 SENDER_COUNT = 16
+CONCURRENT_WITHDRAWAL_COUNT = 3
 REFUSED = ConnectionRefusedError.__name__
 MEMOS = ["", "order 7", "é漢\0\"'\\\n", "x" * 128]
 
@@ -33,6 +35,8 @@ class Recorder:
             NodeClient(index, node["rpc_url"], self.write_event)
             for index, node in enumerate(self.manifest["nodes"])
         ]
+        rpc_urls = [node["rpc_url"] for node in self.manifest["nodes"]]
+        self.commands = Commands(run, rpc_urls, self.write_event)
         self.random = random.Random(run.seed)
         self.senders = [Account(f"sender-{index}") for index in range(SENDER_COUNT)]
         self.double_spenders = {
@@ -302,6 +306,7 @@ class Recorder:
         for client in self.clients:
             for observe in (self.poll_status, self.follow_node, self.probe_node):
                 self.start_task(observe(client))
+        self.start_task(self.commands.restart_service_repeatedly())
         self.start_task(self.consume_feed({"cursor": None, "limit": 1000}))
         self.start_task(self.consume_feed({"cursor": None, "addresses": self.recipients[:2]}))
         self.start_task(self.follow_subscription("pawl_subscribeDeposits", {"cursor": None}))
@@ -314,17 +319,23 @@ class Recorder:
         try:
             async with asyncio.timeout(run.scenario.duration_s + DRAIN_TIMEOUT_S):
                 await self.fund_accounts()
-                await self.generate_load()
+                withdrawals = [
+                    self.commands.pay_withdrawals() for _ in range(CONCURRENT_WITHDRAWAL_COUNT)
+                ]
+                await asyncio.gather(self.generate_load(), *withdrawals)
                 while self.pending_nonces:
                     await asyncio.sleep(0.2)
+                # The last withdrawal may be in a checkpoint that no recorded call has shown yet.
+                await asyncio.gather(*(item.call_method("pawl_getStatus") for item in self.clients))
         except TimeoutError:
-            message = f"{len(self.pending_nonces)} nonces are pending after {DRAIN_TIMEOUT_S} s"
+            message = f"{len(self.pending_nonces)} nonces or a withdrawal are still pending"
             self.write_event({"type": "client_error", "message": message})
         for task in self.tasks:
             task.cancel()
         await self.query_pending_transfers()
         final_height = self.checkpoint_height
         audits = [self.audit_node(client, final_height) for client in self.clients]
+        audits.append(self.commands.record_credits(final_height))
         for name, steps in (("node audit", audits), ("chain audit", [self.fetch_chain()])):
             try:
                 async with asyncio.timeout(AUDIT_TIMEOUT_S * 0.6):

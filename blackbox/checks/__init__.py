@@ -5,12 +5,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from ..encoding import Json
-from . import certificates, deposits, evidence, finality
+from . import certificates, commands, deposits, evidence, finality
 from .record import Record
 
 CHECKS: dict[str, Callable[[Record], Iterator[str]]] = {
     name.removeprefix("check_"): function
-    for module in (certificates, finality, deposits, evidence)
+    for module in (certificates, finality, deposits, commands, evidence)
     for name, function in vars(module).items()
     if name.startswith("check_")
 }
@@ -40,11 +40,17 @@ def measure_run(record: Record) -> Json:
         deposits.measure_staleness(record, call, height)
         for call, height in deposits.iter_negative_answers(record)
     ]
-    roles = Counter(record.transfers.get(key, {}).get("role", "funding") for key in record.deposits)
+    roles = Counter(
+        "withdrawal"
+        if key in record.withdrawal_hashes
+        else record.transfers.get(key, {}).get("role", "funding")
+        for key in record.deposits
+    )
     return {
         "call_count": len(record.calls),
         "deposit_count": len(waits),
         "final_transfer_counts": roles,
+        "withdrawal_attempt_count": len(record.events["withdrawal"]),
         "checkpoint_count": max(record.checkpoints),
         "handoff_count": len(record.committees) - 1,
         "fault_count": len(record.outages),

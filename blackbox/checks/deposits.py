@@ -33,6 +33,8 @@ def check_exactly_once(record: Record) -> Iterator[str]:
             if transfer["nonce"] != next_nonces[transfer["sender"]]:
                 yield f"nonce {transfer['nonce']} is out of order: {deposit}"
             next_nonces[transfer["sender"]] = transfer["nonce"] + 1
+        elif deposit["transaction_hash"] in record.withdrawal_hashes:
+            continue
         elif funding.get(deposit["recipient"]) != deposit["amount"]:
             yield f"no client sent {deposit}"
     for (sender, nonce), count in counts.items():

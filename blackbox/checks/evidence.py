@@ -104,6 +104,8 @@ def check_coverage(record: Record) -> Iterator[str]:
             yield f"no call of pawl_{method} succeeded"
     if len(record.committees) < 2:
         yield "the run has no handoff"
+    if not record.events["withdrawal"]:
+        yield "no withdrawal was attempted"
     scenario = record.run["scenario"]
     times = [item["time"] for item in record.transfers.values() if item["role"] == "deposit"]
     load_duration_s = record.run["start_time"] + scenario["duration_s"] - min(times)

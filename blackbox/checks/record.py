@@ -84,6 +84,9 @@ class Record:
         self.delay_s: float = self.run["parameters"]["confirmation_delay_ms"] / 1000
         self.clock_tolerance_s = 0.0 if self.run["is_local"] else HOST_CLOCK_TOLERANCE_S
         self.transfers = {item["transaction_hash"]: item for item in self.events["transfer"]}
+        self.withdrawal_hashes = {
+            key for item in self.events["withdrawal"] for key in item["hashes"]
+        }
 
     def iter_results(self, *methods: str) -> Iterator[tuple[Json, Any]]:
         for call in self.calls:

@@ -60,7 +60,12 @@ def list_copies(record, height):
 
 def find_receipts(record):
     entries = [e for _, page in record.iter_results("getCheckpoints") for e in page["checkpoints"]]
-    return [entry["receipts"] for entry in entries if entry["receipts"]][-1]
+    lists = [entry["receipts"] for entry in entries if entry["receipts"]]
+    return [items for items in lists if items[-1]["transaction_hash"] in record.transfers][-1]
+
+
+def find_paid_withdrawal(record):
+    return next(attempt for attempt in record.events["withdrawal"] if attempt["exit_code"] == 0)
 
 
 def list_fault_statuses(record, index):
@@ -192,8 +197,9 @@ def report_checkpoint_early(record):
 
 @rejected_by("confirmation_delay", "after it was signed")
 def credit_transfer_early(record):
-    transfer = record.transfers[record.ledger[-1]["transaction_hash"]]
-    final_time = record.network_height.get_first_time(record.ledger[-1]["checkpoint_height"])
+    deposit = record.deposits[find_receipts(record)[-1]["transaction_hash"]]
+    transfer = record.transfers[deposit["transaction_hash"]]
+    final_time = record.network_height.get_first_time(deposit["checkpoint_height"])
     transfer["time"] = final_time - record.delay_s + 0.01
 
 
@@ -334,6 +340,36 @@ def fail_final_transaction(record):
 @rejected_by("balances", "expected")
 def change_balance(record):
     find_last(record, "getAccount")["result"]["balance"] += "0"
+
+
+@rejected_by("withdrawals", "was paid 2 times")
+def pay_withdrawal_twice(record):
+    find_receipts(record)[-1]["memo"] = find_paid_withdrawal(record)["memo"]
+
+
+@rejected_by("withdrawals", "without a final payment")
+def report_success_without_payment(record):
+    find_paid_withdrawal(record)["hashes"] = [OTHER_HASH]
+
+
+@rejected_by("withdrawals", "reported to have no effect")
+def deny_final_payment(record):
+    find_paid_withdrawal(record).update(exit_code=1, stderr="error: nothing was sent")
+
+
+@rejected_by("withdrawals", "names no outcome")
+def fail_without_outcome(record):
+    find_paid_withdrawal(record).update(exit_code=1, stderr="error: connection reset")
+
+
+@rejected_by("withdrawals", "outlasted --timeout")
+def ignore_timeout(record):
+    find_paid_withdrawal(record)["end"] += 60
+
+
+@rejected_by("credits", "rows of pawl_credits")
+def skip_credit(record):
+    del record.events["credits"][0]["rows"][1]
 
 
 @rejected_by("fault_evidence", "was not injected")
