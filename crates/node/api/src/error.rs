@@ -79,7 +79,7 @@ pub struct ErrorData {
     /// With code 1007: the oldest checkpoint that the node holds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_retained_height: Option<u64>,
-    /// With code 1006.
+    /// With code 1006; and with 1014 for a null cursor, to skip the halted chains.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<Cursor>,
     /// With code 1012: the delay after which the node expects to have capacity.

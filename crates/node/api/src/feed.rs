@@ -112,10 +112,12 @@ pub struct DepositPage {
 /// The result of one step of a search from newer to older checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DepositSearch {
-    /// Newest first, and at most 100 of one checkpoint.
+    /// Newest first, and at most 100.
     pub deposits: Vec<Deposit>,
     /// The `height` at which to continue, or null if the search has ended.
     pub next_height: Option<u64>,
+    /// The `end_index` with which to continue.
+    pub next_end_index: Option<u32>,
     /// The newest checkpoint that the node reports final.
     pub checkpoint_height: u64,
 }

@@ -132,7 +132,7 @@ define_methods! {
 
     /// Returns the final transfers after a cursor, in ledger order.
     "pawl_getDeposits" GetDeposits {
-        /// Null starts at genesis.
+        /// Null starts at the first deposit, also of a halted chain.
         pub cursor: Option<Cursor>,
         /// The recipients to return. All by default.
         pub addresses: Option<Vec<Address>>,
@@ -144,9 +144,11 @@ define_methods! {
         pub address: Address,
         /// The checkpoint at which the search starts. The newest by default.
         pub height: Option<u64>,
-        /// The checkpoint at which it ends at the latest. The oldest retained one by default.
+        /// The checkpoint at which it ends at the latest; 1 by default.
         pub min_height: Option<u64>,
-    } -> DepositSearch;
+        /// Omits the receipts of checkpoint `height` from this index on.
+        pub end_index: Option<u32>,
+    } -> DepositSearch | Pruned;
 
     /// Returns a proof, which `pawl verify` checks offline, that a transfer is final.
     "pawl_getDepositProof" GetDepositProof {
@@ -218,7 +220,7 @@ define_methods! {
 
     /// Sends every final transfer after a cursor, in pages that are never empty.
     "pawl_subscribeDeposits" SubscribeDeposits {
-        /// Null starts at genesis.
+        /// Null starts at the first deposit, also of a halted chain.
         pub cursor: Option<Cursor>,
         /// The recipients to return. All by default.
         pub addresses: Option<Vec<Address>>,
@@ -228,7 +230,7 @@ define_methods! {
     "pawl_subscribeCertificates" SubscribeCertificates {
         /// The first checkpoint height to send. The next one by default.
         pub height: Option<u64>,
-    } -> Certificate;
+    } -> Certificate | Pruned;
 }
 
 impl Subscription for SubscribeDeposits {

@@ -116,17 +116,23 @@ pub(crate) fn rescan_history(
     };
     let (row_count, mut missing_rows) = (state.count_rows(), mem::take(&mut state.missing_rows));
     let first_heights = load_first_watched_heights(store, state)?;
-    let was_watched = |transfer: &Deposit| {
-        let first_height = first_heights.get(&transfer.receipt.recipient);
-        first_heights.is_empty() || first_height.is_some_and(|it| *it <= transfer.checkpoint_height)
+    let was_watched = |address: &Address, transfer: &Deposit| {
+        first_heights.get(address).is_some_and(|height| *height <= transfer.checkpoint_height)
+    };
+    let had_row = |transfer: &Deposit| {
+        let recipient = &transfer.receipt.recipient;
+        missing_rows.previous_chains > 0
+            && (first_heights.is_empty() || was_watched(recipient, transfer))
+            && watch_list.is_none_or(|list| list.contains(recipient))
     };
     let mut restored_count = 0;
     for transfers in history.read_deposits_from(chain_id, first_height)? {
         // A late deposit must not offset a missing row that the history cannot restore.
         let (watched, late): (Vec<_>, Vec<_>) =
-            transfers.context("--recovery-history")?.into_iter().partition(was_watched);
+            transfers.context("--recovery-history")?.into_iter().partition(had_row);
         let previous_count = state.count_rows();
-        store.insert_watched_transfers(watched, watch_list, state)?;
+        let tables = watched.into_iter().partition(|it| was_watched(&it.receipt.sender, it));
+        store.insert_into_both_tables(tables, state)?;
         restored_count += state.count_rows() - previous_count;
         store.insert_watched_transfers(late, watch_list, state)?;
     }

@@ -106,6 +106,13 @@ impl Startup<'_> {
         let mut recovered_cursor = None;
         if stored == trusted {
             store.require_no_conflict()?;
+            let has_history =
+                state.history_start.is_some() || state.previous_chain_last_credit_id > 0;
+            ensure!(
+                !(config.is_repair() && has_history && self.history.is_none()),
+                "the database has deposits from before a recovery; add --recovery-history to rescan them too, \
+                 or use --rescan-from 1 to skip them"
+            );
             if let Some(request) = config.rescan {
                 self.schedule_rescan(request, &mut state)?;
             }

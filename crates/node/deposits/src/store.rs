@@ -4,7 +4,7 @@ use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
-use pawl_certificate::{Address, Certificate, Hash};
+use pawl_certificate::{Address, Certificate, Hash, Receipt};
 
 use crate::{
     ServiceConfig,
@@ -196,9 +196,29 @@ impl Store {
                     || (is_repair && list.is_removed_after(address, height, state)),
             )
         };
-        let (internal_transfers, deposits): (Vec<_>, Vec<_>) = (transfers.into_iter())
+        let is_internal = |transfer: &Deposit| {
+            let (Receipt { sender, recipient, .. }, height) =
+                (&transfer.receipt, transfer.checkpoint_height);
+            match watch_list.filter(|_| is_repair && height >= state.all_addresses_end_height) {
+                // A missing row returns to the table that it was in.
+                Some(list) if list.was_watched_at(recipient, height, state) => {
+                    list.was_watched_at(sender, height, state)
+                }
+                _ => is_listed(sender, transfer) == Some(true),
+            }
+        };
+        let tables = (transfers.into_iter())
             .filter(|transfer| is_listed(&transfer.receipt.recipient, transfer) != Some(false))
-            .partition(|transfer| is_listed(&transfer.receipt.sender, transfer) == Some(true));
+            .partition(is_internal);
+        self.insert_into_both_tables(tables, state)
+    }
+
+    /// Returns the new credits.
+    pub fn insert_into_both_tables(
+        &mut self,
+        (internal_transfers, deposits): (Vec<Deposit>, Vec<Deposit>),
+        state: &mut State,
+    ) -> Result<Vec<Deposit>> {
         let credits = self.insert_transfers(CREDITS_TABLE, deposits, state)?;
         self.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, state)?;
         Ok(credits)

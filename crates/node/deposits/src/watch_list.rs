@@ -1,9 +1,6 @@
 //! The watched addresses. The database holds them as a log of changes, which all instances share.
 
-use std::{
-    collections::{HashMap, HashSet},
-    mem,
-};
+use std::{collections::HashMap, mem};
 
 use anyhow::{Result, ensure};
 use pawl_certificate::Address;
@@ -14,13 +11,27 @@ use crate::{
     store::{RESTORE_ADVICE, Store},
 };
 
+/// A row of the log, and the height from which it applies.
+#[derive(Clone, Copy, Default)]
+struct LogEntry {
+    id: i64,
+    first_height: u64,
+}
+
+impl LogEntry {
+    /// Returns whether it applies at the checkpoint at `height` of the chain of `state`.
+    fn applies_at(&self, height: u64, state: &State) -> bool {
+        self.id <= state.previous_chain_last_change_id || self.first_height <= height
+    }
+}
+
 /// A file only adds addresses, so one that is truncated or outdated cannot hide a deposit.
 pub(crate) struct WatchList {
     pub file: AddressFile,
-    /// The result of the log up to `position`.
-    addresses: HashSet<Address>,
-    /// The last removal of each address: its row of the log, and the height from which it applies.
-    removals: HashMap<Address, (i64, u64)>,
+    /// The result of the log up to `position`, with the addition of each address.
+    addresses: HashMap<Address, LogEntry>,
+    /// The last addition and removal of each removed address.
+    removals: HashMap<Address, [LogEntry; 2]>,
     position: AddressLogPosition,
     /// The number of watched addresses that the file lacked at the last report.
     unlisted_count: usize,
@@ -31,7 +42,7 @@ impl WatchList {
         let position = AddressLogPosition::START;
         Self {
             file,
-            addresses: HashSet::new(),
+            addresses: HashMap::new(),
             removals: HashMap::new(),
             position,
             unlisted_count: 0,
@@ -39,14 +50,20 @@ impl WatchList {
     }
 
     pub fn contains(&self, address: &Address) -> bool {
-        self.addresses.contains(address)
+        self.addresses.contains_key(address)
     }
 
     /// Returns whether `address` was removed only after the checkpoint at `height` of the chain of `state`.
     pub fn is_removed_after(&self, address: &Address, height: u64, state: &State) -> bool {
-        self.removals.get(address).is_some_and(|&(id, first_height)| {
-            id > state.previous_chain_last_change_id && height < first_height
-        })
+        self.removals.get(address).is_some_and(|[_, removal]| !removal.applies_at(height, state))
+    }
+
+    /// Returns whether `address` was watched when that checkpoint was first scanned.
+    pub fn was_watched_at(&self, address: &Address, height: u64, state: &State) -> bool {
+        let applies = |entry: &LogEntry| entry.applies_at(height, state);
+        let period = self.removals.get(address);
+        self.addresses.get(address).is_some_and(applies)
+            || period.is_some_and(|[addition, removal]| applies(addition) && !applies(removal))
     }
 
     pub fn count_addresses(&self) -> usize {
@@ -63,11 +80,12 @@ impl WatchList {
             }
             for change in changes {
                 self.position.append_change(&change);
+                let entry = LogEntry { id: change.id, first_height: change.first_height };
                 if change.is_added {
-                    self.addresses.insert(change.address);
+                    self.addresses.insert(change.address, entry);
                 } else {
-                    self.addresses.remove(&change.address);
-                    self.removals.insert(change.address, (change.id, change.first_height));
+                    let addition = self.addresses.remove(&change.address).unwrap_or_default();
+                    self.removals.insert(change.address, [addition, entry]);
                     removed.extend(self.file.contains(&change.address).then_some(change.address));
                 }
             }
@@ -114,7 +132,7 @@ impl WatchList {
         }
         if self.position != state.address_log {
             // A restore has shortened the log, so the addresses that it lost are added again.
-            added.extend(mem::take(&mut self.addresses));
+            added.extend(mem::take(&mut self.addresses).into_keys());
             self.position = AddressLogPosition::START;
             self.removals.clear();
             self.read_log(store)?;
@@ -143,7 +161,7 @@ impl WatchList {
         store: &mut Store,
         state: &mut State,
     ) -> Result<()> {
-        let unlisted = self.addresses.iter().filter(|address| !self.file.contains(address));
+        let unlisted = self.addresses.keys().filter(|address| !self.file.contains(address));
         self.append_changes(store, state, unlisted.copied().collect(), false)
     }
 }

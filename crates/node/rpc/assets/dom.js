@@ -50,7 +50,11 @@ export function createMemo(memo) {
   return createElement("bdi", { class: "memo" }, createCode(text));
 }
 
-export const formatTime = (unixMs) => `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+/** A miner can write any number into a block's timestamp. */
+export function formatTime(unixMs) {
+  const text = new Date(unixMs).toJSON();
+  return text ? `${text.slice(0, -5).replace("T", " ")} UTC` : "an invalid time";
+}
 
 export const createShortHex = (hex) => createElement("code", { title: hex }, `${hex.slice(0, 10)}…${hex.slice(-4)}`);
 

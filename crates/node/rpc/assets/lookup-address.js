@@ -16,35 +16,41 @@ export const DEPOSITS_PER_PAGE = 20;
 /** The search pauses after this long, so that its progress is shown. */
 const SEARCH_STEP_MS = 500;
 
-/** `deposits` are those of the checkpoints after `nextHeight`, up to `newestHeight`, newest first. */
-export const createSearch = () => ({ deposits: [], newestHeight: 0, nextHeight: null, limit: DEPOSITS_PER_PAGE });
+/** `deposits` are all from `newestHeight` back to the position `next`, which is null at the end. */
+export const createSearch = () => ({ deposits: [], newestHeight: 0, next: null, limit: DEPOSITS_PER_PAGE });
+
+const getNextPosition = (result) =>
+  result.next_height === null ? null : { height: result.next_height, end_index: result.next_end_index };
 
 async function addNewDeposits(search, address) {
   const result = await callRpc("pawl_findDeposits", { address, min_height: search.newestHeight + 1 });
   // After a gap, the earlier results no longer adjoin the new ones.
-  if (result.next_height !== null) Object.assign(search, { deposits: [], nextHeight: result.next_height });
+  if (result.next_height !== null) Object.assign(search, { deposits: [], next: getNextPosition(result) });
   search.deposits.unshift(...result.deposits);
   search.newestHeight = result.checkpoint_height;
 }
 
-const isSearching = (search) => search.nextHeight !== null && search.deposits.length < search.limit;
+const hasOlderHistory = (search, status) => search.next?.height >= status.first_retained_height;
+const isSearching = (search, status) => hasOlderHistory(search, status) && search.deposits.length < search.limit;
 
-async function addOldDeposits(search, address) {
-  for (const endMs = performance.now() + SEARCH_STEP_MS; isSearching(search) && performance.now() < endMs;) {
-    const result = await callRpc("pawl_findDeposits", { address, height: search.nextHeight });
+async function addOldDeposits(search, address, status) {
+  for (const endMs = performance.now() + SEARCH_STEP_MS; isSearching(search, status) && performance.now() < endMs;) {
+    const result = await callRpc("pawl_findDeposits", { address, ...search.next });
     search.deposits.push(...result.deposits);
-    search.nextHeight = result.next_height;
+    search.next = getNextPosition(result);
   }
 }
 
-function describeCoverage(search, { first_retained_height }) {
-  if (isSearching(search))
-    return createNote(`Searching checkpoint ${formatInteger(search.nextHeight)} and older ones…`);
-  if (search.nextHeight !== null || search.deposits.length > search.limit)
+async function describeCoverage(search, status) {
+  if (isSearching(search, status))
+    return createNote(`Searching checkpoint ${formatInteger(search.next.height)} and older ones…`);
+  if (hasOlderHistory(search, status) || search.deposits.length > search.limit)
     return createParagraph(createElement("button", { id: "older-deposits" }, "Show older deposits"));
-  const start = first_retained_height
-    ? `checkpoint ${formatInteger(first_retained_height)}, the oldest on this node`
-    : "genesis";
+  const { links } = await callRpc("pawl_getRecovery");
+  const chainStart = links.length ? "the recovery of this chain. Look up an earlier one by its hash" : "genesis";
+  const start = search.next
+    ? `checkpoint ${formatInteger(status.first_retained_height)}, the oldest on this node`
+    : chainStart;
   return createNote(`${search.deposits.length ? "No older" : "No final"} deposit since ${start}.`);
 }
 
@@ -70,7 +76,7 @@ function createTransferTable(amountHeading, transfers) {
 export async function describeAddress(status, address, search) {
   const transfers = (await findItem("pawl_getUnfinalizedTransfers", { address, limit: DEPOSITS_PER_PAGE })) ?? [];
   await addNewDeposits(search, address);
-  await addOldDeposits(search, address);
+  await addOldDeposits(search, address, status);
   const account = await findItem("pawl_getAccount", { address, block: "finalized" });
   const finalHashes = new Set(search.deposits.map((deposit) => deposit.transaction_hash));
   const balance = account ? `its final balance is ${formatInteger(account.balance)}` : "it has these deposits";
@@ -81,6 +87,6 @@ export async function describeAddress(status, address, search) {
       transfers.filter((transfer) => !finalHashes.has(transfer.transaction_hash)),
     ),
     ...createTransferTable("Amount", search.deposits.slice(0, search.limit)),
-    describeCoverage(search, status),
+    await describeCoverage(search, status),
   ];
 }

@@ -19,6 +19,7 @@ use crate::{
         report_absence, resolve_limit,
     },
     recovered_history,
+    retention::require_retained,
     view::NodeView,
 };
 
@@ -110,7 +111,8 @@ impl DepositScan {
 
     fn read_page(&self, view: &NodeView) -> QueryResult<(DepositPage, bool)> {
         let Status { chain_id, checkpoint_height: newest, finality, .. } = view.status;
-        let mut next_cursor = self.cursor.unwrap_or(Cursor::new(&chain_id, 0, &chain_id, 0));
+        let mut next_cursor =
+            self.cursor.map_or_else(|| recovered_history::create_first_cursor(view), Ok)?;
         if !chain_id.0.starts_with(&next_cursor.chain_prefix) {
             return Ok((self.read_recovered_page(view, &next_cursor)?, false));
         }
@@ -274,7 +276,7 @@ pub(crate) async fn stream_certificates(
 ) -> Result<impl Stream<Item = Result<Certificate, RpcError>>, RpcError> {
     let changes = handle.watch_finality();
     let find_first_height = move |view: &NodeView| match parameters.height {
-        Some(height) => Ok(height.max(1)),
+        Some(height) => require_retained(&view.status, height.max(1)).map(|()| height.max(1)),
         None => Ok(require_current(&view.status)? + 1),
     };
     let height = handle.read_view(find_first_height).await?;

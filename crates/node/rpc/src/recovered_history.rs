@@ -189,6 +189,18 @@ pub(crate) fn get_deposit_proof(
     Ok(DepositProof { recovery, ..proof.expect("the index is that of a receipt") })
 }
 
+/// Returns the position before all deposits, those of the halted chains included.
+pub(crate) fn create_first_cursor(view: &NodeView) -> QueryResult<Cursor> {
+    let create_cursor = |chain_id: &Hash| Cursor::new(chain_id, 0, chain_id, 0);
+    let (info, chain_id) = (load_recovery_info(&*view.snapshot)?, view.status.chain_id);
+    if let Err(mut error) = require_history(view, &info, "the first deposit") {
+        error.message += ", or skip it with data.next_cursor";
+        error.data.get_or_insert_default().next_cursor = Some(create_cursor(&chain_id));
+        return Err(error.into());
+    }
+    Ok(create_cursor(info.links.first().map_or(&chain_id, |link| &link.point.chain_id)))
+}
+
 /// Returns the deposits after `cursor`, of a halted chain, up to the end of their checkpoint, each
 /// with the cursor after it. Also returns the cursor after that checkpoint.
 pub(crate) fn read_deposits(
@@ -197,11 +209,11 @@ pub(crate) fn read_deposits(
 ) -> QueryResult<(Vec<(Deposit, Cursor)>, Cursor)> {
     let (info, chain_id) = (load_recovery_info(&*view.snapshot)?, view.status.chain_id);
     let refuse = |reason: String| Err(RpcError::for_parameter("cursor", reason).into());
+    require_history(view, &info, "the cursor")?;
     let is_match = |link: &RecoveryLink| link.point.chain_id.0.starts_with(&cursor.chain_prefix);
     let Some(link_index) = info.links.iter().position(is_match) else {
         return refuse(format!("it belongs to another chain than {chain_id}"));
     };
-    require_history(view, &info, "the cursor")?;
     let (link, height) = (info.links[link_index], cursor.checkpoint_height);
     let first_index: u64 =
         info.links[..link_index].iter().map(|it| it.point.checkpoint_height).sum();

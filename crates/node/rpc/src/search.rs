@@ -18,34 +18,43 @@ use crate::{
 const SEARCH_BUDGET: u32 = 16_384;
 /// The cost of reading one certificate, in receipts.
 const CERTIFICATE_COST: u32 = 16;
-/// No further checkpoint joins a result that has this many deposits, and none adds more.
+/// Deposits in one result.
 const MAX_FOUND_DEPOSITS: usize = 100;
 
 pub(crate) fn find_deposits(
     view: &NodeView,
     parameters: FindDeposits,
 ) -> QueryResult<DepositSearch> {
-    let Status { checkpoint_height, first_retained_height, .. } = view.status;
-    let min_height = parameters.min_height.unwrap_or(0).max(first_retained_height).max(1);
-    let mut height = match parameters.height {
-        Some(height) if height <= checkpoint_height => height,
-        _ => require_current(&view.status)?,
+    let checkpoint_height = view.status.checkpoint_height;
+    let min_height = parameters.min_height.unwrap_or(0).max(1);
+    let (mut height, mut end_index) = match parameters.height {
+        Some(height) if height <= checkpoint_height => (height, parameters.end_index),
+        _ => (require_current(&view.status)?, None),
     };
     let (mut deposits, mut cost) = (Vec::new(), 0);
-    while height >= min_height && cost < SEARCH_BUDGET && deposits.len() < MAX_FOUND_DEPOSITS {
+    // Only the first checkpoint of a step can be pruned, which is an error.
+    while height >= min_height
+        && deposits.len() < MAX_FOUND_DEPOSITS
+        && (cost == 0 || (cost < SEARCH_BUDGET && height >= view.status.first_retained_height))
+    {
         let (certificate, mut matches) = (load_certificate(view, height)?, Vec::new());
-        for entry in iter_receipts(view, &certificate, 0)? {
+        let count = end_index.take().unwrap_or(u32::MAX) as usize;
+        for entry in iter_receipts(view, &certificate, 0)?.take(count) {
             let (index, receipt) = entry?;
             if receipt.recipient == parameters.address {
                 matches.push(Deposit::new(&certificate.checkpoint, index, receipt));
             }
         }
-        deposits.extend(matches.into_iter().rev().take(MAX_FOUND_DEPOSITS));
+        let omitted_count = matches.len().saturating_sub(MAX_FOUND_DEPOSITS - deposits.len());
+        match omitted_count {
+            0 => height -= 1,
+            _ => end_index = Some(matches[omitted_count].index),
+        }
+        deposits.extend(matches.drain(omitted_count..).rev());
         cost += CERTIFICATE_COST + certificate.checkpoint.receipt_count;
-        height -= 1;
     }
     let next_height = Some(height).filter(|height| *height >= min_height);
-    Ok(DepositSearch { deposits, next_height, checkpoint_height })
+    Ok(DepositSearch { deposits, next_height, next_end_index: end_index, checkpoint_height })
 }
 
 fn describe_content(transaction: &Transaction, block_hash: Option<Hash>) -> TransactionContent {

@@ -160,6 +160,11 @@ impl NodePool {
         self.try_call(parameters).await.map_err(|failure| failure.error)
     }
 
+    /// Makes the next call start at another node.
+    pub fn prefer_next_node(&self) {
+        self.preferred_index.set((self.preferred_index.get() + 1) % self.nodes.len());
+    }
+
     /// Returns the node that gave the last result, for calls that must all reach one node.
     pub fn get_preferred_client(&self) -> &Client {
         &self.nodes[self.preferred_index.get()].client

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use pawl_api::{
-    StateSelector, TransactionInfo, TransactionStatus,
+    RecoveryInfo, StateSelector, TransactionInfo, TransactionStatus,
     methods::{GetRecovery, GetTransaction},
 };
 use pawl_certificate::{FORMAT_VERSION, Hash};
@@ -114,9 +114,10 @@ pub async fn send_signed_transaction(
     let check_chain = async {
         let status = pool.get_status().await?;
         if status.chain_id != chain_id {
-            let links = pool.call(GetRecovery {}).await?.links;
+            let RecoveryInfo { links, has_history } = pool.call(GetRecovery {}).await?;
+            // Without the history, a node knows only the last halted chain.
             ensure!(
-                links.iter().any(|link| link.point.chain_id == chain_id),
+                links.iter().any(|link| link.point.chain_id == chain_id || !has_history),
                 "the transaction is signed for chain {chain_id}, and the node serves {}",
                 status.chain_id
             );

@@ -202,8 +202,11 @@ impl<'a> TransactionTracker<'a> {
                 let codes =
                     [ErrorCode::NotFound, ErrorCode::MissingRecoveryHistory, ErrorCode::Pruned];
                 match (codes.into_iter().any(|code| error.has_code(code)), self.transaction) {
-                    // The node that accepted it may have been lost before the relay.
-                    (true, Some(_)) => drop(self.send_transaction().await?),
+                    // The node that accepted it may be lost, or may be isolated and accept it again.
+                    (true, Some(_)) => {
+                        self.pool.prefer_next_node();
+                        self.send_transaction().await?;
+                    }
                     (true, None) => return Err(WaitError::Refused(error)),
                     (false, _) => self.report_error(&error),
                 }

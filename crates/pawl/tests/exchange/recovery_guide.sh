@@ -5,7 +5,7 @@ wait_for_status() {
   until pawl status --rpc-url "$RPC_URL" --json 2> /dev/null | jq -e "$1" > /dev/null; do sleep 0.1; done
 }
 call_rpc() {
-  curl -fs "$RPC_URL" -H 'content-type: application/json' -d '{"jsonrpc":"2.0","id":1,"method":"'"$1"'","params":{}}'
+  curl -fs "$RPC_URL" -H 'content-type: application/json' -d '{"jsonrpc":"2.0","id":1,"method":"'"$1"'","params":{'"${2:-}"'}}'
 }
 start_nodes() {
   node_ids=()
@@ -55,9 +55,11 @@ for nonce in 0 1 2 3; do
   level=accepted
   [ "$nonce" != 1 ] || level=final
   [ "$nonce" != 2 ] || kill -KILL "${node_ids[1]}"
-  pawl wallet send --rpc-url "$RPC_URL" --to "$CUSTOMER" --amount 100 --wait="$level" --nonce "$nonce"
-  echo "$nonce $CUSTOMER 100" >> unfinished-withdrawals.txt
+  hash=$(pawl wallet send --rpc-url "$RPC_URL" --to "$CUSTOMER" --amount 100 --memo "order $nonce" --wait="$level")
+  echo "$hash $nonce $CUSTOMER 100 order $nonce" >> unfinished-withdrawals.txt
 done
+# The withdrawals continue on a machine without the salts.
+rm -r "$XDG_DATA_HOME/pawl/salts"
 kill "${node_ids[0]}" "$service_id"
 wait "${node_ids[0]}" "$service_id"
 AGREED_TIME=$(TZ=Asia/Kolkata date -Iseconds -d '1 hour ago')
@@ -77,6 +79,7 @@ wait_for_status '.checkpoint_height > 0 and .confirmation_delay_ms == 600'
 touch traffic-ends
 wait "$traffic_id"
 pawl wallet track "$OLD_HASH" --rpc-url "$RPC_URL" | grep 'halted chain'
+call_rpc pawl_getDeposits | jq -e --arg hash "$OLD_HASH" '.result.deposits[0].transaction_hash == $hash'
 pawl wallet send --rpc-url "$RPC_URL" --test-account 1 --to "$DEPOSIT_ADDRESS" --amount 1
 get_balance() { pawl wallet balance "$1" --rpc-url "$RPC_URL" --json | jq -r .finalized.balance; }
 test "$(get_balance "$CUSTOMER")" = 400
@@ -93,3 +96,15 @@ sed -i -e 's|recovery/genesis|second/genesis|' -e 's|new-data|second-data|' -e '
 start_nodes "${configs[0]}"
 wait_for_status '.checkpoint_height > 0 and .confirmation_delay_ms == 700'
 pawl wallet track "$OLD_HASH" --rpc-url "$RPC_URL" | grep 'halted chain'
+call_rpc pawl_getDeposits | jq -e --arg hash "$OLD_HASH" '.result.deposits[0].transaction_hash == $hash'
+
+# A node without the history says so, instead of omitting it or calling an old cursor invalid.
+old_cursor=$(call_rpc pawl_getDeposits | jq .result.next_cursor)
+kill "${node_ids[0]}"
+wait "${node_ids[0]}"
+rm second/history.jsonl
+sed -i 's|second-data|empty-data|' "${configs[0]}"
+start_nodes "${configs[0]}"
+wait_for_status true
+call_rpc pawl_getDeposits | jq -e '.error.code == 1014 and .error.data.next_cursor != null'
+call_rpc pawl_getDeposits '"cursor":'"$old_cursor" | jq -e '.error.code == 1014'

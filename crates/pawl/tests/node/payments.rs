@@ -258,3 +258,16 @@ fn payment_that_is_not_final_succeeds_only_at_the_level_that_was_asked_for() {
     let track = format!("wallet track {} --timeout 1s --rpc-url {}", hash.trim(), node.rpc_url);
     fixture.expect_failure(&track, "error: ");
 }
+
+#[test]
+fn payment_that_an_isolated_node_has_accepted_reaches_the_next_node() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let accept_transaction = |_: &dyn Fn() -> Value| {
+        Some(serde_json::json!({ "result": { "transaction_hash": pawl_certificate::Hash::ZERO } }))
+    };
+    let isolated_url = start_proxy(&node, SEND, accept_transaction);
+    fixture.run_pawl(&format!("{},{} --timeout 60s", format_send(&isolated_url), node.rpc_url));
+    assert_eq!(count_payments(&fixture, &node), 1);
+}

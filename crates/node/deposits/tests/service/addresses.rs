@@ -17,6 +17,7 @@ test_on_each_database!(
     a_later_record_skips_only_the_deposits_below_the_start_height,
     a_rescan_restores_the_rows_of_pruned_addresses,
     an_earlier_late_deposit_does_not_end_a_repair,
+    a_missing_credit_returns_as_a_credit_after_its_sender_is_listed,
     a_transfer_between_watched_addresses_is_no_credit,
     a_bitcoin_address_is_stored_and_reported_as_it_is_listed,
 );
@@ -220,4 +221,15 @@ fn an_earlier_late_deposit_does_not_end_a_repair(database: TestDatabase) {
     setup.watch_recipients(&[0, 1, 2]);
     setup.run_rescan(&database, 9).unwrap();
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(9)));
+}
+
+fn a_missing_credit_returns_as_a_credit_after_its_sender_is_listed(database: TestDatabase) {
+    let mut chain = TestChain::create_sample(2);
+    chain.append_checkpoint(vec![Receipt { sender: Address([9; 32]), ..create_receipt(30) }]);
+    let setup = Setup::new(chain);
+    setup.run_until(&database, 3).unwrap();
+    database.execute_sql("DELETE FROM pawl_credits WHERE checkpoint_height = 3");
+    setup.watch_recipients(&[0, 1, 2, 3, 9]);
+    setup.run_rescan(&database, 3).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(3));
 }

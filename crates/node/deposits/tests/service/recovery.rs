@@ -193,13 +193,14 @@ fn rows_from_before_a_recovery_are_missing_until_the_history_restores_them(datab
     setup.next.watch_recipients(&[0, 1, 2, 3, 9]);
     // Row 10 is a lost credit, which no history has.
     database.execute_sql("DELETE FROM pawl_credits WHERE id IN (2, 10)");
-    assert_error(setup.next.run_rescan(&database, 2), "2 precede a recovery");
-    assert_error(setup.next.run_until(&database, 2), "2 precede a recovery");
+    assert_error(setup.next.run_rescan(&database, 2), "add --recovery-history");
+    assert_error(setup.next.run_until(&database, 2), "the database is inconsistent");
     let config = ServiceConfig {
         rescan: Some(RescanRequest::Complete),
         ..setup.create_config(&database, None)
     };
     assert_error(run_with(config, |_| {}), "--accept-missing-rows 1");
+    assert_error(setup.next.run_until(&database, 2), "1 precede a recovery");
     let accept_rows = |count| {
         run_with(
             ServiceConfig {

@@ -212,13 +212,17 @@ async fn deposit_search_goes_from_newer_to_older_checkpoints() {
         let transfers = nonces.map(|nonce| node.create_transfer(nonce, nonce as u8 % 2));
         node.finalize_transactions(&Vec::from_iter(transfers));
     }
-    let search = async |height, min_height| {
-        let parameters = FindDeposits { address: Address([1; 32]), height, min_height };
+    let search_part = async |height, min_height, end_index| {
+        let parameters = FindDeposits { address: Address([1; 32]), height, min_height, end_index };
         let result = node.client.call(parameters).await.unwrap();
-        (Vec::from_iter(result.deposits.iter().map(|it| it.receipt.amount.0)), result.next_height)
+        let amounts = Vec::from_iter(result.deposits.iter().map(|it| it.receipt.amount.0));
+        ((amounts, result.next_height), result.next_end_index)
     };
-    assert_eq!(search(None, None).await, ((106..=308).rev().step_by(2).collect(), Some(2)));
-    assert_eq!(search(Some(2), None).await, (vec![4, 2], None));
+    let search = async |height, min_height| search_part(height, min_height, None).await.0;
+    let (first_step, end_index) = search_part(None, None, None).await;
+    assert_eq!(first_step, ((110..=308).rev().step_by(2).collect(), Some(3)));
+    let second_step = search_part(Some(3), None, end_index).await;
+    assert_eq!(second_step, (((2..=108).rev().step_by(2).collect(), None), None));
     assert_eq!(search(Some(u64::MAX), Some(4)).await, (vec![308, 306], None));
     assert_eq!(search(None, Some(5)).await, (vec![], None));
 }

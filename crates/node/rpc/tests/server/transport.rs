@@ -211,6 +211,7 @@ async fn every_method_matches_the_openrpc_document() {
         "limit": 5, "public_key": get_signing_key().get_public_key(), "term": 0, "wait_ms": 0,
         "transaction": encode_transfer(&node, 3), "transaction_hash": transfers[1].get_hash(),
         "transactions": [encode_transfer(&node, 4)], "trusted_term": 1, "min_height": 1,
+        "end_index": 1,
     });
     let reference = include_str!("../../../../../docs/rpc.md");
     let methods = document["methods"].as_array().unwrap();
