@@ -6,7 +6,7 @@ import { runCommand } from "../src/command.js";
 import { drawCohort, drawCommittee, getSizeClass } from "../src/draw.js";
 import { Committee, DepositProof, type Hex, InvalidError, parseRecord, UnreadableError } from "../src/index.js";
 import { u64 } from "../src/codec.js";
-import { getVectorPath, readVector, VECTOR_TIME } from "./support.js";
+import { binaryTestOptions, getVectorPath, readVector, runBothVerifiers, VECTOR_TIME } from "./support.js";
 
 const EXIT_STATUSES = { valid: 0, invalid: 1, unreadable: 2 };
 const cases = JSON.parse(readVector("index.json")) as {
@@ -100,6 +100,19 @@ test("an audit that relies on signatures expires 1 ms after the record's trustin
   assert.equal(getStatus("2030-01-01T00:00:00Z", "valid/v3-genesis-draw.json"), 0);
   assert.equal(getStatus("2030-01-01T00:00:00Z", "valid/v1-deposit-from-v3-record.json", "v3-upgraded-term-6"), 0);
   for (const time of ["2027-01-22", "2027-02-30T00:00:00Z", "now"]) assert.equal(getStatus(time), 2, time);
+});
+
+test("both verifiers agree on which valid vectors expire", binaryTestOptions, () => {
+  const statuses = cases
+    .filter(({ expected }) => expected === "valid")
+    .map(({ name, committee, files }) =>
+      runBothVerifiers(name, getVectorPath(committee), [
+        "--trusted-at",
+        "2030-01-01T00:00:00Z",
+        ...files.map(getVectorPath),
+      ]),
+    );
+  assert.deepEqual(new Set(statuses), new Set([0, 1]));
 });
 
 test("size classes match the examples of rule C18", () => {
