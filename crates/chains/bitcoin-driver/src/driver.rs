@@ -209,13 +209,13 @@ impl NodeLink {
     ) -> Result<Infallible, CallError> {
         let mut connection = self.open_connection(session).await?;
         is_peer.store(true, Ordering::Relaxed);
-        self.send_report(NodeReport::BlockAnnounced).await;
+        self.send_report(NodeReport::BlockAnnounced(None)).await;
         loop {
             let announcement = connection.wait_for_announcement().await.map_err(|error| {
                 CallError::Unavailable(format!("the peer connection ended: {error}"))
             })?;
-            if !announcement.blocks.is_empty() {
-                self.send_report(NodeReport::BlockAnnounced).await;
+            if let Some(&hash) = announcement.blocks.last() {
+                self.send_report(NodeReport::BlockAnnounced(Some(convert_hash(hash)))).await;
             }
             if !announcement.transactions.is_empty() {
                 let hashes = announcement.transactions.into_iter().map(convert_hash).collect();
@@ -257,7 +257,7 @@ impl NodeLink {
             {
                 self.disconnect_other_peers().await?;
             }
-            self.send_report(NodeReport::BlockAnnounced).await;
+            self.send_report(NodeReport::BlockAnnounced(None)).await;
         }
     }
 

@@ -17,6 +17,7 @@ const NOT_FOUND_CODE: i32 = -5;
 /// In coins per 1,000 bytes. Zero means no limit, but Litecoin then allows an MWEB transaction only
 /// the fee for its MWEB weight, and so refuses each peg-in and peg-out.
 const LITECOIN_MAX_FEE_RATE: u32 = 10_000;
+const TIP_METHOD: &str = "getblockchaininfo";
 /// The results of `submitblock`, other than null, after which the node has the block.
 const STORED_RESULTS: [&str; 2] = ["duplicate", "inconclusive"];
 
@@ -54,14 +55,29 @@ pub fn get_template_rules(network: Network) -> &'static [&'static str] {
     if network.is_litecoin() { &["segwit", "mweb"] } else { &["segwit"] }
 }
 
-pub async fn get_tip(client: &RpcClient) -> Result<BlockId, CallError> {
-    #[derive(Deserialize)]
-    struct ChainInfo {
-        blocks: u64,
-        bestblockhash: NodeHash,
+/// The part of the result of [`TIP_METHOD`] that names the tip.
+#[derive(Deserialize)]
+struct TipInfo {
+    blocks: u64,
+    bestblockhash: NodeHash,
+}
+
+impl From<TipInfo> for BlockId {
+    fn from(info: TipInfo) -> Self {
+        Self { height: info.blocks, hash: info.bestblockhash.0 }
     }
-    let info: ChainInfo = client.call("getblockchaininfo", ()).await?;
-    Ok(BlockId { height: info.blocks, hash: info.bestblockhash.0 })
+}
+
+pub async fn get_tip(client: &RpcClient) -> Result<BlockId, CallError> {
+    client.call::<TipInfo>(TIP_METHOD, ()).await.map(Into::into)
+}
+
+/// Returns whether `block` is on the node's active chain.
+pub async fn has_active_block(client: &RpcClient, block: BlockId) -> Result<bool, CallError> {
+    match client.call::<NodeHash>("getblockhash", [block.height]).await {
+        Err(CallError::Refused { .. }) => Ok(false),
+        result => Ok(result?.0 == block.hash),
+    }
 }
 
 /// Returns the answer that [`NodeRequest`] specifies. An error ends the session.
@@ -80,9 +96,11 @@ pub async fn execute_request(
         }
         NodeRequest::SubmitBlocks(blocks) => {
             let parameters = blocks.iter().map(|block| [const_hex::encode(&block.0)]);
-            let results = client.call_batch("submitblock", parameters).await?;
+            let (results, tip) = client
+                .call_batch_with_query::<_, TipInfo>("submitblock", parameters, Some(TIP_METHOD))
+                .await?;
             let results = results.into_iter().map(convert_submit_result).collect();
-            NodeResponse::Submitted { results, tip: get_tip(client).await? }
+            NodeResponse::Submitted { results, tip: tip.expect("the batch has a query").into() }
         }
         NodeRequest::InvalidateBlock(hash) => mark_block(client, "invalidateblock", hash).await?,
         NodeRequest::ReconsiderBlock(hash) => mark_block(client, "reconsiderblock", hash).await?,

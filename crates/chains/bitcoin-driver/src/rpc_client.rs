@@ -12,7 +12,10 @@ use hyper_util::{
 };
 use pawl_text_file::open_text_file;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use serde_json::value::RawValue;
 use url::{Position, Url};
 
@@ -144,23 +147,35 @@ impl RpcClient {
         method: &str,
         parameters: impl IntoIterator<Item = impl Serialize>,
     ) -> Result<Vec<Result<T, CallError>>, CallError> {
-        let calls = parameters.into_iter().enumerate();
-        let calls = Vec::from_iter(calls.map(|(id, params)| Call { method, params, id }));
+        Ok(self.call_batch_with_query::<T, IgnoredAny>(method, parameters, None).await?.0)
+    }
+
+    /// As [`Self::call_batch`], and then calls `query` without parameters in the same request.
+    pub(crate) async fn call_batch_with_query<T: DeserializeOwned, Q: DeserializeOwned>(
+        &self,
+        method: &str,
+        parameters: impl IntoIterator<Item = impl Serialize>,
+        query: Option<&str>,
+    ) -> Result<(Vec<Result<T, CallError>>, Option<Q>), CallError> {
+        let calls = parameters.into_iter().map(|params| (method, Some(params)));
+        let calls = calls.chain(query.map(|query| (query, None))).enumerate();
+        let calls = Vec::from_iter(calls.map(|(id, (method, params))| Call { method, params, id }));
         if calls.is_empty() {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), None));
         }
         let (status, body) = self.post_request(&calls).await?;
-        let replies: Vec<Reply> = self.parse_body(status, &body)?;
+        let mut replies: Vec<Reply> = self.parse_body(status, &body)?;
         if replies.len() != calls.len() {
             let (actual, expected) = (replies.len(), calls.len());
             let reason = format!("{self} gave {actual} replies to {expected} calls of {method}");
             return Err(CallError::Unavailable(reason));
         }
+        let answer = query.and_then(|query| Some(self.decode_reply(query, replies.pop()?)));
         let results = replies.into_iter().map(|reply| match self.decode_reply(method, reply) {
             Err(error) if !matches!(error, CallError::Refused { .. }) => Err(error),
             result => Ok(result),
         });
-        results.collect()
+        Ok((results.collect::<Result<_, _>>()?, answer.transpose()?))
     }
 
     fn read_credentials(&self) -> Result<Vec<u8>, CallError> {

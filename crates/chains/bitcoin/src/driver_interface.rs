@@ -128,8 +128,8 @@ pub enum NodeReport {
     /// A request failed or timed out, or the node closed the connection. No further report of the
     /// session follows. The node may have restarted, and lost blocks.
     Disconnected,
-    /// The node announced a block, so its tip may have changed.
-    BlockAnnounced,
+    /// The node's tip may have changed. The hash is that of the new tip, if the node has announced one.
+    BlockAnnounced(Option<Hash>),
     /// The node announced these transactions, by their hashes without witnesses.
     TransactionsAnnounced(Vec<Hash>),
     Response {

@@ -1,16 +1,19 @@
 //! The genesis file of a network beside an existing chain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use borsh::BorshSerialize;
 use pawl_certificate::{
-    Amount, BlockId, Hash, PROTOCOL_VERSION, Parameters, SignatureScheme, StakeEntry,
+    Amount, BlockId, Hash, PROTOCOL_VERSION, Parameters, Receipt, SignatureScheme, StakeEntry,
     StakeRegistration, StakeTable, hash_value,
 };
 use pawl_gadget::{EngineError, GadgetGenesis};
 use serde::{Deserialize, Serialize};
 
-use crate::{Network, StakeLock};
+use crate::{COINBASE_MATURITY, Network, StakeLock};
 
 const MIN_VERSION: u16 = 3;
 const MAX_NAME_BYTES: usize = 64;
@@ -27,6 +30,16 @@ pub struct GenesisStake {
     pub registration: StakeRegistration,
 }
 
+/// What a network takes over from a halted one, whose last certified block is its anchor (rule B18).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BitcoinRecovery {
+    /// The exported guards that may be renewed, in ascending order.
+    pub guard_hashes: Vec<Hash>,
+    /// The receipts of the coinbase transactions that mature after the anchor, by block height.
+    pub immature_receipts: BTreeMap<u64, Vec<Receipt>>,
+}
+
 /// Stored as JSON.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,6 +53,8 @@ pub struct BitcoinGenesis {
     pub time_ms: u64,
     pub parameters: Parameters,
     pub stakes: Vec<GenesisStake>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery: Option<BitcoinRecovery>,
 }
 
 fn create_error(field: impl Into<String>, reason: impl ToString) -> EngineError {
@@ -68,6 +83,11 @@ impl BitcoinGenesis {
         }
     }
 
+    /// Returns the heights of the blocks up to the anchor whose coinbase matures after it.
+    pub fn get_immature_heights(&self) -> RangeInclusive<u64> {
+        (self.anchor.height + 1).saturating_sub(COINBASE_MATURITY).max(1)..=self.anchor.height
+    }
+
     /// Checks ranges and duplicates. Costs no pairing, and does not look the outputs up.
     pub fn validate(&self) -> Result<(), EngineError> {
         let Self { version, name, parameters, .. } = self;
@@ -90,6 +110,11 @@ impl BitcoinGenesis {
             .map_err(|error| create_error(format!("parameters.{}", error.field), error.reason))?;
         if self.stakes.is_empty() {
             return Err(create_error("stakes", "the first committee needs at least one stake"));
+        }
+        let mut heights = self.recovery.iter().flat_map(|it| it.immature_receipts.keys());
+        if let Some(height) = heights.find(|height| !self.get_immature_heights().contains(height)) {
+            let reason = format!("height {height} is not in {:?}", self.get_immature_heights());
+            return Err(create_error("recovery.immature_receipts", reason));
         }
         let min_lock_time_ms = self.time_ms.saturating_add(parameters.stake.lock_time_ms);
         let (mut outpoints, mut total) = (BTreeSet::new(), 0_u64);
@@ -159,6 +184,7 @@ mod tests {
             time_ms: 1_800_000_000_000,
             parameters: Parameters::DEFAULT,
             stakes: vec![create_stake(0), create_stake(1)],
+            recovery: None,
         }
     }
 
@@ -176,7 +202,11 @@ mod tests {
     #[test]
     fn error_names_the_invalid_field() {
         type Edit = fn(&mut BitcoinGenesis);
-        let edits: [(&str, Edit); 7] = [
+        let edits: [(&str, Edit); 8] = [
+            ("recovery.immature_receipts", |it| {
+                let immature_receipts = [(1300, Vec::new())].into();
+                it.recovery = Some(BitcoinRecovery { guard_hashes: Vec::new(), immature_receipts });
+            }),
             ("version", |it| it.version = 2),
             ("name", |it| it.name = " test".into()),
             ("stakes", |it| it.stakes.clear()),

@@ -29,8 +29,8 @@ pub use driver_interface::{
     Branch, Lane, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole,
     SubmitResult, Template,
 };
-pub use genesis::{BitcoinGenesis, GenesisStake};
-pub use ledger::{COINBASE_MATURITY, StakeOutput};
+pub use genesis::{BitcoinGenesis, BitcoinRecovery, GenesisStake};
+pub use ledger::{COINBASE_MATURITY, StakeOutput, create_receipts};
 pub use links::{BitcoinMessage, Request, Response};
 pub use mirror::{BlockInfo, FinalBlockReader};
 pub use network::Network;

@@ -366,7 +366,7 @@ impl ModelNode {
             }
         }
         if self.get_tip() != old_tip {
-            self.reports.push(NodeReport::BlockAnnounced);
+            self.reports.push(NodeReport::BlockAnnounced(Some(self.get_tip().hash)));
         }
         if self.get_tip() != old_tip || !disconnected.is_empty() {
             let returned =

@@ -286,17 +286,12 @@ impl MempoolNode {
         }
     }
 
-    async fn send_transaction(&self, digits: &str) -> Result<Hash, CallError> {
+    async fn compute_transaction_hash(&self, digits: &str) -> Result<Hash, CallError> {
         #[derive(serde::Deserialize)]
         struct Decoded {
             txid: NodeHash,
         }
-        match self.client.call::<NodeHash>("sendrawtransaction", [digits]).await {
-            Err(CallError::Refused { code: ALREADY_MINED_CODE, .. }) => {
-                Ok(self.client.call::<Decoded>("decoderawtransaction", [digits]).await?.txid.0)
-            }
-            result => Ok(result?.0),
-        }
+        Ok(self.client.call::<Decoded>("decoderawtransaction", [digits]).await?.txid.0)
     }
 }
 
@@ -374,12 +369,20 @@ async fn send_transaction(
     SendRawTransaction { transaction }: SendRawTransaction,
 ) -> Result<SentTransaction, RpcError> {
     let digits = transaction.strip_prefix("0x").unwrap_or(&transaction);
-    match node.run_calls(node.send_transaction(digits)).await {
-        Ok(transaction_hash) => Ok(SentTransaction { transaction_hash }),
+    match node.run_calls(node.client.call("sendrawtransaction", [digits])).await {
+        Ok(NodeHash(transaction_hash)) => Ok(SentTransaction { transaction_hash }),
         Err(CallError::Refused { code: UNDECODABLE_CODE, message, .. }) => {
             Err(RpcError::for_parameter("transaction", format!("not a transaction: {message}")))
         }
-        Err(CallError::Refused { message, .. }) => {
+        Err(CallError::Refused { code, message, .. }) => {
+            let result = node.run_calls(node.compute_transaction_hash(digits)).await;
+            let transaction_hash = result.map_err(report_unavailable)?;
+            // The node recognizes a mined transaction only while one of its outputs is unspent.
+            if code == ALREADY_MINED_CODE
+                || find_transaction(&node, &handle, transaction_hash).await.is_ok()
+            {
+                return Ok(SentTransaction { transaction_hash });
+            }
             let status = handle.get_status().await?;
             Err(create_state_error(&status, ErrorCode::DeclinedTransaction, message))
         }

@@ -8,12 +8,12 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Hash, PublicKey};
-use pawl_chain::Genesis;
 use pawl_disk::{SqliteGuardStore, create_private_directory, sync_directory};
 use pawl_signer::{BlsSecretKey, GuardRecord, GuardStore, SecretKey, Signer};
 use zeroize::Zeroizing;
 
 use crate::{
+    AnyGenesis,
     json_file::read_text_file,
     keystore::{KdfCost, Keystore, normalize_password},
     read_json_file,
@@ -154,22 +154,27 @@ pub fn read_guard_export(path: &Path) -> Result<GuardRecord> {
     read_record().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Lets `guard_directory`, whose export the recovered `genesis` lists, sign on that chain.
+/// Lets `guard_directory`, whose export the recovered `genesis` lists, sign on that chain. Returns its id.
 pub fn renew_guard(
     public_key: &PublicKey,
-    genesis: &Genesis,
+    genesis: &AnyGenesis,
     guard_directory: &Path,
-) -> Result<()> {
-    let recovery =
-        genesis.recovery.as_ref().context("the genesis file is not from `pawl genesis recover`")?;
+) -> Result<Hash> {
+    let (chain_id, guard_hashes) = match genesis {
+        AnyGenesis::Builtin(it) => {
+            (it.compute_chain_id(), it.recovery.as_ref().map(|it| &it.guard_hashes))
+        }
+        AnyGenesis::Bitcoin(it) => {
+            (it.compute_chain_id(), it.recovery.as_ref().map(|it| &it.guard_hashes))
+        }
+    };
+    let guard_hashes = guard_hashes.context(
+        "the genesis file is not from `pawl genesis recover` or `pawl genesis new --guard`",
+    )?;
     guard_directory
         .metadata()
         .with_context(|| format!("guard_directory {}", guard_directory.display()))?;
     let store = &mut SqliteGuardStore::open(guard_directory)?;
-    Ok(pawl_signer::renew_guard(
-        store,
-        public_key,
-        genesis.compute_chain_id(),
-        &recovery.guard_hashes,
-    )?)
+    pawl_signer::renew_guard(store, public_key, chain_id, guard_hashes)?;
+    Ok(chain_id)
 }

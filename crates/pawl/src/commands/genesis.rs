@@ -70,6 +70,10 @@ struct NewArguments {
     /// With --anchor-height: a file from `pawl stake lock --before-genesis`. Repeat for each stake
     #[arg(long = "stake-file", value_name = "FILE", requires = "anchor_height")]
     stake_files: Vec<PathBuf>,
+    /// With --anchor-height: the survivors' files from `pawl key export-guard`, to continue a halted
+    /// network whose last certified block is the anchor
+    #[arg(long = "guard", value_name = "FILE", num_args = 1.., requires = "anchor_height")]
+    guard_files: Vec<PathBuf>,
     /// The file to create
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
     output: PathBuf,
@@ -172,7 +176,7 @@ async fn create_bitcoin_genesis(
         (node.create_client()?, (arguments.normalize_name(), arguments.select_time_ms()?));
     let create_parameters = |defaults| arguments.create_parameters(defaults);
     let stake_files = &arguments.stake_files;
-    let genesis = work_chain::genesis::build_genesis(
+    let mut genesis = work_chain::genesis::build_genesis(
         &client,
         identity,
         anchor_height,
@@ -180,6 +184,11 @@ async fn create_bitcoin_genesis(
         create_parameters,
     )
     .await?;
+    if !arguments.guard_files.is_empty() {
+        genesis.recovery = Some(
+            work_chain::recovery::build_recovery(&client, &genesis, &arguments.guard_files).await?,
+        );
+    }
     genesis.validate()?;
     check_genesis_time(genesis.time_ms).context("--time")?;
     check_stake_sizes(&genesis.create_gadget_genesis().stake_table, genesis.parameters.seat_count)?;

@@ -7,12 +7,12 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pawl_api::ConflictEvidence;
 use pawl_certificate::{Bls, Committee};
 use pawl_chain::{Genesis, InactiveStatus};
 use pawl_node::{
-    format_state, parse_timestamp, read_genesis_file, read_json_file,
+    AnyGenesis, format_state, parse_timestamp, read_any_genesis_file, read_json_file,
     recovery::{
         CheckpointId, ExportClaim, HISTORY_FILE_NAME, RecoveryRequest, RecoveryResult,
         get_history_path, recover_chain,
@@ -66,7 +66,11 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
     let output_directory = path::absolute(&arguments.output_directory)?;
     ensure!(!output_directory.try_exists()?, "{} already exists", output_directory.display());
     ensure!(arguments.time <= SystemTime::now(), "--time is in the future");
-    let genesis = read_genesis_file(&arguments.genesis_file)?;
+    let AnyGenesis::Builtin(genesis) = read_any_genesis_file(&arguments.genesis_file)? else {
+        bail!(
+            "beside a Bitcoin-family chain, `pawl genesis new --guard` continues a halted network"
+        );
+    };
     genesis
         .validate()
         .and_then(|()| genesis.verify_registrations(&Bls::default()))
@@ -78,7 +82,7 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
     let read_registration =
         |path: &PathBuf| RegistrationFile::load(path).map(|it| (it.owner, it.registration));
     let request = RecoveryRequest {
-        genesis,
+        genesis: *genesis,
         history_file: &get_history_path(&arguments.genesis_file),
         data_directory: &arguments.data_directory,
         scratch_directory: &temporary_directory.path().join("state"),

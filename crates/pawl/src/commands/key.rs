@@ -10,7 +10,7 @@ use pawl_certificate::{Address, PublicKey};
 use pawl_node::{
     format_state,
     keystore::{KdfCost, Keystore},
-    read_genesis_file, read_json_file,
+    read_any_genesis_file, read_json_file,
     signer_files::{
         create_signer_files, export_guard, import_guard, read_guard, read_new_password,
         read_password, renew_guard, unlock_keystore, write_keystore, write_private_file,
@@ -169,13 +169,9 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             );
         }
         Command::RenewGuard { genesis_file, guard: Guard { guard_directory } } => {
-            let genesis = read_genesis_file(&genesis_file)?;
-            renew_guard(&read_public_key()?, &genesis, &guard_directory)?;
-            eprintln!(
-                "{} now signs on chain {}.",
-                guard_directory.display(),
-                genesis.compute_chain_id()
-            );
+            let genesis = read_any_genesis_file(&genesis_file)?;
+            let chain_id = renew_guard(&read_public_key()?, &genesis, &guard_directory)?;
+            eprintln!("{} now signs on chain {}.", guard_directory.display(), chain_id);
         }
         Command::ImportGuard { input_file, guard: Guard { guard_directory } } => {
             import_guard(&read_public_key()?, &input_file, &guard_directory)?;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use pawl_bitcoin_driver::{NodeHash, RpcClient, get_tip};
+use pawl_bitcoin_driver::{NodeHash, RpcClient, get_tip, has_active_block};
 use pawl_certificate::{BlockId, Hash};
 use pawl_client::Client;
 use pawl_testnet::{
@@ -23,9 +23,8 @@ use pawl_testnet::{
     runner::{PROOF_COMMITTEE_FILE, PROOF_FILE},
     scenario::Chain,
     work_chain::{
-        GATEWAY_NODE_INDEX, HISTORY_DIRECTORY, WorkChain, WorkChainManifest,
-        miner::MiningClock,
-        stock_pool::{StockPool, has_active_block},
+        GATEWAY_NODE_INDEX, HISTORY_DIRECTORY, WorkChain, WorkChainManifest, miner::MiningClock,
+        stock_pool::StockPool,
     },
 };
 use serde_json::{Value, json};

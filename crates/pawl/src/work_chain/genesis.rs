@@ -8,7 +8,7 @@ use pawl_bitcoin_driver::{NodeHash, RpcClient, identify_network};
 use pawl_certificate::{BlockId, PROTOCOL_VERSION, Parameters};
 use serde::Deserialize;
 
-use super::{StakeFile, find_output};
+use super::{StakeFile, find_output, recovery::read_immature_receipts};
 
 /// Returns the genesis at the node's block `anchor_height`. `create_parameters` receives its
 /// network's defaults.
@@ -34,6 +34,7 @@ pub async fn build_genesis(
         time_ms,
         parameters: create_parameters(work_chain.create_default_parameters())?,
         stakes,
+        recovery: None,
     })
 }
 
@@ -54,6 +55,12 @@ pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -
         actual == expected,
         "block {anchor_height} of {client} is {actual}, but the anchor is {expected}"
     );
+    if let Some(recovery) = &genesis.recovery {
+        ensure!(
+            recovery.immature_receipts == read_immature_receipts(client, genesis).await?,
+            "recovery.immature_receipts differs from the coinbase transactions of {client}"
+        );
+    }
     for stake @ GenesisStake { transaction_hash, output_index, .. } in &genesis.stakes {
         let name = format!("stake output {transaction_hash}:{output_index}");
         let output = find_output(client, stake).await?;

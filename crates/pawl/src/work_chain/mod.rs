@@ -1,6 +1,7 @@
 //! What the commands `stake` and `genesis` do on a Bitcoin-family chain.
 
 pub mod genesis;
+pub mod recovery;
 pub mod stake;
 mod wallet;
 

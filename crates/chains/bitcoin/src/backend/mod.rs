@@ -33,13 +33,13 @@ pub struct BitcoinConfig {
     /// Whether the enforcing node may be switched to a lighter branch for a moment, to validate it.
     /// A signer needs that to defend against a censor. Miners would get templates on that branch.
     pub may_probe: bool,
-    /// How long relayed transactions wait to share a frame.
+    /// How long transactions from peers wait to share a request to the enforcing node.
     pub transaction_batch_delay: Duration,
 }
 
 impl Default for BitcoinConfig {
     fn default() -> Self {
-        Self { may_probe: false, transaction_batch_delay: Duration::from_millis(100) }
+        Self { may_probe: false, transaction_batch_delay: Duration::from_millis(200) }
     }
 }
 
@@ -84,7 +84,7 @@ impl BitcoinBackend {
         Gadget::open(gadget_config, &gadget_genesis, now, |_| {
             let committee = gadget_genesis.create_committee();
             let seated_keys = committee.get_record().members.iter().map(|it| it.public_key);
-            let mirror = Mirror::open(store.clone(), genesis.anchor)?;
+            let mirror = Mirror::open(store.clone(), genesis)?;
             Ok(Self {
                 stake_proofs: StakeProofs::new(scheme.clone()),
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
@@ -361,10 +361,10 @@ impl ChainBackend for BitcoinBackend {
                 self.set_session(role, Some(session));
             }
             NodeReport::Disconnected => self.set_session(role, None),
-            NodeReport::BlockAnnounced => match role {
-                NodeRole::Enforcing => self.enforcer.handle_announcement(),
-                NodeRole::Border => self.border.handle_announcement(),
-                NodeRole::FinalOnly => self.final_only.handle_announcement(),
+            NodeReport::BlockAnnounced(hash) => match role {
+                NodeRole::Enforcing => self.enforcer.handle_announcement(hash),
+                NodeRole::Border => self.border.handle_announcement(hash),
+                NodeRole::FinalOnly => self.final_only.handle_announcement(hash),
             },
             NodeReport::TransactionsAnnounced(hashes) => {
                 self.transactions.handle_announcement(role, hashes)
@@ -377,8 +377,8 @@ impl ChainBackend for BitcoinBackend {
         Ok(())
     }
 
-    fn take_deferred_messages(&mut self, _: ConnectionId) -> Vec<BitcoinMessage> {
-        Vec::new()
+    fn take_deferred_messages(&mut self, connection: ConnectionId) -> Vec<BitcoinMessage> {
+        self.transactions.for_peers.take_messages(connection)
     }
 
     fn get_deadline(&self) -> Option<Duration> {

@@ -40,7 +40,8 @@ fn iter_payments(transaction: &BlockTransaction) -> impl Iterator<Item = (u32, &
     outputs.filter(|(_, it)| it.value.to_sat() > 0 && is_address_script(&it.script_pubkey))
 }
 
-fn create_receipts(transaction: &BlockTransaction) -> impl Iterator<Item = Receipt> {
+/// Rule B9.
+pub fn create_receipts(transaction: &BlockTransaction) -> impl Iterator<Item = Receipt> {
     let sender = sender::find_sender(&transaction.body);
     iter_payments(transaction).map(move |(index, output)| Receipt {
         transaction_hash: transaction.hash,
@@ -53,6 +54,9 @@ fn create_receipts(transaction: &BlockTransaction) -> impl Iterator<Item = Recei
 }
 
 fn load_immature_receipts(mirror: &Mirror, height: u64) -> StoreResult<Vec<Receipt>> {
+    if let Some(receipts) = mirror.genesis_receipts.get(&height) {
+        return Ok(receipts.clone());
+    }
     Ok(mirror.store.load(Table::ImmatureReceipts, &height.to_be_bytes())?.unwrap_or_default())
 }
 

@@ -3,16 +3,16 @@
 mod final_chain;
 mod tree;
 
-use std::{mem, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use final_chain::FinalChain;
 pub use final_chain::{BlockInfo, FinalBlockReader};
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, Receipt};
 use pawl_gadget::RESPONSE_TARGET_BYTES;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 pub(crate) use tree::{BlockSummary, BlockTree, Validity};
 
-use crate::{BlockTransaction, RawBlock, ledger::summarize_block};
+use crate::{BitcoinGenesis, BlockTransaction, RawBlock, ledger::summarize_block};
 
 const FIRST_BODY_KEY: &[u8] = b"bitcoin/first-body";
 const MAX_DELETIONS_PER_SLICE: u64 = 256;
@@ -27,10 +27,13 @@ pub(crate) struct Mirror {
     pub flushed_height: u64,
     /// The size of the blocks that have become final since the last flush was requested.
     pub finalized_bytes: usize,
+    /// [`crate::BitcoinRecovery::immature_receipts`].
+    pub genesis_receipts: BTreeMap<u64, Vec<Receipt>>,
 }
 
 impl Mirror {
-    pub fn open(store: Arc<dyn Store>, anchor: BlockId) -> StoreResult<Self> {
+    pub fn open(store: Arc<dyn Store>, genesis: &BitcoinGenesis) -> StoreResult<Self> {
+        let (anchor, recovery) = (genesis.anchor, genesis.recovery.clone());
         let first_body_height = store.load(Table::Metadata, FIRST_BODY_KEY)?;
         let first_body_height = first_body_height.unwrap_or(anchor.height + 1);
         Ok(Self {
@@ -39,6 +42,7 @@ impl Mirror {
             first_body_height,
             flushed_height: first_body_height - 1,
             finalized_bytes: 0,
+            genesis_receipts: recovery.map(|it| it.immature_receipts).unwrap_or_default(),
             store,
         })
     }

@@ -84,8 +84,8 @@ impl Enforcer {
         mirror.tree.set_clock_running(false);
     }
 
-    pub fn handle_announcement(&mut self) {
-        self.state.locator.is_stale = true;
+    pub fn handle_announcement(&mut self, hash: Option<Hash>) {
+        self.state.locator.record_announcement(hash);
     }
 
     pub fn get_node_tip(&self) -> Option<BlockId> {
@@ -277,7 +277,7 @@ impl Enforcer {
         }
         let (common, is_tip) = match self.state.locator.find_location(step.mirror)? {
             Location::Searching(request) => return Ok(Some(request)),
-            Location::Waiting => return Ok(self.request_stale_tip()),
+            Location::Waiting => return Ok(self.state.locator.request_stale_tip()),
             Location::Found { common, is_tip } => (common, is_tip),
         };
         self.record_location(step.mirror, common, is_tip);
@@ -287,7 +287,7 @@ impl Enforcer {
         if !is_tip && common.height < base.height {
             return Ok(self
                 .request_displacement(step, common)
-                .or_else(|| self.request_stale_tip()));
+                .or_else(|| self.state.locator.request_stale_tip()));
         }
         if !is_tip
             && may_retry
@@ -295,7 +295,7 @@ impl Enforcer {
         {
             return Ok(Some(self.state.locator.request_successors(common, batch_size)));
         }
-        if let Some(request) = self.request_stale_tip() {
+        if let Some(request) = self.state.locator.request_stale_tip() {
             return Ok(Some(request));
         }
         if may_retry
@@ -316,10 +316,6 @@ impl Enforcer {
             self.state.submission = Some(Submission::Candidates(source));
             NodeRequest::SubmitBlocks(blocks)
         }))
-    }
-
-    fn request_stale_tip(&mut self) -> Option<NodeRequest> {
-        self.state.locator.is_stale.then(|| self.state.locator.request_tip())
     }
 
     /// Rule B4. Makes the pivot chain follow the active chain, unless the node has only lost blocks.

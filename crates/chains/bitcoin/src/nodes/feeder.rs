@@ -47,8 +47,8 @@ impl Feeder {
         }
     }
 
-    pub fn handle_announcement(&mut self) {
-        self.locator.is_stale = true;
+    pub fn handle_announcement(&mut self, hash: Option<Hash>) {
+        self.locator.record_announcement(hash);
     }
 
     pub fn get_node_tip(&self) -> Option<BlockId> {
@@ -145,7 +145,7 @@ impl Feeder {
                 }
             }
         }
-        Ok(request.or_else(|| self.locator.is_stale.then(|| self.locator.request_tip())))
+        Ok(request.or_else(|| self.locator.request_stale_tip()))
     }
 
     /// A node that had other peers keeps their newest blocks. Invalidating those would not hide them,

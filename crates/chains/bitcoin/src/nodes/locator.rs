@@ -26,8 +26,8 @@ pub(super) enum Location {
 #[derive(Default)]
 pub(super) struct Locator {
     tip: Option<BlockId>,
-    /// Whether the node has announced a block since `tip` was requested.
-    pub is_stale: bool,
+    /// The newest [`crate::NodeReport::BlockAnnounced`] since `tip` was requested.
+    announcement: Option<Option<Hash>>,
     /// Blocks of the active chain, by height.
     samples: BTreeMap<u64, Hash>,
 }
@@ -37,9 +37,14 @@ impl Locator {
         self.tip
     }
 
-    pub fn request_tip(&mut self) -> NodeRequest {
-        self.is_stale = false;
-        NodeRequest::GetTip
+    pub fn record_announcement(&mut self, hash: Option<Hash>) {
+        self.announcement = Some(hash);
+    }
+
+    /// Returns a request for the tip after an announcement, unless that names the known tip.
+    pub fn request_stale_tip(&mut self) -> Option<NodeRequest> {
+        let hash = self.announcement.take()?;
+        self.tip.is_none_or(|tip| hash != Some(tip.hash)).then_some(NodeRequest::GetTip)
     }
 
     /// Starts the search again, because the active chain has changed during it.
@@ -78,7 +83,7 @@ impl Locator {
     }
 
     pub fn find_location(&mut self, mirror: &mut Mirror) -> StoreResult<Location> {
-        let Some(tip) = self.tip else { return Ok(Location::Searching(self.request_tip())) };
+        let Some(tip) = self.tip else { return Ok(Location::Searching(NodeRequest::GetTip)) };
         let (mut common, mut unknown_height) = (None, None);
         let (min_height, own_height) =
             (mirror.final_chain.get_min_height(), mirror.tree.get_tip().height);

@@ -1,6 +1,7 @@
 //! Moves transactions between peers and nodes. Only what the enforcing node accepts is passed on (rule B16).
 
 mod displaced;
+mod outbound;
 mod queue;
 mod recent_set;
 mod template;
@@ -12,6 +13,7 @@ use std::{
 };
 
 pub(crate) use displaced::DisplacedTransactions;
+use outbound::OutboundQueues;
 use pawl_certificate::Hash;
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
@@ -20,8 +22,8 @@ use recent_set::RecentSet;
 pub(crate) use template::TemplateTracker;
 
 use crate::{
-    BitcoinMessage, Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source,
-    mirror::Mirror, nodes::Sessions,
+    Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source, mirror::Mirror,
+    nodes::Sessions,
 };
 
 const OWN_NODE: Source = Source::Node(NodeRole::Enforcing);
@@ -39,18 +41,19 @@ pub(crate) struct TransactionRelay {
     announced: BTreeMap<NodeRole, VecDeque<Hash>>,
     /// What waits for the enforcing node.
     inbound: BTreeMap<Source, TransactionQueue>,
-    /// The source of the newest batch that was sent to the enforcing node.
+    /// The source whose queue was the last to be sent to the enforcing node.
     last_source: Source,
+    /// Until this time, transactions from peers wait to share a request.
+    validate_at: Option<Duration>,
+    /// The digests of the outstanding batch, with the sources that have them.
+    holders: BTreeMap<Hash, BTreeSet<Source>>,
     /// Whether the next request to the enforcing node prefers a read to a batch.
     is_read_next: bool,
     /// Whether the border node's template has been requested in its session. It holds the best of the
     /// transactions that the node announced earlier.
     has_border_template: bool,
     for_border: TransactionQueue,
-    for_peers: TransactionQueue,
-    /// The digests in `for_peers`, with the peers that have them.
-    holders: BTreeMap<Hash, BTreeSet<ConnectionId>>,
-    flush_at: Option<Duration>,
+    pub for_peers: OutboundQueues,
     pub template: TemplateTracker,
 }
 
@@ -62,18 +65,18 @@ impl TransactionRelay {
             announced: BTreeMap::new(),
             inbound: BTreeMap::new(),
             last_source: OWN_NODE,
+            validate_at: None,
+            holders: BTreeMap::new(),
             is_read_next: false,
             has_border_template: false,
             for_border: TransactionQueue::default(),
-            for_peers: TransactionQueue::default(),
-            holders: BTreeMap::new(),
-            flush_at: None,
+            for_peers: OutboundQueues::default(),
             template: TemplateTracker::default(),
         }
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.flush_at
+        self.validate_at.filter(|_| !self.inbound.is_empty())
     }
 
     /// The node may have lost its mempool.
@@ -81,12 +84,13 @@ impl TransactionRelay {
         self.announced.remove(&role);
         self.has_border_template &= role != NodeRole::Border;
         if role == NodeRole::Enforcing {
-            (self.accepted, self.template) = Default::default();
+            (self.accepted, self.holders, self.template) = Default::default();
         }
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.inbound.remove(&Source::Peer(connection));
+        self.for_peers.remove_queue(connection);
     }
 
     pub fn handle_announcement(&mut self, role: NodeRole, hashes: Vec<Hash>) {
@@ -100,14 +104,18 @@ impl TransactionRelay {
         source: Source,
         transactions: impl IntoIterator<Item = RawTransaction>,
     ) {
+        let mut accepted_digests = BTreeSet::new();
         for transaction in transactions.into_iter().map(Queued::new) {
-            if let (Source::Peer(connection), Some(holders)) =
-                (source, self.holders.get_mut(&transaction.digest))
-            {
-                holders.insert(connection);
-            } else if !self.accepted.contains(&transaction.digest) {
+            if let Some(holders) = self.holders.get_mut(&transaction.digest) {
+                holders.insert(source);
+            } else if self.accepted.contains(&transaction.digest) {
+                accepted_digests.insert(transaction.digest);
+            } else {
                 self.inbound.entry(source).or_default().push(transaction);
             }
+        }
+        if let Source::Peer(connection) = source {
+            self.for_peers.remove_transactions(connection, &accepted_digests);
         }
     }
 
@@ -119,30 +127,31 @@ impl TransactionRelay {
     /// Queues the transactions of one displaced block, whatever their size.
     pub fn add_displaced(&mut self, transactions: Vec<RawTransaction>) {
         if !transactions.is_empty() {
-            self.inbound.insert(OWN_NODE, transactions.into_iter().map(Queued::new).collect());
+            self.inbound
+                .entry(OWN_NODE)
+                .or_default()
+                .extend(transactions.into_iter().map(Queued::new));
         }
     }
 
-    /// Passes on a transaction from `source` that is in the enforcing node's mempool.
-    fn relay_transaction(
+    /// Passes on `transactions`, which are in the enforcing node's mempool, to all but their holders.
+    fn relay_transactions(
         &mut self,
-        now: Duration,
-        source: Source,
-        hash: Hash,
-        transaction: Queued,
+        context: &mut Context,
+        transactions: impl IntoIterator<Item = (Hash, RawTransaction)>,
     ) {
-        self.accepted.insert(now, &hash);
-        self.accepted.insert(now, &transaction.digest);
-        if source != Source::Node(NodeRole::Border) {
-            self.for_border.push(transaction.clone());
+        let (mut holders, mut entries) = (mem::take(&mut self.holders), Vec::new());
+        for (hash, transaction) in transactions {
+            let transaction = Queued::new(transaction);
+            self.accepted.insert(context.now, &hash);
+            self.accepted.insert(context.now, &transaction.digest);
+            let holders = holders.remove(&transaction.digest).unwrap_or_default();
+            if !holders.contains(&Source::Node(NodeRole::Border)) {
+                self.for_border.push(transaction.clone());
+            }
+            entries.push((transaction, holders));
         }
-        let holders = self.holders.entry(transaction.digest).or_default();
-        if let Source::Peer(connection) = source {
-            holders.insert(connection);
-        }
-        self.for_peers.push(transaction);
-        let flush_at = if self.for_peers.has_full_batch() { now } else { now + self.batch_delay };
-        self.flush_at = Some(self.flush_at.map_or(flush_at, |time| time.min(flush_at)));
+        self.for_peers.queue_transactions(context, &entries);
     }
 
     /// The template is read only if `is_synchronized`: the node's tip is that of `mirror`.
@@ -154,9 +163,10 @@ impl TransactionRelay {
         is_synchronized: bool,
     ) -> StoreResult<()> {
         self.accepted.remove_expired(context.now);
+        self.validate_at.take_if(|time| *time <= context.now);
         for role in [NodeRole::FinalOnly, NodeRole::Border, NodeRole::Enforcing] {
             if let Some((request, response)) = sessions.take_response(role, Lane::Transactions) {
-                self.handle_response(context.now, mirror, role, request, response)?;
+                self.handle_response(context, mirror, role, request, response)?;
             }
             if sessions.is_idle(role, Lane::Transactions)
                 && let Some(request) = self.select_request(context, role, is_synchronized)
@@ -167,15 +177,12 @@ impl TransactionRelay {
         if !sessions.is_connected(NodeRole::Border) {
             self.for_border = TransactionQueue::default();
         }
-        if self.flush_at.take_if(|time| *time <= context.now).is_some() {
-            self.send_to_peers(context);
-        }
         Ok(())
     }
 
     fn handle_response(
         &mut self,
-        now: Duration,
+        context: &mut Context,
         mirror: &Mirror,
         role: NodeRole,
         request: NodeRequest,
@@ -187,11 +194,8 @@ impl TransactionRelay {
                 NodeRequest::GetTransactions(hashes),
                 NodeResponse::Transactions(found),
             ) => {
-                for (hash, transaction) in hashes.into_iter().zip(found) {
-                    transaction.into_iter().for_each(|it| {
-                        self.relay_transaction(now, OWN_NODE, hash, Queued::new(it))
-                    });
-                }
+                let found = hashes.into_iter().zip(found);
+                self.relay_transactions(context, found.filter_map(|(hash, it)| Some((hash, it?))));
             }
             (_, _, NodeResponse::Transactions(found)) => {
                 self.add_transactions(Source::Node(role), found.into_iter().flatten());
@@ -201,16 +205,8 @@ impl TransactionRelay {
                 NodeRequest::SendTransactions(sent),
                 NodeResponse::Sent(hashes),
             ) => {
-                for (transaction, hash) in sent.into_iter().zip(hashes) {
-                    if let Some(hash) = hash {
-                        self.relay_transaction(
-                            now,
-                            self.last_source,
-                            hash,
-                            Queued::new(transaction),
-                        );
-                    }
-                }
+                let sent = hashes.into_iter().zip(sent);
+                self.relay_transactions(context, sent.filter_map(|(hash, it)| Some((hash?, it))));
             }
             (NodeRole::Border, _, NodeResponse::Template(template)) => {
                 self.add_transactions(
@@ -219,9 +215,8 @@ impl TransactionRelay {
                 );
             }
             (_, _, NodeResponse::Template(template)) => {
-                for (hash, transaction) in self.template.set_template(mirror, template)? {
-                    self.relay_transaction(now, OWN_NODE, hash, Queued::new(transaction));
-                }
+                let stale = self.template.set_template(mirror, template)?;
+                self.relay_transactions(context, stale);
             }
             _ => {}
         }
@@ -267,47 +262,41 @@ impl TransactionRelay {
         (!hashes.is_empty()).then_some(NodeRequest::GetTransactions(hashes))
     }
 
-    /// Sends the next source's batch to the enforcing node.
+    /// Sends one batch to the enforcing node. The sources take turns to fill it.
     fn request_validation(&mut self, context: &mut Context) -> Option<NodeRequest> {
-        loop {
-            let sources = self.inbound.keys().copied();
-            let source = sources.min_by_key(|source| (*source <= self.last_source, *source))?;
-            let mut queue = self.inbound.remove(&source)?;
-            let mut batch = queue.take_batch();
-            if !queue.is_empty() {
-                self.inbound.insert(source, queue);
-            }
-            batch.retain(|it| source == OWN_NODE || !self.accepted.contains(&it.digest));
-            self.last_source = source;
-            if !batch.is_empty() {
-                let costs = batch.iter().map(|it| {
-                    VALIDATION_COST + VALIDATION_BYTE_COST * it.transaction.0.len() as u32
-                });
-                source.charge_quota(context, Quota::Transactions, costs.sum());
-                return Some(NodeRequest::SendTransactions(
-                    batch.into_iter().map(|it| it.transaction).collect(),
-                ));
-            }
+        let may_wait = |(source, queue): (&Source, &TransactionQueue)| {
+            matches!(source, Source::Peer(_)) && !queue.has_full_batch()
+        };
+        if self.validate_at.is_some() && self.inbound.iter().all(may_wait) {
+            return None;
         }
-    }
-
-    fn send_to_peers(&mut self, context: &mut Context) {
-        let holders = mem::take(&mut self.holders);
-        let peers = context.peers.iter().filter(|(_, peer)| peer.carries_blocks());
-        let links = Vec::from_iter(peers.map(|(connection, peer)| (connection, peer.is_relay)));
-        while !self.for_peers.is_empty() {
-            let batch = self.for_peers.take_batch();
-            for &(connection, is_relay) in &links {
-                // A link without a relay slot carries only what no peer has sent.
-                let unknown = batch.iter().filter(|it| match &holders[&it.digest] {
-                    holders if is_relay => !holders.contains(&connection),
-                    holders => holders.is_empty(),
-                });
-                let transactions = Vec::from_iter(unknown.map(|it| it.transaction.clone()));
-                if !transactions.is_empty() {
-                    context.peers.send(connection, BitcoinMessage::Transactions(transactions));
+        let mut batch = TransactionQueue::default();
+        while !batch.has_full_batch()
+            && let Some(source) =
+                self.inbound.keys().copied().min_by_key(|it| (*it <= self.last_source, *it))
+        {
+            let (mut queue, mut cost) = (self.inbound.remove(&source)?, Duration::ZERO);
+            for entry in queue.take_batch() {
+                if source != OWN_NODE && self.accepted.contains(&entry.digest) {
+                    continue;
+                }
+                let holders = self.holders.entry(entry.digest).or_default();
+                let is_new = holders.insert(source);
+                // The first holder pays, also for its own duplicates.
+                if holders.len() == 1 {
+                    cost +=
+                        VALIDATION_COST + VALIDATION_BYTE_COST * entry.transaction.0.len() as u32;
+                    batch.extend(is_new.then_some(entry));
                 }
             }
+            self.inbound.extend((!queue.is_empty()).then_some((source, queue)));
+            self.last_source = source;
+            source.charge_quota(context, Quota::Transactions, cost);
         }
+        if batch.is_empty() {
+            return None;
+        }
+        self.validate_at = self.inbound.is_empty().then(|| context.now + self.batch_delay);
+        Some(NodeRequest::SendTransactions(batch.into_transactions()))
     }
 }

@@ -1,6 +1,6 @@
 //! A queue of transactions with a bounded size.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use pawl_certificate::Hash;
 
@@ -41,14 +41,26 @@ impl TransactionQueue {
     }
 
     pub fn has_full_batch(&self) -> bool {
-        self.byte_count >= BATCH_BYTES
+        self.byte_count >= BATCH_BYTES || self.entries.len() >= MAX_MESSAGE_TRANSACTIONS
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn remove_entries(&mut self, digests: &BTreeSet<Hash>) {
+        self.entries.retain(|entry| !digests.contains(&entry.digest));
+        self.byte_count = self.entries.iter().map(Queued::count_bytes).sum();
+    }
+
+    pub fn into_transactions(self) -> Vec<RawTransaction> {
+        self.entries.into_iter().map(|entry| entry.transaction).collect()
     }
 
     /// Drops `entry` if it exceeds the capacity.
     pub fn push(&mut self, entry: Queued) {
         if self.byte_count + entry.count_bytes() <= CAPACITY_BYTES {
-            self.byte_count += entry.count_bytes();
-            self.entries.push_back(entry);
+            self.extend([entry]);
         }
     }
 
@@ -64,9 +76,8 @@ impl TransactionQueue {
 }
 
 /// Ignores the capacity.
-impl FromIterator<Queued> for TransactionQueue {
-    fn from_iter<I: IntoIterator<Item = Queued>>(entries: I) -> Self {
-        let entries = VecDeque::from_iter(entries);
-        Self { byte_count: entries.iter().map(Queued::count_bytes).sum(), entries }
+impl Extend<Queued> for TransactionQueue {
+    fn extend<I: IntoIterator<Item = Queued>>(&mut self, entries: I) {
+        self.entries.extend(entries.into_iter().inspect(|it| self.byte_count += it.count_bytes()));
     }
 }

@@ -128,6 +128,7 @@ impl BitcoinSimulation {
             time_ms: START_TIME.as_millis() as u64,
             parameters: base.parameters,
             stakes,
+            recovery: None,
         };
         genesis.validate().expect("the configuration must give a valid genesis");
         let mut simulation = Self {

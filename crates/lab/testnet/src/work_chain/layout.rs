@@ -166,6 +166,7 @@ impl Layout {
             time_ms: history.time_ms,
             parameters: self.parameters,
             stakes: stakers.map(create_stake).collect(),
+            recovery: None,
         }
     }
 

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::{Network, RawBlock};
-use pawl_bitcoin_driver::{CallError, NodeHash, PeerConnection, RpcClient, get_tip};
+use pawl_bitcoin_driver::{NodeHash, PeerConnection, RpcClient, get_tip, has_active_block};
 use pawl_certificate::{BlockId, Hash};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::json;
@@ -32,14 +32,6 @@ pub struct StockPool {
 struct PeerInfo {
     id: u64,
     subver: String,
-}
-
-/// Returns whether `block` is on the node's active chain.
-pub async fn has_active_block(client: &RpcClient, block: BlockId) -> Result<bool, CallError> {
-    match client.call::<NodeHash>("getblockhash", [block.height]).await {
-        Err(CallError::Refused { .. }) => Ok(false),
-        result => Ok(result?.0 == block.hash),
-    }
 }
 
 impl StockPool {

@@ -6,4 +6,5 @@ mod exchange;
 mod fixture;
 mod node_checks;
 mod operator;
+mod recovery;
 mod scenarios;

@@ -1,10 +1,10 @@
-//! The steps of `docs/bitcoin.md`, from a chain that has a history to the withdrawal of stake.
+//! The steps of `docs/bitcoin.md`, from a chain that has a history to a recovery.
 
 use std::{fs, path::Path};
 
 use pawl_api::{
     methods::{GetCommittee, GetStatus},
-    work_chain::GetLockedStake,
+    work_chain::{GetLockedStake, SendRawTransaction},
 };
 use pawl_bitcoin::Network;
 use pawl_bitcoin_driver::identify_network;
@@ -28,7 +28,7 @@ use crate::support::*;
 
 /// Runs `pawl` with the node's wallet, asserts the exit code and returns all that it printed.
 #[track_caller]
-fn run_with_wallet(
+pub fn run_with_wallet(
     directory: &Path,
     node: &WorkNode,
     arguments: &str,
@@ -39,7 +39,7 @@ fn run_with_wallet(
 }
 
 #[track_caller]
-fn assert_refused(directory: &Path, node: &WorkNode, arguments: &str, expected: &str) {
+pub fn assert_refused(directory: &Path, node: &WorkNode, arguments: &str, expected: &str) {
     let text = run_with_wallet(directory, node, arguments, 1);
     assert!(text.contains(expected), "{text}");
 }
@@ -131,7 +131,7 @@ fn launch_network(directory: &Path, node: &WorkNode) {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn stakers_launch_a_network_join_it_and_leave_it() {
+fn stakers_launch_a_network_join_it_leave_it_and_recover_it() {
     let (_slot, directory, ports) =
         (acquire_network_slot(), TempDir::new().unwrap(), reserve_ports(10).unwrap());
     let (directory, base_port) = (directory.path(), ports.base_port);
@@ -149,7 +149,7 @@ fn stakers_launch_a_network_join_it_and_leave_it() {
     register_key(directory, "first", owner.trim());
     launch_network(directory, &node);
 
-    let _first = start_pawl(directory, "first", &node, base_port, None);
+    let first = start_pawl(directory, "first", &node, base_port, None);
     let miner = RUNTIME.spawn(run_miner(node.create_client(), network, 10.0, |_| Ok(())));
     let [url, late_url] = [1, 3].map(|offset| format!("http://127.0.0.1:{}", base_port + offset));
     wait_until("finality has started", || {
@@ -157,12 +157,21 @@ fn stakers_launch_a_network_join_it_and_leave_it() {
     });
     let record = call_pawl(&url, GetCommittee { height: Some(1) }).unwrap();
     fs::write(directory.join("record.json"), json!(record).to_string()).unwrap();
-    let change = "change new delay.json --committee record.json --set confirmation_delay=1s";
-    assert!(run_with_wallet(directory, &node, change, 0).contains("confirmation_delay_ms"));
+    let change = "change new delay.json --committee record.json --set confirmation_delay=200ms";
+    let text = run_with_wallet(directory, &node, change, 0);
+    let hash = text.lines().find(|line| line.starts_with("0x")).unwrap();
+    let config = fs::read_to_string(directory.join("first.toml")).unwrap();
+    let approval = format!("\n[[signer.approved_changes]]\nfile = 'delay.json'\nhash = '{hash}'\n");
+    fs::write(directory.join("first.toml"), config + &approval).unwrap();
+    drop(first);
+    let first = spawn_pawl(directory, "node --config first.toml", "first.log");
+    wait_until("the change is in force", || {
+        call_pawl(&url, GetStatus {}).is_ok_and(|it| it.confirmation_delay_ms == 200)
+    });
 
     // The second signer's node starts with an empty chain, and its key has no stake yet.
     let public_key = register_key(directory, "second", owner.trim()).get_public_key();
-    let _second = start_pawl(directory, "second", &late_node, base_port + 2, Some(base_port));
+    let second = start_pawl(directory, "second", &late_node, base_port + 2, Some(base_port));
     let lock = format!("stake lock --rpc-url {url} --registration-file second.json");
     assert_refused(
         directory,
@@ -223,5 +232,11 @@ fn stakers_launch_a_network_join_it_and_leave_it() {
     wait_until("only the long lock remains", || {
         get_stake().is_some_and(|stake| stake.outputs.len() == 1)
     });
+
+    // The node no longer recognizes a transaction whose outputs are all spent.
+    let transaction =
+        read_json(&directory.join("renewed.json"))["transactions"][0].as_str().unwrap().into();
+    call_pawl(&url, SendRawTransaction { transaction }).unwrap();
+    super::recovery::recover_network(directory, [(&node, first), (&late_node, second)], &late_url);
     miner.abort();
 }

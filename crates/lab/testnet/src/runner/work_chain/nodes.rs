@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_bitcoin_driver::get_tip;
+use pawl_bitcoin_driver::{get_tip, has_active_block};
 use pawl_certificate::BlockId;
 use pawl_client::Client;
 use rustix::process::Signal;
@@ -23,9 +23,7 @@ use crate::{
     recorder::{MEASUREMENTS_FILE, read_records},
     runner::{CATCH_UP_TIMEOUT, POLL_INTERVAL, STATUS_TIMEOUT, Shared, injector::StepKind},
     scenario::{Action, NodeDisk, Restart},
-    work_chain::{
-        GATEWAY_NODE_INDEX, HISTORY_DIRECTORY, NodeLauncher, WorkNode, stock_pool::has_active_block,
-    },
+    work_chain::{GATEWAY_NODE_INDEX, HISTORY_DIRECTORY, NodeLauncher, WorkNode},
 };
 
 /// What a node logs when it tries to connect a block of [`Action::EmptyBlocks`]'s invalid ones.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bitcoin::consensus::encode::serialize_hex;
 use pawl_adversary::Release;
-use pawl_bitcoin_driver::{NodeHash, RpcClient, get_tip};
+use pawl_bitcoin_driver::{NodeHash, RpcClient, get_tip, has_active_block};
 use pawl_certificate::{BlockId, Hash};
 use pawl_history::{Event, Submission};
 use pawl_observer::to_id;
@@ -24,7 +24,7 @@ use crate::{
     work_chain::{
         GATEWAY_NODE_INDEX,
         miner::{BlockTemplate, MiningClock},
-        stock_pool::{StockPool, has_active_block},
+        stock_pool::StockPool,
     },
 };
 

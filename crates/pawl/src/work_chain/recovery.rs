@@ -1,0 +1,84 @@
+//! The part of a genesis that continues a halted network beside the same chain. Rule B18.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use pawl_bitcoin::{BitcoinGenesis, BitcoinRecovery, RawBlock, create_receipts};
+use pawl_bitcoin_driver::{NodeHash, RpcClient, has_active_block};
+use pawl_certificate::Receipt;
+use pawl_node::{STANDARD_ERROR, signer_files::read_guard_export};
+use pawl_signer::GuardStatus;
+
+/// Checks that the anchor of `genesis` is the last certified block, as far as `guard_files` show.
+pub async fn build_recovery(
+    client: &RpcClient,
+    genesis: &BitcoinGenesis,
+    guard_files: &[PathBuf],
+) -> Result<BitcoinRecovery> {
+    let (mut guard_hashes, mut chain_id) = (BTreeSet::new(), None);
+    let (mut certified_height, mut signed_height) = (0, None);
+    for path in guard_files {
+        let (record, name) = (read_guard_export(path)?, path.display());
+        ensure!(
+            record.status == GuardStatus::Exported,
+            "{name} has the status {:?}, expected Exported",
+            record.status
+        );
+        if let Some(actual) = record.chain_id {
+            let expected = *chain_id.get_or_insert(actual);
+            ensure!(
+                actual == expected,
+                "{name} is for chain {actual}, but an earlier --guard is for {expected}"
+            );
+        }
+        guard_hashes.insert(record.compute_hash());
+        let certified = record.parent_certificate.iter().map(|it| (&it.checkpoint, true));
+        for (checkpoint, is_certified) in
+            certified.chain(record.signed.iter().map(|it| (&it.checkpoint, false)))
+        {
+            let (height, pivot) = (checkpoint.height, checkpoint.get_pivot());
+            if !has_active_block(client, pivot).await? {
+                STANDARD_ERROR.write_line(format_args!(
+                    "ABANDONED: {name} records checkpoint {height}, whose block {} is not on the chain of {client}.",
+                    pivot.hash
+                ));
+                continue;
+            }
+            signed_height = signed_height.max(Some(pivot.height));
+            certified_height = certified_height.max(if is_certified { pivot.height } else { 0 });
+        }
+    }
+    let anchor_height = genesis.anchor.height;
+    let signed_height = signed_height
+        .with_context(|| format!("no --guard records a checkpoint on the chain of {client}"))?;
+    ensure!(
+        (certified_height..=signed_height).contains(&anchor_height),
+        "--anchor-height is {anchor_height}, but the last certified block is between {certified_height} \
+         and {signed_height}; another anchor would repeat or skip deposits"
+    );
+    if signed_height > anchor_height {
+        STANDARD_ERROR.write_line(format_args!(
+            "A lost signer may have certified block {signed_height}. Configure no border node until the new network has finalized it."
+        ));
+    }
+    let immature_receipts = read_immature_receipts(client, genesis).await?;
+    Ok(BitcoinRecovery { guard_hashes: guard_hashes.into_iter().collect(), immature_receipts })
+}
+
+pub async fn read_immature_receipts(
+    client: &RpcClient,
+    genesis: &BitcoinGenesis,
+) -> Result<BTreeMap<u64, Vec<Receipt>>> {
+    let mut receipts = BTreeMap::new();
+    for height in genesis.get_immature_heights() {
+        let hash: NodeHash = client.call("getblockhash", [height]).await?;
+        let digits: String = client.call("getblock", (hash, 0)).await?;
+        let transactions = RawBlock(const_hex::decode(digits)?.into()).decode_transactions();
+        let transactions = transactions.with_context(|| format!("cannot decode block {height}"))?;
+        receipts.insert(height, transactions.iter().take(1).flat_map(create_receipts).collect());
+    }
+    Ok(receipts)
+}

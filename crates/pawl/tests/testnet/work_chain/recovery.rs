@@ -1,0 +1,95 @@
+//! The steps of `docs/bitcoin.md` after the loss of a quorum.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use pawl_api::methods::{GetCommittee, GetStatus};
+use pawl_testnet::{process::Process, work_chain::WorkNode};
+use serde_json::{Value, json};
+
+use super::{
+    fixture::*,
+    operator::{assert_refused, run_with_wallet},
+};
+use crate::support::*;
+
+/// Waits until the tip of `node` is final at `url`.
+fn wait_for_finality(node: &WorkNode, url: &str) {
+    let height = call_node(node, "getblockcount", json!([])).as_u64().unwrap();
+    wait_until("the tip is final", || {
+        call_pawl(url, GetStatus {}).is_ok_and(|it| it.finalized_height >= height)
+    });
+}
+
+/// Credits all checkpoints at `url` into `NAME.sqlite`, and returns the transactions without `0x`.
+fn credit_deposits(directory: &Path, url: &str, name: &str) -> BTreeSet<String> {
+    let record = call_pawl(url, GetCommittee { height: Some(1) }).unwrap();
+    fs::write(directory.join("record.json"), json!(record).to_string()).unwrap();
+    let height = call_pawl(url, GetStatus {}).unwrap().checkpoint_height;
+    let arguments = format!(
+        "deposits --committee record.json --rpc-url {url} --addresses addresses.txt --database {name}.sqlite \
+         --min-confirmation-delay 200ms --until-height {height}"
+    );
+    let text = run_command(&mut create_command(directory, &arguments), 0);
+    let credits = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    credits.map(|credit| credit["transaction_hash"].as_str().unwrap()[2..].to_owned()).collect()
+}
+
+/// The first signer, whose node has the wallet and the miner, is lost. The second has the stake of
+/// `long.json`, and serves `url`.
+pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url: &str) {
+    let [(wallet, lost_signer), (node, survivor)] = signers;
+    let [address, miner_address] = [(); 2].map(|()| call_node(wallet, "getnewaddress", json!([])));
+    fs::write(directory.join("addresses.txt"), address.as_str().unwrap()).unwrap();
+    let pay_deposit = || call_node(wallet, "sendtoaddress", json!([address, 1]));
+    let to_set = |hashes: &[&Value]| {
+        BTreeSet::from_iter(hashes.iter().map(|it| it.as_str().unwrap().to_owned()))
+    };
+    let early_hash = pay_deposit();
+    // The miner's block of the same height may win.
+    let mut block = Value::Null;
+    wait_until("a reward to the address is final", || {
+        let block_hash = call_node(wallet, "generatetoaddress", json!([1, address]))[0].take();
+        wait_for_finality(wallet, url);
+        block = call_node(wallet, "getblock", json!([block_hash]));
+        block["confirmations"].as_i64() > Some(0)
+    });
+    drop(lost_signer);
+    let late_hash = pay_deposit();
+    let payment = call_node(wallet, "gettransaction", json!([late_hash]));
+    call_node(node, "sendrawtransaction", json!([payment["hex"]]));
+    call_node(node, "generatetoaddress", json!([100, miner_address]));
+    wait_until("the survivor has no peer", || {
+        call_pawl(url, GetStatus {})
+            .is_ok_and(|it| it.peer_count == 0 && it.certified_height == it.checkpoint_height)
+    });
+    let anchor_height = call_pawl(url, GetStatus {}).unwrap().finalized_height;
+    assert_eq!(credit_deposits(directory, url, "old"), to_set(&[&early_hash]));
+
+    drop(survivor);
+    let key = "--keystore-file second/keystore.json --guard-directory second/guard";
+    run_with_wallet(directory, node, &format!("key export-guard export.json {key}"), 0);
+    fs::rename(directory.join("genesis.json"), directory.join("halted.json")).unwrap();
+    fs::remove_dir_all(directory.join("second/data")).unwrap();
+    let new = "genesis new --name test --stake-file long.json --confirmation-delay 500ms --guard export.json \
+               --set is_test_network=true --set block_interval=100ms --set stake.lock_time=1s --anchor-height";
+    for height in [111, anchor_height + 50] {
+        assert_refused(
+            directory,
+            node,
+            &format!("{new} {height}"),
+            "would repeat or skip deposits",
+        );
+    }
+    run_with_wallet(directory, node, &format!("{new} {anchor_height}"), 0);
+    run_with_wallet(directory, node, "genesis check", 0);
+    assert_refused(
+        directory,
+        node,
+        &format!("key renew-guard halted.json {key}"),
+        "genesis new --guard",
+    );
+    run_with_wallet(directory, node, &format!("key renew-guard genesis.json {key}"), 0);
+    let _survivor = spawn_pawl(directory, "node --config second.toml", "second.log");
+    wait_for_finality(node, url);
+    assert_eq!(credit_deposits(directory, url, "new"), to_set(&[&late_hash, &block["tx"][0]]));
+}
