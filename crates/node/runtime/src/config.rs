@@ -147,6 +147,8 @@ impl SignerConfig {
             (None, None, Some(address), Some(secret_file)) if password_file.is_none() => {
                 Ok(KeySource::Remote { address, secret_file })
             }
+            (Some(_), None, None, None) => Err(anyhow!("signer: missing field `guard_directory`")),
+            (None, None, Some(_), None) => Err(anyhow!("signer: missing field `secret_file`")),
             _ => Err(anyhow!(
                 "signer needs either keystore_file and guard_directory, or only address and secret_file"
             )),
