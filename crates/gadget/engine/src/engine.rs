@@ -265,6 +265,11 @@ impl<B: ChainBackend> Gadget<B> {
         self.links.handle_malformed_frame(*now, connection, error, peers);
     }
 
+    /// Takes the cause of an `Input::DialFailed`, for the log and the status.
+    pub fn report_dial_error(&mut self, address: SocketAddr, error: &str) {
+        self.links.record_dial_error(address, error, &mut self.context.peers);
+    }
+
     /// Replaces the bootstrap addresses, after their host names were resolved again.
     pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
         self.links.set_bootstrap_addresses(addresses);

@@ -265,6 +265,21 @@ impl LinkManager {
         self.dialer.record_failure(now, address);
     }
 
+    /// Reports why a bootstrap address cannot be reached, if that leaves the node without a link.
+    pub fn record_dial_error<M: WireMessage>(
+        &self,
+        address: SocketAddr,
+        error: &str,
+        peers: &mut Peers<M>,
+    ) {
+        if peers.iter().next().is_none()
+            && self.discovery.get_bootstrap_addresses().contains(&address)
+        {
+            let reason = format!("no node accepts peers at this bootstrap address: {error}");
+            peers.refusals.add_refusal(Refusal { address, reason, is_outbound: true });
+        }
+    }
+
     pub fn handle_disconnected<M: WireMessage>(
         &mut self,
         now: Duration,

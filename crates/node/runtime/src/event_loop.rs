@@ -305,6 +305,7 @@ impl<C: HostedChain> EventLoop<C> {
             }
             NetworkEvent::DialFailed { address, error } => {
                 debug!(%address, error = error.to_string(), "dial failed");
+                self.chain.get_gadget().report_dial_error(address, &error.to_string());
                 Input::DialFailed { address }
             }
             NetworkEvent::Received { link, frame } => match decode_frame(&frame) {

@@ -56,6 +56,20 @@ fn suspension_before_the_start_does_not_expire_trust() {
 }
 
 #[test]
+fn status_and_log_name_a_bootstrap_address_that_is_no_peer_port() {
+    let (other_fixture, fixture) = (Fixture::new(), Fixture::new());
+    let other_node = other_fixture.start_node();
+    let address = other_node.rpc_url.trim_start_matches("http://");
+    let setting = format!("network.bootstrap_addresses = ['{address}']\nlog.format");
+    fixture.edit_file("node.toml", "log.format", &setting);
+    let mut node = fixture.start_node();
+    let line = node.process.wait_for_log("peer refused");
+    let refusal = node.get_status().refused_peers.remove(0);
+    assert_eq!(refusal.address.to_string(), address);
+    assert!(refusal.reason.contains("no node accepts peers"), "{line}");
+}
+
+#[test]
 fn files_in_utf_16_give_the_same_chain() {
     let fixture = Fixture::new();
     let expected = fixture.run_pawl("genesis check genesis.json");
