@@ -91,7 +91,7 @@ fn every_deposit_becomes_final_under_a_balancing_miner() {
         let (wait, defended_wait) = measure_waits("balance", &attack.run_simulation());
         assert!(wait > 90.0, "the forks of {strategy:?} caused no deadlock: {wait} s");
         assert!(
-            wait <= 340.0 && defended_wait <= 20.0,
+            wait <= 230.0 && defended_wait <= 20.0,
             "{strategy:?}: {wait} s, {defended_wait} s"
         );
     });

@@ -173,6 +173,9 @@ impl Instance {
             (self.rounds, self.restoration) = (rounds, None);
         }
         self.proposer.selected_block = inclusion.get_selected_block();
+        if self.proposer.selected_block.is_some() {
+            self.pacemaker.observe_selected_block();
+        }
         self.claims.verify_next_claim(view, &self.rounds, outbox)?;
         self.collector.aggregate_votes(view, &self.rounds, outbox);
         if self.caster.send_sign_vote(view, &self.rounds, outbox)
