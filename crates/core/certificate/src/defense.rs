@@ -23,10 +23,11 @@ pub struct DefenseWindow {
 pub struct DefenseParameters {
     /// One transaction that is this late is evidence, after `lateness_block_count` blocks.
     pub lateness_percent: u32,
-    /// Zero, from version 3, means that it follows from [`crate::Parameters::block_interval_ms`].
+    /// The blocks of eight delays suffice, if those are fewer. Zero means 128.
     #[serde(default, skip_serializing_if = "is_default")]
     pub lateness_block_count: u32,
-    /// An exclusion or a smaller lateness counts only after this many blocks. Zero means the same.
+    /// An exclusion or a smaller lateness counts only after this many blocks, or those of one delay.
+    /// Zero means 16.
     #[serde(default, skip_serializing_if = "is_default")]
     pub min_block_count: u32,
     /// Smaller latenesses are evidence once they have lasted for this many delays.

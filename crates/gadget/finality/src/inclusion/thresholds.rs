@@ -11,9 +11,9 @@ use super::tracker::{Entry, Interval};
 pub(super) const PROPOSER_DEPTH: u32 = 5;
 pub(super) const SIGNER_DEPTH: u32 = 8;
 const MIN_MARGIN: Duration = Duration::from_secs(1);
-/// Within this range, the block counts of the evidence are proportional to the blocks per delay.
+/// Evidence takes at most the blocks of one delay, or of eight for a single reorg, and at least this many.
 const MIN_BLOCKS_PER_DELAY: u64 = 2;
-const MAX_BLOCKS_PER_DELAY: u64 = 16;
+const SINGLE_LATENESS_DELAYS: u64 = 8;
 /// The tolerance stops doubling after this many round changes.
 const MAX_DOUBLINGS: u32 = 24;
 
@@ -37,13 +37,12 @@ impl Thresholds {
         let (delay, margin) = (parameters.get_confirmation_delay(), (grace / 15).max(MIN_MARGIN));
         let defense = parameters.defense;
         let blocks_per_delay = delay.div_duration_f64(parameters.get_block_interval()) as u64;
-        let scale = blocks_per_delay.clamp(MIN_BLOCKS_PER_DELAY, MAX_BLOCKS_PER_DELAY);
-        let resolve_count = |get_count: fn(&DefenseParameters) -> u32| {
-            let default_count = u64::from(get_count(&DefenseParameters::VERSION_1));
-            match u64::from(get_count(&defense)) {
-                count if count != 0 && count != default_count => count,
-                _ => default_count * scale / MAX_BLOCKS_PER_DELAY,
-            }
+        let limit_count = |get_count: fn(&DefenseParameters) -> u32, delay_count: u64| {
+            let count = match get_count(&defense) {
+                0 => get_count(&DefenseParameters::VERSION_1),
+                count => count,
+            };
+            u64::from(count).min(delay_count * blocks_per_delay.max(MIN_BLOCKS_PER_DELAY))
         };
         Self {
             delay,
@@ -51,11 +50,11 @@ impl Thresholds {
             margin,
             repeated_lateness: Interval {
                 duration: grace,
-                block_count: resolve_count(|it| it.min_block_count),
+                block_count: limit_count(|it| it.min_block_count, 1),
             },
             single_lateness: Interval {
                 duration: (delay * defense.lateness_percent / 100).max(margin),
-                block_count: resolve_count(|it| it.lateness_block_count),
+                block_count: limit_count(|it| it.lateness_block_count, SINGLE_LATENESS_DELAYS),
             },
             max_late_time: delay.max(margin) * defense.late_delay_count,
         }
