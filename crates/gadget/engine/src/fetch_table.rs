@@ -17,7 +17,9 @@ pub const RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
 pub const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A fetch that keeps making progress defers others of its kind for at most this long.
 const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// Exceeds a round trip at the message delay of 30 s that promise P6 allows.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(65);
+const MAX_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
 /// How long a peer is not asked after a fetch from it failed.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
 /// One selection in this many ignores trust, so that slow members cannot take every turn.
@@ -183,7 +185,8 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
                 return timeout_at;
             };
             if now >= *retransmit_at {
-                *retransmit_at = timeout_at.min(now + (now - fetch.requested_at));
+                let delay = (now - fetch.requested_at).min(MAX_RETRANSMIT_DELAY);
+                *retransmit_at = timeout_at.min(now + delay);
                 context.peers.send(*connection, request.clone());
             }
             *retransmit_at

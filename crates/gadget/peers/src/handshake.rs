@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use crate::{ConnectionId, Endpoint};
 
 const HELLO_INTERVAL: Duration = Duration::from_secs(1);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(35);
+/// Exceeds a round trip at the message delay of 30 s that promise P6 allows.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(65);
 /// Upper bound on inbound connections that have not sent `Hello`.
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 

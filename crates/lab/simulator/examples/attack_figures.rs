@@ -8,7 +8,9 @@
 //! | `share` | The miner's share of 2 blocks/s | 0.7 |
 //! | `rate` | The miner's blocks/s, in place of its share | |
 //! | `seeds`, `seconds`, `delay` | | 2, 1800, 180 |
+//! | `first_seed` | | 0 |
 //! | `grace` | `inclusion_grace` in seconds | A sixth of the delay |
+//! | `interval` | The block interval in seconds, which also scales the deposit rate | 0.5 |
 //! | `lag` | The one-way delay of the only honest miner, in seconds | |
 //! | `network` | 1 delays blocks between two halves of the signers, as under `balance` | 0 |
 
@@ -27,9 +29,11 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     let mut take_number = |name| arguments.remove(name).map(str::parse::<f64>).transpose();
     let (hash_share, block_rate) = (take_number("share")?.unwrap_or(0.7), take_number("rate")?);
     let seed_count = take_number("seeds")?.unwrap_or(2.0) as u64;
+    let first_seed = take_number("first_seed")?.unwrap_or(0.0) as u64;
     let duration = Duration::from_secs_f64(take_number("seconds")?.unwrap_or(1800.0));
     let delay = Duration::from_secs_f64(take_number("delay")?.unwrap_or(180.0));
     let (grace_s, lag_s) = (take_number("grace")?, take_number("lag")?);
+    let interval_s = take_number("interval")?.unwrap_or(0.5);
     let is_network_split = take_number("network")? == Some(1.0);
     if let Some(name) = arguments.keys().next() {
         return Err(format!("unknown argument {name}").into());
@@ -53,6 +57,9 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             let attack =
                 Attack { strategy, hash_share, has_malicious_seats, delay, duration, seed };
             let mut config = attack.create_config();
+            config.nodes.iter_mut().for_each(|node| node.block_rate *= 0.5 / interval_s);
+            config.traffic.deposits_per_second *= 0.5 / interval_s;
+            config.parameters.block_interval_ms = (interval_s * 1000.0) as u64;
             let (miner, parameters) = (config.nodes.len() - 1, &mut config.parameters);
             block_rate.inspect(|rate| config.nodes[miner].block_rate = *rate);
             grace_s.inspect(|grace_s| parameters.inclusion_grace_ms = (grace_s * 1000.0) as u64);
@@ -62,7 +69,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
                 None => attack.run_config(config),
             }
         };
-        (0..seed_count).into_par_iter().map(run_seed).collect()
+        (first_seed..first_seed + seed_count).into_par_iter().map(run_seed).collect()
     };
     let results: Vec<Vec<Outcome>> = cases.par_iter().map(run_case).collect();
 
@@ -86,7 +93,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             "| {name} | {seats} | {count} | {:.1} | {:.1} | {defended_count} | {p50:.1} | {p99:.1} | {max:.1} | {percent}% |",
             all.p99, all.max
         );
-        for (seed, outcome) in outcomes.iter().enumerate() {
+        for (seed, outcome) in (first_seed..).zip(outcomes) {
             if let Some(failure) = outcome.list_failures().first() {
                 eprintln!("{name}, {seats} seats, seed {seed}: {failure}");
                 exit_code = ExitCode::FAILURE;

@@ -15,8 +15,6 @@ const COLLUDING_STAKES: [u64; 3] = [33; 3];
 const TOTAL_BLOCK_RATE: f64 = 2.0;
 /// How much later a block reaches the other group under a balancing miner.
 const CROSS_GROUP_DELAY: Duration = Duration::from_secs(8);
-/// Twice this is below the timeout of a request.
-const MAX_REQUEST_LAG: Duration = Duration::from_secs(8);
 /// For how many delays after the last deposit the network still serves a balancing miner.
 const BALANCE_DRAIN_DELAYS: u32 = 3;
 
@@ -38,21 +36,6 @@ fn create_balance_filter(miner: usize) -> FrameFilter {
             _ => false,
         };
         Some(if is_delayed && receiver != miner { CROSS_GROUP_DELAY } else { Duration::ZERO })
-    })
-}
-
-/// Returns a network that delays everything to and from the node `miner` by `lag`. Timeouts would end
-/// longer exchanges, so it delays a request or a response by at most `MAX_REQUEST_LAG`, and no handshake.
-fn create_lag_filter(miner: usize, lag: Duration) -> FrameFilter {
-    Box::new(move |_, sender, receiver, message| {
-        Some(match message {
-            _ if sender != miner && receiver != miner => Duration::ZERO,
-            Message::Link(message) if !matches!(message, LinkMessage::Status(_)) => Duration::ZERO,
-            Message::Chain(DagMessage::Request { .. } | DagMessage::Response { .. })
-            | Message::GetCertificates { .. }
-            | Message::Certificates { .. } => lag.min(MAX_REQUEST_LAG),
-            _ => lag,
-        })
     })
 }
 
@@ -112,7 +95,7 @@ impl Attack {
         config.seed = self.seed;
         // Without a handoff, the colluders keep exactly 99 seats.
         config.parameters.term_length = 1_000_000;
-        config.parameters.max_epoch_blocks = (2048 * self.delay.as_secs() / 180) as u32;
+        config.parameters.max_epoch_blocks = (2048 * self.delay.as_secs().min(180) / 180) as u32;
         config.traffic.account_count = Self::MINER_ACCOUNT;
         config.traffic.deposits_per_second = 0.5;
         config.heal_timeout = 20 * self.delay;
@@ -147,10 +130,9 @@ impl Attack {
         let honest_nodes = config.nodes.iter_mut().filter(|node| node.role == Role::Honest);
         let block_rate = honest_nodes.map(|node| mem::take(&mut node.block_rate)).sum();
         config.nodes.push(NodeConfig { block_rate, ..NodeConfig::create_observer() });
-        let (filter, timeout) =
-            (create_lag_filter(config.nodes.len() - 1, lag), config.heal_timeout);
+        let (node, timeout) = (config.nodes.len() - 1, config.heal_timeout);
         let mut simulation = Simulation::new(config);
-        simulation.set_frame_filter(Some(filter));
+        simulation.apply_action(Action::SetNodeLag { node, lag });
         simulation.run_for(self.duration);
         simulation.wait_for_credits(timeout);
         simulation.finish()

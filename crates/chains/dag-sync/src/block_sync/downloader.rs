@@ -42,9 +42,17 @@ pub(super) struct Downloader {
     /// No download of headers starts before this time, unless bodies arrive first. It is indexed by
     /// whether the link is trusted and the offer distant: only a download of that kind defers such a one.
     resume_times: [[Duration; 2]; 2],
+    /// While this node is behind: the height of the first checkpoint whose blocks it requested as the newest.
+    pub fetched_height: Option<u64>,
 }
 
 impl Downloader {
+    /// Returns whether certificates arrive faster than a download ends, so that fetching only their
+    /// blocks would keep this node behind forever. Rule S6.
+    pub fn is_trailing(&self, context: &Context) -> bool {
+        self.fetched_height.is_some_and(|it| it <= context.checkpoints.get_executed().height)
+    }
+
     pub fn start_download(
         &mut self,
         context: &mut Context,
@@ -376,6 +384,7 @@ impl Downloader {
         if !matches!(target, Target::Certified(_))
             && context.checkpoints.is_behind()
             && !context.checkpoints.is_halted()
+            && !self.is_trailing(context)
         {
             return Ok(Progress::Complete);
         }

@@ -187,18 +187,25 @@ impl BlockSync {
             }
         }
         let checkpoints = &context.checkpoints;
-        if !checkpoints.is_halted() {
-            if !checkpoints.get_certificates().is_trusted() {
+        if !checkpoints.is_halted() && !checkpoints.get_certificates().is_trusted() {
+            return Ok(true);
+        }
+        let is_behind = !checkpoints.is_halted()
+            && (checkpoints.is_behind() || checkpoints.is_below_trusted_checkpoint());
+        if !is_behind {
+            self.downloader.fetched_height = None;
+        }
+        // Rule S6.
+        if !is_behind || self.downloader.is_trailing(context) {
+            self.schedule_needed_blocks(context, mirror)?;
+            self.schedule_offers(context, mirror)?;
+            let mut fetches = self.downloader.downloads.iter().map(|(_, fetch)| fetch);
+            let is_offered = |download: &Download| matches!(download.target, Target::Offered(_));
+            if !is_behind || fetches.any(|it| it.is_trusted && is_offered(&it.state)) {
                 return Ok(true);
             }
-            // Rule S6: until the certified blocks are stored, no other block is fetched.
-            if checkpoints.is_behind() || checkpoints.is_below_trusted_checkpoint() {
-                return self.schedule_certified_blocks(context, mirror).map(|()| true);
-            }
         }
-        self.schedule_needed_blocks(context, mirror)?;
-        self.schedule_offers(context, mirror)?;
-        Ok(true)
+        self.schedule_certified_blocks(context, mirror).map(|()| true)
     }
 
     /// Asks `connection` for the past of `target`, and schedules the pass that hedges the request.
@@ -220,6 +227,7 @@ impl BlockSync {
         context: &mut Context,
         mirror: &mut Mirror,
     ) -> StoreResult<()> {
+        let is_trailing = self.downloader.is_trailing(context);
         let (certificates, downloads) =
             (context.checkpoints.get_certificates(), &mut self.downloader.downloads);
         let height = context.checkpoints.get_executed().height + 1;
@@ -232,7 +240,8 @@ impl BlockSync {
         }
         // Otherwise a peer could keep its link busy with uncertified blocks.
         downloads.cancel_fetches(|_, it| {
-            let is_cancelled = !is_certified(it) && !matches!(it.stage, Stage::Verification(_));
+            let is_cancelled =
+                !is_trailing && !is_certified(it) && !matches!(it.stage, Stage::Verification(_));
             if is_cancelled {
                 it.stage.cancel_request(mirror);
             }
@@ -246,15 +255,19 @@ impl BlockSync {
         let peer_height = context.peers.get(connection).map_or(0, |peer| peer.certified_height);
         let limit =
             (peer_height.saturating_sub(height) + 1).min(2 * MAX_RESPONSE_CERTIFICATES as u64);
-        let (mut pivot_hash, mut block_count) = (None, 0_u32);
+        let (mut last, mut block_count) = (None, 0_u32);
         for certificate in certificates.scan_certificates(height, limit as usize)? {
             block_count = block_count.saturating_add(certificate.checkpoint.block_count);
-            if pivot_hash.is_some() && block_count > mirror.parameters.max_epoch_blocks {
+            if last.is_some() && block_count > mirror.parameters.max_epoch_blocks {
                 break;
             }
-            pivot_hash = Some(certificate.checkpoint.pivot_hash);
+            last = Some((certificate.checkpoint.height, certificate.checkpoint.pivot_hash));
         }
-        let Some(hash) = pivot_hash else { return Ok(()) };
+        let Some((last_height, hash)) = last else { return Ok(()) };
+        let is_newest = last_height == context.checkpoints.get_certified_height()
+            && !context.checkpoints.is_below_trusted_checkpoint();
+        let fetched_height = &mut self.downloader.fetched_height;
+        *fetched_height = is_newest.then(|| fetched_height.unwrap_or(last_height));
         self.download_past(context, mirror, connection, Target::Certified(hash))
     }
 
@@ -298,6 +311,10 @@ impl BlockSync {
                 continue;
             }
             match offers.settle_offer(context, mirror, connection, &hash)? {
+                // The next pass lists a further offer in its place.
+                OfferState::Settled if offers.has_offers(connection) => {
+                    downloader.downloads.schedule_pass(Duration::ZERO);
+                }
                 OfferState::Settled => {}
                 OfferState::Missing(part) => open_offers.push((connection, hash, part)),
                 OfferState::Rebuilt(block) => {

@@ -18,12 +18,17 @@ use pawl_store::StoreResult;
 
 use crate::{Announcement, Context, DagMessage, Mirror, peer_error::PeerError};
 
-/// Per peer. An offer that is dropped is found again in the past of a later one.
-const MAX_OFFERS: usize = 8;
+/// Per peer. An offer that is dropped is found again in the past of a later one. Those that arrive
+/// during a download must fit, or a node with a long round trip would never reach the tip.
+const MAX_OFFERS: usize = 256;
+/// A pass examines this many of a peer's offers: the oldest half and the newest.
+const MAX_LISTED_OFFERS: usize = 8;
 const MAX_REFUSED_BLOCKS: usize = 8;
 const MAX_REPORTED_FORKS: usize = 16;
-/// No transaction is shorter than 100 bytes, so a peer's offers hold at most 1.3 MiB.
+/// No transaction is shorter than 100 bytes.
 pub(super) const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
+/// Upper bound on the short ids of one peer's offers: 1.3 MiB.
+const MAX_QUEUED_SHORT_IDS: usize = 8 * MAX_SHORT_IDS;
 /// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
 const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
 /// While this many peers have open offers, an untrusted link's tip is ignored, and that of a member
@@ -144,10 +149,20 @@ impl OfferTable {
         self.queues.is_empty()
     }
 
-    /// Returns every open offer, each peer's oldest first.
+    /// Returns whether `connection` has offers that the next pass would list.
+    pub fn has_offers(&self, connection: ConnectionId) -> bool {
+        self.queues.contains_key(&connection)
+    }
+
+    /// Returns up to `MAX_LISTED_OFFERS` offers of each peer, oldest first.
     pub fn list_offers(&self) -> Vec<(ConnectionId, Hash)> {
-        let queues = self.queues.iter();
-        queues.flat_map(|(id, queue)| queue.iter().map(|offer| (*id, offer.block.hash))).collect()
+        let offers = self.queues.iter().flat_map(|(id, queue)| {
+            let oldest = queue.iter().take(MAX_LISTED_OFFERS / 2);
+            let skipped_count = queue.len().saturating_sub(MAX_LISTED_OFFERS);
+            let newest = queue.iter().skip(MAX_LISTED_OFFERS / 2 + skipped_count);
+            oldest.chain(newest).map(|offer| (*id, offer.block.hash))
+        });
+        offers.collect()
     }
 
     pub fn get_offer(&self, connection: ConnectionId, hash: &Hash) -> Option<&Offer> {
@@ -247,10 +262,13 @@ impl OfferTable {
         }
         let queue = self.queues.entry(connection).or_default();
         queue.retain(|other| other.block.hash != offer.block.hash);
-        if queue.len() == MAX_OFFERS {
+        queue.push_back(offer);
+        let count_ids = |it: &Offer| it.announcement.as_ref().map_or(0, |it| it.short_ids.len());
+        while queue.len() > MAX_OFFERS
+            || queue.iter().map(count_ids).sum::<usize>() > MAX_QUEUED_SHORT_IDS
+        {
             queue.pop_front();
         }
-        queue.push_back(offer);
         Ok(true)
     }
 

@@ -3,6 +3,7 @@
 //! While every key attests truly, a current node has all that was final *on any node* 5 s ago. A faulty
 //! key can issue false leases. The node then has all that was final 5 s ago *on an honest peer* to
 //! which it has been subscribed for that long (rule S13), provided that neither had a fault meanwhile.
+//! A node at a remote site counts as lagging, since a certificate alone can take that long to reach it.
 
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use super::{Simulation, sybil_peers::create_false_echo};
 
 /// The bound in docs/rpc.md.
 const MAX_STALENESS: Duration = Duration::from_secs(5);
+/// The one-way delay from which docs/security.md gives no bound under a false lease.
+const MIN_REMOTE_DELAY: Duration = Duration::from_secs(1);
 
 /// For each checkpoint from height 1, the time of the first report.
 #[derive(Clone, Default)]
@@ -65,6 +68,7 @@ impl Simulation {
             if has_network_fault
                 || !node.is_responsive()
                 || !network.node_lags[index].is_zero()
+                || self.config.site_delays[0][self.config.nodes[index].site] >= MIN_REMOTE_DELAY
                 || node.hardware != self.config.hardware
             {
                 checker.fault_times[index] = self.now;
