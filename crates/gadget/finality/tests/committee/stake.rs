@@ -79,6 +79,13 @@ fn earlier_and_larger_suspensions_use_the_cap_first() {
     assert_eq!(list_amounts(registry.end_term(1, 3..4)), [30, 10, 860]);
 }
 
+/// Rule C19 would otherwise keep it out of the draw for good, if it is below one seat's share.
+#[test]
+fn wholly_suspended_key_stays_listed_in_version_3() {
+    let mut registry = Registry::new(3, 336, &[1, 999]);
+    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [0, 999]);
+}
+
 #[test]
 fn only_the_suspended_part_is_released_after_the_evidence_period() {
     let mut registry = Registry::new(2, 2, &[320, 680]);
