@@ -62,6 +62,36 @@ Those five stay, because each answers a case that the 22 lack. That is reasoned,
 
 Deleted: the weight as distinct from the lateness, the suspension of ages without blocks, the separate measure with capped pivot time, the tolerance in the depth, and from version 3 the doubling of the window.
 
-## Open
+## The first attack of a balancing miner
 
-The random runs with a lagging miner found that a node which is behind, and whose two round trips exceed the interval between checkpoints, fetches only certified blocks and never reaches the tip (rule S6; seed 877).
+Signers on two forks certify neither. Evidence comes at `D + G` after the fork, and the required block then waits a delay on half of the signers, so 210 s is the floor. The longest wait of `balance` and `rebalance`, with 0 and 99 malicious seats:
+
+| Attempt | Seeds | Longest wait |
+|---|---|---|
+| Three round changes end the deadlock (above) | 4 | 257 s |
+| The round timer's backoff restarts with the evidence (kept) | 8 | 224 s |
+| Also a grace of 20 s | 8 | 215 s |
+
+The rounds before the evidence had doubled the timer to 30 s, although the network was fast. What remains above 210 s is the time until a block names the deposit and crosses the 8 s link.
+The default grace stays 30 s: it also sets `M`, the time in which honest nodes must see the same blocks, and a chain can choose 20 s.
+Counting no pivot time at all beside a contested fork would give evidence at `D`. It was rejected by reasoning: the fork of a healed partition would then start defense without any pause in finality.
+
+## A miner that lags by 30 s
+
+The first test of this delayed requests by 8 s and handshakes not at all. With every frame delayed, nothing became final above a one-way lag of 8 s. The longest wait under `censor`, one seed:
+
+| Lag | Before | Timeouts above a round trip | Also 256 offers per peer | Also offers while behind |
+|---|---|---|---|---|
+| 8 s | 128 s | 128 s | 95 s | Not run |
+| 10 s | Never | 221 s | 132 s | 132 s |
+| 20 s | Never | 2,968 s | 296 s | 296 s |
+| 30 s | Never | Never | Never | 430 s |
+
+- A node kept 8 offers per peer, and a download takes two round trips. With more than 8 blocks in that time, the next announcement again lacked its past, so the node trailed by up to four round trips for ever.
+- A node that was behind fetched only certified blocks. If a download outlasted the interval between checkpoints, it was behind again at its end, and stayed a whole delay below the tip. A lag of 1 s sufficed; the random runs found it too (seeds 877 and 5161085).
+- The first form of that repair let the certified download cancel the others, which then started again at once: a busy loop (seed 5162499).
+- A longer ping timeout changed nothing.
+
+## Block counts
+
+The counts 16 and 128 first meant "derived from the block interval", so that chains of earlier versions would get the repair, and any other value was taken literally. They are now upper limits on the derived counts, which gives the same defaults without the special values.
