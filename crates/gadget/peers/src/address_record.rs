@@ -15,8 +15,18 @@ pub struct AddressRecord {
     pub public_key: PublicKey,
     pub node_id: NodeId,
     pub address: SocketAddr,
-    /// A record replaces those of its key with a lower sequence.
     pub sequence: u64,
+}
+
+/// The sequence, and a hash that orders the records with one sequence: a signer that has lost its
+/// store signs a sequence again. A record replaces those of its key with a lower version.
+pub type RecordVersion = (u64, u32);
+
+impl AddressRecord {
+    pub(crate) fn compute_version(&self) -> RecordVersion {
+        let [a, b, c, d, ..] = hash_value("pawl/address-version", self).0;
+        (self.sequence, u32::from_be_bytes([a, b, c, d]))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -7,7 +7,7 @@ use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
 
 use crate::{
     AddressRecord, ChainView, ConnectionId, LinkConfig, MAX_ADDRESS_RECORDS, RecordBatch,
-    SignedAddressRecord,
+    RecordVersion, SignedAddressRecord,
 };
 
 /// At 300 bytes each, the directory holds at most 4.7 MiB.
@@ -17,7 +17,14 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Entry {
     signed: SignedAddressRecord,
+    version: RecordVersion,
     updatable_at: Duration,
+}
+
+impl Entry {
+    fn new(signed: SignedAddressRecord, updatable_at: Duration) -> Self {
+        Self { version: signed.record.compute_version(), signed, updatable_at }
+    }
 }
 
 pub(crate) struct Directory {
@@ -25,7 +32,7 @@ pub(crate) struct Directory {
     scheme: Arc<dyn SignatureScheme>,
     chain_id: Hash,
     entries: BTreeMap<PublicKey, Entry>,
-    /// XOR of a hash of each key and sequence.
+    /// XOR of a hash of each record.
     digest: u64,
     own_record: Option<SignedAddressRecord>,
     /// The record to sign next, and when its signature may be requested again.
@@ -36,7 +43,7 @@ pub(crate) struct Directory {
 }
 
 fn compute_digest(record: &AddressRecord) -> u64 {
-    let hash = hash_value("pawl/address-digest", &(record.public_key, record.sequence));
+    let hash = hash_value("pawl/address-digest", record);
     u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has more than 8 bytes"))
 }
 
@@ -50,8 +57,7 @@ impl Directory {
         for (key, value) in store.scan(Table::AddressRecords, &[], MAX_RECORDS)? {
             let signed: SignedAddressRecord = decode_value(Table::AddressRecords, &key, &value)?;
             digest ^= compute_digest(&signed.record);
-            entries
-                .insert(signed.record.public_key, Entry { signed, updatable_at: Duration::ZERO });
+            entries.insert(signed.record.public_key, Entry::new(signed, Duration::ZERO));
         }
         Ok(Self {
             store,
@@ -102,7 +108,7 @@ impl Directory {
         let (node_id, address) = (config.node_id, config.advertised_address);
         let sequence = match self.entries.get(&public_key) {
             None => 0,
-            Some(Entry { signed, updatable_at }) => {
+            Some(Entry { signed, updatable_at, .. }) => {
                 if (signed.record.node_id, signed.record.address) == (node_id, address) {
                     self.own_record = Some(signed.clone());
                     return Ok(None);
@@ -132,12 +138,11 @@ impl Directory {
     pub fn is_new(&self, now: Duration, record: &AddressRecord) -> bool {
         match self.entries.get(&record.public_key) {
             Some(entry) => {
-                let held = &entry.signed.record;
-                // A signer that moved with an empty disk restarts at sequence 0, and must learn of its
-                // old record in order to supersede it.
+                // A signer must learn of its key's other records soon, in order to supersede them.
                 let is_own = self.own_record.as_ref() == Some(&entry.signed);
-                let is_conflicting = is_own && record.sequence == held.sequence && record != held;
-                is_conflicting || (record.sequence > held.sequence && now >= entry.updatable_at)
+                (is_own || now >= entry.updatable_at)
+                    && *record != entry.signed.record
+                    && record.compute_version() > entry.version
             }
             None => self.entries.len() < MAX_RECORDS,
         }
@@ -172,7 +177,7 @@ impl Directory {
         let mut batch = Batch::default();
         batch.put(Table::AddressRecords, &key.0, &signed);
         self.digest ^= compute_digest(&signed.record);
-        let entry = Entry { signed, updatable_at: now + UPDATE_INTERVAL };
+        let entry = Entry::new(signed, now + UPDATE_INTERVAL);
         if let Some(replaced) = self.entries.insert(key, entry) {
             self.digest ^= compute_digest(&replaced.signed.record);
         }
@@ -196,22 +201,20 @@ impl Directory {
         if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
     }
 
-    pub fn list_sequences(&self) -> Vec<(PublicKey, u64)> {
-        self.entries.iter().map(|(key, entry)| (*key, entry.signed.record.sequence)).collect()
+    pub fn list_versions(&self) -> Vec<(PublicKey, RecordVersion)> {
+        self.entries.iter().map(|(key, entry)| (*key, entry.version)).collect()
     }
 
-    /// Returns records that a peer with `sequences` lacks. They start at a position chosen by
+    /// Returns records that a peer with `versions` lacks. They start at a position chosen by
     /// `offset`, so that records which that peer refuses cannot hide the others.
     pub fn find_missing_records(
         &self,
-        sequences: Vec<(PublicKey, u64)>,
+        versions: Vec<(PublicKey, RecordVersion)>,
         offset: usize,
     ) -> Vec<SignedAddressRecord> {
-        let sequences = BTreeMap::from_iter(sequences);
-        let mut missing = Vec::from_iter(self.entries.values().map(|entry| &entry.signed));
-        missing.retain(|signed| {
-            sequences.get(&signed.record.public_key) < Some(&signed.record.sequence)
-        });
+        let versions = BTreeMap::from_iter(versions);
+        let newer = self.entries.iter().filter(|(key, it)| versions.get(key) < Some(&it.version));
+        let mut missing = Vec::from_iter(newer.map(|(_, entry)| &entry.signed));
         let start_index = offset.checked_rem(missing.len()).unwrap_or(0);
         missing.rotate_left(start_index);
         missing.into_iter().take(MAX_ADDRESS_RECORDS).cloned().collect()

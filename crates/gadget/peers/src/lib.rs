@@ -23,7 +23,7 @@ mod refusals;
 mod scope;
 mod topology;
 
-pub use address_record::{AddressRecord, SignedAddressRecord};
+pub use address_record::{AddressRecord, RecordVersion, SignedAddressRecord};
 pub use frame::{MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, decode_frame, decode_list, encode_frame};
 pub use interface::*;
 pub use manager::LinkManager;

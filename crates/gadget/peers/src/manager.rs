@@ -346,8 +346,8 @@ impl LinkManager {
             LinkMessage::AddressRecords(records) => {
                 record_gossip.handle_records(now, connection, records, peers, directory, chain)?;
             }
-            LinkMessage::GetAddressRecords(sequences) => {
-                record_gossip.serve_records(now, connection, sequences, peers, directory);
+            LinkMessage::GetAddressRecords(versions) => {
+                record_gossip.serve_records(now, connection, versions, peers, directory);
             }
             LinkMessage::Lease(message) => {
                 let member = peer.signer.filter(|key| chain.is_member(key));

@@ -35,8 +35,8 @@ pub enum LinkMessage {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESS_RECORDS>")]
         Vec<SignedAddressRecord>,
     ),
-    /// The key and sequence of each record that the sender holds. Answered with those that it lacks.
-    GetAddressRecords(Vec<(PublicKey, u64)>),
+    /// The key and version of each record that the sender holds. Answered with those that it lacks.
+    GetAddressRecords(Vec<(PublicKey, crate::RecordVersion)>),
     Lease(LeaseMessage),
     /// Replaces the sender's previous one. It accompanies each `Status`, which repairs a loss.
     Subscription(Subscription),

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     ChainView, ConnectionId, LinkMessage, MAX_ADDRESS_RECORDS, PAIRING_COST, Peer, Peers, Quota,
-    SignedAddressRecord, WireMessage, directory::Directory,
+    RecordVersion, SignedAddressRecord, WireMessage, directory::Directory,
 };
 
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
@@ -97,7 +97,7 @@ impl RecordGossip {
                 |peer: &Peer| peer.has_subscription() && peer.address_digest != digest;
             if let Some(connection) = peers.choose_peer(&mut self.rng, is_different) {
                 self.repair_at = now + REPAIR_INTERVAL;
-                peers.send(connection, LinkMessage::GetAddressRecords(directory.list_sequences()));
+                peers.send(connection, LinkMessage::GetAddressRecords(directory.list_versions()));
             }
         }
     }
@@ -157,14 +157,14 @@ impl RecordGossip {
         &mut self,
         now: Duration,
         connection: ConnectionId,
-        sequences: Vec<(PublicKey, u64)>,
+        versions: Vec<(PublicKey, RecordVersion)>,
         peers: &mut Peers<M>,
         directory: &Directory,
     ) {
         if !peers.charge_peer(now, connection, REPAIR_COST) {
             return;
         }
-        let records = directory.find_missing_records(sequences, self.rng.random::<u32>() as usize);
+        let records = directory.find_missing_records(versions, self.rng.random::<u32>() as usize);
         if !records.is_empty() {
             peers.send(connection, LinkMessage::AddressRecords(records));
         }

@@ -64,7 +64,10 @@ impl Session {
                 self.create_address_record(choices.choose_index(KEY_COUNT + 1), choices)
             }))),
             8 => Message::Link(LinkMessage::GetAddressRecords(choices.choose_list(3, |choices| {
-                (get_key(choices.choose_index(KEY_COUNT)).get_public_key(), choices.vary_u64(0))
+                (
+                    get_key(choices.choose_index(KEY_COUNT)).get_public_key(),
+                    (choices.vary_u64(0), 0),
+                )
             }))),
             9 if choices.is_likely() => Message::Link(LinkMessage::Subscription(Subscription {
                 relay: choices.is_likely(),

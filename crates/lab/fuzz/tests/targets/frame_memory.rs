@@ -75,7 +75,10 @@ fn longest_lists_of_the_smallest_items() {
         ),
         (
             "sequences",
-            Message::Link(LinkMessage::GetAddressRecords(create_long_list((PublicKey::ZERO, 0)))),
+            Message::Link(LinkMessage::GetAddressRecords(create_long_list((
+                PublicKey::ZERO,
+                (0, 0),
+            )))),
         ),
         (
             "indexes",

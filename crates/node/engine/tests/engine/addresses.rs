@@ -105,3 +105,23 @@ fn node_whose_bootstrap_address_has_moved_joins_through_an_added_one() {
     network.run_for(5.0);
     assert_eq!(network.get_status(1).peer_count, 1);
 }
+
+/// A signer that starts with an empty store signs sequence 0 again. Either record may have the
+/// higher version, depending on the port of the earlier one.
+#[test]
+fn signer_supersedes_an_earlier_record_with_the_same_sequence() {
+    for port in 90..96 {
+        let mut network = create_committee();
+        network.signer_count = 2;
+        network.add_node(|_| {});
+        let address = SocketAddr::from(([127, 0, 0, 1], port));
+        let signed = network.create_address_record(1, get_node_id(100), address);
+        network.attach_peer(0, network.create_hello());
+        network.send_message(0, Message::Link(LinkMessage::AddressRecords(vec![signed])));
+        network.detach_peer(0);
+        network.run_for(1.0);
+        network.add_node(|_| {});
+        network.run_for(15.0);
+        assert_eq!(network.get_status(0).signer.unwrap().reachable_seats, 200, "port {port}");
+    }
+}
