@@ -52,11 +52,11 @@ groups:
           summary: "The signer on {{ $labels.instance }} has stopped signing. Check the disk of its guard."
 
       - alert: PawlSignerUnused
-        expr: min by (job) (pawl_signer_state{state="standby"}) == 1
+        expr: min by (public_key) (pawl_signer_state{state="standby"}) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Every signing node of {{ $labels.job }} is a standby. Check the pawl signer process and the links to it."
+          summary: "Every node with the key {{ $labels.public_key }} is a standby. Check the pawl signer process and the links to it."
 
       - alert: PawlNoSpareSigner
         expr: pawl_signer_tolerated_failures == 0

@@ -87,7 +87,9 @@ fn add_status(registry: &mut Registry, status: &Status) {
 fn add_signer_status(registry: &mut Registry, signer: &SignerStatus) {
     use SignerState::*;
     let states = [Starting, Recovering, SignOnly, Active, Failed, Standby];
-    add_states(registry, "signer_state", states, signer.state);
+    // The label groups a node with its standby.
+    let label = ("public_key".into(), signer.public_key.to_string().into());
+    add_states(registry.sub_registry_with_label(label), "signer_state", states, signer.state);
     for (name, help, value) in [
         ("signer_seats", "Seats in the current committee", u64::from(signer.seats)),
         ("signer_reachable_seats", "Own and linked members' seats", signer.reachable_seats.into()),

@@ -23,7 +23,7 @@ impl Drop for ProcessGroup {
 }
 
 #[test]
-fn signer_guide_leads_to_a_seat_and_moves_the_signer() {
+fn signer_guide_leads_to_a_seat_and_moves_the_signer_and_rotates_its_key() {
     let fixture = Fixture::new();
     fixture.edit_file("genesis.json", "\"term_length\":3600", "\"term_length\":8");
     let founder = fixture.start_node();
@@ -36,7 +36,7 @@ fn signer_guide_leads_to_a_seat_and_moves_the_signer() {
     let blocks = include_str!("../../../../docs/signer.md").split("```sh\n").skip(1);
     let script = String::from_iter(blocks.map(|block| block.split_once("```").unwrap().0));
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_pawl")).parent().unwrap();
-    let ports = reserve_ports(3).unwrap();
+    let ports = reserve_ports(5).unwrap();
     let rpc_address = format!("127.0.0.1:{}", ports.base_port + 1);
     let log = File::create(fixture.get_path("guide.log")).unwrap();
     let mut command = Command::new("bash");
@@ -46,7 +46,9 @@ fn signer_guide_leads_to_a_seat_and_moves_the_signer() {
         .env("PATH", format!("{}:{}", binary_directory.display(), env::var("PATH").unwrap()))
         .env("BOOTSTRAP_ADDRESS", founder.peer_address.to_string())
         .env("PEER_ADDRESS", format!("127.0.0.1:{}", ports.base_port))
-        .env("RPC_ADDRESS", &rpc_address)
+        .env("RPC_ADDRESS", format!("127.0.0.1:{}", ports.base_port + 3))
+        .env("NEW_PEER_ADDRESS", format!("127.0.0.1:{}", ports.base_port + 4))
+        .env("NEW_RPC_ADDRESS", &rpc_address)
         .env("SIGNER_ADDRESS", format!("127.0.0.1:{}", ports.base_port + 2))
         .stdout(log.try_clone().unwrap())
         .stderr(log)
@@ -63,7 +65,7 @@ fn signer_guide_leads_to_a_seat_and_moves_the_signer() {
     assert!(status.success());
 
     let height = founder.get_status().checkpoint_height;
-    wait_until("a signature of the moved signer", || {
+    wait_until("a signature of the new key", || {
         let signer = fixture.get_status(&format!("http://{rpc_address}")).signer?;
         (signer.last_signed_height > height).then_some(())
     });
