@@ -53,3 +53,18 @@ The last two rows are this implementation's reading, and were not compared with 
 
 **An upgrade on processes** (one manual run). Four nodes of 626f18d took 40 transfers, and that commit's feed stored a cursor at checkpoint 2. The binaries were replaced, and term 3 had version 2.
 From that cursor the new feed delivered checkpoints 3 to 30 with 40 receipts, both with the genesis record and with the record of term 6 as its anchor. All seven draws verified, and so did a version 1 deposit from term 6.
+
+## Version 3
+
+The same method. The first run agreed on every vector, and on live networks of both work chains. The findings were in the text.
+
+| Where | Finding | Resolution |
+|---|---|---|
+| F18 | It allowed only UTF-8, but `pawl verify` also reads UTF-16. | Stated, and read by both. |
+| F21 | "Relies on signatures" was undefined. | Any offered certificate. Both verifiers agree on every valid vector. |
+| F21 | The vectors' records expire a week after their fixed time. | The tests pass `--trusted-at`. |
+| F22 | "Its first record with parameters" would stop a new stream at a change that precedes its trusted record. `pawl deposits` does not stop there. | The minimum starts at the trusted record's term. |
+
+**Choices.**
+- Each field names the first version that encodes it, and the encoder passes the version down. An announcement's parameters depend on the enclosing checkpoint's version, which appended field lists could not express.
+- A history file is read twice: once to verify it, and once to deliver it. Only its hashes stay in memory, and the second pass compares them.
