@@ -65,6 +65,7 @@ fn assign_field(fields: &mut BTreeMap<String, Value>, assignment: &str) -> Resul
             Vec::from_iter(fields.keys().cloned()).join(", ")
         );
     };
+    ensure!(name != "revision", "revision counts the changes, and cannot be set");
     let value = match (&fields[&full_name], text.parse::<u64>()) {
         (Value::Bool(_), _) => text.parse::<bool>()?.into(),
         (Value::String(_), Ok(number)) => number.to_string().into(),
@@ -107,6 +108,7 @@ mod tests {
             ("stake.lock_time=30", "expected a duration"),
             ("term_length=1h", "unsigned integer"),
             ("stake=1", "unknown parameter"),
+            ("revision=4294967295", "cannot be set"),
             ("confirmation_delay=1us", "whole milliseconds"),
         ] {
             let message = format!("{:#}", assign_parameter(assignment).unwrap_err());

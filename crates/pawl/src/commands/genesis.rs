@@ -120,7 +120,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Command::New(arguments) => {
             let genesis = build_genesis(&arguments)?;
             genesis.validate()?;
-            check_genesis_time(genesis.time_ms).context("--time")?;
+            check_genesis_time(genesis.version, genesis.time_ms).context("--time")?;
             check_stake_sizes(&genesis.get_stake_table(), genesis.parameters.seat_count)?;
             write_genesis(&arguments.output, &genesis)?;
             genesis
@@ -136,11 +136,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let result =
                 genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
             result.with_context(|| genesis_file.display().to_string())?;
-            check_genesis_time(genesis.time_ms).context("time_ms")?;
-            ensure!(
-                genesis.version < 3 || genesis.time_ms > 0,
-                "time_ms is missing, so trust in this genesis would never expire"
-            );
+            check_genesis_time(genesis.version, genesis.time_ms).context("time_ms")?;
             genesis
         }
     };
@@ -190,7 +186,7 @@ async fn create_bitcoin_genesis(
         );
     }
     genesis.validate()?;
-    check_genesis_time(genesis.time_ms).context("--time")?;
+    check_genesis_time(genesis.version, genesis.time_ms).context("--time")?;
     check_stake_sizes(&genesis.create_gadget_genesis().stake_table, genesis.parameters.seat_count)?;
     work_chain::genesis::check_against_chain(&client, &genesis).await?;
     write_genesis(&arguments.output, &genesis)?;
@@ -205,7 +201,7 @@ async fn check_bitcoin_genesis(
 ) -> Result<ExitCode> {
     let result = genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
     result.with_context(|| path.display().to_string())?;
-    check_genesis_time(genesis.time_ms).context("time_ms")?;
+    check_genesis_time(genesis.version, genesis.time_ms).context("time_ms")?;
     match node.work_chain_url {
         Some(_) => {
             work_chain::genesis::check_against_chain(&node.create_client()?, genesis).await?

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::ConflictEvidence;
-use pawl_certificate::{Bls, Committee};
+use pawl_certificate::{Bls, Committee, PROTOCOL_VERSION};
 use pawl_chain::{Genesis, InactiveStatus};
 use pawl_node::{
     AnyGenesis, format_state, parse_timestamp, read_any_genesis_file, read_json_file,
@@ -20,7 +20,10 @@ use pawl_node::{
     signer_files::read_guard_export,
 };
 
-use crate::{account::RegistrationFile, parameter_assignment::assign_parameters};
+use crate::{
+    account::RegistrationFile, genesis_review::check_genesis_time,
+    parameter_assignment::assign_parameters,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -65,7 +68,8 @@ fn parse_checkpoint(text: &str) -> Result<CheckpointId, String> {
 pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
     let output_directory = path::absolute(&arguments.output_directory)?;
     ensure!(!output_directory.try_exists()?, "{} already exists", output_directory.display());
-    ensure!(arguments.time <= SystemTime::now(), "--time is in the future");
+    let time_ms = arguments.time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?;
+    check_genesis_time(PROTOCOL_VERSION, time_ms).context("--time")?;
     let AnyGenesis::Builtin(genesis) = read_any_genesis_file(&arguments.genesis_file)? else {
         bail!(
             "beside a Bitcoin-family chain, `pawl genesis new --guard` continues a halted network"
@@ -98,7 +102,7 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
             .collect::<Result<_>>()?,
         checkpoint: arguments.checkpoint,
         conflict: arguments.conflict_file.as_deref().map(read_conflict).transpose()?,
-        time_ms: arguments.time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
+        time_ms,
         change_parameters: &|parameters| assign_parameters(parameters, &arguments.assignments),
     };
     let result = write_file(&staging_directory.join(HISTORY_FILE_NAME), |writer| {

@@ -20,6 +20,7 @@ traffic_id=$!
 # BLOCK
 # BLOCK
 # BLOCK
+# BLOCK
 
 touch traffic-ends
 wait "$traffic_id"

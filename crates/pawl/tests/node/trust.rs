@@ -104,4 +104,9 @@ fn genesis_without_a_time_or_from_the_future_is_refused() {
     genesis["time_ms"] = 0.into();
     fixture.write_file("genesis.json", &genesis.to_string());
     fixture.expect_failure("genesis check", "time_ms is missing");
+    fixture.run_pawl(&format!("key register --owner {OWNER} --password-file password.txt"));
+    fixture.write_file("balances.csv", &format!("address,balance\n{OWNER},1\n"));
+    let command =
+        "genesis new --name a --balances-file balances.csv --stake registration.json=1000000";
+    fixture.expect_failure(&format!("{command} --time 1970-01-01T00:00:00Z"), "never expire");
 }
