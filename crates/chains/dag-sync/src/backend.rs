@@ -418,11 +418,8 @@ impl ChainBackend for DagBackend {
             ChainInput::CheckpointsChanged => {
                 let checkpoints = &context.checkpoints;
                 self.is_catching_up = checkpoints.count_unexecuted() > MAX_ADMISSION_LAG_HEIGHTS;
-                // Later checkpoints exist, because one of them certified the snapshot.
-                let is_at_snapshot = checkpoints.get_executed().height
-                    < checkpoints.get_certificates().get_first_retained_height();
                 self.is_mining_suspended = context.is_restoring
-                    || is_at_snapshot
+                    || checkpoints.is_at_snapshot()
                     || checkpoints.is_behind() && !checkpoints.is_halted();
                 self.block_sync.schedule_pass();
             }

@@ -141,6 +141,11 @@ impl CheckpointChain {
         self.count_unexecuted() > 0
     }
 
+    /// Returns whether nothing is executed after an installed snapshot, which a later checkpoint certified.
+    pub fn is_at_snapshot(&self) -> bool {
+        self.get_executed().height < self.certificates.get_first_retained_height()
+    }
+
     /// Returns whether the certificates end below the trusted checkpoint.
     pub fn is_below_trusted_checkpoint(&self) -> bool {
         self.get_certified_height() < self.certificates.get_trusted_height()

@@ -138,6 +138,11 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         if let Some(expiry) = self.context.checkpoints.certificates.get_expiry() {
             return Some(expiry.to_string());
         }
+        if self.context.checkpoints.is_at_snapshot() {
+            return Some(format!(
+                "fetching the checkpoints after the snapshot of checkpoint {height}"
+            ));
+        }
         if certified_height > height + TOLERATED_LAG_HEIGHTS
             || self.finalizer.behind_since.is_some_and(|since| now > since + TOLERATED_LAG)
         {

@@ -364,6 +364,10 @@ impl OfferTable {
         refused_blocks.truncate(MAX_REFUSED_BLOCKS - 1);
         refused_blocks.push_front(tip.hash);
         self.remove_offer(connection, &tip.hash);
+        // The tip of a peer that is far behind may be a final block that this node has pruned.
+        if tip.height < mirror.dag.get_first_retained_height() {
+            return;
+        }
         let fork = RefusedFork {
             tip_hash: tip.hash,
             tip_height: tip.height,

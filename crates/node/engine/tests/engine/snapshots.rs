@@ -149,6 +149,8 @@ fn node_that_needs_pruned_history_says_so() {
     let status = network.get_status(1);
     assert_eq!((status.checkpoint_height, status.finality), (0, FinalityState::Syncing));
     assert!(status.reason.contains("its peers have pruned checkpoint 1;"), "{}", status.reason);
+    let is_fork = |(_, event): &(usize, Event)| matches!(event, Event::ForkRefused(_));
+    assert!(!network.events.iter().any(is_fork), "the genesis block was reported as a fork");
 }
 
 /// Adds a node whose only peer is the scripted one, which claims the height of node 0.
@@ -274,6 +276,7 @@ fn altered_chunk_costs_the_link_and_a_restart_keeps_the_others() {
     );
     let status = network.get_status(index);
     assert!(status.checkpoint_height == 72 && !status.is_current(), "{status:?}");
+    assert!(status.reason.contains("after the snapshot of checkpoint 72"), "{status:?}");
     network.run_for(1.0);
     assert_eq!(network.get_status(index).tip_hash, status.finalized_hash, "the node has mined");
     let root = compute_state_root::<DagBackend>(
