@@ -45,7 +45,8 @@ pub(crate) fn require_no_missing_rows(state: &State) -> Result<()> {
     let advice = match previous_chains {
         0 => "restore a complete backup, or list their addresses and run with --rescan".into(),
         _ => format!(
-            "{previous_chains} precede a recovery; restore a complete backup, or run with --rescan and --recovery-history"
+            "{previous_chains} precede a recovery, and --rescan with --recovery-history restores neither \
+             a credit that the recovery has lost nor one to an unlisted address; restore a complete backup"
         ),
     };
     bail!(

@@ -163,6 +163,16 @@ impl Startup<'_> {
         if is_version_1 || config.is_repair() {
             recount_rows(store, &mut state)?;
         }
+        if recovered_cursor.is_some() && !config.is_repair() {
+            // The list of lost credits is complete only if no row is missing.
+            recount_rows(store, &mut state)?;
+            let missing_count = state.missing_rows.compute_total();
+            ensure!(
+                missing_count == 0 || config.accepted_missing_row_count == Some(missing_count),
+                "{missing_count} rows are missing, and may be credits that the recovery has lost; \
+                 restore a complete backup, or add --rescan"
+            );
+        }
         store.check_last_rows(&state)?;
         match &mut watch_list {
             None => state.watches_all_addresses = true,

@@ -129,7 +129,11 @@ fn require_position(
     if let Some(position) = find_position(view, hash)? {
         return Ok(position);
     }
-    if load_recovery_info(&*view.snapshot)?.links.last().is_some_and(|link| link.tree.is_some()) {
+    let links = load_recovery_info(&*view.snapshot)?.links;
+    if links.iter().any(|link| link.tree.is_none()) {
+        unknown_error.message += "; if it is a transfer from before a recovery, it had no effect and can have none, \
+            but release 0.2.0 kept no other transactions in a recovery: check those with `pawl stake show`";
+    } else if !links.is_empty() {
         unknown_error.message += "; if it was signed before the recovery of this chain, it had no effect and can have none";
     }
     Err(unknown_error.into())

@@ -18,6 +18,7 @@ test_on_each_database!(
     a_cursor_above_the_recovery_point_needs_the_count_of_lost_credits,
     an_instance_on_the_previous_chain_stops_without_a_write,
     a_lost_internal_transfer_is_counted,
+    a_database_with_a_missing_row_does_not_move,
     rows_from_before_a_recovery_are_missing_until_the_history_restores_them,
     a_database_moves_across_two_recoveries,
     a_late_deposit_of_the_history_does_not_offset_a_missing_row,
@@ -292,4 +293,16 @@ fn a_new_database_waits_until_a_node_says_whether_the_chain_is_recovered() {
     setup.next.node.set_recovery_answers([None, Some(info)]);
     assert_error(setup.next.run_until(&database, 1), "continues the halted chain");
     assert_eq!(database.read_credits(), []);
+}
+
+fn a_database_with_a_missing_row_does_not_move(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    setup.previous.run_until(&database, 7).unwrap();
+    database.execute_sql("DELETE FROM pawl_credits WHERE id = 10");
+    assert_error(
+        setup.run_recovery(&database, Some(2)),
+        "may be credits that the recovery has lost",
+    );
+    setup.previous.run_rescan(&database, 7).unwrap();
+    assert_error(setup.run_recovery(&database, Some(2)), "--accept-lost-credits 3");
 }

@@ -7,6 +7,7 @@ mod caller;
 mod config;
 mod connection_table;
 mod dispatch;
+mod fragment_limit;
 mod http;
 mod listener;
 mod message;

@@ -19,7 +19,7 @@ use tokio::{
     io::{AsyncRead, BufReader, BufWriter, Join, ReadBuf, ReadHalf, WriteHalf},
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, interval_at, timeout},
+    time::{Instant, interval_at, sleep, timeout},
 };
 use tokio_util::{
     compat::{Compat, TokioAsyncReadCompatExt},
@@ -30,6 +30,7 @@ use super::{
     budget::{ChargedBuffer, Reservation},
     caller::Connection,
     dispatch::{Dispatcher, create_error},
+    fragment_limit::FragmentLimit,
     message::{ProtocolError, RequestId},
     subscriptions::{SubscriptionContext, Subscriptions},
 };
@@ -38,6 +39,8 @@ use super::{
 const MAX_BUFFERED_MESSAGES: usize = 32;
 /// A client that completes no message, not even a pong, for two intervals is disconnected.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
+/// Lets a client read the error before a close with unread data resets its connection.
+const CLOSE_DELAY: Duration = Duration::from_secs(1);
 const NO_PANIC: &str = "no code panics while it holds the partial message";
 
 type Socket = Compat<Join<MeteredReader, BufWriter<WriteHalf<TokioIo<Upgraded>>>>>;
@@ -53,6 +56,7 @@ struct PartialMessage {
 struct MeteredReader {
     reader: BufReader<ReadHalf<TokioIo<Upgraded>>>,
     message: Arc<Mutex<PartialMessage>>,
+    fragment_limit: FragmentLimit,
 }
 
 impl AsyncRead for MeteredReader {
@@ -61,12 +65,14 @@ impl AsyncRead for MeteredReader {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { reader, message } = self.get_mut();
+        let Self { reader, message, fragment_limit } = self.get_mut();
         let message = &mut *message.lock().expect(NO_PANIC);
         let allocated_bytes = message.received_bytes + buffer.remaining();
         message.reservation.set_byte_count(allocated_bytes.min(MAX_REQUEST_BYTES as usize));
         ready!(message.reservation.poll_capacity(context));
+        let filled_count = buffer.filled().len();
         ready!(Pin::new(reader).poll_read(context, buffer))?;
+        fragment_limit.check_bytes(&buffer.filled()[filled_count..])?;
         message.received_bytes = allocated_bytes - buffer.remaining();
         Poll::Ready(Ok(()))
     }
@@ -76,7 +82,11 @@ pub(super) async fn serve_websocket(connection: Arc<Connection>, stream: Upgrade
     let reservation = connection.create_request_reservation();
     let message = Arc::new(Mutex::new(PartialMessage { received_bytes: 0, reservation }));
     let (reader, writer) = tokio::io::split(TokioIo::new(stream));
-    let reader = MeteredReader { reader: BufReader::new(reader), message: message.clone() };
+    let reader = MeteredReader {
+        reader: BufReader::new(reader),
+        message: message.clone(),
+        fragment_limit: FragmentLimit::default(),
+    };
     let mut builder =
         Builder::new(tokio::io::join(reader, BufWriter::new(writer)).compat(), Mode::Server);
     builder.set_max_message_size(MAX_REQUEST_BYTES as usize);
@@ -115,6 +125,10 @@ async fn receive_messages(
 ) -> Result<(), Error> {
     let subscriptions = Arc::new(Subscriptions::new(outgoing_messages.clone()));
     let mut calls = JoinSet::new();
+    let refuse_request = async || {
+        let error = create_error(connection, RequestId::default(), ProtocolError::OversizedRequest);
+        drop(outgoing_messages.send(error).await);
+    };
     loop {
         while calls.try_join_next().is_some() {}
         if calls.len() == MAX_BUFFERED_MESSAGES {
@@ -139,9 +153,13 @@ async fn receive_messages(
             Ok(Incoming::Closed(_)) => return Ok(()),
             Err(Error::MessageTooLarge { .. }) => {
                 drop(bytes);
-                let response =
-                    create_error(connection, RequestId::default(), ProtocolError::OversizedRequest);
-                drop(outgoing_messages.send(response).await);
+                refuse_request().await;
+            }
+            Err(Error::Io(error)) if error.kind() == io::ErrorKind::FileTooLarge => {
+                drop(bytes);
+                refuse_request().await;
+                sleep(CLOSE_DELAY).await;
+                return Err(error.into());
             }
             Err(error) => return Err(error),
         }

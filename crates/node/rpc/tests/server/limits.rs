@@ -252,3 +252,27 @@ async fn header_timeout_applies_to_every_request() {
         );
     }
 }
+
+#[tokio::test]
+async fn oversized_fragmented_message_gets_an_error_and_one_at_the_limit_an_answer() {
+    let node = start_node(8).await;
+    let mut client =
+        soketto::handshake::Client::new(connect_socket(&node).await.compat(), "localhost", "/");
+    client.handshake().await.unwrap();
+    let mut socket = client.into_inner().into_inner();
+    let limit = pawl_api::limits::MAX_REQUEST_BYTES as usize;
+    for (byte_count, expected) in [(limit, "-32700"), (limit + 1, "-32007")] {
+        // A text frame without FIN, and its last continuation, both with a zero mask.
+        for (first_byte, length) in [(0x01, 600_000), (0x80, byte_count - 600_000)] {
+            let header =
+                [&[first_byte, 0xff][..], &(length as u64).to_be_bytes(), &[0; 4]].concat();
+            // The server does not read the payload of the frame that exceeds the limit.
+            let payload_length = if first_byte == 0x80 && byte_count > limit { 0 } else { length };
+            socket.write_all(&[header, vec![b' '; payload_length]].concat()).await.unwrap();
+        }
+        let mut response = vec![0; 1000];
+        timeout(TIMEOUT, socket.read(&mut response)).await.unwrap().unwrap();
+        assert!(String::from_utf8_lossy(&response).contains(expected));
+    }
+    assert_eq!(timeout(TIMEOUT, socket.read(&mut [0])).await.unwrap().unwrap(), 0);
+}
