@@ -1,4 +1,4 @@
-//! Reads the text files that users supply: saved in UTF-8 or UTF-16, or piped.
+//! Reads the text files that users supply: saved or piped, in UTF-8 or in UTF-16 with a byte order mark.
 
 use std::{
     env,
@@ -13,7 +13,7 @@ use encoding_rs_io::DecodeReaderBytes;
 
 const STANDARD_INPUT_PATH: &str = "/dev/stdin";
 
-/// Yields UTF-8 without a byte order mark, unless the file has another 8-bit encoding.
+/// Converts a file with a byte order mark to UTF-8, and passes any other unchanged.
 pub type TextReader = BufReader<Box<dyn Read + Send>>;
 
 /// Replaces `-` by standard input, and a `~` that no shell has expanded by the home directory.
@@ -49,32 +49,13 @@ fn open_file(path: &Path) -> io::Result<File> {
     }
 }
 
-fn decode_text(mut reader: impl Read + Send + 'static) -> io::Result<TextReader> {
-    let mut prefix = Vec::new();
-    reader.by_ref().take(4).read_to_end(&mut prefix)?;
-    let refuse = |reason| Err(io::Error::new(io::ErrorKind::InvalidData, reason));
-    let byte_order_mark: &[u8] = match prefix[..] {
-        [0x1f, 0x8b, ..] => return refuse("it is compressed with gzip; decompress it"),
-        [b'P', b'K', 3, 4] | [0xd0, 0xcf, 0x11, 0xe0] => {
-            return refuse("it is a ZIP archive or an office document; save it as text or CSV");
-        }
-        [0xff, 0xfe, 0, 0] | [0, 0, 0xfe, 0xff] => {
-            return refuse("it is in UTF-32; save it in UTF-8");
-        }
-        // The decoder recognizes a byte order mark only if another byte follows.
-        [0xff, 0xfe] | [0xfe, 0xff] => return decode_text(io::empty()),
-        // ASCII in UTF-16.
-        [1..0x80, 0, 1..=0xff, 0] => &[0xff, 0xfe],
-        [0, 1..0x80, 0, 1..=0xff] => &[0xfe, 0xff],
-        _ => &[],
-    };
-    let bytes = byte_order_mark.chain(Cursor::new(prefix)).chain(reader);
-    Ok(BufReader::new(Box::new(DecodeReaderBytes::new(bytes))))
+fn decode_text(reader: impl Read + Send + 'static) -> TextReader {
+    BufReader::new(Box::new(DecodeReaderBytes::new(reader)))
 }
 
 /// Opens the file at `path`, which [`expand_path`] applies to, for one pass.
 pub fn open_text_file(path: &Path) -> io::Result<TextReader> {
-    decode_text(open_file(path)?)
+    open_file(path).map(decode_text)
 }
 
 /// A file that is read in several passes. The content of a pipe is held in memory.
@@ -94,7 +75,7 @@ impl TextFile {
 
     pub fn create_reader(&self) -> io::Result<TextReader> {
         match &self.piped_bytes {
-            Some(bytes) => decode_text(Cursor::new(bytes.clone())),
+            Some(bytes) => Ok(decode_text(Cursor::new(bytes.clone()))),
             None => open_text_file(&self.path),
         }
     }
@@ -106,39 +87,10 @@ mod tests {
 
     use super::*;
 
-    fn decode_bytes(bytes: Vec<u8>) -> Result<String, String> {
-        decode_text(Cursor::new(bytes)).and_then(io::read_to_string).map_err(|it| it.to_string())
-    }
-
-    #[test]
-    fn utf_8_and_utf_16_give_the_same_text_with_or_without_a_byte_order_mark() {
-        for expected in ["{\"name\": \"café\"}\r\n", "ab", ""] {
-            for text in [expected.to_owned(), format!("\u{feff}{expected}")] {
-                let encode = |to_bytes: fn(u16) -> [u8; 2]| {
-                    Vec::from_iter(text.encode_utf16().flat_map(to_bytes))
-                };
-                for bytes in
-                    [encode(u16::to_le_bytes), encode(u16::to_be_bytes), text.clone().into()]
-                {
-                    assert_eq!(decode_bytes(bytes).as_deref(), Ok(expected), "{text:?}");
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn error_names_the_format_of_a_binary_file() {
-        for (bytes, expected) in
-            [(b"\x1f\x8b\x08\0", "gzip"), (b"PK\x03\x04", "ZIP"), (b"\xff\xfe\0\0", "UTF-32")]
-        {
-            assert!(decode_bytes(bytes.into()).unwrap_err().contains(expected), "{expected}");
-        }
-    }
-
     #[test]
     fn pipe_gives_the_same_text_in_each_pass() {
         let (reader, mut writer) = io::pipe().unwrap();
-        writer.write_all(b"text").unwrap();
+        writer.write_all(b"\xff\xfet\0e\0x\0t\0").unwrap();
         drop(writer);
         let path = PathBuf::from(format!("/dev/fd/{}", reader.as_raw_fd()));
         let file = TextFile::open(&path).unwrap();

@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use pawl_bitcoin::BitcoinGenesis;
 use pawl_chain::Genesis;
 use pawl_text_file::{TextFile, open_text_file};
@@ -76,7 +76,15 @@ fn parse_json<T: DeserializeOwned>(path: &Path, reader: io::Result<impl BufRead>
         let mut reader = reader?;
         ensure!(!reader.fill_buf()?.is_empty(), "the file is empty");
         let mut deserializer = serde_json::Deserializer::from_reader(reader);
-        let value = serde_path_to_error::deserialize(&mut deserializer)?;
+        let value =
+            serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
+                match error.inner().is_syntax() {
+                    true => anyhow!(
+                        "{error}; expected JSON in UTF-8, or in UTF-16 with a byte order mark"
+                    ),
+                    false => error.into(),
+                }
+            })?;
         deserializer.end()?;
         anyhow::Ok(value)
     };
