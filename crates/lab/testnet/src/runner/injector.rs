@@ -84,7 +84,11 @@ fn list_steps(plan: &Plan) -> Vec<FaultStep> {
 }
 
 impl Injector {
-    pub fn new(shared: Arc<Shared>, options: &RunOptions) -> Result<Self> {
+    pub fn new(
+        shared: Arc<Shared>,
+        options: &RunOptions,
+        work_nodes: Option<WorkNodes>,
+    ) -> Result<Self> {
         let mut injector = Self {
             shared: shared.clone(),
             directory: std::path::absolute(&options.network_directory)?,
@@ -93,11 +97,7 @@ impl Injector {
             steps: VecDeque::new(),
             processes: BTreeMap::new(),
             stopped_nodes: BTreeSet::new(),
-            work_nodes: (shared.network.manifest.work_chain.as_ref())
-                .map(|_| {
-                    WorkNodes::new(shared.clone(), &options.network_directory, options.host_index)
-                })
-                .transpose()?,
+            work_nodes,
         };
         for (step_index, step) in list_steps(&shared.plan).into_iter().enumerate() {
             if !shared.journal.get_past().step_indexes.contains(&step_index) {
@@ -111,9 +111,6 @@ impl Injector {
 
     /// Starts every node of this host that no fault holds down.
     pub async fn start_nodes(&mut self) -> Result<()> {
-        if let Some(work_nodes) = &mut self.work_nodes {
-            work_nodes.start_nodes().await?;
-        }
         for node_index in self.select_local_nodes(0..self.shared.plan.nodes.len()) {
             if !self.stopped_nodes.contains(&node_index) {
                 self.start_node(node_index)?;
@@ -130,7 +127,7 @@ impl Injector {
 
     pub async fn check_work_nodes(&self) -> Result<()> {
         match &self.work_nodes {
-            Some(work_nodes) => work_nodes.check_nodes(&self.list_live_nodes()).await,
+            Some(work_nodes) => work_nodes.check_nodes(&self.shared, &self.list_live_nodes()).await,
             None => Ok(()),
         }
     }

@@ -22,7 +22,7 @@ use pawl_client::Client;
 use pawl_history::Event;
 use tokio::task::JoinSet;
 
-use self::{injector::Injector, journal::Journal, roles::ClientRoles};
+use self::{injector::Injector, journal::Journal, roles::ClientRoles, work_chain::WorkNodes};
 pub use self::{
     journal::Progress,
     output::{PROOF_COMMITTEE_FILE, PROOF_FILE, RUN_FILE},
@@ -94,10 +94,19 @@ impl Shared {
 
 impl Run {
     /// Writes this host's part of the network, or finds that of an interrupted run with equal settings.
+    /// Starts the work-chain nodes, whose start-up time cannot be estimated. Call it on the main thread.
     pub fn prepare(options: RunOptions) -> Result<Self> {
-        let (shared, ports) = workspace::open_workspace(&options)?;
+        let (mut shared, ports) = workspace::open_workspace(&options)?;
+        let mut work_nodes = None;
+        if shared.network.manifest.work_chain.is_some() {
+            let directory = &options.network_directory;
+            work_nodes = Some(WorkNodes::start_nodes(&shared, directory, options.host_index)?);
+            if options.start_unix_ms.is_none() {
+                workspace::write_plan(&options, &mut shared.plan, &shared.network, directory)?;
+            }
+        }
         let shared = Arc::new(shared);
-        let injector = Injector::new(shared.clone(), &options)?;
+        let injector = Injector::new(shared.clone(), &options, work_nodes)?;
         Ok(Self { shared, injector, options, _ports: ports })
     }
 

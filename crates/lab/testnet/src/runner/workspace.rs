@@ -31,17 +31,31 @@ const DISTRIBUTED_BASE_PORT: u16 = 7400;
 const STARTUP_TIME: Duration = Duration::from_millis(1000);
 const STARTUP_CPU_TIME_PER_NODE: Duration = Duration::from_millis(250);
 const STARTUP_CPU_TIME_PER_RECORD: Duration = Duration::from_millis(2);
-/// A work-chain node loads the history, and two of them create a wallet.
-const STARTUP_CPU_TIME_PER_WORK_NODE: Duration = Duration::from_millis(1000);
+/// A node checks its work-chain nodes and becomes their peer, before which they give no template.
+const WORK_NODE_CONNECTION_TIME: Duration = Duration::from_millis(1000);
 
 fn estimate_start_time(Manifest { nodes, work_chain, .. }: &Manifest) -> Result<Duration> {
     let core_count = std::thread::available_parallelism()?.get() as u32;
     let signer_count = nodes.iter().filter(|node| node.public_key.is_some()).count() as u32;
     let node_time = STARTUP_CPU_TIME_PER_NODE + STARTUP_CPU_TIME_PER_RECORD * signer_count;
-    let work_node_count = work_chain.as_ref().map_or(0, |_| nodes.len() as u32 + 3);
-    let cpu_time =
-        node_time * nodes.len() as u32 + STARTUP_CPU_TIME_PER_WORK_NODE * work_node_count;
-    Ok(get_unix_time() + STARTUP_TIME + cpu_time / core_count)
+    let connection_time = work_chain.as_ref().map_or(Duration::ZERO, |_| WORK_NODE_CONNECTION_TIME);
+    Ok(get_unix_time()
+        + STARTUP_TIME
+        + connection_time
+        + node_time * nodes.len() as u32 / core_count)
+}
+
+/// Unless `options` give a start time, the run starts once nodes that start now are expected to be up.
+pub(super) fn write_plan(
+    options: &RunOptions,
+    plan: &mut Plan,
+    network: &Network,
+    directory: &Path,
+) -> Result<()> {
+    if options.start_unix_ms.is_none() {
+        plan.settings.start_unix_ms = estimate_start_time(&network.manifest)?.as_millis() as u64;
+    }
+    write_bytes(&directory.join(PLAN_FILE), serde_json::to_vec(plan)?)
 }
 
 /// Writes the network under another name first, so that `directory` is complete if it exists.
@@ -50,10 +64,7 @@ fn create_network(options: &RunOptions, plan: &mut Plan, network: &Network) -> R
     let partial = directory.with_added_extension("partial");
     remove_directory(&partial)?;
     network.write_files(&partial, Some(options.host_index))?;
-    if options.start_unix_ms.is_none() {
-        plan.settings.start_unix_ms = estimate_start_time(&network.manifest)?.as_millis() as u64;
-    }
-    write_bytes(&partial.join(PLAN_FILE), serde_json::to_vec(plan)?)?;
+    write_plan(options, plan, network, &partial)?;
     if plan.is_distributed() {
         sync_tree(&partial).with_context(|| format!("cannot sync {}", partial.display()))?;
     }

@@ -38,8 +38,11 @@ impl StockPool {
     /// Takes control of the running pool's node.
     pub async fn connect(work_chain: &WorkChainManifest) -> Result<Self> {
         let (node, network) = (&work_chain.stock_pool_node, work_chain.work_chain.get_network());
-        let mut connection =
-            PeerConnection::connect(node.get_peer_address(), network, USER_AGENT).await?;
+        let mut connection = PeerConnection::connect(node.get_peer_address(), network, USER_AGENT)
+            .await
+            .with_context(|| {
+                format!("cannot connect to {} at {}", node.name, node.get_peer_address())
+            })?;
         let mut tasks = JoinSet::new();
         tasks.spawn(async move { while connection.wait_for_announcement().await.is_ok() {} });
         let border_address = work_chain.border_peer_address;

@@ -4,7 +4,6 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    sync::Arc,
     time::Instant,
 };
 
@@ -30,7 +29,6 @@ use crate::{
 const INVALID_BLOCK_MARKER: &str = "coinbase pays too much";
 
 pub struct WorkNodes {
-    shared: Arc<Shared>,
     launcher: NodeLauncher,
     node_indexes: Vec<usize>,
     nodes: Vec<WorkNode>,
@@ -39,7 +37,13 @@ pub struct WorkNodes {
 }
 
 impl WorkNodes {
-    pub fn new(shared: Arc<Shared>, directory: &Path, host_index: usize) -> Result<Self> {
+    /// Returns once every node has the anchor, unless the run has ended. Call it on the main thread.
+    #[tokio::main(flavor = "current_thread")]
+    pub(in crate::runner) async fn start_nodes(
+        shared: &Shared,
+        directory: &Path,
+        host_index: usize,
+    ) -> Result<Self> {
         let (work_chain, node_indexes) =
             (shared.get_work_chain(), shared.list_local_nodes(host_index));
         let has_pool = node_indexes.contains(&GATEWAY_NODE_INDEX)
@@ -49,16 +53,14 @@ impl WorkNodes {
                 .iter()
                 .any(|it| matches!(shared.plan.get_action(it), Action::StockFork(_)));
         let nodes = work_chain.list_nodes(&node_indexes).into_iter();
-        let nodes = nodes.chain(has_pool.then_some(&work_chain.stock_pool_node)).cloned().collect();
+        let nodes = Vec::from_iter(nodes.chain(has_pool.then_some(&work_chain.stock_pool_node)));
         let launcher = work_chain.create_launcher(directory)?;
-        Ok(Self { shared, launcher, node_indexes, nodes, processes: BTreeMap::new() })
-    }
-
-    pub async fn start_nodes(&mut self) -> Result<()> {
-        let (directory, nodes) = (&self.launcher.network_directory, Vec::from_iter(&self.nodes));
-        let processes = self.shared.get_work_chain().start_nodes(directory, &nodes).await?;
-        self.processes = processes.into_iter().enumerate().collect();
-        Ok(())
+        let mut processes = BTreeMap::new();
+        if !shared.journal.get_past().has_ended {
+            processes
+                .extend(work_chain.start_nodes(directory, &nodes).await?.into_iter().enumerate());
+        }
+        Ok(Self { launcher, node_indexes, nodes: nodes.into_iter().cloned().collect(), processes })
     }
 
     pub fn stop_nodes(&mut self) {
@@ -175,8 +177,12 @@ impl WorkNodes {
 
     /// Records a failure for each of `live_nodes` whose enforcing node lacks its checkpoint, and for
     /// each node whose log shows it off the certified chain.
-    pub async fn check_nodes(&self, live_nodes: &[usize]) -> Result<()> {
-        let (plan, work_chain) = (&self.shared.plan, self.shared.get_work_chain());
+    pub(in crate::runner) async fn check_nodes(
+        &self,
+        shared: &Shared,
+        live_nodes: &[usize],
+    ) -> Result<()> {
+        let (plan, work_chain) = (&shared.plan, shared.get_work_chain());
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         for &node_index in self.node_indexes.iter().filter(|&&index| !plan.is_malicious(index)) {
             let final_only_node =
@@ -184,21 +190,26 @@ impl WorkNodes {
             for node in
                 [&work_chain.enforcing_nodes[node_index].0].into_iter().chain(final_only_node)
             {
-                let mut result = self.check_log(node_index, node);
+                let mut result = self.check_log(shared, node_index, node);
                 if live_nodes.contains(&node_index) {
-                    result = result.and(self.check_tip(node_index, node, deadline).await);
+                    result = result.and(Self::check_tip(shared, node_index, node, deadline).await);
                 }
                 if let Err(error) = result {
                     let message = format!("{}: {error:#}", node.name);
-                    self.shared.journal.record_measurement(Measurement::Failure { message })?;
+                    shared.journal.record_measurement(Measurement::Failure { message })?;
                 }
             }
         }
         Ok(())
     }
 
-    async fn check_tip(&self, node_index: usize, node: &WorkNode, deadline: Instant) -> Result<()> {
-        let pawl = Client::with_timeout(self.shared.get_url(node_index), STATUS_TIMEOUT)?;
+    async fn check_tip(
+        shared: &Shared,
+        node_index: usize,
+        node: &WorkNode,
+        deadline: Instant,
+    ) -> Result<()> {
+        let pawl = Client::with_timeout(shared.get_url(node_index), STATUS_TIMEOUT)?;
         let (client, status) = (node.create_client(), pawl.get_status().await?);
         let pivot = BlockId { height: status.finalized_height, hash: status.finalized_hash };
         while !has_active_block(&client, pivot).await.unwrap_or(false) {
@@ -209,7 +220,7 @@ impl WorkNodes {
             );
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        if node.name == self.shared.get_work_chain().final_only_node.name {
+        if node.name == shared.get_work_chain().final_only_node.name {
             let height = get_tip(&client).await?.height;
             let final_height = pawl.get_status().await?.finalized_height;
             ensure!(
@@ -220,8 +231,8 @@ impl WorkNodes {
         Ok(())
     }
 
-    fn check_log(&self, node_index: usize, node: &WorkNode) -> Result<()> {
-        let (plan, journal) = (&self.shared.plan, &self.shared.journal);
+    fn check_log(&self, shared: &Shared, node_index: usize, node: &WorkNode) -> Result<()> {
+        let (plan, journal) = (&shared.plan, &shared.journal);
         let directory = self.launcher.network_directory.join(get_node_directory(node_index));
         let get_report = |MeasurementRecord { time_us, measurement }| match measurement {
             Measurement::PivotFinalized { pivot, .. } => Some((time_us, pivot)),
