@@ -11,7 +11,7 @@ use pawl_store::StoreResult;
 
 use crate::{
     BitcoinBackend, BlockTransaction, convert_hash,
-    mirror::{Mirror, Validity},
+    mirror::{BlockRecord, Mirror, Validity},
     nodes::Enforcer,
 };
 
@@ -44,6 +44,15 @@ impl InclusionSource for BitcoinBackend {
 }
 
 impl InclusionView<'_> {
+    /// Returns the children of `parent` that are not known to be invalid, newest first.
+    fn list_child_records(&self, parent: &Hash) -> Vec<(Hash, &BlockRecord)> {
+        let tree = &self.mirror.tree;
+        let children = tree.find_block(parent).into_iter().flat_map(|it| tree.iter_children(it));
+        let mut children = Vec::from_iter(children.filter(|it| it.1.validity != Validity::Invalid));
+        children.sort_by_key(|(_, record)| Reverse(record.arrival_index));
+        children
+    }
+
     fn list_resources(&self, hash: &Hash) -> StoreResult<Vec<Resource>> {
         Ok(self.mirror.load_transactions(hash)?.iter().filter_map(get_resource).collect())
     }
@@ -74,11 +83,7 @@ impl InclusionChain for InclusionView<'_> {
 
     /// A child that the node has not connected is left out, and probed if it has transactions.
     fn list_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>> {
-        let tree = &self.mirror.tree;
-        let mut children = Vec::from_iter(
-            tree.find_block(parent).into_iter().flat_map(|it| tree.iter_children(it)),
-        );
-        children.sort_by_key(|(_, record)| Reverse(record.arrival_index));
+        let (tree, mut children) = (&self.mirror.tree, self.list_child_records(parent));
         for (hash, record) in children.iter().rev() {
             if record.validity == Validity::Unknown && record.summary.has_transactions {
                 self.enforcer.borrow_mut().request_probe(*hash);
@@ -91,6 +96,10 @@ impl InclusionChain for InclusionView<'_> {
             pivot_time: tree.get_pivot_time(&hash).unwrap_or_default(),
         });
         Ok(blocks.collect())
+    }
+
+    fn list_stored_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<Hash>> {
+        Ok(self.list_child_records(parent).iter().take(limit).map(|(hash, _)| *hash).collect())
     }
 
     fn execute_side_block(&mut self, hash: &Hash) -> StoreResult<Consumption> {

@@ -10,7 +10,7 @@ pub use final_chain::{BlockInfo, FinalBlockReader};
 use pawl_certificate::{BlockId, Hash, Receipt};
 use pawl_gadget::RESPONSE_TARGET_BYTES;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
-pub(crate) use tree::{BlockSummary, BlockTree, Validity};
+pub(crate) use tree::{BlockRecord, BlockSummary, BlockTree, Validity};
 
 use crate::{BitcoinGenesis, BlockTransaction, RawBlock, ledger::summarize_block};
 

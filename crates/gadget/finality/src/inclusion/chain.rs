@@ -72,6 +72,12 @@ pub trait InclusionChain {
     /// Returns up to `limit` valid children of a live block or the checkpoint, newest first.
     fn list_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>>;
 
+    /// As [`Self::list_children`], to count work. A chain that validates a side block only on demand
+    /// includes those that it has not validated, and starts no validation.
+    fn list_stored_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<Hash>> {
+        Ok(self.list_children(parent, limit)?.iter().map(|child| child.hash).collect())
+    }
+
     /// Executes a live block that is off the pivot chain. Parents are executed before their children.
     fn execute_side_block(&mut self, hash: &Hash) -> StoreResult<Consumption>;
 }

@@ -24,8 +24,7 @@ fn list_subtrees(
 ) -> StoreResult<Vec<Hash>> {
     let mut index = 0;
     while index < blocks.len() && blocks.len() < limit {
-        let children = chain.list_children(&blocks[index], limit - blocks.len())?;
-        blocks.extend(children.iter().map(|child| child.hash));
+        blocks.extend(chain.list_stored_children(&blocks[index], limit - blocks.len())?);
         index += 1;
     }
     Ok(blocks)
@@ -38,7 +37,7 @@ fn split_children(
     limit: usize,
 ) -> StoreResult<(Hash, Vec<Hash>)> {
     let pivot_child = chain.get_pivot_chain().get_timed_block(parent_height + 1)?.0.hash;
-    let children = chain.list_children(&parent_hash, limit + 1)?.into_iter().map(|it| it.hash);
+    let children = chain.list_stored_children(&parent_hash, limit + 1)?.into_iter();
     Ok((pivot_child, children.filter(|hash| *hash != pivot_child).collect()))
 }
 

@@ -109,6 +109,20 @@ fn probes_defeat_a_censor_that_wins_every_race() {
     assert_eq!(reconsidered_count, 0, "a node that serves miners was probed");
 }
 
+/// A probe of a stale block above the checkpoint would stop the pivot time of every later block.
+#[test]
+fn stale_blocks_are_not_probed_without_evidence_of_censorship() {
+    let mut config = create_config(seconds(30), 0);
+    config.base.site_delays = vec![vec![Duration::from_millis(150)]];
+    config.base.traffic.deposits_per_second = 10.0;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(200));
+    let tip_height = get_status(&simulation, 0).tip_height;
+    let outcome = finish_run(simulation);
+    assert!(outcome.report.block_count > tip_height + 30, "few blocks were stale");
+    assert_eq!(outcome.coverage.get_count("blocks_reconsidered"), 0);
+}
+
 /// Pushes a chain on `parent`, with one block for each entry of `validities`.
 fn push_chain(simulation: &mut BitcoinSimulation, parent: BlockId, validities: &[bool]) -> BlockId {
     validities.iter().fold(parent, |parent, is_valid| {
