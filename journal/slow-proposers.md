@@ -27,3 +27,18 @@ Simulator, 6 seeds, with the shorter timer of `faulty-proposers.md`. Mean, and t
 | As it was | 3.8 s, 4.2 s | not measured | 22.1 s, 26.0 s | 21, 59 |
 | **Exempts a backlog older than the slow round plus two thresholds** | 3.8 s, 4.2 s | 4.7 s, 5.0 s | 20.8 s, 25.0 s | 13, 21 |
 | Deleted | 4.1 s, 5.1 s | 6.0 s, 8.4 s | 20.8 s, 25.0 s | 13, 21 |
+
+## A stale proposal is timed out, and then prepared
+
+The exemption above was not enough. In `quorum-loss` on 1,000 processes, the third height after the return lost three rounds and 9 s: the 150 restarted signers prepared each proposal, and the 150 others
+rejected it. `restart-then-malice` lost two rounds in the same way. When between a third and two thirds of the seats find a proposal stale, neither side is a quorum, and the same holds for the next proposer.
+
+A timeout promises nothing, so a signer now times out at once and prepares after two latencies. A quorum of timeouts replaces the proposer as before; otherwise the height costs those two latencies. The exemption is deleted.
+
+| Third rule | `slow`: p99 | `slow`: longest | Half of 30 signers lag, and one round is slow: longest | Its heights with a round change |
+|---|---|---|---|---|
+| Rejects, with the exemption | 3.8 s | 5.2 s | 4.7 s | 3.0 |
+| **Times out, then prepares** | 3.8 s | 5.2 s | 3.6 s | 1.0 |
+| Deleted | 3.8 s (3 seeds) | 5.8 s (3 seeds) | 3.3 s | 0.8 |
+
+Simulator, means of 6 seeds for `slow` and of 8 for the lag. `backlog-slow-cpu` did not reproduce the rejections: it is 13.0 s under both rules.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pawl_adversary::{Activity, Behavior, SignerConfig};
 use pawl_certificate::Announcement;
+use pawl_engine::Message;
 use pawl_sim::{Action, Config, Medium, Outage, Outcome, SignerFaults, Simulation};
 
 const DELAY: Duration = Duration::from_secs(40);
@@ -93,4 +94,33 @@ fn clocks_that_step_back_beyond_the_trusting_period_violate_no_promise() {
         assert_eq!(outcome.faults.get_count("wall_clock_step"), stepped_count as u64);
         assert_eq!(outcome.coverage.get_count("upgrades"), u64::from(version == 1));
     }
+}
+
+/// Half of the signers get blocks late, so the others find the proposal after a slow round
+/// stale (rule A19), although it covers all that a quorum has reported.
+#[test]
+fn lagging_half_does_not_fail_the_proposers_after_a_slow_round() {
+    let count_round_changes = |seed| {
+        let mut config = Config::with_equal_signers(30, Duration::from_secs(10));
+        (config.seed, config.parameters.term_length) = (seed, 1_000_000);
+        config.site_delays = vec![vec![Duration::from_millis(50)]];
+        for (index, node) in config.nodes.iter_mut().enumerate() {
+            node.block_rate = if index == 0 { 5.0 } else { 0.0 };
+        }
+        let mut simulation = Simulation::new(config);
+        simulation.set_frame_filter(Some(Box::new(|now, _, receiver, message| {
+            Some(Duration::from_millis(match message {
+                Message::Chain(_) if receiver >= 15 => 1000,
+                Message::Voter(_) if (30..32).contains(&now.as_secs()) => 250,
+                _ => 0,
+            }))
+        })));
+        simulation.run_for(Duration::from_secs(36));
+        let outcome = simulation.finish();
+        assert_eq!(outcome.list_failures(), Vec::<String>::new());
+        outcome.coverage.get_count("checkpoints_after_round_change")
+    };
+    // Only the slow round's own proposer is skipped later, and it has one height in 30.
+    let counts = [0, 1, 2, 3].map(count_round_changes);
+    assert!(counts.iter().sum::<u64>() <= 6, "{counts:?}");
 }

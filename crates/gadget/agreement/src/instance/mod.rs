@@ -183,17 +183,15 @@ impl Instance {
         {
             return Ok(true);
         }
-        if self.pacemaker.is_proposal_stale(view, chain, &self.rounds)? {
-            debug!(height = self.height, round = self.rounds.round, "rejected a stale proposal");
-            self.rounds.candidate.as_mut().expect("it is stale").verdict = Verdict::Rejected;
-        }
-        if let Some(verdict) = self.validator.validate_candidate(
-            view,
-            chain,
-            &self.rounds,
-            (inclusion, self.pacemaker.get_round_change_count()),
-            outbox,
-        )? {
+        if !self.pacemaker.withholds_prepare(view, chain, &self.rounds, outbox)?
+            && let Some(verdict) = self.validator.validate_candidate(
+                view,
+                chain,
+                &self.rounds,
+                (inclusion, self.pacemaker.get_round_change_count()),
+                outbox,
+            )?
+        {
             let candidate = self.rounds.candidate.as_mut().expect("the verdict is about it");
             candidate.verdict = verdict;
             if verdict == Verdict::Rejected {
