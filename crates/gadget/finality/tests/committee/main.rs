@@ -1,6 +1,7 @@
 //! Sortition, election and the certificate chain, with real signatures.
 
 mod accumulator;
+mod capture;
 mod certificate_chain;
 mod election;
 mod fixture;

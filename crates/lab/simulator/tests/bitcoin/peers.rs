@@ -5,7 +5,10 @@ use std::time::Duration;
 use pawl_bitcoin::{BitcoinMessage, NodeRole, RawBlock, RawTransaction, Request, Response};
 use pawl_bitcoin_model::BlockBuilder;
 use pawl_certificate::{BlockId, Hash, hash_value};
-use pawl_sim::bitcoin::{BitcoinAction, BitcoinSimulation};
+use pawl_sim::{
+    Medium, NodeConfig,
+    bitcoin::{BitcoinAction, BitcoinConfig, BitcoinSimulation},
+};
 
 use crate::{create_config, finish_run, get_status, seconds};
 
@@ -60,4 +63,57 @@ fn flood_of_invalid_messages_costs_the_node_bounded_work_and_delays_no_deposit()
     assert!(get_status(&simulation, 0).finality_lag_ms < 3000);
     let wait = finish_run(simulation).report.compute_excess_wait(10_000_000..);
     assert!(wait.max < 5.0, "{wait:?}");
+}
+
+/// Machine 0 is the only signer, machine 1 an unstaked peer, and machine 2 the miner. Once a minute,
+/// machine 1 offers a block that does not exist, sends its first part, and stays silent.
+fn expect_large_block_to_become_final(sends_first_part: bool) {
+    let mut config = create_config(seconds(3), 0);
+    config.base.nodes.truncate(1);
+    config.base.nodes[0].block_rate = 0.0;
+    config.base.nodes.extend(vec![NodeConfig::create_observer(); 2]);
+    config.base.traffic.deposits_per_second = 0.0;
+    let config = BitcoinConfig::from(config.base);
+    let anchor_height = config.anchor_height;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.apply_action(BitcoinAction::Kill { machine: 2, is_power_loss: false });
+    simulation.run_for(seconds(5));
+    simulation.apply_action(BitcoinAction::Start { machine: 2, disk: Medium::Intact });
+    simulation.run_for(seconds(5));
+    // The process of machine 1 answers no request from now on.
+    simulation.apply_action(BitcoinAction::Pause { machine: 1, duration: seconds(300) });
+    let send_message = |simulation: &mut BitcoinSimulation, message| {
+        simulation.apply_action(BitcoinAction::SendMessage { machine: 0, message });
+        simulation.run_for(Duration::ZERO);
+    };
+    let tip = simulation.get_node(0, NodeRole::Enforcing).get_tip();
+    let block = BlockId { height: tip.height + 1, hash: Hash([1; 32]) };
+    for step in 0..12 {
+        send_message(&mut simulation, BitcoinMessage::Announce { block, parent_hash: tip.hash });
+        simulation.run_for(Duration::from_millis(10));
+        // The test does not know the id of the request.
+        for id in (0..200).rev().filter(|_| sends_first_part && step % 3 == 0) {
+            let response = Response::BlockPart { bytes: vec![0; 4_000_000], is_last: false };
+            send_message(&mut simulation, BitcoinMessage::Response { id, response });
+        }
+        if step == 0 {
+            simulation
+                .apply_action(BitcoinAction::MineLargeBlock { machine: 2, byte_count: 9_000_000 });
+        }
+        simulation.run_for(seconds(20));
+    }
+    let heights = [0, 2].map(|machine| get_status(&simulation, machine).tip_height);
+    assert_eq!(heights, [anchor_height + 1; 2]);
+    assert_eq!(get_status(&simulation, 0).finalized_height, anchor_height + 1);
+}
+
+#[test]
+fn silent_peer_does_not_delay_a_block_that_comes_in_parts() {
+    expect_large_block_to_become_final(false);
+}
+
+#[test]
+#[ignore = "fails: one peer holds the only buffer for a block in parts"]
+fn peer_that_sends_one_part_does_not_block_every_other_large_block() {
+    expect_large_block_to_become_final(true);
 }

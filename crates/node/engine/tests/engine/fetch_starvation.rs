@@ -1,0 +1,111 @@
+//! Unstaked peers must not keep a signer from fetching the blocks of an unstaked miner (rules S4 and S7).
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_engine::*;
+
+use crate::{network::*, raw_peers::*};
+
+const MINER: usize = 1;
+
+/// Node 0 signs, and node 1 mines. The round trip is 100 ms, and the delay holds 60 blocks.
+fn create_network() -> Network {
+    let mut network = Network::with_fake_signatures();
+    let parameters = &mut network.genesis.parameters;
+    (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 30_000);
+    network.link_delay = Duration::from_millis(50);
+    for hash_rate in [0.0, 2.0 * DIFFICULTY as f64] {
+        network.add_node(|config| config.hash_rate = hash_rate);
+    }
+    network.run_for(60.0);
+    assert!(network.get_status(0).checkpoint_height > 0);
+    network
+}
+
+/// Calls `run_step` until 2 s, 2 s in which the nodes' frames are lost, and 120 s have passed.
+/// Finality must advance in the last 30 s.
+fn expect_finality_after_frame_loss(network: &mut Network, mut run_step: impl FnMut(&mut Network)) {
+    let mut start_height = 0;
+    for (seconds, drops_frames) in [(2, false), (2, true), (90, false), (30, false)] {
+        start_height = network.get_status(0).checkpoint_height;
+        network.drops_frames = drops_frames;
+        let end = network.now + Duration::from_secs(seconds);
+        while network.now < end {
+            run_step(network);
+        }
+    }
+    let (signer, miner) = (network.get_status(0), network.get_status(MINER));
+    assert!(
+        signer.checkpoint_height > start_height && signer.tip_height + 4 >= miner.tip_height,
+        "{} checkpoints in the last 30 s; the signer's tip_height is {}, the miner's {}",
+        signer.checkpoint_height - start_height,
+        signer.tip_height,
+        miner.tip_height,
+    );
+}
+
+/// Each of `link_count` links announces one header with an unknown parent every 50 ms.
+fn run_repeated_announcements(link_count: usize) {
+    let mut network = create_network();
+    let mut peers = RawPeers::new(&mut network);
+    let links = Vec::from_iter((0..link_count).map(|_| peers.open_link(&mut network, 0, None)));
+    let orphan = create_block(BlockId { height: 1 << 20, hash: Hash([1; 32]) }, &[], Vec::new());
+    expect_finality_after_frame_loss(&mut network, |network| {
+        links.iter().for_each(|link| link.send_message(network, create_announcement(&orphan)));
+        collect_messages(network, 0.05);
+    });
+}
+
+#[test]
+fn signer_fetches_missed_blocks_beside_39_links_with_open_offers() {
+    run_repeated_announcements(39);
+}
+
+/// The limit on untrusted links with offers must not cancel each download before its response.
+#[test]
+#[ignore = "fails: the eviction of offers cancels the download"]
+fn signer_fetches_missed_blocks_beside_41_links_with_open_offers() {
+    run_repeated_announcements(41);
+}
+
+/// Every 200 ms, two new links announce a child of the signer's tip with a false height: near that
+/// tip, and near the miner's. They send a wrong body, and do not answer the request for headers.
+///
+/// That request is not deferred, and defers every untrusted offer within 32 heights.
+#[test]
+#[ignore = "fails: no timeout bounds the deferral of an offer"]
+fn silent_peers_do_not_defer_an_honest_offer_forever() {
+    let mut network = create_network();
+    let mut peers = RawPeers::new(&mut network);
+    let (mut links, mut step_index) = (VecDeque::new(), 0);
+    let transfer = network.create_transfer(1000, 1);
+    expect_finality_after_frame_loss(&mut network, |network| {
+        let tips = [0, MINER].map(|index| network.engines[index].get_dag().get_tip());
+        for (tip, offset) in tips.iter().zip([0, 4]) {
+            let parent = BlockId { height: tip.height / 16 * 16 + 20, hash: tips[0].hash };
+            let body = vec![network.create_transfer(offset + step_index % 4, 1)];
+            let header = create_block(parent, &[], body).header;
+            let announcement = Announcement { header, short_ids: vec![8 * step_index + offset] };
+            let link = peers.open_link(network, 0, None);
+            link.send_message(network, DagMessage::Announce(Arc::new(announcement)));
+            links.push_back(link);
+            for (link, message) in collect_messages(network, 0.0) {
+                if let Message::Chain(DagMessage::Request {
+                    id,
+                    request: Request::BlockTransactions { .. },
+                }) = message
+                {
+                    let response = Response::BlockTransactions(vec![transfer.clone()]);
+                    link.send_message(network, DagMessage::Response { id, response });
+                    network.run_for(0.0);
+                }
+            }
+        }
+        step_index += 1;
+        while links.len() > 6 {
+            links.pop_front().unwrap().close(network);
+        }
+        network.run_for(0.2);
+    });
+}

@@ -1,0 +1,76 @@
+//! Inbound connections whose messages a test writes and reads itself.
+
+use std::{mem, net::SocketAddr};
+
+use pawl_certificate::hash_value;
+use pawl_engine::*;
+
+use crate::network::*;
+
+/// A connection to node `node_index`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct RawLink {
+    pub node_index: usize,
+    pub connection: ConnectionId,
+}
+
+impl RawLink {
+    pub fn send_message(self, network: &mut Network, message: impl Into<Message>) {
+        let input = Input::Received { connection: self.connection, messages: vec![message.into()] };
+        network.queue_input(self.node_index, input);
+    }
+
+    pub fn close(self, network: &mut Network) {
+        network.queue_input(self.node_index, Input::Disconnected { connection: self.connection });
+    }
+}
+
+pub struct RawPeers {
+    pub hello: Hello,
+    connection_count: u64,
+}
+
+impl RawPeers {
+    /// The peers do not subscribe, and advertise an address that no node dials.
+    pub fn new(network: &mut Network) -> Self {
+        network.sybil_outputs = Some(Vec::new());
+        let advertised_address = SocketAddr::from(([0, 0, 0, 0], 1));
+        let hello = Hello { advertised_address, is_relay: false, ..network.create_hello() };
+        Self { hello, connection_count: 0 }
+    }
+
+    /// Connects to node `node_index`, as the signer with `key_index` if that is set.
+    pub fn open_link(
+        &mut self,
+        network: &mut Network,
+        node_index: usize,
+        key_index: Option<usize>,
+    ) -> RawLink {
+        let connection = ConnectionId(FIRST_SYBIL_CONNECTION + self.connection_count);
+        self.connection_count += 1;
+        let identity = key_index.map_or(connection.0, |index| index as u64);
+        let node_id = NodeId(hash_value("pawl/test-raw-peer", &identity).0);
+        let address = self.hello.advertised_address;
+        let address_record =
+            key_index.map(|it| network.create_address_record(it, node_id, address));
+        let input = Input::Connected { connection, node_id, address, is_outbound: false };
+        network.queue_input(node_index, input);
+        let link = RawLink { node_index, connection };
+        let hello = Hello { address_record, ..self.hello.clone() };
+        link.send_message(network, LinkMessage::Hello(Box::new(hello)));
+        link
+    }
+}
+
+/// Runs `network` for `seconds`, and returns what its nodes have sent on raw links.
+pub fn collect_messages(network: &mut Network, seconds: f64) -> Vec<(RawLink, Message)> {
+    network.run_for(seconds);
+    let mut received = Vec::new();
+    for (node_index, output) in mem::take(network.sybil_outputs.as_mut().unwrap()) {
+        if let Output::Send { connection, messages } = output {
+            let link = RawLink { node_index, connection };
+            received.extend(messages.into_iter().map(|message| (link, message)));
+        }
+    }
+    received
+}
