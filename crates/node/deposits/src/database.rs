@@ -17,6 +17,10 @@ pub(crate) const INTERNAL_TRANSFERS_TABLE: &str = "pawl_internal_transfers";
 
 pub(crate) const TRANSFER_TABLES: [&str; 2] = [CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE];
 
+/// The columns of a table of transfers, without `id`.
+pub(crate) const INSERTED_COLUMNS: &str = "transaction_hash, checkpoint_height, receipt_index, \
+    sender, recipient, amount, memo, output_index, certified_at";
+
 /// The `transaction_hash` and `output_index` that identify a row of a table of transfers.
 pub(crate) type TransferKey = (Hash, u32);
 

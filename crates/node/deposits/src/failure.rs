@@ -15,6 +15,10 @@ const TEMPORARY_SQL_STATES: [&str; 8] = ["08", "25006", "25P03", "40", "53", "55
 
 fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
     use ErrorCode::*;
+    // A write of `COPY` wraps its error, and `source` skips the wrapped one.
+    if let Some(inner) = cause.downcast_ref().and_then(std::io::Error::get_ref) {
+        return is_temporary_cause(inner);
+    }
     if let Some(error) = cause.downcast_ref::<postgres::Error>() {
         return match error.code() {
             Some(state) => {

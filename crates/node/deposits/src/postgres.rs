@@ -1,12 +1,13 @@
 //! Credits in a PostgreSQL database.
 //!
 //! A connection pool may run each transaction in another session, so this module uses no session
-//! state: settings are local to the transaction, and statements are unnamed.
+//! state: settings are local to the transaction, and no statement outlives it.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, io::Write};
 
 use anyhow::{Context, Result, ensure};
 use pawl_api::Deposit;
+use pawl_certificate::Receipt;
 use postgres::{
     Client, Row,
     types::{ToSql, Type},
@@ -14,8 +15,8 @@ use postgres::{
 
 use crate::{
     database::{
-        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey,
-        format_certified_time, get_transfer_key,
+        CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
+        TransferKey, format_certified_time, get_transfer_key,
     },
     postgres_connection::connect_client,
 };
@@ -148,6 +149,24 @@ impl PostgresDatabase {
         Ok(self.client.batch_execute(&format!("ALTER TABLE {table} {ADD_VERSION_3_COLUMNS}"))?)
     }
 
+    /// Inserts all `transfers`. The server parses some while the next ones are formatted.
+    fn copy_transfers(&mut self, table: &str, transfers: &[&Deposit]) -> Result<()> {
+        let mut writer =
+            self.client.copy_in(&format!("COPY {table} ({INSERTED_COLUMNS}) FROM STDIN"))?;
+        for transfer @ Deposit { receipt, checkpoint_height, index, .. } in transfers {
+            let Receipt { transaction_hash, sender, recipient, amount, memo, .. } = receipt;
+            let (memo, output_index) = (const_hex::encode(memo), get_transfer_key(transfer).1);
+            let time = format_certified_time(transfer).unwrap_or(r"\N".into());
+            writeln!(
+                writer,
+                "{transaction_hash}\t{checkpoint_height}\t{index}\t{sender}\t{recipient}\t{amount}\t\
+                 \\\\x{memo}\t{output_index}\t{time}"
+            )?;
+        }
+        writer.finish()?;
+        Ok(())
+    }
+
     fn query_keys(
         &mut self,
         statement: &str,
@@ -236,9 +255,12 @@ impl Database for PostgresDatabase {
         transfers: &[&Deposit],
         conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>> {
+        if conflict_clause.is_empty() {
+            self.copy_transfers(table, transfers)?;
+            return Ok(transfers.iter().copied().map(get_transfer_key).collect());
+        }
         let statement = format!(
-            "INSERT INTO {table} (transaction_hash, checkpoint_height, receipt_index, sender,
-                 recipient, amount, memo, output_index, certified_at)
+            "INSERT INTO {table} ({INSERTED_COLUMNS})
              SELECT * FROM unnest($1, $2, $3, $4, $5, $6::numeric[], $7, $8, $9::timestamptz[])
              {conflict_clause}
              RETURNING transaction_hash, output_index"

@@ -15,8 +15,8 @@ use rusqlite::{Connection, ErrorCode, params, params_from_iter};
 
 use crate::{
     database::{
-        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey,
-        format_certified_time, get_transfer_key,
+        CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
+        TransferKey, format_certified_time, get_transfer_key,
     },
     watchdog::OPERATION_TIMEOUT,
 };
@@ -198,9 +198,7 @@ impl Database for SqliteDatabase {
         conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>> {
         let mut statement = self.connection.prepare_cached(&format!(
-            "INSERT INTO {table} (transaction_hash, checkpoint_height, receipt_index, sender,
-                 recipient, amount, memo, output_index, certified_at)
-             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) {conflict_clause}"
+            "INSERT INTO {table} ({INSERTED_COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) {conflict_clause}"
         ))?;
         let mut inserted = HashSet::new();
         for transfer @ Deposit { receipt, checkpoint_height, index, .. } in transfers {
