@@ -125,16 +125,16 @@ impl EngineHandle {
     }
 
     /// As [`Self::read_view`], but without a wait for the event loop if a recent view gives a result
-    /// that `is_permanent`, which means that no later checkpoint can contradict it.
+    /// that `is_sufficient` accepts. Its second argument says whether the view has the newest checkpoint.
     pub async fn read_final_data<T: Send + 'static>(
         &self,
         answer: impl Fn(&NodeView) -> QueryResult<T> + Clone + Send + 'static,
-        is_permanent: impl FnOnce(&T) -> bool,
+        is_sufficient: impl FnOnce(&T, bool) -> bool,
     ) -> Result<T, RpcError> {
-        if let Some(view) = self.client.views.find_kept_view() {
+        if let Some((view, is_newest)) = self.client.views.find_kept_view() {
             let answer = answer.clone();
             match self.caller.run_job(move || answer(&view)).await {
-                Ok(result) if is_permanent(&result) => return Ok(result),
+                Ok(result) if is_sufficient(&result, is_newest) => return Ok(result),
                 // The new view repeats a store error.
                 _ => {}
             }

@@ -63,10 +63,11 @@ impl DepositScan {
     /// Also returns whether the scan reached the end of the final ledger.
     async fn advance(&mut self, handle: &EngineHandle) -> Result<(DepositPage, bool), RpcError> {
         let scan = self.clone();
-        let is_permanent =
-            |(page, is_complete): &(DepositPage, bool)| !is_complete || !page.deposits.is_empty();
+        let is_sufficient = |(page, is_complete): &(DepositPage, bool), is_newest| {
+            !is_complete || (is_newest && !page.deposits.is_empty())
+        };
         let (page, is_complete) =
-            handle.read_final_data(move |view| scan.read_page(view), is_permanent).await?;
+            handle.read_final_data(move |view| scan.read_page(view), is_sufficient).await?;
         self.cursor = Some(page.next_cursor);
         Ok((page, is_complete))
     }
@@ -226,7 +227,9 @@ pub(crate) async fn get_checkpoints(
     loop {
         let parameters = parameters.clone();
         let read_page = move |view: &NodeView| read_checkpoints(view, &parameters);
-        let result = handle.read_final_data(read_page, |page| !page.checkpoints.is_empty()).await;
+        let is_sufficient =
+            |page: &CheckpointPage, is_newest| is_newest && !page.checkpoints.is_empty();
+        let result = handle.read_final_data(read_page, is_sufficient).await;
         let can_improve =
             result.as_ref().map_or_else(is_temporary, |page| page.checkpoints.is_empty());
         if !can_improve || Instant::now() >= deadline {

@@ -116,7 +116,7 @@ pub(crate) async fn get_receipts(
     let read_page = move |view: &NodeView| {
         load_receipt_page(view, &load_certificate(view, height)?, index.unwrap_or(0))
     };
-    handle.read_final_data(read_page, |_| true).await
+    handle.read_final_data(read_page, |_, _| true).await
 }
 
 pub(crate) fn get_committee(

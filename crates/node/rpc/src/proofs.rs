@@ -24,7 +24,7 @@ pub(crate) async fn get_deposit_proof(
 ) -> Result<DepositProof, RpcError> {
     loop {
         let read = move |view: &NodeView| find_proof(view, &hash, output_index, trusted_term);
-        if let Some(proof) = handle.read_final_data(read, Option::is_some).await? {
+        if let Some(proof) = handle.read_final_data(read, |proof, _| proof.is_some()).await? {
             return Ok(proof);
         }
         // Succeeds only if the transaction became final after the view was created.
@@ -59,10 +59,21 @@ fn find_proof(
     };
     let height = position.checkpoint_height;
     let certificate = load_certificate(view, height)?;
-    let receipts = iter_receipts(view, &certificate, first_index)?;
-    let index = select_output(view, receipts, hash, output_index)?;
+    require_retained(&view.status, height)?;
+    let index = match output_index {
+        Some(_) => select_output(
+            view,
+            iter_receipts(view, &certificate, first_index)?,
+            hash,
+            output_index,
+        )?,
+        None => first_index,
+    };
     let (receipt, path) =
         VerifiedChunk::load(&*view.snapshot, &certificate.checkpoint, index)?.into_proof(index);
+    if receipt.transaction_hash != *hash {
+        return Err(report_corruption(format!("receipt {hash}")));
+    }
 
     let term = view.compute_term(height);
     let trusted_term = trusted_term.unwrap_or(term);

@@ -70,15 +70,15 @@ impl ViewSource {
         send_request(&self.requests, |reply| reply).await
     }
 
-    /// Returns the kept view, if it has every checkpoint that the node has reported.
-    pub fn find_kept_view(&self) -> Option<Arc<NodeView>> {
+    /// Returns the kept view, and whether it has every checkpoint that the node has reported.
+    pub fn find_kept_view(&self) -> Option<(Arc<NodeView>, bool)> {
         self.state.is_kept_view_used.store(true, Ordering::Relaxed);
         let kept_view = self.state.lock_kept_view();
         let KeptView { view, requested_at, finality_changes } = kept_view.as_ref()?;
         let staleness =
             Duration::from_millis(view.status.staleness_ms?) + requested_at.elapsed().ok()?;
         let is_unchanged = finality_changes.has_changed().is_ok_and(|has_changed| !has_changed);
-        (is_unchanged && staleness <= MAX_STALENESS && view.is_trusted).then(|| view.clone())
+        (staleness <= MAX_STALENESS && view.is_trusted).then(|| (view.clone(), is_unchanged))
     }
 }
 

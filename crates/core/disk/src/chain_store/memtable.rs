@@ -1,9 +1,16 @@
 //! The rows of one log file, in memory, with every version of each.
 
-use std::{collections::BTreeSet, ops::Bound, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    ops::Bound,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use hashbrown::{HashTable, hash_table::Entry};
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use pawl_store::StoreResult;
 
 use super::{
@@ -14,6 +21,8 @@ use super::{
 
 /// The keys that a scan visits while it holds the lock that a write needs.
 const KEYS_PER_LOCK: usize = 256;
+/// The rows that a write inserts before waiting readers get the lock. A checkpoint can have 400,000.
+const ROWS_PER_LOCK: usize = 1024;
 /// The rows that a scan reads ahead.
 const PREFETCH_BYTES: usize = 512;
 const NO_PREVIOUS_VERSION: u32 = u32::MAX;
@@ -97,6 +106,8 @@ pub(super) struct Memtable {
     pub log_file: FileReference,
     hasher: KeyHasher,
     rows: RwLock<Rows>,
+    /// The length of the arena after the last complete batch.
+    committed_bytes: AtomicUsize,
     /// Built by scans, so that a table that is never scanned pays nothing for order.
     sorted_keys: Vec<Mutex<SortedKeys>>,
 }
@@ -110,14 +121,19 @@ impl Memtable {
             log_file: Arc::new(FileId::Log(log_number)),
             hasher,
             rows: RwLock::new(Rows { arena: Arena::default(), tables, live_value_bytes: 0 }),
+            committed_bytes: AtomicUsize::new(0),
             sorted_keys: (0..table_count).map(|_| Mutex::default()).collect(),
         }
     }
 
-    /// Inserts the rows of one batch, which readers see all at once.
+    /// Inserts the rows of one batch, which readers see all at once. Calls must not overlap.
     pub fn insert_rows<'a>(&self, rows: impl Iterator<Item = (TableId, Row<'a>)>) {
-        let Rows { arena, tables, live_value_bytes } = &mut *self.rows.write();
-        for (table, row) in rows {
+        let mut guard = self.rows.write();
+        for (row_count, (table, row)) in (1..).zip(rows) {
+            if row_count % ROWS_PER_LOCK == 0 {
+                RwLockWriteGuard::bump(&mut guard);
+            }
+            let Rows { arena, tables, live_value_bytes } = &mut *guard;
             let TableIndex { slots, first_offsets } = &mut tables[usize::from(table)];
             let offset = u32::try_from(arena.0.len()).expect("a memtable is smaller than 4 GiB");
             let short_hash = self.hasher.hash_key(row.key) as u32;
@@ -140,11 +156,12 @@ impl Memtable {
             row.encode(&mut arena.0);
             *live_value_bytes += row.count_external_bytes();
         }
+        self.committed_bytes.store(guard.arena.0.len(), Ordering::Release);
     }
 
-    /// Returns the length of the arena. As `visible_bytes`, it selects the current versions.
+    /// Returns the length of the complete batches. As `visible_bytes`, it selects the current versions.
     pub fn count_bytes(&self) -> usize {
-        self.rows.read().arena.0.len()
+        self.committed_bytes.load(Ordering::Acquire)
     }
 
     pub fn get_value(

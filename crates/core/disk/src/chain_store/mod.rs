@@ -121,10 +121,10 @@ impl DiskStore {
         self.writer.join_threads();
     }
 
-    /// Returns a reader that also sees later batches in the active memtable.
     fn create_reader(&self) -> VersionReader {
         let shared = self.writer.shared.clone();
-        VersionReader { version: shared.get_version(), shared, visible_bytes: usize::MAX }
+        let version = shared.get_version();
+        VersionReader { visible_bytes: version.active.count_bytes(), version, shared }
     }
 }
 
@@ -158,7 +158,6 @@ impl Store for DiskStore {
     }
 
     fn create_snapshot(&self) -> Snapshot {
-        let reader = self.create_reader();
-        Arc::new(VersionReader { visible_bytes: reader.version.active.count_bytes(), ..reader })
+        Arc::new(self.create_reader())
     }
 }

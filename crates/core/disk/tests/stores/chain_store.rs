@@ -62,16 +62,25 @@ fn run_with_three_index_levels_returns_every_row() {
 
 #[test]
 fn concurrent_readers_see_whole_batches() {
+    check_batch_atomicity(50, 3000, 4096);
+}
+
+#[test]
+fn readers_that_interrupt_a_large_batch_see_none_of_it() {
+    check_batch_atomicity(5000, 60, 8 << 20);
+}
+
+fn check_batch_atomicity(key_count: u16, batch_count: u32, memtable_bytes: usize) {
     let directory = tempdir().unwrap();
     let (store, is_finished) =
-        (open_store(directory.path(), 4096).unwrap(), AtomicBool::new(false));
+        (open_store(directory.path(), memtable_bytes).unwrap(), AtomicBool::new(false));
     thread::scope(|scope| {
         scope.spawn(|| {
             while !is_finished.load(Relaxed) {
                 let rows = store.scan(Table::Accounts, &[], usize::MAX).unwrap();
                 assert!(
                     rows.is_empty()
-                        || (rows.len() == 50
+                        || (rows.len() == usize::from(key_count)
                             && rows.iter().all(|row| row.1[4..8] == rows[0].1[4..8]))
                 );
             }
@@ -81,10 +90,14 @@ fn concurrent_readers_see_whole_batches() {
                 store.sync().unwrap();
             }
         });
-        for version in 0..3000_u32 {
+        for version in 0..batch_count {
             let mut batch = Batch::default();
-            for key in 0..50_u8 {
-                batch.put(Table::Accounts, &[key], &vec![version; if key == 7 { 200 } else { 1 }]);
+            for key in 0..key_count {
+                batch.put(
+                    Table::Accounts,
+                    &key.to_be_bytes(),
+                    &vec![version; if key == 7 { 200 } else { 1 }],
+                );
             }
             store.write(batch).unwrap();
             thread::yield_now();
