@@ -18,10 +18,11 @@ of the earlier tests, no download lasts long enough to be cancelled.
 | I1 | Locks fill the 16 pairings of each honest block, and one block names a lock of a worse rank | Defense starts after 31 s | | The monitor counts only a sender's first lock, and none of a contested key | `pairing_flood.rs` |
 | I2 | I1 with a censor of 70% | A deposit is not final after 900 s | 212 s without the named lock | One transaction that no block consumes leaves no honest block sufficient (I6) | `pairing_flood.rs` |
 | I3 | As I1, but the signer holds a transfer, and the miner a lock with its nonce | Defense starts after 31 s | | The miner refuses the transfer (L14) | `pairing_flood.rs` |
+| I4 | As I1, with transfers that a pending transfer funds, in bodies of 8 KiB | Defense starts after 91 s | | The monitor omits such transfers, and a miner includes them | `funded_flood.rs` |
 | B1 | A peer sends one part of a block that does not exist, once a minute | The signer lacks an honest block of 9 MB after 240 s | Final without the part | One buffer assembles the blocks of all peers | `crates/lab/simulator/tests/bitcoin/peers.rs` |
 | D1 | 20% of the table isolates honest keys for two terms, while C19 omits 4.5 times the table | 108 seats; 44% of the table is suspended | | The cap of C16 counts the omitted stake | `crates/gadget/finality/tests/committee/capture.rs` |
 
-The idea of I1, a difference between the signer's template and the miner's at the limit of pairings, came from the specification alone. Its transactions, I2 and I3 were worked out after reading the code.
+The idea of I1, a difference between the signer's template and the miner's at the limit of pairings, came from the specification alone. Its transactions, and I2 to I4, were worked out after reading the code.
 
 ## Attacks that failed
 
@@ -36,7 +37,6 @@ The idea of I1, a difference between the signer's template and the miner's at th
 - **S7.** Members that deliver slowly hold a turn for 2 s instead of 400 ms. With two links per key, a new node might then gain nothing on the chain.
 - **S7.** 500 idle links that have waited longer than the miner could each take a turn of 400 ms before it. A member could apply P3 to trusted links.
 - **N3.** A page that arrives during another page's verification is dropped. Five old manifests end the priority of snapshot sync.
-- **I1.** The monitor omits transfers that a pending transfer funds, and a miner includes them. A flood that fills blocks with those might repeat I1.
 - **B13, C19.** On a Bitcoin-family chain, a key can enter the table with one seat's share and then shrink, so the same coins admit many small keys. C18 should still limit them.
 - **B14.** The buffer for certified blocks has the defect of B1.
 
