@@ -200,6 +200,10 @@ impl CheckpointChain {
         Ok(())
     }
 
+    pub(crate) fn is_computing_state_root(&self) -> bool {
+        self.state_root.is_computing()
+    }
+
     pub(crate) fn get_snapshot_archive(&self) -> &Archive {
         &self.state_root.archive
     }

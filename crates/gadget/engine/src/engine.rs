@@ -77,12 +77,12 @@ impl<B: ChainBackend> Gadget<B> {
         let (store, scheme) = (&config.store, &config.scheme);
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
         check_identity(&**store, genesis.chain_id)?;
-        complete_installation::<B>(&**store)?;
+        complete_installation::<B>(&config)?;
         let mut backend = open_backend(&mut rng)?;
         let checkpoints = CheckpointChain::open::<B>(genesis, &config, now)?;
         let height_context = checkpoints.election.get_context();
         backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
-        let history = History::new(&config, genesis, &checkpoints, B::HAS_SNAPSHOTS);
+        let history = History::open(&config, genesis, &checkpoints, B::HAS_SNAPSHOTS)?;
         let view = &LinkView(&checkpoints, &backend);
         let mut links =
             LinkManager::open(now, config.links, store.clone(), scheme.clone(), view, &mut rng)?;

@@ -7,59 +7,54 @@ use borsh::BorshSerialize;
 use pawl_certificate::{Certificate, Checkpoint};
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
-use tracing::warn;
 
 use crate::{
-    ChainBackend, CheckpointChain, Context, EngineError, Event, GadgetConfig, GadgetGenesis,
-    Message, SnapshotMessage, count_bytes, estimate_response_cost,
+    ChainBackend, CheckpointChain, Context, EngineError, GadgetConfig, GadgetGenesis, Message,
+    SnapshotMessage, count_bytes, estimate_response_cost,
     pruner::Pruner,
-    snapshot::{PageVerdict, SnapshotSync, answer_request, install_snapshot},
+    snapshot::{PageVerdict, Restorer, SnapshotSync, answer_request},
 };
 
 /// A dialed peer that has pruned the next checkpoint is replaced, once it had this long to name others.
 const MIN_PRUNED_LINK_AGE: Duration = Duration::from_secs(5);
 
-/// A snapshot sync, and what opens the checkpoints again after it.
-struct Restoration<M> {
-    sync: SnapshotSync<M>,
-    config: GadgetConfig,
-    genesis: GadgetGenesis,
-}
-
 pub(crate) struct History<M> {
     pruner: Option<Pruner>,
-    /// Ends with the first checkpoint that the node executes.
-    restoration: Option<Box<Restoration<M>>>,
+    restorer: Option<Box<Restorer<M>>>,
     /// The certified height at which a peer last said that it has pruned the next one.
     unserved_height: Option<u64>,
 }
 
 impl<M: BorshSerialize + Clone> History<M> {
-    pub fn new(
+    pub fn open(
         config: &GadgetConfig,
         genesis: &GadgetGenesis,
         checkpoints: &CheckpointChain,
         has_snapshots: bool,
-    ) -> Self {
-        let is_restorable = has_snapshots && checkpoints.get_executed().height == 0;
-        let restoration = (is_restorable && config.retention.is_some()).then(|| {
-            let sync = SnapshotSync::new(config, checkpoints.get_committee().clone());
-            Box::new(Restoration { sync, config: config.clone(), genesis: genesis.clone() })
-        });
-        Self { pruner: config.retention.map(Pruner::new), restoration, unserved_height: None }
+    ) -> StoreResult<Self> {
+        let open_restorer =
+            |retention| Restorer::open(config, genesis, retention, checkpoints).map(Box::new);
+        let restorer = config.retention.filter(|_| has_snapshots).map(open_restorer).transpose()?;
+        Ok(Self { pruner: config.retention.map(Pruner::new), restorer, unserved_height: None })
+    }
+
+    fn get_sync(&self) -> Option<&SnapshotSync<M>> {
+        self.restorer.as_ref()?.sync.as_ref()
+    }
+
+    fn get_sync_mut(&mut self) -> Option<&mut SnapshotSync<M>> {
+        self.restorer.as_mut()?.sync.as_mut()
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        let sync_deadline = self.restoration.as_ref().and_then(|it| it.sync.get_deadline());
+        let sync_deadline = self.get_sync().and_then(SnapshotSync::get_deadline);
         sync_deadline.into_iter().chain(self.pruner.as_ref().and_then(|it| it.deadline)).min()
     }
 
     /// Returns why the node does not fetch or get the next checkpoint, if it knows a reason.
     pub fn describe_delay(&self, context: &Context<M>) -> Option<String> {
-        if let Some(restoration) = &self.restoration
-            && restoration.sync.is_progressing(context.now)
-        {
-            return Some(restoration.sync.describe_progress());
+        if let Some(sync) = self.get_sync().filter(|sync| sync.is_progressing(context.now)) {
+            return Some(sync.describe_progress());
         }
         let height =
             self.unserved_height.filter(|it| *it == context.checkpoints.get_certified_height())?;
@@ -72,8 +67,8 @@ impl<M: BorshSerialize + Clone> History<M> {
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
-        if let Some(restoration) = &mut self.restoration {
-            restoration.sync.remove_peer(connection);
+        if let Some(sync) = self.get_sync_mut() {
+            sync.remove_peer(connection);
         }
     }
 
@@ -84,7 +79,7 @@ impl<M: BorshSerialize + Clone> History<M> {
         message: SnapshotMessage,
     ) -> StoreResult<()> {
         let Context { now, checkpoints, peers, .. } = context;
-        match (message, &mut self.restoration) {
+        match (message, self.get_sync_mut()) {
             (SnapshotMessage::Request { id, request }, _) => {
                 if peers.charge_quota(*now, connection, Quota::Requests, Duration::ZERO) {
                     let response = Box::new(answer_request(checkpoints, request)?);
@@ -96,8 +91,8 @@ impl<M: BorshSerialize + Clone> History<M> {
                     );
                 }
             }
-            (SnapshotMessage::Response { id, response }, Some(restoration)) => {
-                restoration.sync.handle_response(context, connection, id, *response)?;
+            (SnapshotMessage::Response { id, response }, Some(sync)) => {
+                sync.handle_response(context, connection, id, *response)?;
             }
             (SnapshotMessage::Response { .. }, None) => {}
             (SnapshotMessage::Pruned { first_retained_height }, _) => {
@@ -122,7 +117,7 @@ impl<M: BorshSerialize + Clone> History<M> {
         context: &mut Context<M>,
         verdict: PageVerdict,
     ) -> StoreResult<()> {
-        self.restoration.as_mut().map_or(Ok(()), |it| it.sync.handle_verdict(context, verdict))
+        self.get_sync_mut().map_or(Ok(()), |sync| sync.handle_verdict(context, verdict))
     }
 
     /// Continues the snapshot sync, and returns whether certificates and blocks must wait for it.
@@ -131,41 +126,21 @@ impl<M: BorshSerialize + Clone> History<M> {
         context: &mut Context<M>,
         has_new_status: bool,
     ) -> StoreResult<bool> {
-        let checkpoints = &context.checkpoints;
-        let is_over = checkpoints.get_executed().height > 0 || checkpoints.is_halted();
-        if let Some(restoration) = self.restoration.take_if(|_| is_over) {
-            restoration.sync.abandon_download()?;
-        }
-        let Some(Restoration { sync, .. }) = self.restoration.as_deref_mut() else {
-            return Ok(false);
-        };
+        self.restorer.as_mut().map_or(Ok(()), |restorer| restorer.update_sync(context))?;
+        let Some(sync) = self.get_sync_mut() else { return Ok(false) };
         if has_new_status {
             sync.schedule_pass();
         }
         sync.advance(context);
-        Ok(sync.is_progressing(context.now))
+        Ok(context.checkpoints.get_executed().height == 0 && sync.is_progressing(context.now))
     }
 
-    /// Installs a complete snapshot durably. Returns the checkpoints that continue from it, and the
-    /// certificate of its root.
+    /// See [`Restorer::install_snapshot`].
     pub fn install_snapshot<B: ChainBackend>(
         &mut self,
         context: &mut Context<M>,
     ) -> Result<Option<(CheckpointChain, Certificate)>, EngineError> {
-        let restoration = self.restoration.as_deref_mut();
-        let restoration = restoration.filter(|_| context.checkpoints.get_executed().height == 0);
-        let Some(Restoration { sync, config, genesis }) = restoration else { return Ok(None) };
-        let Some(manifest) = sync.take_snapshot() else { return Ok(None) };
-        let height = manifest.get_height();
-        if !install_snapshot::<B>(&*config.store, &manifest)? {
-            warn!(height, "the snapshot is too close to the start of protocol version 3");
-            return Ok(None);
-        }
-        config.store.sync()?;
-        let checkpoints = CheckpointChain::open::<B>(genesis, config, context.now)?;
-        self.restoration = None;
-        context.emit_event(Event::SnapshotInstalled { height });
-        Ok(Some((checkpoints, manifest.root_certificate)))
+        self.restorer.as_mut().map_or(Ok(None), |restorer| restorer.install_snapshot::<B>(context))
     }
 
     /// Runs a step of the pruner if `is_tick` or its deadline has passed.

@@ -12,7 +12,7 @@ use pawl_store::{Batch, StoreError, StoreResult, Table};
 use crate::{ChainBackend, CheckpointChain};
 
 /// The stored snapshots are at most two terms old, and a node that restores one needs what follows it.
-const MIN_RETAINED_TERMS: u64 = 3;
+pub(crate) const MIN_RETAINED_TERMS: u64 = 3;
 /// A step takes no further checkpoint after this many checkpoints or receipts.
 const MAX_CHECKPOINTS_PER_STEP: u64 = 256;
 const MAX_RECEIPTS_PER_STEP: u32 = 4096;

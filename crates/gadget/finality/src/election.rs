@@ -157,8 +157,9 @@ impl TermStartState {
         batch.put(Table::Metadata, PROGRESS_KEY, &progress);
         batch.put(Table::Metadata, COMMITTEES_KEY, &(committee, None::<CommitteeRecord>));
         batch.put(Table::StakeTables, &(committee.term + 1).to_be_bytes(), stake_table);
-        if let Some(announcement) = pending_announcement {
-            batch.put(Table::Metadata, ANNOUNCEMENT_KEY, announcement);
+        match pending_announcement {
+            Some(announcement) => batch.put(Table::Metadata, ANNOUNCEMENT_KEY, announcement),
+            None => batch.delete(Table::Metadata, ANNOUNCEMENT_KEY),
         }
         save_window(None, batch);
         Accumulator::restore_peaks(handoff.height, accumulator_peaks.clone(), batch)

@@ -2,11 +2,12 @@
 //! a node can still follow the handoffs. Rule N1.
 
 use pawl_certificate::Checkpoint;
-use pawl_store::{Batch, StoreReader, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreReader, StoreResult, Table, decode_value};
 
 use crate::{accumulator::prune_path, receipt_tables::delete_receipts};
 
 const FIRST_RETAINED_HEIGHT_KEY: &[u8] = b"retention/v1/first_height";
+const CERTIFICATES_PER_BATCH: usize = 1024;
 
 /// Returns the oldest checkpoint whose certificate and receipts are stored, or 0 if none is pruned.
 pub fn load_first_retained_height(store: &dyn StoreReader) -> StoreResult<u64> {
@@ -15,6 +16,10 @@ pub fn load_first_retained_height(store: &dyn StoreReader) -> StoreResult<u64> {
 
 pub fn save_first_retained_height(height: u64, batch: &mut Batch) {
     batch.put(Table::Metadata, FIRST_RETAINED_HEIGHT_KEY, &height);
+}
+
+fn is_certificate_kept(height: u64, term_length: u64, trusted_height: u64) -> bool {
+    height.is_multiple_of(term_length) || height == trusted_height
 }
 
 /// Adds to `batch` the deletion of `checkpoint`, which is the oldest retained one.
@@ -31,10 +36,40 @@ pub fn prune_checkpoint(
     }
     if height.is_multiple_of(term_length) {
         batch.delete(Table::StakeTables, &(height / term_length - 1).to_be_bytes());
-    } else if height != trusted_height {
+    }
+    if !is_certificate_kept(height, term_length, trusted_height) {
         batch.delete(Table::Certificates, &key);
     }
     // A snapshot of `height` is still served, with the peaks of the first `height` checkpoints.
     prune_path(height - 1, batch);
+    Ok(())
+}
+
+/// Deletes the history that a snapshot of `end_height` replaces, but for the certificates that
+/// [`prune_checkpoint`] keeps.
+pub fn delete_history(
+    store: &dyn Store,
+    end_height: u64,
+    term_length: u64,
+    trusted_height: u64,
+) -> StoreResult<()> {
+    use Table::*;
+    for table in [Receipts, ReceiptChunks, TransactionIndex, StakeTables, Accumulator] {
+        store.clear_table(table)?;
+    }
+    let mut next_height = 0_u64;
+    while next_height < end_height {
+        let rows = store.scan(Certificates, &next_height.to_be_bytes(), CERTIFICATES_PER_BATCH)?;
+        let mut batch = Batch::default();
+        next_height = end_height;
+        for (key, _) in rows {
+            let height = u64::from_be_bytes(decode_value(Certificates, &key, &key)?);
+            if height < end_height && !is_certificate_kept(height, term_length, trusted_height) {
+                batch.delete(Certificates, &key);
+            }
+            next_height = height + 1;
+        }
+        store.write(batch)?;
+    }
     Ok(())
 }

@@ -31,7 +31,7 @@ impl Archive {
         Ok(store.load(Table::Metadata, ARCHIVE_KEY)?.unwrap_or_default())
     }
 
-    fn collect_hashes(&self) -> HashSet<Hash> {
+    pub fn collect_hashes(&self) -> HashSet<Hash> {
         self.snapshots.iter().flat_map(|snapshot| &snapshot.chunk_hashes).copied().collect()
     }
 

@@ -1,4 +1,4 @@
-//! Replaces the genesis state by a snapshot whose chunks are stored. Rule N5.
+//! Replaces the state and the history by a snapshot whose chunks are stored. Rule N5.
 //!
 //! The first batch stores the manifest and the last one deletes it, so a restart repeats an
 //! interrupted installation before anything reads the tables.
@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, HashSet};
 
 use pawl_certificate::Hash;
 use pawl_finality::{
-    certificate_chain::write_restored_chain, retention::save_first_retained_height,
+    certificate_chain::write_restored_chain,
+    retention::{delete_history, save_first_retained_height},
 };
 use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table, Write, decode_value};
 use tracing::info;
 
 use super::{Archive, ArchivedSnapshot, Manifest};
-use crate::{ChainBackend, state_root::write_restored_root};
+use crate::{ChainBackend, GadgetConfig, state_root::write_restored_root};
 
 const INSTALLATION_KEY: &[u8] = b"snapshot/v1/installation";
 const SCAN_ROW_COUNT: usize = 4096;
@@ -29,10 +30,10 @@ fn load_chunk(store: &dyn Store, hash: &Hash) -> StoreResult<(usize, Vec<Entry>)
 
 /// Returns false, and changes nothing, if the backend cannot continue from this snapshot.
 pub(crate) fn install_snapshot<B: ChainBackend>(
-    store: &dyn Store,
+    config: &GadgetConfig,
     manifest: &Manifest,
 ) -> StoreResult<bool> {
-    let mut first_keys = BTreeMap::new();
+    let (store, mut first_keys) = (&*config.store, BTreeMap::new());
     for hash in &manifest.chunk_hashes {
         let (index, mut rows) = load_chunk(store, hash)?;
         first_keys.entry(B::STATE_TABLES[index]).or_insert(rows.swap_remove(0).0);
@@ -43,11 +44,12 @@ pub(crate) fn install_snapshot<B: ChainBackend>(
     let mut batch = Batch::default();
     batch.put(Table::Metadata, INSTALLATION_KEY, manifest);
     store.write(batch)?;
-    complete_installation::<B>(store).map(|()| true)
+    complete_installation::<B>(config).map(|()| true)
 }
 
-/// Completes the installation that `store` records, if any.
-pub(crate) fn complete_installation<B: ChainBackend>(store: &dyn Store) -> StoreResult<()> {
+/// Completes the installation that the store records, if any.
+pub(crate) fn complete_installation<B: ChainBackend>(config: &GadgetConfig) -> StoreResult<()> {
+    let store = &*config.store;
     let Some(manifest) = store.load::<Manifest>(Table::Metadata, INSTALLATION_KEY)? else {
         return Ok(());
     };
@@ -65,7 +67,10 @@ pub(crate) fn complete_installation<B: ChainBackend>(store: &dyn Store) -> Store
         replace_rows(store, *table, &start, None, Vec::new())?;
     }
     B::restore_snapshot(store, &manifest)?;
-    delete_other_chunks(store, &manifest.chunk_hashes)?;
+    delete_other_chunks(store, &HashSet::from_iter(manifest.chunk_hashes.iter().copied()))?;
+    let record = &manifest.election.committee;
+    let trusted_height = config.trusted_checkpoint.map_or(0, |it| it.height);
+    delete_history(store, height, record.last_height - height, trusted_height)?;
 
     let (Manifest { handoff, election, chunk_hashes, .. }, mut batch) =
         (&manifest, Batch::default());
@@ -113,7 +118,7 @@ fn replace_rows(
 }
 
 /// Deletes the chunks of the downloads that were abandoned.
-pub(super) fn delete_other_chunks(store: &dyn Store, retained: &[Hash]) -> StoreResult<()> {
+pub(super) fn delete_other_chunks(store: &dyn Store, retained: &HashSet<Hash>) -> StoreResult<()> {
     let retained = HashSet::<&[u8]>::from_iter(retained.iter().map(|hash| &hash.0[..]));
     let (mut start, mut batch) = (Vec::new(), Batch::default());
     while let Some((key, _)) = store.scan(Table::SnapshotChunks, &start, 1)?.pop() {

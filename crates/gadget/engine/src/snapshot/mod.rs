@@ -3,11 +3,13 @@
 mod archive;
 mod install;
 mod manifest;
+mod restorer;
 mod serve;
 mod sync;
 
 pub(crate) use archive::{Archive, ArchivedSnapshot};
-pub(crate) use install::{complete_installation, install_snapshot};
+pub(crate) use install::complete_installation;
 pub use manifest::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};
+pub(crate) use restorer::Restorer;
 pub(crate) use serve::answer_request;
 pub(crate) use sync::{PageVerdict, SnapshotSync};

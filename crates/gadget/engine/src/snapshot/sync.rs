@@ -1,4 +1,4 @@
-//! Downloads a snapshot for a node that has executed no checkpoint. Rules N3 and N4.
+//! Downloads a snapshot. Rules N3 and N4.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -15,8 +15,8 @@ use super::{
     manifest::{MAX_REQUEST_CHUNKS, ManifestError},
 };
 use crate::{
-    Context, FetchTable, GadgetConfig, Message, PAIRING_COST, Priority, RequestId, Verification,
-    state_root::compute_chunk_hash,
+    CheckpointChain, Context, FetchTable, GadgetConfig, Message, PAIRING_COST, Priority, RequestId,
+    Verification, pruner::MIN_RETAINED_TERMS, state_root::compute_chunk_hash,
 };
 
 /// Certificates and blocks are not fetched for this long after the first request and after each
@@ -50,6 +50,7 @@ pub(crate) struct SnapshotSync<M> {
     /// The height of the newest manifest that has been verified.
     manifest_height: u64,
     manifest_count: u32,
+    has_unused_chunks: bool,
     download: Option<Download>,
     fetches: FetchTable<SnapshotRequest, M>,
     is_verifying: bool,
@@ -57,22 +58,40 @@ pub(crate) struct SnapshotSync<M> {
     progress_at: Option<Duration>,
 }
 
+fn list_missing_chunks(store: &dyn Store, manifest: &Manifest) -> StoreResult<VecDeque<Hash>> {
+    let mut missing_hashes = VecDeque::new();
+    for hash in &manifest.chunk_hashes {
+        if !store.contains_prefix(Table::SnapshotChunks, &hash.0)? {
+            missing_hashes.push_back(*hash);
+        }
+    }
+    Ok(missing_hashes)
+}
+
 impl<M: BorshSerialize + Clone> SnapshotSync<M> {
-    pub fn new(config: &GadgetConfig, genesis_committee: Arc<Committee>) -> Self {
-        let trusted_checkpoint = config.trusted_checkpoint.filter(|it| it.height > 0);
-        Self {
+    pub fn new(config: &GadgetConfig, checkpoints: &CheckpointChain) -> StoreResult<Self> {
+        let executed_height = checkpoints.get_executed().height;
+        let trusted_checkpoint = config.trusted_checkpoint.filter(|it| it.height > executed_height);
+        let trusted_committee = match trusted_checkpoint {
+            None => Some(checkpoints.get_committee().clone()),
+            Some(_) if checkpoints.is_below_trusted_checkpoint() => None,
+            Some(trusted) => checkpoints.certificates.get_committee(trusted.height)?,
+        };
+        Ok(Self {
             store: config.store.clone(),
             scheme: config.scheme.clone(),
             trusted_checkpoint,
-            term_length: genesis_committee.get_record().last_height,
-            trusted_committee: trusted_checkpoint.is_none().then_some(genesis_committee),
+            trusted_committee,
+            term_length: checkpoints.election.get_context().parameters.term_length,
             manifest_height: 0,
             manifest_count: 0,
+            // An earlier process may have stored some.
+            has_unused_chunks: executed_height == 0,
             download: None,
             fetches: FetchTable::default(),
             is_verifying: false,
             progress_at: None,
-        }
+        })
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -87,7 +106,6 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         self.fetches.remove_peer(connection);
     }
 
-    /// Returns whether the node should leave its peers' certificates and blocks alone.
     pub fn is_progressing(&self, now: Duration) -> bool {
         self.manifest_count <= MAX_MANIFEST_COUNT
             && self.progress_at.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
@@ -105,14 +123,25 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         }
     }
 
-    /// Deletes what was downloaded, once the node has started to execute the history.
-    pub fn abandon_download(self) -> StoreResult<()> {
-        delete_other_chunks(&*self.store, &[])
+    /// Deletes what was downloaded. No state root is being computed.
+    pub fn abandon_download(self, checkpoints: &CheckpointChain) -> StoreResult<()> {
+        if !self.has_unused_chunks {
+            return Ok(());
+        }
+        delete_other_chunks(&*self.store, &checkpoints.get_snapshot_archive().collect_hashes())
     }
 
-    /// Returns the manifest once all its chunks are stored.
-    pub fn take_snapshot(&mut self) -> Option<Box<Manifest>> {
-        self.download.take_if(|it| it.missing_hashes.is_empty()).map(|it| it.manifest)
+    /// Returns the manifest once all its chunks are stored, unless the node has executed its height.
+    pub fn take_snapshot(
+        &mut self,
+        checkpoints: &CheckpointChain,
+    ) -> StoreResult<Option<Box<Manifest>>> {
+        self.download.take_if(|it| it.manifest.get_height() <= checkpoints.get_executed().height);
+        if let Some(download) = self.download.as_mut().filter(|it| it.missing_hashes.is_empty()) {
+            // The node may since have deleted a snapshot of its own that shared a chunk.
+            download.missing_hashes = list_missing_chunks(&*self.store, &download.manifest)?;
+        }
+        Ok(self.download.take_if(|it| it.missing_hashes.is_empty()).map(|it| it.manifest))
     }
 
     /// Starts, repeats and abandons requests.
@@ -130,7 +159,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 self.fetches.iter().filter(|(_, it)| now < it.requested_at + SLOT_TIMEOUT);
             if recent_fetches.count() < MAX_PARALLEL_REQUESTS
                 && self.fetches.is_available(now, connection)
-                && let Some(request) = self.select_request(peer_height)
+                && let Some(request) =
+                    self.select_request(context.checkpoints.get_executed().height, peer_height)
             {
                 self.progress_at.get_or_insert(now);
                 self.fetches.start_fetch(context, connection);
@@ -149,9 +179,19 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     }
 
     /// Returns what to ask of a peer that claims `peer_height`.
-    fn select_request(&mut self, peer_height: u64) -> Option<SnapshotRequest> {
-        // Such a peer has a later snapshot, and is about to delete this one.
-        if peer_height >= self.manifest_height.saturating_add(self.term_length.saturating_mul(2)) {
+    fn select_request(
+        &mut self,
+        executed_height: u64,
+        peer_height: u64,
+    ) -> Option<SnapshotRequest> {
+        let is_ahead = |height: u64, term_count| {
+            peer_height >= height.saturating_add(self.term_length.saturating_mul(term_count))
+        };
+        // Such a peer has a later snapshot and is about to delete this one, and may have pruned the
+        // next checkpoint.
+        if is_ahead(self.manifest_height, 2)
+            && (executed_height == 0 || is_ahead(executed_height, MIN_RETAINED_TERMS))
+        {
             return Some(match &self.trusted_committee {
                 Some(committee) => {
                     SnapshotRequest::Manifest { trusted_term: committee.get_record().term }
@@ -285,12 +325,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
 
     /// Keeps the chunks that an earlier process or manifest has brought.
     fn start_download(&mut self, manifest: Box<Manifest>) -> StoreResult<()> {
-        let mut missing_hashes = VecDeque::new();
-        for hash in &manifest.chunk_hashes {
-            if !self.store.contains_prefix(Table::SnapshotChunks, &hash.0)? {
-                missing_hashes.push_back(*hash);
-            }
-        }
+        let missing_hashes = list_missing_chunks(&*self.store, &manifest)?;
+        self.has_unused_chunks = true;
         self.manifest_height = manifest.get_height();
         self.manifest_count += 1;
         let (chunk_count, missing_count) = (manifest.chunk_hashes.len(), missing_hashes.len());

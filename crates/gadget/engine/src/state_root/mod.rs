@@ -115,6 +115,10 @@ impl StateRootTracker {
         root.map_or(Poll::Pending, |root| Poll::Ready(Some(StateRoot { height, root })))
     }
 
+    pub fn is_computing(&self) -> bool {
+        self.computation.is_some()
+    }
+
     pub fn is_blocking_execution(&self, context: &HeightContext) -> bool {
         self.computation.as_ref().is_some_and(|computation| {
             get_due_state_height(context).is_some()

@@ -112,6 +112,32 @@ fn empty_node_starts_from_the_snapshot_of_a_restored_node() {
 }
 
 #[test]
+fn stopped_node_replaces_its_history_only_if_that_is_older_than_its_retention() {
+    let mut network = create_network(2, set_retention);
+    network.add_node(set_retention);
+    expect_node_to_follow(&mut network, 1);
+    let (store, height) =
+        (MemoryStore::clone(&network.stores[1]), network.get_status(1).checkpoint_height);
+    run_to_height(&mut network, height + 6 * TERM_LENGTH);
+    network.open_node(store.clone(), set_retention).unwrap();
+    network.open_node(store, |config| config.retention = Some(Duration::from_secs(3600))).unwrap();
+    network.run_for(3.0);
+    assert!(network.get_status(2).is_current());
+    expect_node_to_follow(&mut network, 2);
+    expect_node_to_follow(&mut network, 2);
+    for table in
+        [Table::Receipts, Table::TransactionIndex, Table::StakeTables, Table::SnapshotChunks]
+    {
+        assert_eq!(count_rows(&network, 2, table), count_rows(&network, 1, table), "{table:?}");
+    }
+    let status = network.get_status(3);
+    assert!(
+        status.checkpoint_height <= height + 1 && status.reason.contains("pruned"),
+        "{status:?}"
+    );
+}
+
+#[test]
 fn snapshot_is_linked_to_a_trusted_checkpoint_before_or_after_it() {
     let mut network = create_network(1, |_| {});
     // The newest certified snapshot is that of checkpoint 72, and checkpoint 77 states its root.

@@ -1,0 +1,108 @@
+//! Decides when a node with a retention may replace its history by a snapshot. Rule N3.
+
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use pawl_certificate::{Certificate, Checkpoint};
+use pawl_store::{Batch, StoreResult, Table};
+use tracing::warn;
+
+use super::{SnapshotSync, install::install_snapshot};
+use crate::{
+    ChainBackend, CheckpointChain, Context, EngineError, Event, GadgetConfig, GadgetGenesis,
+};
+
+const INITIAL_SYNC_KEY: &[u8] = b"snapshot/v1/is_initial_sync";
+
+pub(crate) struct Restorer<M> {
+    config: GadgetConfig,
+    genesis: GadgetGenesis,
+    retention: Duration,
+    /// Whether the node started empty and has never caught up. Any peer can make such a node execute
+    /// a genuine prefix of the history, whose continuation the other peers have pruned.
+    is_initial_sync: bool,
+    pub sync: Option<SnapshotSync<M>>,
+}
+
+impl<M: BorshSerialize + Clone> Restorer<M> {
+    pub fn open(
+        config: &GadgetConfig,
+        genesis: &GadgetGenesis,
+        retention: Duration,
+        checkpoints: &CheckpointChain,
+    ) -> StoreResult<Self> {
+        let is_initial_sync =
+            config.store.load(Table::Metadata, INITIAL_SYNC_KEY)?.unwrap_or(false);
+        let (config, genesis) = (config.clone(), genesis.clone());
+        let mut restorer = Self { config, genesis, retention, is_initial_sync, sync: None };
+        if checkpoints.get_executed().height == 0 {
+            restorer.set_initial_sync(true)?;
+        }
+        Ok(restorer)
+    }
+
+    fn set_initial_sync(&mut self, is_initial_sync: bool) -> StoreResult<()> {
+        self.is_initial_sync = is_initial_sync;
+        let mut batch = Batch::default();
+        batch.put(Table::Metadata, INITIAL_SYNC_KEY, &is_initial_sync);
+        self.config.store.write(batch)
+    }
+
+    /// Returns whether the history may be deleted at the Unix time `time`.
+    fn is_replaceable(&self, checkpoints: &CheckpointChain, time: Duration) -> bool {
+        let &Checkpoint { time_ms, .. } = checkpoints.get_executed();
+        let age = time.saturating_sub(Duration::from_millis(time_ms));
+        (self.is_initial_sync || time_ms > 0 && age > self.retention)
+            && !checkpoints.is_halted()
+            && checkpoints.certificates.get_expiry().is_none()
+    }
+
+    /// Starts or ends the search for a snapshot.
+    pub fn update_sync(&mut self, context: &Context<M>) -> StoreResult<()> {
+        let Context { checkpoints, peers, lease_time, .. } = context;
+        let height = checkpoints.get_executed().height;
+        if self.is_initial_sync
+            && height >= checkpoints.certificates.get_proven_height().max(1)
+            && !checkpoints.is_at_snapshot()
+            && peers.get_leases().is_valid(*lease_time)
+        {
+            self.set_initial_sync(false)?;
+        }
+        if self.is_replaceable(checkpoints, context.get_unix_time()) {
+            if self.sync.is_none() {
+                self.sync = Some(SnapshotSync::new(&self.config, checkpoints)?);
+            }
+        } else if let Some(sync) = self.sync.take_if(|_| !checkpoints.is_computing_state_root()) {
+            sync.abandon_download(checkpoints)?;
+        }
+        Ok(())
+    }
+
+    /// Installs a complete snapshot durably. Returns the checkpoints that continue from it, and the
+    /// certificate of its root.
+    pub fn install_snapshot<B: ChainBackend>(
+        &mut self,
+        context: &mut Context<M>,
+    ) -> Result<Option<(CheckpointChain, Certificate)>, EngineError> {
+        // The result of a running job belongs to the state that an installation replaces.
+        let sync = self.sync.as_mut().filter(|_| !context.checkpoints.is_computing_state_root());
+        let Some(sync) = sync else { return Ok(None) };
+        let Some(manifest) = sync.take_snapshot(&context.checkpoints)? else { return Ok(None) };
+        let Checkpoint { height, time_ms, .. } = manifest.handoff.checkpoint;
+        // The wall clock only starts the search. Certified time decides what is deleted.
+        if !self.is_replaceable(&context.checkpoints, Duration::from_millis(time_ms)) {
+            return Ok(None);
+        }
+        if !install_snapshot::<B>(&self.config, &manifest)? {
+            warn!(height, "the snapshot is too close to the start of protocol version 3");
+            return Ok(None);
+        }
+        // The node catches up from this snapshot as it would from an empty store.
+        self.set_initial_sync(true)?;
+        self.config.store.sync()?;
+        let checkpoints = CheckpointChain::open::<B>(&self.genesis, &self.config, context.now)?;
+        self.sync = None;
+        context.emit_event(Event::SnapshotInstalled { height });
+        Ok(Some((checkpoints, manifest.root_certificate)))
+    }
+}
