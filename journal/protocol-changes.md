@@ -27,3 +27,13 @@ an old history. The simulator now bounds backward steps by the trusting period, 
 Liveness now depends on wall clocks at each handoff. The simulator's clock steps were permanent, so its healed phase now corrects the clocks, as it ends every other fault.
 
 Seeds 1,000 to 1,399 then passed at f7baa87, with 75 upgrades, 85 changes of parameters and 633 clock steps.
+
+## Upgrades on processes
+
+`upgrade::deposits_and_proofs_survive_an_upgrade_and_a_change_of_the_delay` ran with `PAWL_OLD_BINARY` set to each release. Under traffic it replaces the nodes and `pawl deposits`, approves each later version and then a new delay,
+syncs an empty node across the changes, and verifies proofs from old and new records.
+
+| First binary | Versions | Deposits, all credited once |
+|---|---|---|
+| 626f18d | 1, 2, 3 | 492 |
+| 43bdc43 | 2, 3 | 413 |
