@@ -44,7 +44,6 @@ fn new_node_starts_from_a_snapshot_over_a_link_with_a_delay() {
 }
 
 #[test]
-#[ignore = "fails: the first executed checkpoint ends snapshot sync"]
 fn peer_that_sends_the_first_checkpoint_does_not_end_snapshot_sync() {
     expect_new_node_to_sync(true);
 }
