@@ -68,6 +68,15 @@ impl<T, M> Default for FetchTable<T, M> {
 }
 
 impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
+    /// Returns an empty table that ignores the responses to an earlier one, whose next id was `next_id`.
+    pub fn with_next_id(next_id: RequestId) -> Self {
+        Self { next_id, ..Self::default() }
+    }
+
+    pub fn get_next_id(&self) -> RequestId {
+        self.next_id
+    }
+
     pub fn get_deadline(&self) -> Option<Duration> {
         self.deadline
     }

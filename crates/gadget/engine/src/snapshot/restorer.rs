@@ -10,6 +10,7 @@ use tracing::warn;
 use super::{SnapshotSync, install::install_snapshot};
 use crate::{
     ChainBackend, CheckpointChain, Context, EngineError, Event, GadgetConfig, GadgetGenesis,
+    RequestId,
 };
 
 const INITIAL_SYNC_KEY: &[u8] = b"snapshot/v1/is_initial_sync";
@@ -22,6 +23,8 @@ pub(crate) struct Restorer<M> {
     /// a genuine prefix of the history, whose continuation the other peers have pruned.
     is_initial_sync: bool,
     pub sync: Option<SnapshotSync<M>>,
+    /// Follows the ids of earlier syncs, whose responses may still arrive.
+    next_request_id: RequestId,
 }
 
 impl<M: BorshSerialize + Clone> Restorer<M> {
@@ -34,7 +37,8 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         let is_initial_sync =
             config.store.load(Table::Metadata, INITIAL_SYNC_KEY)?.unwrap_or(false);
         let (config, genesis) = (config.clone(), genesis.clone());
-        let mut restorer = Self { config, genesis, retention, is_initial_sync, sync: None };
+        let mut restorer =
+            Self { config, genesis, retention, is_initial_sync, sync: None, next_request_id: 0 };
         if checkpoints.get_executed().height == 0 {
             restorer.set_initial_sync(true)?;
         }
@@ -57,6 +61,10 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
             && checkpoints.certificates.get_expiry().is_none()
     }
 
+    fn take_sync(&mut self) -> Option<SnapshotSync<M>> {
+        self.sync.take().inspect(|sync| self.next_request_id = sync.get_next_id())
+    }
+
     /// Starts or ends the search for a snapshot.
     pub fn update_sync(&mut self, context: &Context<M>) -> StoreResult<()> {
         let Context { checkpoints, peers, lease_time, .. } = context;
@@ -70,9 +78,12 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         }
         if self.is_replaceable(checkpoints, context.get_unix_time()) {
             if self.sync.is_none() {
-                self.sync = Some(SnapshotSync::new(&self.config, checkpoints)?);
+                self.sync =
+                    Some(SnapshotSync::new(&self.config, checkpoints, self.next_request_id)?);
             }
-        } else if let Some(sync) = self.sync.take_if(|_| !checkpoints.is_computing_state_root()) {
+        } else if !checkpoints.is_computing_state_root()
+            && let Some(sync) = self.take_sync()
+        {
             sync.abandon_download(checkpoints)?;
         }
         Ok(())
@@ -101,7 +112,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         self.set_initial_sync(true)?;
         self.config.store.sync()?;
         let checkpoints = CheckpointChain::open::<B>(&self.genesis, &self.config, context.now)?;
-        self.sync = None;
+        self.take_sync();
         context.emit_event(Event::SnapshotInstalled { height });
         Ok(Some((checkpoints, manifest.root_certificate)))
     }

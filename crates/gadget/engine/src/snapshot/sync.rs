@@ -69,7 +69,11 @@ fn list_missing_chunks(store: &dyn Store, manifest: &Manifest) -> StoreResult<Ve
 }
 
 impl<M: BorshSerialize + Clone> SnapshotSync<M> {
-    pub fn new(config: &GadgetConfig, checkpoints: &CheckpointChain) -> StoreResult<Self> {
+    pub fn new(
+        config: &GadgetConfig,
+        checkpoints: &CheckpointChain,
+        next_id: RequestId,
+    ) -> StoreResult<Self> {
         let executed_height = checkpoints.get_executed().height;
         let trusted_checkpoint = config.trusted_checkpoint.filter(|it| it.height > executed_height);
         let trusted_committee = match trusted_checkpoint {
@@ -88,10 +92,14 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             // An earlier process may have stored some.
             has_unused_chunks: executed_height == 0,
             download: None,
-            fetches: FetchTable::default(),
+            fetches: FetchTable::with_next_id(next_id),
             is_verifying: false,
             progress_at: None,
         })
+    }
+
+    pub fn get_next_id(&self) -> RequestId {
+        self.fetches.get_next_id()
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {

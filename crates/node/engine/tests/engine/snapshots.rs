@@ -275,6 +275,26 @@ fn altered_manifest_costs_the_link() {
 }
 
 #[test]
+fn response_from_before_an_installation_costs_no_link() {
+    let mut network = create_network(1, |_| {});
+    network.attach_peer(0, network.create_hello());
+    let index = add_isolated_node(&mut network, MemoryStore::default());
+    let mut first_response = None;
+    forward_request(&mut network, index, |response| first_response = Some(response.clone()));
+    forward_request(&mut network, index, |_| {});
+    assert_eq!(network.get_status(index).checkpoint_height, 72);
+
+    let mut status = network.create_hello().status;
+    status.checkpoint_height = 200;
+    network.send_message(index, Message::Link(LinkMessage::Status(status)));
+    let message = take_snapshot_message(&mut network);
+    assert!(matches!(message, SnapshotMessage::Request { .. }), "{message:?}");
+    let response = SnapshotMessage::Response { id: 0, response: Box::new(first_response.unwrap()) };
+    network.send_message(index, Message::Snapshot(response));
+    assert_eq!(network.disconnect_reason, None);
+}
+
+#[test]
 fn altered_chunk_costs_the_link_and_a_restart_keeps_the_others() {
     let mut network = create_network(5, |_| {});
     network.attach_peer(0, network.create_hello());
