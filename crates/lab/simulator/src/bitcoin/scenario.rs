@@ -133,14 +133,14 @@ impl BitcoinScenario {
         };
         let node_disks = [NodeDisk::Flushed, NodeDisk::Reindexed, NodeDisk::Empty];
         let node_disk = draw_item(rng, &node_disks[..2 + usize::from(may_lose_data)]);
+        let roles = [NodeRole::Enforcing, NodeRole::Border, NodeRole::FinalOnly];
         let stop_machine = |machine| {
-            [Kill { machine, is_power_loss: true }, KillNode { machine, role: NodeRole::Enforcing }]
+            let kills = roles.map(|role| KillNode { machine, role });
+            Vec::from_iter([Kill { machine, is_power_loss: true }].into_iter().chain(kills))
         };
         let start_machine = |machine, disk, node_disk| {
-            [
-                Start { machine, disk },
-                StartNode { machine, role: NodeRole::Enforcing, disk: node_disk },
-            ]
+            let starts = roles.map(|role| StartNode { machine, role, disk: node_disk });
+            Vec::from_iter([Start { machine, disk }].into_iter().chain(starts))
         };
         let (at_start, at_end): (Vec<_>, Vec<_>) = match rng.random_range(0..13) {
             0 | 1 => {
@@ -150,7 +150,7 @@ impl BitcoinScenario {
                 vec![KillNode { machine, role }],
                 vec![StartNode { machine, role, disk: node_disk }],
             ),
-            3 => (stop_machine(machine).into(), start_machine(machine, disk, node_disk).into()),
+            3 => (stop_machine(machine), start_machine(machine, disk, node_disk)),
             4 => (
                 (0..machine_count).flat_map(stop_machine).collect(),
                 (0..machine_count)
