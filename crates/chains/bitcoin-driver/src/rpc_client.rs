@@ -1,6 +1,12 @@
 //! A client for the JSON-RPC 1.0 server of a Bitcoin-family node.
 
-use std::{error::Error, fmt, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    error::Error,
+    fmt,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use base64::prelude::*;
 use http::{Request, StatusCode, Uri, header};
@@ -32,7 +38,7 @@ const WARMUP_CODE: i32 = -28;
 /// Where the user name and password come from, if the URL has none.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Credentials {
-    /// The file that the node rewrites at each start. It is read for each call.
+    /// The file that the node rewrites at each start. It is read again after a failed call.
     CookieFile(PathBuf),
     /// A file whose first line is the password of `user`.
     PasswordFile { user: String, path: PathBuf },
@@ -75,6 +81,8 @@ struct ReplyError {
 pub struct RpcClient {
     uri: Uri,
     authentication: Arc<Authentication>,
+    /// The credentials of the last call, unless it failed.
+    cached_credentials: Arc<Mutex<Option<Vec<u8>>>>,
     timeout: Duration,
     http: Client<HttpConnector, Full<Bytes>>,
 }
@@ -116,6 +124,7 @@ impl RpcClient {
         Ok(Self {
             uri: uri.parse().map_err(|_| refuse("the URL has an invalid host or path"))?,
             authentication: Arc::new(authentication),
+            cached_credentials: Arc::default(),
             timeout: DEFAULT_CALL_TIMEOUT,
             http,
         })
@@ -208,14 +217,32 @@ impl RpcClient {
     }
 
     async fn post_request(&self, body: &impl Serialize) -> Result<(StatusCode, Bytes), CallError> {
-        let credentials = self.read_credentials()?;
+        let body = Bytes::from(serde_json::to_vec(body).expect("parameters have a JSON form"));
+        let lock_cache = || self.cached_credentials.lock().expect("no holder panics");
+        let cached_credentials = lock_cache().take();
+        let mut credentials = cached_credentials.map_or_else(|| self.read_credentials(), Ok)?;
+        loop {
+            let response = self.send_request(body.clone(), &credentials).await?;
+            if response.0 != StatusCode::UNAUTHORIZED {
+                *lock_cache() = Some(credentials);
+                return Ok(response);
+            }
+            // A refused request has had no effect, and the node may have restarted with a new cookie.
+            if std::mem::replace(&mut credentials, self.read_credentials()?) == credentials {
+                return Ok(response);
+            }
+        }
+    }
+
+    async fn send_request(
+        &self,
+        body: Bytes,
+        credentials: &[u8],
+    ) -> Result<(StatusCode, Bytes), CallError> {
         let request = Request::post(&self.uri)
-            .header(
-                header::AUTHORIZATION,
-                format!("Basic {}", BASE64_STANDARD.encode(&credentials)),
-            )
+            .header(header::AUTHORIZATION, format!("Basic {}", BASE64_STANDARD.encode(credentials)))
             .header(header::CONTENT_TYPE, "application/json")
-            .body(Full::from(serde_json::to_vec(body).expect("parameters have a JSON form")))
+            .body(Full::from(body))
             .expect("the URI and the headers are valid");
         let exchange = async {
             let (head, body) = self.http.request(request).await?.into_parts();
@@ -223,9 +250,6 @@ impl RpcClient {
             Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body.to_bytes()))
         };
         let reason = match tokio::time::timeout(self.timeout, exchange).await {
-            Ok(Ok((StatusCode::UNAUTHORIZED, _))) if self.read_credentials()? != credentials => {
-                "its credentials changed during the call".into()
-            }
             Ok(Ok(response)) => return Ok(response),
             Ok(Err(error)) => {
                 let causes = std::iter::successors(Some(&*error as &dyn Error), |&it| it.source());

@@ -367,7 +367,8 @@ impl ChainBackend for BitcoinBackend {
                 NodeRole::FinalOnly => self.final_only.handle_announcement(hash),
             },
             NodeReport::TransactionsAnnounced(hashes) => {
-                self.transactions.handle_announcement(role, hashes)
+                self.is_slice_due |= self.transactions.handle_announcement(role, hashes);
+                return Ok(());
             }
             NodeReport::Response { lane, response } => {
                 self.sessions.add_response(role, lane, response)

@@ -93,9 +93,13 @@ impl TransactionRelay {
         self.for_peers.remove_queue(connection);
     }
 
-    pub fn handle_announcement(&mut self, role: NodeRole, hashes: Vec<Hash>) {
+    /// Returns whether any of `hashes` is new. A node also announces what it was sent.
+    pub fn handle_announcement(&mut self, role: NodeRole, mut hashes: Vec<Hash>) -> bool {
+        hashes.retain(|hash| !self.accepted.contains(hash));
+        let has_new_hash = !hashes.is_empty();
         let queue = self.announced.entry(role).or_default();
         queue.extend(hashes.into_iter().take(MAX_ANNOUNCED_HASHES - queue.len()));
+        has_new_hash
     }
 
     /// Queues `transactions` for the enforcing node, up to the capacity for `source`.
