@@ -1,7 +1,7 @@
 //! Fetches from peers the blocks that they offer and the blocks that certificates name (rule B14).
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -30,6 +30,8 @@ const STATUS_DELAY: Duration = Duration::from_millis(300);
 const REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// A link that is neither trusted nor a relay link is ignored while this many peers have offers.
 const MAX_OFFERING_PEERS: usize = 8;
+/// Bounds the received parts of all incomplete blocks.
+const MAX_PARTIAL_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 
 /// A block that a peer claims to have.
 struct Offer {
@@ -244,21 +246,14 @@ impl Downloader {
                 add_bodies(step, source, &hashes, blocks, is_certified)
             }
             (Task::Bodies { hashes, mut received, .. }, Response::BlockPart { bytes, is_last }) => {
-                // One large block of each kind is assembled at a time, which bounds the memory.
-                let is_assembling = |task: &Task| {
-                    task.is_certified() == is_certified
-                        && matches!(task, Task::Bodies { received, .. } if !received.is_empty())
-                };
                 received.extend(&bytes);
                 if is_last {
                     add_bodies(step, source, &hashes, vec![RawBlock(received.into())], is_certified)
-                } else if bytes.len() != MAX_PART_BYTES
-                    || received.len() >= MAX_BLOCK_BYTES
-                    || self.fetches.iter().any(|(_, fetch)| is_assembling(&fetch.state))
-                {
+                } else if bytes.len() != MAX_PART_BYTES || received.len() >= MAX_BLOCK_BYTES {
                     false
                 } else {
                     self.request_bodies(step.context, connection, hashes, is_certified, received);
+                    self.limit_partial_blocks(step.context.now);
                     true
                 }
             }
@@ -270,6 +265,25 @@ impl Downloader {
             (false, false) => self.refuse_offers(step.context.now, connection),
         }
         Ok(())
+    }
+
+    /// Cancels the fetches that exceed [`MAX_PARTIAL_BYTES`]: those from untrusted links first, and among
+    /// equals those that have been silent longest. So holding a part keeps no other block out.
+    fn limit_partial_blocks(&mut self, now: Duration) {
+        let partial = self.fetches.iter().filter_map(|(connection, fetch)| match &fetch.state {
+            Task::Bodies { received, .. } if !received.is_empty() => {
+                Some((fetch.is_trusted, fetch.requested_at, connection, received.len()))
+            }
+            _ => None,
+        });
+        let mut byte_count = 0;
+        for (_, _, connection, length) in BTreeSet::from_iter(partial).into_iter().rev() {
+            byte_count += length;
+            if byte_count > MAX_PARTIAL_BYTES {
+                self.fetches.cancel_fetches(|other, _| other == connection);
+                self.refuse_offers(now, connection);
+            }
+        }
     }
 
     /// Returns whether `headers` bring the offer of `tip` closer.

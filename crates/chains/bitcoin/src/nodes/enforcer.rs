@@ -328,7 +328,9 @@ impl Enforcer {
             };
             tree.iter_blocks(0).filter(|block| !is_active(block)).map(|block| block.hash).collect()
         });
-        let is_restoring = is_tip && !unrestored.is_empty() && tree.is_pivot(common);
+        // Between two batches, the node's tip can be a stale sibling of a pivot block.
+        let is_restoring =
+            is_tip && !unrestored.is_empty() && common.height < tree.get_tip().height;
         if common.height >= tree.get_checkpoint().height && !is_restoring {
             tree.set_tip(common);
         }

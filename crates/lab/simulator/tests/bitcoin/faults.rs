@@ -130,3 +130,20 @@ fn process_that_restarts_within_each_flush_interval_deletes_final_bodies() {
     }
     finish_run(simulation);
 }
+
+#[test]
+fn restoring_a_chain_with_stale_blocks_is_no_reorg() {
+    let mut config = create_config(seconds(180), 0);
+    config.base.site_delays = vec![vec![seconds(1) / 4]];
+    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 2.0);
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(120));
+    let count_reorgs =
+        |it: &BitcoinSimulation| it.get_outcome().coverage.get_count("reorgs_deeper_than_10");
+    let reorg_count = count_reorgs(&simulation);
+    simulation.apply_action(KillNode { machine: 0, role: ENFORCING });
+    simulation.apply_action(StartNode { machine: 0, role: ENFORCING, disk: NodeDisk::Flushed });
+    simulation.run_for(seconds(2));
+    assert!(simulation.get_node(0, ENFORCING).get_tip().height > 400);
+    assert_eq!(count_reorgs(&simulation), reorg_count);
+}

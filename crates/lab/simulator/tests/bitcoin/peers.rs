@@ -113,7 +113,6 @@ fn silent_peer_does_not_delay_a_block_that_comes_in_parts() {
 }
 
 #[test]
-#[ignore = "fails: one peer holds the only buffer for a block in parts"]
 fn peer_that_sends_one_part_does_not_block_every_other_large_block() {
     expect_large_block_to_become_final(true);
 }
