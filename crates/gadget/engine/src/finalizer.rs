@@ -2,11 +2,13 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use borsh::BorshSerialize;
 use pawl_certificate::{Checkpoint, Hash};
 use pawl_store::StoreResult;
 
 use crate::{
     ChainBackend, CheckpointChain, Context, Event, WritePosition, checkpoint_chain::Finalization,
+    lag::LagMonitor,
 };
 
 /// A node that is catching up returns to its host after this many checkpoints, blocks or receipts.
@@ -23,8 +25,7 @@ pub(crate) struct Finalizer {
     pub started_at: Duration,
     /// When this process last finalized a checkpoint.
     pub finalized_at: Option<Duration>,
-    /// Since when there has been a certificate that is not executed.
-    pub behind_since: Option<Duration>,
+    pub lag: LagMonitor,
     has_reported_halt: bool,
     /// Executed, and not yet durable.
     unreported: VecDeque<Finalization>,
@@ -46,7 +47,7 @@ impl Finalizer {
             is_due: true,
             started_at,
             finalized_at: None,
-            behind_since: None,
+            lag: LagMonitor::default(),
             has_reported_halt: false,
             unreported: VecDeque::new(),
             reported: (context.parent.clone(), context.parent_hash),
@@ -56,11 +57,8 @@ impl Finalizer {
     }
 
     /// Notes new certificates, and reports a halt once.
-    pub fn observe_checkpoints<M>(&mut self, context: &mut Context<M>) {
-        let checkpoints = &context.checkpoints;
-        let is_behind =
-            checkpoints.certificates.get_proven_height() > checkpoints.get_executed().height;
-        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(context.now));
+    pub fn observe_checkpoints<M: BorshSerialize + Clone>(&mut self, context: &mut Context<M>) {
+        self.lag.observe_heights(context);
         if !self.has_reported_halt
             && let Some(reason) = context.checkpoints.get_halt_reason()
         {

@@ -15,6 +15,7 @@ mod guard_queue;
 mod history;
 mod interface;
 mod job;
+mod lag;
 mod link_view;
 mod message;
 mod persistence;

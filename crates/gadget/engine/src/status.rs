@@ -13,10 +13,6 @@ use crate::{
 
 /// Finality is paused once a block has been eligible, and no checkpoint executed, for this long.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
-/// A node is not syncing merely because a certificate has awaited execution for this long.
-const TOLERATED_LAG: Duration = Duration::from_secs(2);
-/// The same for this many certificates.
-pub(crate) const TOLERATED_LAG_HEIGHTS: u64 = 2;
 
 /// All that a status is computed from.
 pub(crate) struct StatusSource<'a, M> {
@@ -46,7 +42,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let mut is_partitioned = false;
         let (finality, mut reason) = if let Some(reason) = checkpoints.get_halt_reason() {
             (FinalityState::Conflict, reason)
-        } else if let Some(reason) = self.find_lag_reason(*now) {
+        } else if let Some(reason) = self.find_lag_reason() {
             (FinalityState::Syncing, reason)
         } else {
             let progress = self.describe_progress(checkpoint_age, signer.as_ref());
@@ -119,11 +115,8 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
     }
 
     /// Returns the proof that the node is behind the network, if it has one.
-    fn find_lag_reason(&self, now: Duration) -> Option<String> {
-        let (height, certified_height) = (
-            self.context.checkpoints.get_executed().height,
-            self.context.checkpoints.certificates.get_proven_height(),
-        );
+    fn find_lag_reason(&self) -> Option<String> {
+        let height = self.context.checkpoints.get_executed().height;
         if let Some(history) = self.context.checkpoints.certificates.get_trusted_history() {
             let trusted = history.get_trusted_checkpoint();
             if let Some((first, last)) = history.get_missing_heights() {
@@ -143,11 +136,9 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
                 "fetching the checkpoints after the snapshot of checkpoint {height}"
             ));
         }
-        if certified_height > height + TOLERATED_LAG_HEIGHTS
-            || self.finalizer.behind_since.is_some_and(|since| now > since + TOLERATED_LAG)
-        {
+        if let Some(target_height) = self.finalizer.lag.find_target_height(self.context) {
             return Some(format!(
-                "at checkpoint {height}; fetching the blocks up to checkpoint {certified_height}"
+                "at checkpoint {height}; fetching the blocks up to checkpoint {target_height}"
             ));
         }
         // A vote at one height follows the certificate of the height before.

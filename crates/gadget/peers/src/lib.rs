@@ -26,6 +26,7 @@ mod topology;
 pub use address_record::{AddressRecord, RecordVersion, SignedAddressRecord};
 pub use frame::{MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, decode_frame, decode_list, encode_frame};
 pub use interface::*;
+pub use lease::LEASE_DURATION;
 pub use manager::LinkManager;
 pub use message::*;
 pub use peer::Peer;

@@ -35,7 +35,7 @@ pub struct Peer {
     /// The newest checkpoint that the peer claims to have. Not verified.
     pub certified_height: u64,
     /// The height in its newest status. Unlike `certified_height`, no failed fetch resets it.
-    pub(crate) status_height: u64,
+    pub status_height: u64,
     pub(crate) address_digest: u64,
     pub opened_at: Duration,
     /// When the peer last was the first to deliver a valid block or certificate.

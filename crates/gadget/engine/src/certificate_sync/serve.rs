@@ -8,7 +8,7 @@ use pawl_store::StoreResult;
 
 use crate::{
     CertificatePage, CheckpointChain, Context, MAX_RESPONSE_CERTIFICATES, Message,
-    RESPONSE_TARGET_BYTES, count_bytes, status::TOLERATED_LAG_HEIGHTS,
+    RESPONSE_TARGET_BYTES, count_bytes, lag::TOLERATED_LAG_HEIGHTS,
 };
 
 /// Sends a peer that is behind the newest certificate that it can verify, which overrides a false lease
