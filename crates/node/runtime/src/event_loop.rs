@@ -5,7 +5,6 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
-    pin::{Pin, pin},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,10 +17,7 @@ use pawl_peers::{ConnectionId, NodeId, decode_frame, encode_frame};
 use pawl_rpc::{RpcServer, ServedEngine};
 use pawl_signer::GuardEvent;
 use pawl_store::Store;
-use tokio::{
-    signal::unix::{Signal, SignalKind, signal},
-    time::{Sleep, sleep_until},
-};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing::{debug, error, info, warn};
 
 use crate::{
@@ -33,6 +29,7 @@ use crate::{
     metrics::Metrics,
     remote_signer::RemoteGuard,
     suspend::SuspensionClock,
+    timer::Timer,
 };
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
@@ -64,7 +61,7 @@ impl Signals {
 }
 
 enum Wakeup<E> {
-    Timer,
+    Timer(io::Result<()>),
     Network(NetworkEvent),
     Completed(Completion),
     GuardReply(Result<Vec<u8>, String>),
@@ -126,16 +123,11 @@ impl<C: HostedChain> EventLoop<C> {
             let clock_ms = self.unix_time_origin.as_millis() as u64;
             check_genesis_time(context.get_parent_time_ms(), clock_ms).context("genesis_file")?;
         }
-        let mut timer = pin!(sleep_until(self.clock_origin.into()));
+        let mut timer = Timer::new().context("cannot create the timer")?;
         let (mut busy_duration, mut priority_duration) = (Duration::ZERO, Duration::ZERO);
         let mut deadline = self.finish_turn()?;
         loop {
-            if timer.deadline() != deadline.into() {
-                timer.as_mut().reset(deadline.into());
-            }
-            // Tokio rounds timers up to a millisecond, which work that is already due skips.
-            let is_due = deadline <= Instant::now();
-            let wakeup = self.wait_for_wakeup(timer.as_mut(), is_due, priority_duration).await;
+            let wakeup = self.wait_for_wakeup(timer.wait_until(deadline), priority_duration).await;
             let is_priority =
                 matches!(wakeup, Wakeup::Network(_) | Wakeup::Completed(_) | Wakeup::GuardReply(_));
             let now = self.clock_origin.elapsed();
@@ -148,7 +140,10 @@ impl<C: HostedChain> EventLoop<C> {
             self.update_remote_guard(now, None)?;
             match wakeup {
                 Wakeup::GuardReply(reply) => self.update_remote_guard(now, Some(reply))?,
-                Wakeup::Timer => self.chain.handle_input(now, Input::Timer)?,
+                Wakeup::Timer(result) => {
+                    result.context("cannot wait for the timer")?;
+                    self.chain.handle_input(now, Input::Timer)?;
+                }
                 Wakeup::Network(event) => {
                     let input = self.convert_event(event);
                     self.chain.handle_input(now, input)?;
@@ -188,8 +183,7 @@ impl<C: HostedChain> EventLoop<C> {
     /// last other turn, reaches [`MAX_PRIORITY_TIME`].
     async fn wait_for_wakeup(
         &mut self,
-        timer: Pin<&mut Sleep>,
-        is_due: bool,
+        timer: impl Future<Output = io::Result<()>>,
         priority_duration: Duration,
     ) -> Wakeup<C::DriverEvent> {
         // `select!` starts at a random branch, so no source starves another of its group.
@@ -202,8 +196,7 @@ impl<C: HostedChain> EventLoop<C> {
         };
         let other_wakeup = async {
             tokio::select! {
-                () = async {}, if is_due => Wakeup::Timer,
-                () = timer, if !is_due => Wakeup::Timer,
+                result = timer => Wakeup::Timer(result),
                 event = self.chain.wait_for_driver_event() => Wakeup::Driver(event),
                 () = wait_for_requests(&mut self.rpc) => Wakeup::Rpc,
                 addresses = self.resolver.wait_for_addresses() => Wakeup::Resolved(addresses),

@@ -24,6 +24,7 @@ pub mod signer_files;
 mod start_context;
 mod startup;
 mod suspend;
+mod timer;
 mod timestamp;
 mod work_chain_config;
 
