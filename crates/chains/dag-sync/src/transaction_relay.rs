@@ -29,7 +29,6 @@ struct LinkQueue {
     relayed_ids: Vec<u64>,
     /// Those that the peer has sent or announced since `relayed_ids` was last filtered.
     known_ids: HashSet<u64>,
-    is_pushed: bool,
 }
 
 impl LinkQueue {
@@ -117,14 +116,10 @@ impl TransactionRelay {
             Some(source) => peer.is_relay && *connection != source,
             None => peer.carries_blocks(),
         });
-        let is_flooded = !pawl_peers::knob("L") || mirror.transaction_rate.is_high() || source.is_none_or(|it| !context.peers.is_trusted(it));
-        for (connection, received_at, is_subscriber) in
-            Vec::from_iter(peers.map(|(id, it)| (id, it.last_received_at, it.remote_subscription.finality)))
+        for (connection, received_at) in
+            Vec::from_iter(peers.map(|(id, it)| (id, it.last_received_at)))
         {
-            if pawl_peers::knob("T") && !(is_flooded || is_subscriber) { continue; }
             let queue = self.queues.entry(connection).or_default();
-            queue.is_pushed |= is_flooded || is_subscriber;
-            if queue.is_pushed { self.batch_deadline.get_or_insert(context.now + self.batch_delay); }
             match source.is_none() && context.now < received_at + MAX_SILENCE {
                 true => queue.client_ids.extend_from_slice(short_ids),
                 false => queue.relayed_ids.extend_from_slice(short_ids),
@@ -133,6 +128,7 @@ impl TransactionRelay {
                 self.send_queue(context, mirror, connection);
             }
         }
+        self.batch_deadline.get_or_insert(context.now + self.batch_delay);
     }
 
     /// Drops from a link's queue the transactions that its peer has just sent or announced.
@@ -167,10 +163,9 @@ impl TransactionRelay {
     fn send_longest_queues(&mut self, context: &mut Context, mirror: &Mirror, link_count: usize) {
         self.batch_deadline = None;
         let mut queues =
-            Vec::from_iter(self.queues.iter().filter(|(_, it)| it.is_pushed && (!pawl_peers::knob("Z") || it.count_ids() > 0)).map(|(id, it)| (!((pawl_peers::knob("M") || pawl_peers::knob("N")) && context.peers.is_trusted(*id)), Reverse(it.count_ids()), *id)));
+            Vec::from_iter(self.queues.iter().map(|(id, it)| (Reverse(it.count_ids()), *id)));
         queues.sort_unstable();
-        let link_count = if pawl_peers::knob("N") { link_count.max(queues.iter().filter(|it| !it.0).count()) } else if pawl_peers::knob("4") { link_count.max(4) } else { link_count };
-        for (_, _, connection) in queues.into_iter().take(link_count) {
+        for (_, connection) in queues.into_iter().take(link_count) {
             self.send_queue(context, mirror, connection);
         }
     }

@@ -51,7 +51,7 @@ fn is_only_member_link<M: WireMessage>(peer: &Peer, peers: &Peers<M>) -> bool {
 }
 
 fn is_status_overdue(now: Duration, peer: &Peer) -> bool {
-    peer.has_subscription() && now >= peer.status_sent_at + if crate::knob("S") && peer.remote_subscription == Default::default() { 3 * STATUS_INTERVAL } else { STATUS_INTERVAL }
+    peer.has_subscription() && now >= peer.status_sent_at + STATUS_INTERVAL
 }
 
 fn check_link<M: WireMessage>(

@@ -34,4 +34,3 @@ pub use peers::{LinkChange, Peers};
 pub use quota::{PAIRING_COST, Quota};
 pub use record_gossip::{RecordBatch, RecordVerdict};
 pub use refusals::Refusal;
-pub fn knob(name: &str) -> bool { static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("KNOB").unwrap_or_default()); K.contains(name) }

@@ -40,7 +40,6 @@ pub struct Peers<M> {
     quotas: [Quotas; 2],
     changes: VecDeque<LinkChange>,
     outputs: VecDeque<LinkOutput<M>>,
-    pub deferred: BTreeMap<ConnectionId, Vec<M>>,
 }
 
 impl<M> Default for Peers<M> {
@@ -56,7 +55,6 @@ impl<M> Default for Peers<M> {
             quotas: Default::default(),
             changes: VecDeque::new(),
             outputs: VecDeque::new(),
-            deferred: BTreeMap::new(),
         }
     }
 }
@@ -322,7 +320,6 @@ impl<M: WireMessage> Peers<M> {
             let mut outbox =
                 self.outboxes.remove(&connection).expect("a flushable link has an outbox");
             let Some(peer) = self.links.get_mut(&connection) else { continue };
-            outbox.extend(self.deferred.remove(&connection).into_iter().flatten());
             let status = create_status(peer).map(|status| {
                 [LinkMessage::Subscription(peer.own_subscription), LinkMessage::Status(status)]
             });

@@ -343,15 +343,8 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         {
             let (height, message) =
                 (newest.checkpoint.height, Message::Certificate(Arc::new(newest)));
-            if pawl_peers::knob("C") {
-                for id in Vec::from_iter(context.peers.iter().filter(|(_, peer)| peer.remote_subscription.finality && peer.certified_height < height).map(|it| it.0)) {
-                    context.peers.deferred.entry(id).or_default().push(message.clone());
-                }
-                return Ok(());
-            }
-            let is_member = pawl_peers::knob("K") && context.peers.iter().filter(|it| it.1.signer.is_some()).count() > 20;
             context.peers.broadcast(&message, |_, peer| {
-                !(is_member && peer.signer.is_some()) && peer.remote_subscription.finality && peer.certified_height < height
+                peer.remote_subscription.finality && peer.certified_height < height
             });
         }
         Ok(())

@@ -213,7 +213,7 @@ impl Leases {
         self.schedule_renewals(now);
         let age = self.get_age(now).unwrap_or(Duration::MAX);
         if let Some((key, _)) = self.attestation
-            && age >= if crate::knob("Q") { Duration::from_millis(1700) } else { POLL_AGE }
+            && age >= POLL_AGE
             && now >= self.poll_at
         {
             self.poll_at = now + POLL_INTERVAL;
