@@ -29,6 +29,8 @@ struct LinkQueue {
     relayed_ids: Vec<u64>,
     /// Those that the peer has sent or announced since `relayed_ids` was last filtered.
     known_ids: HashSet<u64>,
+    /// Whether the batch timer may send the queue. Otherwise it only repairs what the members omit.
+    is_pushed: bool,
 }
 
 impl LinkQueue {
@@ -100,8 +102,8 @@ impl TransactionRelay {
         }
     }
 
-    /// Queues `short_ids` on every relay link but `source`, and starts the batch timer. A queue that
-    /// fills a message is sent at once.
+    /// Queues `short_ids` on every relay link but `source`. The batch timer pushes those from a trusted
+    /// `source` only to subscribers, like blocks. A queue that fills a message is sent at once.
     pub fn queue_transactions(
         &mut self,
         context: &mut Context,
@@ -112,14 +114,25 @@ impl TransactionRelay {
         if short_ids.is_empty() {
             return;
         }
-        let peers = context.peers.iter().filter(|(connection, peer)| match source {
-            Some(source) => peer.is_relay && *connection != source,
-            None => peer.carries_blocks(),
-        });
-        for (connection, received_at) in
-            Vec::from_iter(peers.map(|(id, it)| (id, it.last_received_at)))
-        {
+        // At a high rate every link shares the load, and frames are full anyway.
+        let is_flooded = mirror.transaction_rate.is_high()
+            || source.is_none_or(|source| !context.peers.is_trusted(source));
+        let describe_link = |(connection, peer): (ConnectionId, &Peer)| {
+            (connection, peer.last_received_at, is_flooded || peer.remote_subscription.finality)
+        };
+        let peers = &context.peers;
+        let links: Vec<_> = match source {
+            Some(source) => {
+                peers.iter_relay().filter(|it| it.0 != source).map(describe_link).collect()
+            }
+            None => peers.iter().filter(|it| it.1.carries_blocks()).map(describe_link).collect(),
+        };
+        for (connection, received_at, is_pushed) in links {
+            if is_pushed {
+                self.batch_deadline.get_or_insert(context.now + self.batch_delay);
+            }
             let queue = self.queues.entry(connection).or_default();
+            queue.is_pushed |= is_pushed;
             match source.is_none() && context.now < received_at + MAX_SILENCE {
                 true => queue.client_ids.extend_from_slice(short_ids),
                 false => queue.relayed_ids.extend_from_slice(short_ids),
@@ -128,7 +141,6 @@ impl TransactionRelay {
                 self.send_queue(context, mirror, connection);
             }
         }
-        self.batch_deadline.get_or_insert(context.now + self.batch_delay);
     }
 
     /// Drops from a link's queue the transactions that its peer has just sent or announced.
@@ -162,8 +174,8 @@ impl TransactionRelay {
 
     fn send_longest_queues(&mut self, context: &mut Context, mirror: &Mirror, link_count: usize) {
         self.batch_deadline = None;
-        let mut queues =
-            Vec::from_iter(self.queues.iter().map(|(id, it)| (Reverse(it.count_ids()), *id)));
+        let queues = self.queues.iter().filter(|(_, queue)| queue.is_pushed);
+        let mut queues = Vec::from_iter(queues.map(|(id, it)| (Reverse(it.count_ids()), *id)));
         queues.sort_unstable();
         for (_, connection) in queues.into_iter().take(link_count) {
             self.send_queue(context, mirror, connection);
