@@ -33,8 +33,8 @@ const RENEWAL_AGE: Duration = Duration::from_secs(2);
 const MIN_RENEWAL_STEP: Duration = Duration::from_millis(500);
 /// A frame includes a `LeaseMessage` if none was sent on its link for this long.
 const PIGGYBACK_INTERVAL: Duration = Duration::from_secs(1);
-/// A member may poll once its lease is this old. While checkpoints are frequent, votes renew it.
-const POLL_AGE: Duration = Duration::from_millis(900);
+/// A member may poll once its lease is this old. At a checkpoint a second, votes renew it sooner.
+const POLL_AGE: Duration = Duration::from_millis(1700);
 const POLL_INTERVAL: Duration = Duration::from_millis(900);
 /// Expected polls per `POLL_INTERVAL` in the whole committee: normally, and above `URGENT_POLL_AGE`.
 const POLL_COUNT: u64 = 4;
