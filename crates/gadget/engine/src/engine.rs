@@ -356,7 +356,8 @@ impl<B: ChainBackend> Gadget<B> {
         backend.reload_tables(context.now)?;
         let height_context = checkpoints.election.get_context();
         backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
-        self.finalizer = Finalizer::new(self.signing.is_some(), &checkpoints, context.now);
+        let finalizer = Finalizer::new(self.signing.is_some(), &checkpoints, context.now);
+        self.finalizer.lag = mem::replace(&mut self.finalizer, finalizer).lag;
         context.checkpoints = checkpoints;
         // It proves that the node is still behind.
         self.certificate_sync.handle_certificate(context, None, root_certificate);
