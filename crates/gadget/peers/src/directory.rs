@@ -10,8 +10,8 @@ use crate::{
     RecordVersion, SignedAddressRecord,
 };
 
-/// At 300 bytes each, the directory holds at most 4.7 MiB.
-const MAX_RECORDS: usize = 16_384;
+/// Beyond this many records, only those of members are added. At 300 bytes each, that is 0.6 MiB.
+const MAX_RECORDS: usize = 2048;
 /// Least time between two changes of one key's record, which bounds the pairings that it can cause.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -54,7 +54,7 @@ impl Directory {
         chain_id: Hash,
     ) -> StoreResult<Self> {
         let (mut entries, mut digest) = (BTreeMap::new(), 0);
-        for (key, value) in store.scan(Table::AddressRecords, &[], MAX_RECORDS)? {
+        for (key, value) in store.scan(Table::AddressRecords, &[], usize::MAX)? {
             let signed: SignedAddressRecord = decode_value(Table::AddressRecords, &key, &value)?;
             digest ^= compute_digest(&signed.record);
             entries.insert(signed.record.public_key, Entry::new(signed, Duration::ZERO));
@@ -135,7 +135,7 @@ impl Directory {
     }
 
     /// Returns whether `record` would replace or add an entry.
-    pub fn is_new(&self, now: Duration, record: &AddressRecord) -> bool {
+    pub fn is_new(&self, now: Duration, record: &AddressRecord, chain: &impl ChainView) -> bool {
         match self.entries.get(&record.public_key) {
             Some(entry) => {
                 // A signer must learn of its key's other records soon, in order to supersede them.
@@ -144,7 +144,7 @@ impl Directory {
                     && *record != entry.signed.record
                     && record.compute_version() > entry.version
             }
-            None => self.entries.len() < MAX_RECORDS,
+            None => self.entries.len() < MAX_RECORDS || chain.is_member(&record.public_key),
         }
     }
 
@@ -161,10 +161,11 @@ impl Directory {
         &mut self,
         now: Duration,
         records: Vec<SignedAddressRecord>,
+        chain: &impl ChainView,
     ) -> StoreResult<Vec<SignedAddressRecord>> {
         let mut stored_records = Vec::new();
         for signed in records {
-            if self.is_new(now, &signed.record) {
+            if self.is_new(now, &signed.record, chain) {
                 self.insert_record(now, signed.clone())?;
                 stored_records.push(signed);
             }
@@ -184,14 +185,12 @@ impl Directory {
         self.store.write(batch)
     }
 
-    /// Deletes the records of keys that no longer have stake.
-    pub fn prune_records(
-        &mut self,
-        is_staked: impl Fn(&PublicKey) -> StoreResult<bool>,
-    ) -> StoreResult<()> {
+    /// Deletes the records of keys that no longer have stake, and those of non-members above `MAX_RECORDS`.
+    pub fn prune_records(&mut self, chain: &impl ChainView) -> StoreResult<()> {
         let mut batch = Batch::default();
         for key in Vec::from_iter(self.entries.keys().copied()) {
-            if !is_staked(&key)?
+            let is_surplus = self.entries.len() > MAX_RECORDS && !chain.is_member(&key);
+            if (is_surplus || !chain.is_staked(&key)?)
                 && let Some(entry) = self.entries.remove(&key)
             {
                 self.digest ^= compute_digest(&entry.signed.record);
@@ -205,18 +204,20 @@ impl Directory {
         self.entries.iter().map(|(key, entry)| (*key, entry.version)).collect()
     }
 
-    /// Returns records that a peer with `versions` lacks. They start at a position chosen by
-    /// `offset`, so that records which that peer refuses cannot hide the others.
+    /// Returns records that a peer with `versions` lacks, those of members first. They start at an index
+    /// chosen by `offset`, so that records which that peer refuses cannot hide the others.
     pub fn find_missing_records(
         &self,
         versions: Vec<(PublicKey, RecordVersion)>,
         offset: usize,
+        chain: &impl ChainView,
     ) -> Vec<SignedAddressRecord> {
         let versions = BTreeMap::from_iter(versions);
         let newer = self.entries.iter().filter(|(key, it)| versions.get(key) < Some(&it.version));
         let mut missing = Vec::from_iter(newer.map(|(_, entry)| &entry.signed));
         let start_index = offset.checked_rem(missing.len()).unwrap_or(0);
         missing.rotate_left(start_index);
+        missing.sort_by_cached_key(|signed| !chain.is_member(&signed.record.public_key));
         missing.into_iter().take(MAX_ADDRESS_RECORDS).cloned().collect()
     }
 }

@@ -137,7 +137,7 @@ impl LinkManager {
         peers: &mut Peers<M>,
         chain: &impl ChainView,
     ) -> StoreResult<()> {
-        self.record_gossip.handle_verdict(now, verdict, peers, &mut self.directory)?;
+        self.record_gossip.handle_verdict(now, verdict, peers, &mut self.directory, chain)?;
         for connection in list_unverified_links(peers) {
             self.classify_link(now, connection, peers, chain);
         }
@@ -161,7 +161,7 @@ impl LinkManager {
         let (committee, lease_time) = (chain.get_committee(), self.get_lease_time(now));
         let term = committee.get_record().term;
         if !chain.is_behind() && mem::replace(&mut self.pruned_term, term) != term {
-            self.directory.prune_records(|key| chain.is_staked(key))?;
+            self.directory.prune_records(chain)?;
         }
         let height = chain.get_checkpoint_id().0;
         let has_advanced = mem::replace(&mut self.ticked_height, height) != height;
@@ -347,7 +347,7 @@ impl LinkManager {
                 record_gossip.handle_records(now, connection, records, peers, directory, chain)?;
             }
             LinkMessage::GetAddressRecords(versions) => {
-                record_gossip.serve_records(now, connection, versions, peers, directory);
+                record_gossip.serve_records(now, connection, versions, peers, directory, chain);
             }
             LinkMessage::Lease(message) => {
                 let member = peer.signer.filter(|key| chain.is_member(key));

@@ -113,7 +113,7 @@ impl RecordGossip {
     ) -> StoreResult<()> {
         let mut new_records = Vec::new();
         for signed in records {
-            if directory.is_new(now, &signed.record)
+            if directory.is_new(now, &signed.record, chain)
                 && self.unverified_records.len() < MAX_UNVERIFIED_RECORDS
                 && !self.unverified_records.contains(&signed)
                 && chain.is_staked(&signed.record.public_key)?
@@ -139,13 +139,14 @@ impl RecordGossip {
         verdict: RecordVerdict,
         peers: &mut Peers<M>,
         directory: &mut Directory,
+        chain: &impl ChainView,
     ) -> StoreResult<()> {
         let RecordBatch { source, records, .. } = verdict.batch;
         for record in &records {
             assert!(self.unverified_records.remove(record), "a verdict answers one batch");
         }
         if verdict.is_valid {
-            let stored = directory.add_verified_records(now, records)?;
+            let stored = directory.add_verified_records(now, records, chain)?;
             self.queue.extend(stored.into_iter().map(|record| (record, Some(source))));
         } else if peers.get(source).is_some() {
             peers.disconnect(source, "invalid address record");
@@ -160,11 +161,13 @@ impl RecordGossip {
         versions: Vec<(PublicKey, RecordVersion)>,
         peers: &mut Peers<M>,
         directory: &Directory,
+        chain: &impl ChainView,
     ) {
         if !peers.charge_peer(now, connection, REPAIR_COST) {
             return;
         }
-        let records = directory.find_missing_records(versions, self.rng.random::<u32>() as usize);
+        let offset = self.rng.random::<u32>() as usize;
+        let records = directory.find_missing_records(versions, offset, chain);
         if !records.is_empty() {
             peers.send(connection, LinkMessage::AddressRecords(records));
         }

@@ -55,7 +55,6 @@ fn members_link_beside_the_records_of_16_000_small_keys() {
 }
 
 #[test]
-#[ignore = "fails: a full directory refuses a member's record"]
 fn members_link_beside_the_records_of_16_384_small_keys() {
     expect_finality_beside_records(16_384);
 }
