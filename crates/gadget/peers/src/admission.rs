@@ -40,25 +40,35 @@ pub(crate) fn check_hello(
     }
 }
 
-/// Returns the link to evict if more than `limit` untrusted links satisfy `is_counted`.
+/// Returns the links of which one must yield, if more than `limit` of `links` are untrusted.
 ///
-/// Half of `limit` are exempt: the links that last delivered a new block or certificate, then the
-/// oldest. The choice among the others is random, so no peer can keep a slot by holding it.
+/// Half of `limit` are exempt: the links that last delivered a new block or certificate, then the oldest.
+pub fn list_evictable_links<'a>(
+    links: impl Iterator<Item = (ConnectionId, &'a Peer)>,
+    limit: usize,
+) -> Vec<ConnectionId> {
+    let untrusted = links.filter(|(_, peer)| !peer.is_trusted);
+    let mut ranks = Vec::from_iter(
+        untrusted
+            .map(|(connection, peer)| (Reverse(peer.delivered_at), peer.opened_at, connection)),
+    );
+    if ranks.len() <= limit {
+        return Vec::new();
+    }
+    ranks.select_nth_unstable(limit / 2);
+    ranks[limit / 2..].iter().map(|&(.., connection)| connection).collect()
+}
+
+/// Returns the link to evict if more than `limit` untrusted links satisfy `is_counted`. The choice is
+/// random, so no peer can keep a slot by holding it.
 pub(crate) fn select_eviction<M: WireMessage>(
     peers: &Peers<M>,
     limit: usize,
     is_counted: impl Fn(&Peer) -> bool,
     rng: &mut impl Rng,
 ) -> Option<ConnectionId> {
-    let counted = peers.iter().filter(|(_, peer)| !peer.is_trusted && is_counted(peer));
-    let mut ranks = Vec::from_iter(
-        counted.map(|(connection, peer)| (Reverse(peer.delivered_at), peer.opened_at, connection)),
-    );
-    if ranks.len() <= limit {
-        return None;
-    }
-    ranks.select_nth_unstable(limit / 2);
-    ranks[limit / 2..].choose(rng).map(|&(.., connection)| connection)
+    let links = peers.iter().filter(|(_, peer)| is_counted(peer));
+    list_evictable_links(links, limit).choose(rng).copied()
 }
 
 /// Closes the link that one to `peer` supersedes. Returns false if an existing link supersedes it.

@@ -75,6 +75,7 @@ impl Downloader {
         stage: Stage,
     ) -> StoreResult<()> {
         self.downloads.start_fetch(context, source.0);
+        offers.record_turn(context.now, source.0);
         self.apply_progress(context, mirror, offers, source, Progress::Partial(stage))
     }
 
@@ -364,7 +365,9 @@ impl Downloader {
             }
         }
         match received.headers {
-            Some(headers) => self.continue_download(context, mirror, (connection, target), headers),
+            Some(headers) => {
+                self.continue_download(context, mirror, offers, (connection, target), headers)
+            }
             None => Ok(Progress::Complete),
         }
     }
@@ -374,6 +377,7 @@ impl Downloader {
         &self,
         context: &Context,
         mirror: &Mirror,
+        offers: &mut OfferTable,
         (connection, target): (ConnectionId, Target),
         headers: CheckedHeaders,
     ) -> StoreResult<Progress> {
@@ -394,10 +398,12 @@ impl Downloader {
         };
         let is_trusted = context.peers.is_trusted(connection);
         if self.is_verifying(first_hash)
-            || self.is_body_awaited(context.now, is_trusted, first_hash)
+            || (self.is_body_awaited(context.now, is_trusted, first_hash)
+                && !offers.is_overdue(context.now, connection))
         {
             return Ok(Progress::Deferred);
         }
+        offers.record_turn(context.now, connection);
         let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
         let hashes = Vec::from_iter(with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash));
         let request = if mirror.transaction_rate.was_recently_high() && !headers.has_wrong_short_ids

@@ -382,11 +382,11 @@ impl BlockSync {
         };
         let mut hashes = header.into_iter().flat_map(|it| it.iter_dependencies());
         let is_trusted = context.peers.is_trusted(connection);
-        if downloads.defers_hedge(now, is_trusted, is_overlapping)
+        let is_deferred = downloads.defers_hedge(now, is_trusted, is_overlapping)
             || hashes.any(|hash| self.downloader.is_verifying(hash))
             || (part == MissingPart::Past
-                && self.downloader.is_deferred(now, is_trusted, is_distant))
-        {
+                && self.downloader.is_deferred(now, is_trusted, is_distant));
+        if is_deferred && !self.offers.is_overdue(now, connection) {
             return Ok(());
         }
         if let Some(preempted) = self.downloader.downloads.get(connection) {

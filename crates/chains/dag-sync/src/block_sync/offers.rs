@@ -7,12 +7,12 @@ use std::{
     time::Duration,
 };
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_chain::{
     Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, dag::check_header,
 };
 use pawl_gadget::Event;
-use pawl_peers::ConnectionId;
+use pawl_peers::{ConnectionId, list_evictable_links};
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
 
@@ -36,6 +36,10 @@ const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
 const MAX_OFFERING_PEERS: usize = 8;
 /// Upper bound on the untrusted links with open offers, all of which each pass compares.
 const MAX_UNTRUSTED_OFFERING_PEERS: usize = 40;
+const EVICTION_DRAW_INTERVAL: Duration = Duration::from_secs(8);
+/// Other peers' fetches, which rest on unverified claims, defer a link's offers for at most this long.
+/// A shorter time would duplicate the bodies that a congested network is still delivering.
+const MAX_DEFERRAL: Duration = Duration::from_secs(10);
 /// Each turn lasts one second. The count is prime, so periodic `Status` messages meet every turn.
 const SIGNER_TIP_TURN_COUNT: u64 = 17;
 /// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
@@ -130,6 +134,8 @@ struct OfferHistory {
     refused_blocks: VecDeque<Hash>,
     /// No offer is fetched before this time, after the peer made this node fetch dead blocks.
     fetchable_at: Duration,
+    /// Since when the peer has had no turn. `None` once this node has stored all of its offers.
+    waiting_since: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -192,14 +198,29 @@ impl OfferTable {
         self.histories.remove(&connection);
     }
 
-    /// If too many untrusted links have open offers, removes and returns the one whose newest is oldest.
+    /// If too many untrusted links have open offers, removes and returns one (rule S12). The choice
+    /// is redrawn only every `EVICTION_DRAW_INTERVAL`, so the rate of announcements has no effect.
     pub fn evict_untrusted_peer(&mut self, context: &Context) -> Option<ConnectionId> {
-        let untrusted = self.queues.iter().filter(|(id, _)| !context.peers.is_trusted(**id));
-        untrusted.clone().nth(MAX_UNTRUSTED_OFFERING_PEERS)?;
-        let (&connection, _) =
-            untrusted.min_by_key(|(_, it)| it.back().map(|it| it.fetchable_at))?;
+        let links = self.queues.keys().filter_map(|id| Some((*id, context.peers.get(*id)?)));
+        let draw_index = context.now.as_secs() / EVICTION_DRAW_INTERVAL.as_secs();
+        let connection = list_evictable_links(links, MAX_UNTRUSTED_OFFERING_PEERS)
+            .into_iter()
+            .max_by_key(|id| hash_value("pawl/offer-eviction", &(draw_index, id.0)))?;
         self.queues.remove(&connection);
         Some(connection)
+    }
+
+    /// Returns whether the offers of `connection` have waited so long that no other fetch defers them.
+    pub fn is_overdue(&self, now: Duration, connection: ConnectionId) -> bool {
+        let waiting_since = self.histories.get(&connection).and_then(|it| it.waiting_since);
+        waiting_since.is_some_and(|since| now >= since + MAX_DEFERRAL)
+    }
+
+    /// Records that `connection` is asked for bodies or transactions.
+    pub fn record_turn(&mut self, now: Duration, connection: ConnectionId) {
+        if let Some(history) = self.histories.get_mut(&connection) {
+            history.waiting_since = history.waiting_since.map(|_| now);
+        }
     }
 
     /// Takes the tip from a peer's `Status`. Returns whether it is a new offer.
@@ -260,6 +281,11 @@ impl OfferTable {
         if mirror.has_block(&offer.block.hash)? || self.is_refused(connection, &offer.block.hash) {
             return Ok(false);
         }
+        self.histories
+            .entry(connection)
+            .or_default()
+            .waiting_since
+            .get_or_insert(offer.fetchable_at);
         let queue = self.queues.entry(connection).or_default();
         queue.retain(|other| other.block.hash != offer.block.hash);
         queue.push_back(offer);
@@ -287,6 +313,9 @@ impl OfferTable {
         let Some(offer) = self.get_offer(connection, hash) else { return Ok(OfferState::Settled) };
         if mirror.has_block(hash)? {
             self.remove_offer(connection, hash);
+            if !self.has_offers(connection) {
+                self.histories.entry(connection).or_default().waiting_since = None;
+            }
             return Ok(OfferState::Settled);
         }
         let has_dead_parent = match offer.announcement.as_ref().map(|it| &it.header.parent_hash) {

@@ -64,7 +64,6 @@ fn signer_fetches_missed_blocks_beside_39_links_with_open_offers() {
 
 /// The limit on untrusted links with offers must not cancel each download before its response.
 #[test]
-#[ignore = "fails: the eviction of offers cancels the download"]
 fn signer_fetches_missed_blocks_beside_41_links_with_open_offers() {
     run_repeated_announcements(41);
 }
@@ -74,7 +73,6 @@ fn signer_fetches_missed_blocks_beside_41_links_with_open_offers() {
 ///
 /// That request is not deferred, and defers every untrusted offer within 32 heights.
 #[test]
-#[ignore = "fails: no timeout bounds the deferral of an offer"]
 fn silent_peers_do_not_defer_an_honest_offer_forever() {
     let mut network = create_network();
     let mut peers = RawPeers::new(&mut network);
@@ -108,4 +106,50 @@ fn silent_peers_do_not_defer_an_honest_offer_forever() {
         }
         network.run_for(0.2);
     });
+}
+
+/// The miner's link is the newest and has delivered nothing, so no exemption of rule S12 covers it.
+#[test]
+fn signer_fetches_the_blocks_of_a_new_miner_beside_100_links_with_open_offers() {
+    let mut network = Network::with_fake_signatures();
+    network.link_delay = Duration::from_millis(50);
+    network.add_node(|config| config.hash_rate = 0.0);
+    let mut peers = RawPeers::new(&mut network);
+    let links = Vec::from_iter((0..100).map(|_| peers.open_link(&mut network, 0, None)));
+    network.drops_frames = true;
+    network.add_node(|config| config.hash_rate = 2.0 * DIFFICULTY as f64);
+    collect_messages(&mut network, 5.0);
+    network.drops_frames = false;
+    let orphan = create_block(BlockId { height: 1 << 20, hash: Hash([1; 32]) }, &[], Vec::new());
+    while network.get_status(0).checkpoint_height == 0 {
+        assert!(network.now < Duration::from_secs(180), "no checkpoint within 180 s");
+        links.iter().for_each(|link| link.send_message(&mut network, create_announcement(&orphan)));
+        collect_messages(&mut network, 0.05);
+    }
+}
+
+/// All links are untrusted, and a new one has never been asked, which must earn it no turn.
+#[test]
+fn reconnecting_peer_does_not_take_every_turn_from_an_untrusted_link() {
+    let mut network = Network::with_fake_signatures();
+    network.add_node(|config| config.hash_rate = 0.0);
+    let mut peers = RawPeers::new(&mut network);
+    peers.hello.status.checkpoint_height = 1000;
+    let old_link = peers.open_link(&mut network, 0, None);
+    let (mut new_links, mut request_count) = (VecDeque::new(), 0);
+    for _ in 0..120 {
+        old_link.send_message(&mut network, LinkMessage::Status(peers.hello.status));
+        for (link, message) in collect_messages(&mut network, 0.25) {
+            if let (true, Message::GetCertificates { id, .. }) = (link == old_link, message) {
+                let page = CertificatePage::default();
+                link.send_message(&mut network, Message::Certificates { id, page });
+                request_count += 1;
+            }
+        }
+        new_links.push_back(peers.open_link(&mut network, 0, None));
+        if new_links.len() > 4 {
+            new_links.pop_front().unwrap().close(&mut network);
+        }
+    }
+    assert!(request_count >= 10, "the old link was asked {request_count} times in 30 s");
 }
