@@ -121,7 +121,6 @@ fn new_node_syncs_beside_99_silent_members() {
 
 /// Each response ends with a term, as does the certificate that proves the lag (rule S6).
 #[test]
-#[ignore = "fails: a proof of lag reaches only the end of the term"]
 fn node_at_the_end_of_an_old_term_is_not_current_by_a_false_lease() {
     let (sync_time, stale_time) = measure_sync_beside_members(10, 256);
     assert!(stale_time.is_zero(), "current for {stale_time:?} of {sync_time:?}");
