@@ -184,6 +184,8 @@ fn suspend_within_cap(
     handoff: &Handoff,
 ) -> BTreeMap<PublicKey, u64> {
     let mut candidates = Vec::from_iter(stakes.values_mut().filter(|stake| stake.is_bonded()));
+    // Stake that never had a seat may be outside the table (rule C19), and must not raise the cap.
+    candidates.retain(|stake| handoff.version < 3 || stake.last_seated_term.is_some());
     let bonded_total: u128 = candidates.iter().map(|stake| u128::from(stake.amount.0)).sum();
     let cap = bonded_total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100;
     let suspended_total = candidates.iter().map(|stake| stake.suspended_amount.0).sum();

@@ -50,7 +50,6 @@ fn keys_at_the_bottom_of_the_honest_size_class_get_fewer_than_100_seats() {
 /// 20 keys of the attacker and 80 honest ones are in the table. Honest keys that C19 omits hold 4.5
 /// times as much. The attacker isolates 32 honest keys for one term, and 12 more for the next.
 #[test]
-#[ignore = "fails: the cap of rule C16 counts stake that C19 omits"]
 fn stake_that_the_table_omits_does_not_raise_the_suspension_cap() {
     let amounts = [vec![1000; 100], vec![100; 4500]].concat();
     let create_stake = |entry: StakeEntry| {

@@ -83,6 +83,7 @@ fn earlier_and_larger_suspensions_use_the_cap_first() {
 #[test]
 fn wholly_suspended_key_stays_listed_in_version_3() {
     let mut registry = Registry::new(3, 336, &[1, 999]);
+    registry.handoff.seated_keys = (0..2).map(get_key).collect();
     assert_eq!(list_amounts(registry.end_term(1, 0..1)), [0, 999]);
 }
 
