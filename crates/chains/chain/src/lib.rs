@@ -9,6 +9,7 @@ mod genesis_encoding;
 pub mod inclusion;
 pub mod ledger;
 pub mod mempool;
+mod probe_table;
 mod recovery;
 mod small_order;
 mod transaction;

@@ -136,6 +136,14 @@ impl Transaction {
     }
 }
 
+/// Loads what execution reads of `transactions` into the CPU's cache, with overlapping waits.
+pub(crate) fn prefetch_transactions(transactions: &[Transaction]) {
+    for Transaction(signed) in transactions {
+        let SignedBody { hash, body, .. } = &**signed;
+        std::hint::black_box((hash.0[0], body.sender.0[0], body.action.is_transfer()));
+    }
+}
+
 impl BorshSerialize for Transaction {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.0.body, &self.0.signature).serialize(writer)

@@ -1,11 +1,12 @@
 //! Transactions by hash and by short id, in one hash table.
 
-use std::hash::{BuildHasher, RandomState};
-
-use hashbrown::{HashTable, hash_table};
 use pawl_certificate::Hash;
 
-use crate::Transaction;
+use crate::{
+    Transaction,
+    probe_table::{KeyHash, KeyHasher, PREFETCH_COUNT, ProbeTable},
+    transaction::prefetch_transactions,
+};
 
 struct Entry<V> {
     /// That of `transaction`, so that a probe follows no pointer.
@@ -20,15 +21,14 @@ impl<V> Entry<V> {
     }
 }
 
-/// It has no iterator, so no behavior depends on the hasher's random key.
 pub(crate) struct TransactionMap<V> {
-    hasher: RandomState,
-    entries: HashTable<Entry<V>>,
+    hasher: KeyHasher,
+    entries: ProbeTable<Entry<V>>,
 }
 
 impl<V> Default for TransactionMap<V> {
     fn default() -> Self {
-        Self { hasher: RandomState::default(), entries: HashTable::new() }
+        Self { hasher: KeyHasher::default(), entries: ProbeTable::default() }
     }
 }
 
@@ -43,19 +43,28 @@ pub(crate) fn compute_retained_capacity(length: usize) -> usize {
 }
 
 impl<V> TransactionMap<V> {
+    fn hash_short_id(&self, short_id: u64) -> KeyHash {
+        self.hasher.hash_key(&short_id.to_le_bytes())
+    }
+
     /// Frees the memory that `length` entries do not need.
     pub fn shrink_table(&mut self, length: usize) {
-        let capacity = compute_retained_capacity(length);
-        self.entries.shrink_to(capacity, |entry| self.hasher.hash_one(entry.short_id));
+        self.entries.shrink_table(length + 128);
     }
 
     pub fn count_transactions(&self) -> usize {
-        self.entries.len()
+        self.entries.count_values()
+    }
+
+    /// Loads the slots of `short_ids` into the CPU's cache.
+    pub fn prefetch_short_ids(&self, short_ids: impl Iterator<Item = u64>) {
+        let hashes = Vec::from_iter(short_ids.map(|short_id| self.hash_short_id(short_id)));
+        hashes.into_iter().for_each(|hash| self.entries.prefetch_slot(hash));
     }
 
     pub fn get(&self, hash: &Hash) -> Option<&V> {
-        let table_hash = self.hasher.hash_one(get_short_id(hash));
-        self.entries.find(table_hash, |entry| entry.has_hash(hash)).map(|entry| &entry.value)
+        let mut candidates = self.entries.iter_candidates(self.hash_short_id(get_short_id(hash)));
+        candidates.find(|entry| entry.has_hash(hash)).map(|entry| &entry.value)
     }
 
     pub fn contains(&self, hash: &Hash) -> bool {
@@ -64,7 +73,7 @@ impl<V> TransactionMap<V> {
 
     /// Returns the transaction with the smallest hash that starts with `short_id`, big-endian.
     pub fn find_by_short_id(&self, short_id: u64) -> Option<&Transaction> {
-        let candidates = self.entries.iter_hash(self.hasher.hash_one(short_id));
+        let candidates = self.entries.iter_candidates(self.hash_short_id(short_id));
         let matches = candidates.filter(|entry| entry.short_id == short_id);
         // A single match is returned without a read of its hash.
         let transactions = matches.map(|entry| &entry.transaction);
@@ -73,14 +82,9 @@ impl<V> TransactionMap<V> {
 
     /// Adds `transaction`, or replaces its value.
     pub fn insert(&mut self, transaction: Transaction, value: V) {
-        let hash = transaction.get_hash();
-        let short_id = get_short_id(&hash);
-        let slot: hash_table::Entry<'_, _> = self.entries.entry(
-            self.hasher.hash_one(short_id),
-            |entry| entry.has_hash(&hash),
-            |entry| self.hasher.hash_one(entry.short_id),
-        );
-        slot.insert(Entry { short_id, transaction, value });
+        let (hash, short_id) = (transaction.get_hash(), transaction.get_short_id());
+        let entry = Entry { short_id, transaction, value };
+        self.entries.insert(self.hash_short_id(short_id), |other| other.has_hash(&hash), entry);
     }
 
     pub fn remove(&mut self, hash: &Hash) {
@@ -89,10 +93,20 @@ impl<V> TransactionMap<V> {
 
     /// Removes the transaction with `hash` if its value satisfies `predicate`.
     pub fn remove_if(&mut self, hash: &Hash, predicate: impl Fn(&V) -> bool) {
-        let table_hash = self.hasher.hash_one(get_short_id(hash));
         let is_match = |entry: &Entry<V>| entry.has_hash(hash) && predicate(&entry.value);
-        if let Ok(entry) = self.entries.find_entry(table_hash, is_match) {
-            entry.remove();
+        self.entries.remove(self.hash_short_id(get_short_id(hash)), is_match);
+    }
+
+    /// Calls `update` for each of `transactions`, after their slots are in the CPU's cache.
+    pub fn update_each(
+        &mut self,
+        transactions: &[Transaction],
+        mut update: impl FnMut(&mut Self, &Transaction),
+    ) {
+        for chunk in transactions.chunks(PREFETCH_COUNT) {
+            prefetch_transactions(chunk);
+            self.prefetch_short_ids(chunk.iter().map(Transaction::get_short_id));
+            chunk.iter().for_each(|transaction| update(self, transaction));
         }
     }
 }

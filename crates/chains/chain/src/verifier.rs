@@ -1,6 +1,11 @@
 //! The checks of transactions and block bodies that read no state. They can run on any thread.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use ed25519_zebra::{VerificationKeyBytes, batch};
 use pawl_certificate::{
@@ -29,7 +34,32 @@ pub struct UnverifiedBody {
 /// A block's body that is valid in every state. Rule L5.
 pub struct VerifiedBody(Vec<Transaction>);
 
+/// A share of the signatures of a body, for one thread.
+pub struct BodyPart {
+    /// The body, and an error that any part has found.
+    shared: Arc<(UnverifiedBody, OnceLock<TransactionError>)>,
+    /// Into `UnverifiedBody::unverified`.
+    indexes: Range<usize>,
+}
+
+impl BodyPart {
+    /// Returns the estimated time of [`Verifier::verify_part`].
+    pub fn estimate_cost(&self) -> Duration {
+        estimate_cost(&self.shared.0.unverified[self.indexes.clone()])
+    }
+}
+
 impl UnverifiedBody {
+    /// Returns one part per batch of signatures, and at least one.
+    pub fn split_into_parts(self) -> Vec<BodyPart> {
+        let (count, shared) = (self.unverified.len(), Arc::new((self, OnceLock::new())));
+        let create_part = |start: usize| BodyPart {
+            shared: shared.clone(),
+            indexes: start..count.min(start + MAX_BATCH_SIGNATURES),
+        };
+        (0..count.max(1)).step_by(MAX_BATCH_SIGNATURES).map(create_part).collect()
+    }
+
     /// Checks the limits of a body. `is_verified` names the transactions that are known to be valid.
     pub(crate) fn new(
         transactions: Vec<Transaction>,
@@ -88,6 +118,17 @@ impl Verifier {
     pub fn verify_body(&self, body: UnverifiedBody) -> Result<VerifiedBody, TransactionError> {
         self.verify_transactions(&body.unverified).try_for_each(|result| result)?;
         Ok(VerifiedBody(body.transactions))
+    }
+
+    /// Returns the result of [`Self::verify_body`] if all other parts of the body are done.
+    pub fn verify_part(&self, part: BodyPart) -> Option<Result<VerifiedBody, TransactionError>> {
+        let (body, error) = &*part.shared;
+        if error.get().is_none() {
+            let mut results = self.verify_transactions(&body.unverified[part.indexes]);
+            results.find_map(Result::err).map(|found| error.set(found));
+        }
+        let (body, error) = Arc::into_inner(part.shared)?;
+        Some(error.into_inner().map_or(Ok(VerifiedBody(body.transactions)), Err))
     }
 
     /// Yields whether each transaction is valid (rule L4), and does no work for the results that are

@@ -68,8 +68,7 @@ impl BodyStore {
         if transactions.is_empty() {
             return Ok(());
         }
-        let find_location = |it: &Transaction| self.recent.get_locations().get(&it.get_hash());
-        let locations = Vec::from_iter(transactions.iter().map(|it| find_location(it).copied()));
+        let locations = self.recent.find_locations(transactions);
         let mut segments = select_shared_segments(&locations);
         for &segment in &segments {
             let reference_count = self.load_reference_count(segment)? + 1;
@@ -100,6 +99,25 @@ impl BodyStore {
             return Ok(body);
         }
         read_body(&*self.store, index, length)
+    }
+
+    /// Returns the segments that the body of block `index` uses, each with the length up to its last
+    /// used position. The body has `length` transactions.
+    pub fn list_used_segments(
+        &self,
+        index: Index,
+        length: u32,
+    ) -> StoreResult<Vec<(Index, usize)>> {
+        let Some(Layout { segments, entries }) = load_layout(&*self.store, index)? else {
+            return Ok(vec![(index, length as usize)]);
+        };
+        let mut used = Vec::from_iter(segments.into_iter().map(|segment| (segment, 0)));
+        for (segment, position) in entries {
+            let (_, length) =
+                used.get_mut(usize::from(segment)).ok_or_else(|| create_layout_error(index))?;
+            *length = (*length).max(usize::from(position) + 1);
+        }
+        Ok(used)
     }
 
     /// Adds the deletion of the nonempty bodies of the blocks `indexes` to `batch`, which is written
@@ -160,10 +178,17 @@ pub(super) fn read_body(
     let resolve_entry = |&(segment, position): &(u16, u16)| {
         segments.get(usize::from(segment))?.get(usize::from(position)).cloned().map(decode)
     };
-    layout.entries.iter().map(resolve_entry).collect::<Option<_>>().ok_or_else(|| {
-        let reason = "an entry is outside its segment";
-        StoreError::corrupt_row(Table::BodyLayouts, &index.to_be_bytes(), reason)
-    })
+    layout
+        .entries
+        .iter()
+        .map(resolve_entry)
+        .collect::<Option<_>>()
+        .ok_or_else(|| create_layout_error(index))
+}
+
+fn create_layout_error(index: Index) -> StoreError {
+    let reason = "an entry is outside its segment";
+    StoreError::corrupt_row(Table::BodyLayouts, &index.to_be_bytes(), reason)
 }
 
 fn load_layout(store: &dyn StoreReader, index: Index) -> StoreResult<Option<Layout>> {

@@ -1,6 +1,6 @@
 //! Bounds what one checkpoint makes final. Rule W8.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
@@ -10,14 +10,37 @@ use super::{Dag, record::Index};
 /// From version 3 on, the bodies hold up to this many times the limit, if the excess is repeats.
 const MAX_REPEAT_FACTOR: usize = 16;
 
-/// The distinct transactions of one sequence of blocks after the checkpoint. A signer checks the same
+/// A total over each prefix of one sequence of blocks after the checkpoint. A signer checks the same
 /// sequence several times per height.
 #[derive(Default)]
+struct PrefixTotals<T> {
+    /// Each block, with the total up to it.
+    totals: Vec<(Index, usize)>,
+    state: T,
+}
+
+impl<T: Default> PrefixTotals<T> {
+    /// `blocks` is not empty. `add_block` returns the new total.
+    fn compute_total(
+        &mut self,
+        blocks: &[Index],
+        mut add_block: impl FnMut(&mut T, Index) -> StoreResult<usize>,
+    ) -> StoreResult<usize> {
+        if blocks.iter().zip(&self.totals).any(|(block, (counted, _))| block != counted) {
+            *self = Self::default();
+        }
+        for &index in blocks.iter().skip(self.totals.len()) {
+            self.totals.push((index, add_block(&mut self.state, index)?));
+        }
+        Ok(self.totals[blocks.len() - 1].1)
+    }
+}
+
+#[derive(Default)]
 pub(super) struct DistinctCounter {
-    blocks: Vec<Index>,
-    /// The length of `hashes` after each of `blocks`.
-    counts: Vec<usize>,
-    hashes: HashSet<Hash>,
+    /// The length of the part of each stored segment that the bodies use.
+    segments: PrefixTotals<BTreeMap<Index, usize>>,
+    hashes: PrefixTotals<HashSet<Hash>>,
 }
 
 impl Dag {
@@ -52,24 +75,29 @@ impl Dag {
         Ok(transaction_count <= limit
             || (counts_distinct
                 && transaction_count <= MAX_REPEAT_FACTOR * limit
-                && self.count_distinct_transactions(blocks)? <= limit))
+                && (self.count_stored_transactions(blocks)? <= limit
+                    || self.count_distinct_transactions(blocks)? <= limit)))
     }
 
-    /// `blocks` is not empty.
+    /// Returns an upper bound on the distinct transactions of `blocks`, and reads no body.
+    fn count_stored_transactions(&self, blocks: &[Index]) -> StoreResult<usize> {
+        self.distinct_counter.borrow_mut().segments.compute_total(blocks, |lengths, index| {
+            let body_length = self.get_record(index)?.transaction_count;
+            for (segment, length) in self.bodies.list_used_segments(index, body_length)? {
+                lengths.entry(segment).and_modify(|it| *it = length.max(*it)).or_insert(length);
+            }
+            Ok(lengths.values().sum())
+        })
+    }
+
     fn count_distinct_transactions(&self, blocks: &[Index]) -> StoreResult<usize> {
-        let counter = &mut *self.distinct_counter.borrow_mut();
-        if blocks.iter().zip(&counter.blocks).any(|(block, counted)| block != counted) {
-            *counter = DistinctCounter::default();
-        }
-        for &index in blocks.iter().skip(counter.blocks.len()) {
+        self.distinct_counter.borrow_mut().hashes.compute_total(blocks, |hashes, index| {
             let length = self.get_record(index)?.transaction_count;
             if length > 0 {
                 let body = self.bodies.load_body(index, length)?;
-                counter.hashes.extend(body.iter().map(|transaction| transaction.get_hash()));
+                hashes.extend(body.iter().map(|transaction| transaction.get_hash()));
             }
-            counter.blocks.push(index);
-            counter.counts.push(counter.hashes.len());
-        }
-        Ok(counter.counts[blocks.len() - 1])
+            Ok(hashes.len())
+        })
     }
 }

@@ -50,6 +50,15 @@ impl RecentBodies {
         &self.locations
     }
 
+    /// Returns where each of `transactions` is stored, if it is recent.
+    pub fn find_locations(&mut self, transactions: &[Transaction]) -> Vec<Option<Location>> {
+        let mut found = Vec::with_capacity(transactions.len());
+        self.locations.update_each(transactions, |locations, transaction| {
+            found.push(locations.get(&transaction.get_hash()).copied());
+        });
+        found
+    }
+
     /// Adds the body of block `index`, of whose transactions its own segment holds `segment`.
     pub fn insert_body(
         &mut self,
@@ -73,9 +82,9 @@ impl RecentBodies {
     pub fn remove_body(&mut self, index: Index) {
         let Some(body) = self.bodies.remove(&index) else { return };
         self.byte_count -= body.byte_count;
-        for transaction in body.transactions.iter() {
-            self.locations.remove_if(&transaction.get_hash(), |location| location.segment == index);
-        }
+        self.locations.update_each(&body.transactions, |locations, transaction| {
+            locations.remove_if(&transaction.get_hash(), |location| location.segment == index);
+        });
     }
 
     /// Removes the oldest bodies while they exceed [`RETENTION`] or `byte_limit`.

@@ -11,7 +11,7 @@ use pawl_finality::{
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
-    Account, FinalReader, Stake,
+    Account, FinalReader, LoadedShard, ShardLoader, Stake,
     account_cache::AccountCache,
     candidate::Candidate,
     execution::{Changes, State},
@@ -75,8 +75,16 @@ impl FinalState {
     }
 
     /// Called when the store has the batch of the last checkpoint.
-    pub fn adapt_cache(&mut self, now: Duration) -> StoreResult<()> {
-        self.account_cache.get_mut().adapt_to_load(now, &*self.store)
+    pub fn poll_shard_loader(&mut self, now: Duration) -> Option<ShardLoader> {
+        self.account_cache.get_mut().poll_loader(now, || self.store.create_snapshot())
+    }
+
+    pub fn add_loaded_shard(&mut self, shard: StoreResult<LoadedShard>) -> StoreResult<()> {
+        self.account_cache.get_mut().add_shard(shard)
+    }
+
+    pub fn prefetch_accounts(&self, addresses: &[Address]) {
+        self.account_cache.borrow().prefetch_accounts(addresses);
     }
 
     pub fn get_reader(&self) -> &FinalReader {
@@ -102,10 +110,9 @@ impl FinalState {
             None => TermEffects::default(),
         };
         batch.writes.reserve(changes.accounts.len() + receipts.len());
-        for (address, account) in changes.accounts {
-            batch.put(Table::Accounts, &address.0, &account);
-            self.account_cache.get_mut().update_account(address, account);
-        }
+        let accounts = Vec::from_iter(changes.accounts);
+        accounts.iter().for_each(|(address, it)| batch.put(Table::Accounts, &address.0, it));
+        self.account_cache.get_mut().update_accounts(&accounts);
         for hash in stake_transaction_hashes {
             index_transaction(checkpoint_height, &hash, batch);
         }

@@ -8,6 +8,7 @@ pub(crate) mod execution;
 mod final_reader;
 mod final_state;
 mod latest;
+mod loaded_accounts;
 mod schema;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
@@ -16,6 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use branch::BranchState;
 pub use final_reader::FinalReader;
 pub(crate) use latest::{ExecutionCounts, LatestChanges};
+pub use loaded_accounts::{LoadedShard, ShardLoader};
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};
 use pawl_finality::election::Handoff;
 use pawl_finality::inclusion::Resource;
@@ -30,12 +32,16 @@ use self::{
     final_state::{FinalState, TermEffects},
     latest::{BlockEffects, LatestState},
 };
-use crate::{Genesis, Parameters, Transaction, dag::Dag};
+use crate::{
+    Action, Genesis, Parameters, Transaction, dag::Dag, probe_table::PREFETCH_COUNT,
+    transaction::prefetch_transactions,
+};
 
-/// The memory that a node gives the latest state by default: at least 5 million transfers.
+/// Upper bound on the memory of the latest state, by default: at least 5 million transfers. It is not
+/// reserved: the standard load uses 5 MiB at its peak.
 pub const LATEST_STATE_BYTES: usize = 1280 << 20;
-/// The cache of final accounts may take one part in this many of that memory, in addition.
-const CACHE_MEMORY_DIVISOR: usize = 4;
+/// The cache of final accounts may take as much again, up to this: at least 11 million accounts.
+const MAX_CACHE_BYTES: usize = 1280 << 20;
 /// A block is overdue for finality once its pivot time exceeds the delay by this much.
 const OVERDUE_MARGIN: Duration = Duration::from_secs(60);
 
@@ -69,6 +75,8 @@ pub struct Ledger {
     tip: Option<BlockId>,
     /// Since the last `update_latest`.
     changes: LatestChanges,
+    /// Increases whenever the latest state may change.
+    revision: u64,
 }
 
 impl Ledger {
@@ -85,12 +93,13 @@ impl Ledger {
                 store.clone(),
                 genesis,
                 seated_keys,
-                latest_state_bytes / CACHE_MEMORY_DIVISOR,
+                latest_state_bytes.min(MAX_CACHE_BYTES),
             )?,
             latest_state: LatestState::open(store, latest_state_bytes)?,
             candidate: None,
             tip: None,
             changes: LatestChanges::default(),
+            revision: 0,
         })
     }
 
@@ -102,7 +111,10 @@ impl Ledger {
     ) -> StoreResult<()> {
         let (version, parameters) = (self.get_version(), *self.get_parameters());
         let genesis = Genesis { version, parameters, ..Genesis::default() };
-        *self = Self::open(store, &genesis, &[], latest_state_bytes)?;
+        *self = Self {
+            revision: self.revision + 1,
+            ..Self::open(store, &genesis, &[], latest_state_bytes)?
+        };
         Ok(())
     }
 
@@ -115,6 +127,7 @@ impl Ledger {
         // between repeats this call.
         self.latest_state.undo_blocks(&mut self.changes, |_| Ok(false))?;
         (self.candidate, self.tip) = (None, None);
+        self.revision += 1;
         self.final_state.set_parameters(version, parameters)
     }
 
@@ -150,6 +163,7 @@ impl Ledger {
         batch: &mut Batch,
     ) -> StoreResult<Option<StakeTable>> {
         self.execute(dag, pivot)?;
+        self.revision += 1;
         let Self { final_state, latest_state, changes, .. } = self;
         let (_, _, candidate) = self.candidate.take().expect("execute caches its result");
         let pivot_height = load_block_id(dag, pivot)?.height;
@@ -180,11 +194,11 @@ impl Ledger {
     /// Brings the latest state in line with the pivot chain, and returns what has changed since the
     /// last call. O(1) if nothing has.
     pub(crate) fn update_latest(&mut self, dag: &Dag) -> StoreResult<Option<LatestChanges>> {
-        self.final_state.adapt_cache(dag.get_time())?;
         let tip = dag.get_tip();
         if self.tip.replace(tip) == Some(tip) && !self.changes.has_new_checkpoint {
             return Ok(None);
         }
+        self.revision += 1;
         let is_pivot = |block: BlockId| Ok(dag.get_pivot_hash(block.height)? == Some(block.hash));
         let executed = self.latest_state.undo_blocks(&mut self.changes, is_pivot)?;
         let overdue_time = self.get_parameters().get_confirmation_delay() + OVERDUE_MARGIN;
@@ -212,7 +226,7 @@ impl Ledger {
         let mut executor = Executor::with_changes(self, Changes::with_capacity(2 * body.len()));
         let (mut transaction_hashes, mut skipped_hashes) =
             (Vec::with_capacity(body.len()), Vec::new());
-        for (index, transaction) in body.iter().enumerate() {
+        for (index, transaction) in self.iter_prefetched(&body).enumerate() {
             match index < quota && executor.apply(transaction.get_body())? {
                 true => transaction_hashes.push(transaction.get_hash()),
                 false => skipped_hashes.push(transaction.get_hash()),
@@ -242,6 +256,46 @@ impl Ledger {
             self.changes.counts.duplicate_count += 1;
         }
         Ok(())
+    }
+
+    /// Loads accounts of the latest state into the CPU's cache.
+    pub(crate) fn prefetch_accounts(&self, addresses: &[Address]) {
+        self.latest_state.prefetch_accounts(addresses);
+        self.final_state.prefetch_accounts(addresses);
+    }
+
+    /// Yields `transactions`, and loads the accounts of the next ones into the CPU's cache.
+    pub(crate) fn iter_prefetched<'a>(
+        &'a self,
+        transactions: &'a [Transaction],
+    ) -> impl Iterator<Item = &'a Transaction> {
+        let prefetch_chunk = |chunk: &&[Transaction]| {
+            prefetch_transactions(chunk);
+            let mut addresses = Vec::with_capacity(2 * chunk.len());
+            for body in chunk.iter().map(Transaction::get_body) {
+                addresses.push(body.sender);
+                if let Action::Transfer { recipient, .. } = body.action {
+                    addresses.push(recipient);
+                }
+            }
+            self.prefetch_accounts(&addresses);
+        };
+        transactions.chunks(PREFETCH_COUNT / 2).inspect(prefetch_chunk).flatten()
+    }
+
+    /// Returns a read of final accounts that a busy node wants in memory. The caller runs it on any
+    /// thread, and passes the result to [`Self::add_loaded_shard`]. No result of execution depends on it.
+    pub fn poll_shard_loader(&mut self, now: Duration) -> Option<ShardLoader> {
+        self.final_state.poll_shard_loader(now)
+    }
+
+    pub fn add_loaded_shard(&mut self, shard: StoreResult<LoadedShard>) -> StoreResult<()> {
+        self.final_state.add_loaded_shard(shard)
+    }
+
+    /// Returns a number that differs after any change of the latest state.
+    pub(crate) fn get_revision(&self) -> u64 {
+        self.revision
     }
 
     fn get_state(&self, view: StateView) -> &dyn State {

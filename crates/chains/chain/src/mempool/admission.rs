@@ -63,7 +63,7 @@ pub(super) struct Placement {
 
 pub(super) enum Decision {
     Admit(Placement),
-    /// Already pending, mined or final.
+    /// As [`super::Admission::Known`].
     Known,
     Refuse(TransactionError),
 }
@@ -79,10 +79,16 @@ pub(super) struct Sender<'a> {
 }
 
 impl<'a> Sender<'a> {
-    pub fn load(pending: &'a PendingSet, ledger: &Ledger, address: &Address) -> StoreResult<Self> {
+    /// `known_account` is that of the latest state, if the caller has it.
+    pub fn load(
+        pending: &'a PendingSet,
+        ledger: &Ledger,
+        address: &Address,
+        known_account: Option<Account>,
+    ) -> StoreResult<Self> {
         let queue = pending.get_queue(address);
-        let account = match queue {
-            Some(queue) => queue.account,
+        let account = match queue.map(|queue| queue.account).or(known_account) {
+            Some(account) => account,
             None => ledger.get_account(address, StateView::Latest)?,
         };
         Ok(Self { account, queue })
@@ -128,9 +134,10 @@ pub(super) fn check_admission(
     transaction: &Transaction,
     is_retained: bool,
     projection: Projection,
+    known_account: Option<Account>,
 ) -> StoreResult<Decision> {
     let (hash, body) = (transaction.get_hash(), transaction.get_body());
-    let sender = Sender::load(pending, ledger, &body.sender)?;
+    let sender = Sender::load(pending, ledger, &body.sender, known_account)?;
     let account = sender.account;
     let outcome = if body.action.uses_nonce() && body.nonce < account.nonce {
         Err(SkipReason::WrongNonce { actual: body.nonce, expected: account.nonce })
@@ -138,10 +145,14 @@ pub(super) fn check_admission(
         Executor::new(ledger).compute_stake(body)
     };
     if let Err(reason) = outcome {
-        let is_known = pending.contains(&hash) || ledger.has_taken_effect(&hash)?;
+        // A peer gets no answer, so its late copy is worth no read of the store.
+        let is_known = !is_retained || pending.contains(&hash) || ledger.has_taken_effect(&hash)?;
         return if is_known { Ok(Decision::Known) } else { refuse(reason) };
     }
-    let conflicting = pending.get_conflicting(body);
+    let conflicting = match body.action.uses_nonce() {
+        true => sender.queue.and_then(|it| it.get_entry(body.nonce)).map(|it| &it.transaction),
+        false => pending.get_conflicting(body),
+    };
     if let Some(other) = conflicting {
         if other.get_hash() == hash {
             return Ok(Decision::Known);

@@ -1,23 +1,21 @@
 //! The transactions of this node's clients, in the store until they are final or have failed. Rule L15.
 
-use std::{ops::Range, sync::Arc};
+use std::{mem, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::Hash;
-use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
+use pawl_store::{Batch, Bytes, Store, StoreError, StoreResult, Table, Write, decode_value};
 
 use crate::Transaction;
 
 const TABLE: Table = Table::ClientTransactions;
 const INDEX_TABLE: Table = Table::ClientTransactionIndex;
-/// Entries that one call reloads. More than a full block, so mining sets the pace.
-const RELOAD_STEP: u64 = 16_384;
-/// Entries that one call prunes: those of a full checkpoint.
-const MAX_PRUNED_ENTRIES: u64 = 65_536;
-/// Entries per scan while pruning.
-const PAGE_ENTRIES: u64 = 64;
-/// Entries that one call moves from the front to the back.
-const MAX_ROTATED_ENTRIES: usize = 16;
+/// One call reloads no further row after this many entries. More than a full block, so mining sets the pace.
+const RELOAD_STEP: usize = 16_384;
+/// One call prunes no further row after this many entries: those of a full checkpoint.
+const MAX_PRUNED_ENTRIES: usize = 1 << 17;
+/// Rows that one call moves from the front to the back.
+const MAX_ROTATED_ROWS: u64 = 16;
 
 /// A verified transaction that has not taken effect in the final state.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -27,21 +25,22 @@ pub(super) struct WaitingTransaction {
     pub arrival_height: u64,
 }
 
-/// What pruning does with the entry at the front.
+/// What pruning does with an entry at the front.
 #[derive(PartialEq, Eq)]
 pub(super) enum PruneAction {
     Delete,
     MoveToBack,
-    Stop,
 }
 
-/// Entries have consecutive sequence numbers. A change counts once its batch is written.
+/// A row holds the entries of one submission, end to end. Releases before 0.3.0 wrote one each. Rows
+/// have consecutive sequence numbers. A change counts once its batch is written.
 pub(super) struct ClientQueue {
     store: Arc<dyn Store>,
     range: Range<u64>,
-    /// Entries below this sequence number have not been reloaded since the start.
+    open_row: Vec<u8>,
+    /// Rows below this sequence number have not been reloaded since the start.
     reload_end: u64,
-    /// No entry from this sequence number on has a row in `INDEX_TABLE`.
+    /// No entry of the rows from this sequence number on is in `INDEX_TABLE`.
     indexed_end: u64,
 }
 
@@ -61,12 +60,28 @@ impl ClientQueue {
             }
             range = start..absent;
         }
-        Ok(Self { store, reload_end: range.end, indexed_end: range.end, range })
+        Ok(Self {
+            store,
+            open_row: Vec::new(),
+            reload_end: range.end,
+            indexed_end: range.end,
+            range,
+        })
     }
 
-    pub fn push_back(&mut self, entry: &WaitingTransaction, batch: &mut Batch) {
-        batch.put(TABLE, &self.range.end.to_be_bytes(), entry);
-        self.range.end += 1;
+    /// Adds `entry` to the row that the next [`Self::finish_row`] writes.
+    pub fn push_back(&mut self, entry: &WaitingTransaction) {
+        entry.serialize(&mut self.open_row).expect("writing to a vector cannot fail");
+    }
+
+    /// Adds the row of the entries since the last call to `batch`.
+    pub fn finish_row(&mut self, batch: &mut Batch) {
+        if !self.open_row.is_empty() {
+            let key = Bytes::from_slice(&self.range.end.to_be_bytes());
+            let value = Some(Bytes::from_vec(mem::take(&mut self.open_row)));
+            batch.writes.push(Write { table: TABLE, key, value });
+            self.range.end += 1;
+        }
     }
 
     /// Adds `entry` unless an earlier call has, whose batch is written. It costs a row in the index
@@ -79,8 +94,8 @@ impl ClientQueue {
         let hash = entry.transaction.get_hash();
         if !self.is_indexed(&hash)? {
             batch.put(INDEX_TABLE, &hash.0, &());
-            self.push_back(entry, batch);
-            self.indexed_end = self.range.end;
+            self.push_back(entry);
+            self.indexed_end = self.range.end + 1;
         }
         Ok(())
     }
@@ -89,56 +104,63 @@ impl ClientQueue {
         Ok(self.range.start < self.indexed_end && self.store.get(INDEX_TABLE, &hash.0)?.is_some())
     }
 
-    fn load_entries(&self, range: Range<u64>) -> StoreResult<Vec<WaitingTransaction>> {
-        let limit = range.end.saturating_sub(range.start) as usize;
-        let mut rows = self.store.scan(TABLE, &range.start.to_be_bytes(), limit)?.into_iter();
-        let load_entry = |key: [u8; 8]| match rows.next().filter(|row| row.0 == key) {
-            Some((_, value)) => decode_value(TABLE, &key, &value),
-            None => Err(StoreError::corrupt_row(TABLE, &key, "it is missing")),
-        };
-        range.map(u64::to_be_bytes).map(load_entry).collect()
+    fn load_row(&self, sequence: u64) -> StoreResult<Vec<WaitingTransaction>> {
+        let key = sequence.to_be_bytes();
+        let row = self.store.get(TABLE, &key)?;
+        let row = row.ok_or_else(|| StoreError::corrupt_row(TABLE, &key, "it is missing"))?;
+        let (mut bytes, mut entries) = (&row[..], Vec::new());
+        while !bytes.is_empty() {
+            let entry = WaitingTransaction::deserialize(&mut bytes);
+            entries.push(entry.map_err(|error| StoreError::corrupt_row(TABLE, &key, error))?);
+        }
+        Ok(entries)
     }
 
     /// Returns the next entries of the previous process. The newest come first, because after a long
     /// finality pause the older entries are many and already mined.
     pub fn reload_entries(&mut self) -> StoreResult<Vec<WaitingTransaction>> {
-        if self.reload_end <= self.range.start {
-            return Ok(Vec::new());
+        let (mut rows, mut entry_count) = (Vec::new(), 0);
+        while self.reload_end > self.range.start && entry_count < RELOAD_STEP {
+            self.reload_end -= 1;
+            let entries = self.load_row(self.reload_end)?;
+            entry_count += entries.len();
+            rows.push(entries);
         }
-        let end = self.reload_end;
-        self.reload_end = end.saturating_sub(RELOAD_STEP).max(self.range.start);
-        self.load_entries(self.reload_end..end)
+        Ok(rows.into_iter().rev().flatten().collect())
     }
 
-    /// Applies `select_action` to the entries at the front, once all have been reloaded.
+    /// Applies `select_actions` to the rows at the front, once all have been reloaded. It returns one
+    /// action for each entry, or `None` to stop before that row.
     pub fn prune_entries(
         &mut self,
-        select_action: impl Fn(&WaitingTransaction) -> StoreResult<PruneAction>,
+        select_actions: impl Fn(&[WaitingTransaction]) -> StoreResult<Option<Vec<PruneAction>>>,
     ) -> StoreResult<()> {
         if self.range.start < self.reload_end {
             return Ok(());
         }
-        let (mut batch, mut rotated_count) = (Batch::default(), 0);
-        let end = self.range.end.min(self.range.start + MAX_PRUNED_ENTRIES);
-        'pages: for start in (self.range.start..end).step_by(PAGE_ENTRIES as usize) {
-            for entry in self.load_entries(start..end.min(start + PAGE_ENTRIES))? {
-                let (hash, action) = (entry.transaction.get_hash(), select_action(&entry)?);
-                if action == PruneAction::Stop || rotated_count == MAX_ROTATED_ENTRIES {
-                    break 'pages;
-                }
+        let (mut batch, mut entry_count, end) = (Batch::default(), 0, self.range.end);
+        while self.range.start < end
+            && entry_count < MAX_PRUNED_ENTRIES
+            && self.range.end - end < MAX_ROTATED_ROWS
+            && let entries = self.load_row(self.range.start)?
+            && let Some(actions) = select_actions(&entries)?
+        {
+            for (entry, action) in entries.iter().zip(actions) {
+                let hash = entry.transaction.get_hash();
                 let is_indexed = self.is_indexed(&hash)?;
-                batch.delete(TABLE, &self.range.start.to_be_bytes());
-                self.range.start += 1;
                 if action == PruneAction::MoveToBack {
-                    self.push_back(&entry, &mut batch);
-                    rotated_count += 1;
+                    self.push_back(entry);
                     if is_indexed {
-                        self.indexed_end = self.range.end;
+                        self.indexed_end = self.range.end + 1;
                     }
                 } else if is_indexed {
                     batch.delete(INDEX_TABLE, &hash.0);
                 }
             }
+            self.finish_row(&mut batch);
+            batch.delete(TABLE, &self.range.start.to_be_bytes());
+            self.range.start += 1;
+            entry_count += entries.len();
         }
         super::write_batch(&*self.store, batch)
     }

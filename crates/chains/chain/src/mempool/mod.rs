@@ -62,7 +62,7 @@ pub enum TransactionState {
 pub enum Admission {
     /// New to this node; the caller relays it.
     Added,
-    /// Already pending, mined or final; or from a peer, and already being verified.
+    /// Already pending, mined or final; or from a peer, and already being verified or without effect.
     Known,
 }
 
@@ -85,6 +85,8 @@ pub struct Mempool {
     recovered_count: u64,
     /// The insertions before [`Self::reload_tables`].
     earlier_insertion_count: u64,
+    /// The transactions that have taken effect in the latest state, less those that were undone.
+    effective_count: u64,
     /// The remaining work of an incomplete update.
     recovery_queue: Option<RecoveryQueue>,
 }
@@ -100,6 +102,7 @@ impl Mempool {
             has_recovered_branches: false,
             recovered_count: 0,
             earlier_insertion_count: 0,
+            effective_count: 0,
             recovery_queue: None,
         })
     }
@@ -108,7 +111,12 @@ impl Mempool {
     pub fn reload_tables(&mut self, store: Arc<dyn Store>, byte_limit: usize) -> StoreResult<()> {
         let earlier_insertion_count = self.count_insertions();
         let submissions = std::mem::take(&mut self.submissions);
-        *self = Self { submissions, earlier_insertion_count, ..Self::open(store, byte_limit)? };
+        *self = Self {
+            submissions,
+            earlier_insertion_count,
+            effective_count: self.effective_count,
+            ..Self::open(store, byte_limit)?
+        };
         Ok(())
     }
 
@@ -176,6 +184,7 @@ impl Mempool {
             dag.get_next_arrival_index(),
             changes.counts,
         );
+        self.effective_count += changes.counts.effective_count.saturating_sub(changes.undone_count);
         let queue = self.recovery_queue.get_or_insert_default();
         queue.has_new_checkpoint |= changes.has_new_checkpoint;
         queue.is_expiry_due |= self.pool.set_tip_height(dag.get_tip().height);

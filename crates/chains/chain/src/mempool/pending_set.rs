@@ -5,9 +5,10 @@
 
 use std::{
     cell::{Cell, OnceCell},
-    collections::{BTreeMap, HashMap, hash_map},
+    collections::BTreeMap,
 };
 
+use indexmap::{IndexMap, map};
 use pawl_certificate::{Address, Hash, PublicKey};
 use pawl_store::StoreResult;
 
@@ -20,6 +21,7 @@ use super::{
 use crate::{
     Action, Transaction, TransactionBody,
     ledger::{Account, Ledger, StateView},
+    probe_table::PREFETCH_COUNT,
     transaction_map::{TransactionMap, compute_retained_capacity},
 };
 
@@ -62,7 +64,7 @@ pub(super) struct PendingSet {
     stake_count: usize,
     next_sequence: u64,
     by_hash: TransactionMap<()>,
-    by_sender: HashMap<Address, SenderQueue>,
+    by_sender: IndexMap<Address, SenderQueue>,
     by_effect: BTreeMap<Effect, Entry>,
     /// Built by the first lookup. Few nodes need it, and it doubles the cost of an insertion.
     by_recipient: OnceCell<RecipientIndex>,
@@ -101,11 +103,15 @@ impl PendingSet {
         self.by_hash.find_by_short_id(short_id)
     }
 
+    pub fn prefetch_short_ids(&self, short_ids: impl Iterator<Item = u64>) {
+        self.by_hash.prefetch_short_ids(short_ids);
+    }
+
     pub fn get_queue(&self, sender: &Address) -> Option<&SenderQueue> {
         self.by_sender.get(sender)
     }
 
-    /// Yields the queues in an order that differs between processes.
+    /// Yields the queues in no particular order.
     pub fn iter_queues(&self) -> impl Iterator<Item = (&Address, &SenderQueue)> {
         self.by_sender.iter()
     }
@@ -260,7 +266,9 @@ impl PendingSet {
         }
         self.peak_count = self.count_transactions().max(self.peak_count * 15 / 16);
         self.by_hash.shrink_table(self.peak_count);
-        self.by_sender.shrink_to(compute_retained_capacity(self.peak_count));
+        if self.by_sender.capacity() > 2 * compute_retained_capacity(self.peak_count) {
+            self.by_sender.shrink_to(compute_retained_capacity(self.peak_count));
+        }
         if let Some(index) = self.by_recipient.get_mut() {
             index.shrink_table(self.peak_count);
             *self.recipient_index_age.get_mut() += 1;
@@ -278,8 +286,8 @@ impl PendingSet {
         update: impl FnOnce(&mut SenderQueue) -> T,
     ) -> Option<T> {
         let mut slot = match self.by_sender.entry(sender) {
-            hash_map::Entry::Occupied(slot) => slot,
-            hash_map::Entry::Vacant(slot) => slot.insert_entry(SenderQueue::new(account?)),
+            map::Entry::Occupied(slot) => slot,
+            map::Entry::Vacant(slot) => slot.insert_entry(SenderQueue::new(account?)),
         };
         let queue = slot.get_mut();
         self.stake_count -= queue.stake_count;
@@ -293,7 +301,7 @@ impl PendingSet {
         self.mined_count += queue.mined_count;
         self.ready_count += queue.count_ready_entries();
         if queue.get_last_entry().is_none() {
-            slot.remove();
+            slot.swap_remove();
         } else if let Some(index) = &mut self.eviction_index {
             index.insert_queue(sender, queue);
         }
@@ -363,7 +371,10 @@ impl PendingSet {
             };
             self.update_queue((*address, None), refresh_account).transpose()?;
         }
-        removed[start..].iter().for_each(|transaction| self.remove_from_indexes(transaction));
+        for chunk in removed[start..].chunks(PREFETCH_COUNT) {
+            self.prefetch_short_ids(chunk.iter().map(Transaction::get_short_id));
+            chunk.iter().for_each(|transaction| self.remove_from_indexes(transaction));
+        }
         Ok(())
     }
 }

@@ -75,7 +75,9 @@ impl Pool {
         self.store.load(Table::DisplacedTransactions, &hash.0)
     }
 
-    pub fn write_batch(&self, batch: Batch) -> StoreResult<()> {
+    /// Also writes the client transactions that were stored since the last call.
+    pub fn write_batch(&mut self, mut batch: Batch) -> StoreResult<()> {
+        self.client_queue.finish_row(&mut batch);
         super::write_batch(&*self.store, batch)
     }
 
@@ -88,16 +90,24 @@ impl Pool {
     }
 
     /// Admits a verified transaction. Blocks and other submissions may have arrived during its
-    /// verification, so the state decides again.
+    /// verification, so the state decides again. `known_account` is its sender's in the latest state.
     pub fn admit_transaction(
         &mut self,
         ledger: &Ledger,
         transaction: &Transaction,
+        known_account: Option<Account>,
         origin: Origin,
         batch: &mut Batch,
     ) -> StoreResult<AdmissionResult> {
         let (is_client, projection) = (origin == Origin::Client, Projection::default());
-        let decision = check_admission(&self.pending, ledger, transaction, is_client, projection)?;
+        let decision = check_admission(
+            &self.pending,
+            ledger,
+            transaction,
+            is_client,
+            projection,
+            known_account,
+        )?;
         let admission = match decision {
             Decision::Refuse(error) => return Ok(Err(error)),
             Decision::Known => Admission::Known,
@@ -127,7 +137,7 @@ impl Pool {
     ) -> StoreResult<()> {
         let waiting = self.start_waiting(transaction);
         if self.pending.mark_stored(transaction) {
-            self.client_queue.push_back(&waiting, batch);
+            self.client_queue.push_back(&waiting);
         } else if ledger.get_mining_block(&transaction.get_hash())?.is_some() {
             self.client_queue.push_unique(&waiting, batch)?;
         }
@@ -174,7 +184,7 @@ impl Pool {
         if ledger.get_mining_block(&hash)?.is_some() {
             return Ok(Recovery::Unneeded);
         }
-        let sender = Sender::load(&self.pending, ledger, &body.sender)?;
+        let sender = Sender::load(&self.pending, ledger, &body.sender, None)?;
         let is_obsolete = match body.action.uses_nonce() {
             true => body.nonce < sender.account.nonce,
             false => !ledger.can_take_effect(transaction)?,
@@ -335,12 +345,8 @@ impl Pool {
 
     /// Deletes final, failed and expired transactions from the front of the client queue.
     pub fn prune_client_queue(&mut self, ledger: &Ledger) -> StoreResult<()> {
-        self.client_queue.prune_entries(|waiting| {
+        let select_action = |waiting: &WaitingTransaction| {
             let (hash, body) = (waiting.transaction.get_hash(), waiting.transaction.get_body());
-            // Later entries arrived later, so few of them are final.
-            if ledger.get_mining_block(&hash)?.is_some() {
-                return Ok(PruneAction::Stop);
-            }
             // A row leaves the overflow table for memory, which a restart does not keep.
             let is_needed = self.pending.contains(&hash)
                 || self.overflow_table.contains_transaction(&waiting.transaction)?
@@ -348,6 +354,18 @@ impl Pool {
                     && body.nonce >= ledger.get_account(&body.sender, StateView::Final)?.nonce
                     && !is_expired(waiting, self.tip_height));
             Ok(if is_needed { PruneAction::MoveToBack } else { PruneAction::Delete })
+        };
+        self.client_queue.prune_entries(|entries| {
+            ledger.prefetch_accounts(&Vec::from_iter(
+                entries.iter().map(|it| it.transaction.get_body().sender),
+            ));
+            // Later rows arrived later, so few of them are final.
+            for waiting in entries {
+                if ledger.get_mining_block(&waiting.transaction.get_hash())?.is_some() {
+                    return Ok(None);
+                }
+            }
+            entries.iter().map(select_action).collect::<StoreResult<_>>().map(Some)
         })
     }
 }

@@ -76,6 +76,11 @@ impl Mempool {
             + self.earlier_insertion_count
     }
 
+    /// Returns the number of transactions that have taken effect in the latest state since the start.
+    pub fn count_executions(&self) -> u64 {
+        self.effective_count
+    }
+
     /// Returns the number of pending transactions that a block can take now.
     pub fn count_ready_transactions(&self) -> usize {
         self.pool.get_pending().count_ready_transactions()

@@ -14,8 +14,9 @@ use super::{
     sharding::ShardFilter,
 };
 use crate::{
-    Parameters, Transaction,
+    Parameters, Transaction, TransactionBody,
     dag::{BlockStatus, BlockTemplate, Dag},
+    has_small_order,
     ledger::{
         Account, Ledger, Stake,
         epoch_quota::load_quota,
@@ -93,6 +94,8 @@ impl Eq for Head<'_> {}
 struct BodyBuilder<'a> {
     executor: Executor<'a>,
     transactions: Vec<Transaction>,
+    /// `executor` has applied this many of them.
+    applied_count: usize,
     quota: usize,
     free_bytes: usize,
     pairing_count: usize,
@@ -103,14 +106,29 @@ impl BodyBuilder<'_> {
         self.transactions.len() >= self.quota || self.free_bytes < MIN_TRANSACTION_BYTES
     }
 
-    /// Returns whether `transaction` fits and takes effect.
-    fn add_transaction(&mut self, transaction: &Transaction) -> StoreResult<bool> {
+    /// Returns whether `body` takes effect after the selected transactions, and applies it if so.
+    fn apply_transaction(&mut self, body: &TransactionBody) -> StoreResult<bool> {
+        for earlier in &self.transactions[self.applied_count..] {
+            assert!(self.executor.apply(earlier.get_body())?, "a certain transfer takes effect");
+        }
+        let is_applied = self.executor.apply(body)?;
+        self.applied_count = self.transactions.len() + usize::from(is_applied);
+        Ok(is_applied)
+    }
+
+    /// Returns whether `transaction` fits and takes effect. One that `is_certain` to do so is executed
+    /// only if a later one is not.
+    fn add_transaction(
+        &mut self,
+        transaction: &Transaction,
+        is_certain: bool,
+    ) -> StoreResult<bool> {
         let body = transaction.get_body();
         let pairing_count = self.pairing_count + usize::from(body.action.needs_pairing());
         let is_added = !self.is_full()
             && transaction.get_byte_count() <= self.free_bytes
             && pairing_count <= MAX_BLOCK_PAIRING_TRANSACTIONS
-            && self.executor.apply(body)?;
+            && (is_certain || self.apply_transaction(body)?);
         if is_added {
             self.free_bytes -= transaction.get_byte_count();
             self.pairing_count = pairing_count;
@@ -138,7 +156,7 @@ pub(super) fn select_transactions<'a>(
     let quota = load_quota(dag, &merged_blocks, pending.count_transactions())?;
     let mut executor = Executor::new(ledger);
     for block_hash in &merged_blocks {
-        for transaction in load_body(dag, block_hash)?.iter().take(quota) {
+        for transaction in ledger.iter_prefetched(&load_body(dag, block_hash)?).take(quota) {
             executor.apply(transaction.get_body())?;
         }
     }
@@ -146,12 +164,13 @@ pub(super) fn select_transactions<'a>(
     let mut body = BodyBuilder {
         executor: Executor::new(&state),
         transactions: Vec::new(),
+        applied_count: 0,
         quota: quota.min(filter.max_count),
         free_bytes: ledger.get_parameters().limits.max_block_transaction_bytes as usize,
         pairing_count: 0,
     };
     for entry in pending.iter_nonceless() {
-        body.add_transaction(&entry.transaction)?;
+        body.add_transaction(&entry.transaction, false)?;
     }
 
     let body_capacity = body.free_bytes / MIN_TRANSACTION_BYTES;
@@ -178,9 +197,13 @@ pub(super) fn select_transactions<'a>(
     while !body.is_full()
         && let Some(Head { sender, queue, entry, .. }) = heads.pop()
     {
-        if let Some(nonce) = get_merged_nonce(sender).filter(|nonce| *nonce > entry.nonce) {
-            heads.extend(create_head(sender, queue, nonce));
-        } else if body.add_transaction(&entry.transaction)? {
+        let account = state.merged.accounts.get(sender).unwrap_or(&queue.account);
+        let is_certain = queue.stake_count == 0
+            && queue.total_debit <= account.balance.0.into()
+            && !has_small_order(sender);
+        if account.nonce > entry.nonce {
+            heads.extend(create_head(sender, queue, account.nonce));
+        } else if body.add_transaction(&entry.transaction, is_certain)? {
             heads.extend(create_head(sender, queue, entry.nonce + 1));
         }
     }

@@ -13,6 +13,8 @@ use super::{
 use crate::{
     Transaction, TransactionBody, TransactionError,
     ledger::{Account, Ledger},
+    probe_table::PREFETCH_COUNT,
+    transaction::prefetch_transactions,
     transaction_map::TransactionMap,
     verifier::{SIGNATURE_COST, Verifier, check_format, estimate_cost},
 };
@@ -44,6 +46,9 @@ pub struct Submission {
     origin: Origin,
     slots: Vec<Slot>,
     unverified: Vec<Transaction>,
+    /// The sender of each of `unverified`, in the latest state with `ledger_revision`.
+    accounts: Vec<Account>,
+    ledger_revision: u64,
     check_count: u32,
 }
 
@@ -100,6 +105,7 @@ impl SubmissionTracker {
         let (mut slots, mut batch) = (Vec::with_capacity(transactions.len()), Batch::default());
         let (mut first_indexes, mut check_count) = (HashMap::new(), 0);
         for (index, transaction) in transactions.iter().enumerate() {
+            prefetch_senders(pool, ledger, transactions, index);
             let hash = transaction.get_hash();
             // A client needs the verdict on a transaction that is being verified; a peer does not.
             if is_client && *first_indexes.entry(hash).or_insert(index) < index {
@@ -142,8 +148,9 @@ impl SubmissionTracker {
             });
         }
         pool.write_batch(batch)?;
-        let unverified = checker.accepted.into_iter().map(|(transaction, _)| transaction).collect();
-        Ok(Submission { origin, slots, unverified, check_count })
+        let (unverified, accounts) = checker.accepted.into_iter().unzip();
+        let ledger_revision = ledger.get_revision();
+        Ok(Submission { origin, slots, unverified, accounts, ledger_revision, check_count })
     }
 
     pub fn complete_submission(
@@ -152,8 +159,10 @@ impl SubmissionTracker {
         ledger: &Ledger,
         VerifiedSubmission { submission, verdicts }: VerifiedSubmission,
     ) -> StoreResult<Vec<AdmissionResult>> {
-        let Submission { origin, slots, unverified, .. } = submission;
-        let (mut transactions, mut verdicts) = (unverified.iter(), verdicts.into_iter());
+        let Submission { origin, slots, unverified, accounts, ledger_revision, .. } = submission;
+        let is_current = ledger_revision == ledger.get_revision();
+        let (mut transactions, mut verdicts) =
+            (unverified.iter().enumerate(), verdicts.into_iter());
         let mut results = Vec::<AdmissionResult>::with_capacity(slots.len());
         let mut batch = Batch::default();
         for slot in slots {
@@ -161,12 +170,22 @@ impl SubmissionTracker {
                 Slot::Decided(result) => result,
                 Slot::Repeated(index) => results[index].clone().map(|_| Admission::Known),
                 Slot::Unverified => {
-                    let transaction =
+                    let (index, transaction) =
                         transactions.next().expect("each such slot has a transaction");
+                    if !is_current {
+                        prefetch_senders(pool, ledger, &unverified, index);
+                    }
                     self.verifying.remove(&transaction.get_hash());
                     match verdicts.next() {
                         Some(Ok(())) => {
-                            pool.admit_transaction(ledger, transaction, origin, &mut batch)?
+                            let account = is_current.then(|| accounts[index]);
+                            pool.admit_transaction(
+                                ledger,
+                                transaction,
+                                account,
+                                origin,
+                                &mut batch,
+                            )?
                         }
                         Some(Err(error)) => Err(error),
                         None => Err(TransactionError::Inapplicable(
@@ -179,6 +198,16 @@ impl SubmissionTracker {
         self.verifying.shrink_table(self.verifying.count_transactions() + unverified.len());
         pool.write_batch(batch)?;
         Ok(results)
+    }
+}
+
+/// If `index` starts a chunk of `transactions`, loads what their admission reads into the CPU's cache.
+fn prefetch_senders(pool: &Pool, ledger: &Ledger, transactions: &[Transaction], index: usize) {
+    if index.is_multiple_of(PREFETCH_COUNT) {
+        let chunk = &transactions[index..transactions.len().min(index + PREFETCH_COUNT)];
+        prefetch_transactions(chunk);
+        pool.get_pending().prefetch_short_ids(chunk.iter().map(Transaction::get_short_id));
+        ledger.prefetch_accounts(&Vec::from_iter(chunk.iter().map(|it| it.get_body().sender)));
     }
 }
 
@@ -211,7 +240,8 @@ impl BatchChecker {
             return Ok(Decision::Refuse(error));
         }
         let (pending, body) = (pool.get_pending(), transaction.get_body());
-        let check = |it: Projection| check_admission(pending, ledger, transaction, is_retained, it);
+        let check =
+            |it: Projection| check_admission(pending, ledger, transaction, is_retained, it, None);
         let mut decision = check(Projection::default())?;
         if matches!(decision, Decision::Refuse(_)) && !self.accepted.is_empty() {
             for (earlier, account) in &self.accepted[self.projected_count..] {

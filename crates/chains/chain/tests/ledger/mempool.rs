@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_certificate::Hash;
 use pawl_chain::{ledger::*, mempool::*, *};
-use pawl_store::Table;
+use pawl_store::{StoreReader, Table};
 
 use crate::node::*;
 
@@ -298,7 +298,10 @@ fn repeated_mined_transactions_do_not_grow_the_client_queue_without_limit() {
         assert!(results.iter().all(|result| *result == Ok(Admission::Known)));
         node.restart();
     }
-    assert_eq!(node.count_rows(Table::ClientTransactions), transfers.len());
+    // An entry is a transaction and a height.
+    let rows = StoreReader::scan(&*node.store, Table::ClientTransactions, &[], usize::MAX).unwrap();
+    let byte_count: usize = rows.iter().map(|(_, value)| value.len()).sum();
+    assert_eq!(byte_count, transfers.len() * (transfers[0].get_byte_count() + 8));
     node.finalize_tip();
     assert_eq!(node.submit(&transfers[4096]), Ok(Admission::Known));
     assert_eq!(node.count_rows(Table::ClientTransactionIndex), 0);

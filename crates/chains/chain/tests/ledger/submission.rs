@@ -45,6 +45,29 @@ fn repeated_transaction_is_verified_once() {
 }
 
 #[test]
+fn body_is_valid_only_if_every_part_is_and_the_last_part_has_the_result() {
+    let node = Node::new(Limits::default());
+    let valid = Vec::from_iter((0..1100).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
+    for forged_index in [None, Some(0), Some(valid.len() - 1)] {
+        let mut body = valid.clone();
+        forged_index.inspect(|&index| body[index] = forge_signature(&valid[index]));
+        let parts =
+            node.mempool.prepare_body(&node.dag, &node.ledger, body).unwrap().split_into_parts();
+        let results =
+            parts.into_iter().rev().map(|part| Some(node.verifier.verify_part(part)?.is_ok()));
+        assert_eq!(Vec::from_iter(results), [None, Some(forged_index.is_none())]);
+    }
+}
+
+#[test]
+fn transaction_is_checked_again_if_its_sender_has_changed_during_the_verification() {
+    let mut node = Node::new(Limits::default());
+    let submission = node.prepare_submission(&[node.sign_transfer(1, 0, 2, 1)], Origin::Client);
+    node.extend(node.chain_id, 1, &[node.sign_transfer(1, 0, 3, 1)]);
+    assert_refused(node.complete_submission(submission).remove(0), "next nonce is 1");
+}
+
+#[test]
 fn transaction_that_is_being_verified_is_not_taken_for_valid() {
     let mut node = Node::new(Limits::default());
     let forged = vec![forge_signature(&node.sign_transfer(1, 0, 2, 1)); 2];

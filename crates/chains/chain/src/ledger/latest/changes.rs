@@ -21,6 +21,8 @@ pub(crate) struct LatestChanges {
     addresses: Vec<Address>,
     /// Newest first.
     pub undone_blocks: Vec<Hash>,
+    /// The transactions that had taken effect in `undone_blocks`.
+    pub undone_count: u64,
     /// Executed blocks with a transaction that has not taken effect.
     pub blocks_with_skips: Vec<Hash>,
     pub counts: ExecutionCounts,

@@ -1,13 +1,9 @@
-//! Finds a 32-byte key among the records of the memory layer, in 12 bytes per key.
+//! Finds a 32-byte key among the records of the memory layer, in slots of 12 bytes.
 
-use std::hash::{BuildHasher, RandomState};
+use crate::probe_table::{KeyHash, KeyHasher, PREFETCH_COUNT, ProbeTable};
 
-use hashbrown::HashTable;
-
-use crate::transaction_map::compute_retained_capacity;
-
-/// Each grows by itself, so that no step rehashes millions of entries.
-const SHARD_COUNT: usize = 32;
+/// Each grows by itself, so that no step moves millions of entries.
+const SHARD_COUNT: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Location {
@@ -17,71 +13,67 @@ pub(super) struct Location {
     pub index: u32,
 }
 
-struct Entry {
-    /// A keyed hash of the key.
-    fingerprint: u32,
-    location: Location,
-}
-
-/// The table takes a bucket from the low bits and a tag from the high bits.
-fn compute_table_hash(fingerprint: u32) -> u64 {
-    u64::from(fingerprint) << 32 | u64::from(fingerprint)
-}
-
 /// The records hold the full keys, so the caller confirms each candidate with `is_match`.
-#[derive(Default)]
 pub(super) struct LocationIndex {
-    hasher: RandomState,
-    shards: [HashTable<Entry>; SHARD_COUNT],
+    hasher: KeyHasher,
+    shards: Box<[ProbeTable<Location>; SHARD_COUNT]>,
+}
+
+impl Default for LocationIndex {
+    fn default() -> Self {
+        let shards = Box::new(std::array::from_fn(|_| ProbeTable::default()));
+        Self { hasher: KeyHasher::default(), shards }
+    }
 }
 
 impl LocationIndex {
-    /// Returns the index of the shard, and the fingerprint.
-    fn hash_key(&self, key: &[u8; 32]) -> (usize, u32) {
-        let hash = self.hasher.hash_one(key);
-        ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
+    fn get_shard(&self, hash: KeyHash) -> &ProbeTable<Location> {
+        &self.shards[hash.get_shard_index(SHARD_COUNT)]
     }
 
     pub fn find(&self, key: &[u8; 32], is_match: impl Fn(Location) -> bool) -> Option<Location> {
-        let (shard, fingerprint) = self.hash_key(key);
-        let is_entry = |it: &Entry| it.fingerprint == fingerprint && is_match(it.location);
-        self.shards[shard]
-            .find(compute_table_hash(fingerprint), is_entry)
-            .map(|entry| entry.location)
+        let hash = self.hasher.hash_key(key);
+        self.get_shard(hash).iter_candidates(hash).copied().find(|it| is_match(*it))
     }
 
-    /// Sets or removes the location of `key`, and returns the previous one.
-    pub fn replace(
+    /// Returns the location that the key of `hash` probably has.
+    pub fn find_candidate(&self, hash: KeyHash) -> Option<Location> {
+        self.get_shard(hash).iter_candidates(hash).next().copied()
+    }
+
+    /// Loads the slots of `keys` into the CPU's cache, and returns their hashes.
+    pub fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a [u8; 32]>) -> Vec<KeyHash> {
+        let hashes = Vec::from_iter(keys.map(|key| self.hasher.hash_key(key)));
+        hashes.iter().for_each(|hash| self.get_shard(*hash).prefetch_slot(*hash));
+        hashes
+    }
+
+    /// Calls `update` for each of the `keys` of the record at `position`, with its shard, its hash and
+    /// its location in that record.
+    pub fn update_keys<'a>(
         &mut self,
-        key: &[u8; 32],
-        is_match: impl Fn(Location) -> bool,
-        location: Option<Location>,
-    ) -> Option<Location> {
-        let (shard, fingerprint) = self.hash_key(key);
-        let table_hash = compute_table_hash(fingerprint);
-        let is_entry = |it: &Entry| it.fingerprint == fingerprint && is_match(it.location);
-        match (self.shards[shard].find_entry(table_hash, is_entry), location) {
-            (Ok(entry), Some(new)) => Some(std::mem::replace(&mut entry.into_mut().location, new)),
-            (Ok(entry), None) => Some(entry.remove().0.location),
-            (Err(absent), Some(location)) => {
-                let hash_entry = |entry: &Entry| compute_table_hash(entry.fingerprint);
-                let entry = Entry { fingerprint, location };
-                absent.into_table().insert_unique(table_hash, entry, hash_entry);
-                None
+        position: u64,
+        mut keys: impl ExactSizeIterator<Item = &'a [u8; 32]>,
+        mut update: impl FnMut(&mut ProbeTable<Location>, KeyHash, Location),
+    ) {
+        let mut location = Location { position: position as u32, index: 0 };
+        while keys.len() > 0 {
+            for hash in self.prefetch_keys(keys.by_ref().take(PREFETCH_COUNT)) {
+                update(&mut self.shards[hash.get_shard_index(SHARD_COUNT)], hash, location);
+                location.index += 1;
             }
-            (Err(_), None) => None,
         }
     }
 
-    /// Removes `key` if its location is `location`.
-    pub fn remove(&mut self, key: &[u8; 32], location: Location) {
-        self.replace(key, |other| other == location, None);
-    }
-
-    pub fn shrink_table(&mut self) {
-        for shard in &mut self.shards {
-            let capacity = compute_retained_capacity(SHARD_COUNT * shard.len()) / SHARD_COUNT;
-            shard.shrink_to(capacity, |entry| compute_table_hash(entry.fingerprint));
-        }
+    /// Removes those of the `keys` of the record at `position` that it locates there.
+    pub fn remove_keys<'a>(
+        &mut self,
+        position: u64,
+        keys: impl ExactSizeIterator<Item = &'a [u8; 32]>,
+    ) {
+        self.update_keys(position, keys, |shard, hash, location| {
+            shard.remove(hash, |other| *other == location);
+            shard.shrink_table(0);
+        });
     }
 }

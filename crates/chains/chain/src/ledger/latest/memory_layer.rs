@@ -1,6 +1,9 @@
 //! The effects of the newest executed blocks, in memory.
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    collections::{HashMap, VecDeque},
+    hint::black_box,
+};
 
 use pawl_certificate::{Address, Hash};
 
@@ -33,9 +36,12 @@ fn estimate_bytes(effects: &BlockEffects) -> usize {
         + STAKE_BYTES * effects.stakes.len()
 }
 
-/// Yields the locations in the record at `position`.
-fn iter_locations(position: u64) -> impl Iterator<Item = Location> {
-    (0..).map(move |index| Location { position: position as u32, index })
+fn iter_account_keys(effects: &BlockEffects) -> impl ExactSizeIterator<Item = &[u8; 32]> {
+    effects.accounts.iter().map(|(address, _)| &address.0)
+}
+
+fn iter_transaction_keys(effects: &BlockEffects) -> impl ExactSizeIterator<Item = &[u8; 32]> {
+    effects.transaction_hashes.iter().map(|hash| &hash.0)
 }
 
 /// Records with consecutive positions.
@@ -110,6 +116,16 @@ impl MemoryLayer {
         self.find_account(address).map(|location| self.queue.get_account(location).1)
     }
 
+    /// Loads what [`Self::get_account`] reads into the CPU's cache.
+    pub fn prefetch_accounts(&self, addresses: &[Address]) {
+        let hashes = self.accounts.prefetch_keys(addresses.iter().map(|address| &address.0));
+        let locations = hashes.into_iter().filter_map(|hash| self.accounts.find_candidate(hash));
+        for location in Vec::from_iter(locations) {
+            let (address, account) = self.queue.get_account(location);
+            black_box((address.0[0], account.nonce));
+        }
+    }
+
     pub fn get_mining_block(&self, hash: &Hash) -> Option<Hash> {
         let location = self.transactions.find(&hash.0, |location| {
             self.queue.get_effects(location).transaction_hashes[location.index as usize] == *hash
@@ -148,14 +164,16 @@ impl MemoryLayer {
         // The record is queued first, because fingerprints within it can collide.
         self.queue.records.push_back(record);
         let effects = &self.queue.records[offset].effects;
-        for (hash, location) in effects.transaction_hashes.iter().zip(iter_locations(position)) {
-            self.transactions.replace(&hash.0, |_| false, Some(location));
-        }
+        let keys = iter_transaction_keys(effects);
+        self.transactions.update_keys(position, keys, |shard, hash, location| {
+            shard.insert(hash, |_| false, location);
+        });
         let mut previous_accounts = Vec::with_capacity(effects.accounts.len());
-        for ((address, _), location) in effects.accounts.iter().zip(iter_locations(position)) {
-            let is_match = |other| self.queue.get_account(other).0 == *address;
-            previous_accounts.push(self.accounts.replace(&address.0, is_match, Some(location)));
-        }
+        self.accounts.update_keys(position, iter_account_keys(effects), |shard, hash, location| {
+            let address = &effects.accounts[location.index as usize].0;
+            let is_match = |other: &Location| self.queue.get_account(*other).0 == *address;
+            previous_accounts.push(shard.insert(hash, is_match, location));
+        });
         self.queue.records[offset].previous_accounts = previous_accounts;
     }
 
@@ -165,11 +183,17 @@ impl MemoryLayer {
             self.queue.records.pop_back()?;
         self.end_byte_offset = byte_offset;
         let position = self.queue.get_end_position();
-        let accounts = effects.accounts.iter().zip(previous_accounts);
-        for (((address, _), previous), location) in accounts.zip(iter_locations(position)) {
-            let previous = previous.filter(|previous| self.queue.get_record(*previous).is_some());
-            self.accounts.replace(&address.0, |other| other == location, previous);
-        }
+        self.accounts.update_keys(
+            position,
+            iter_account_keys(&effects),
+            |shard, hash, location| {
+                let previous = previous_accounts[location.index as usize];
+                match previous.filter(|previous| self.queue.get_record(*previous).is_some()) {
+                    Some(previous) => shard.insert(hash, |other| *other == location, previous),
+                    None => shard.remove(hash, |other| *other == location),
+                };
+            },
+        );
         self.stakes.undo_block(previous_stakes, self.queue.first_position);
         self.remove_block(position, &effects);
         Some(effects)
@@ -180,20 +204,14 @@ impl MemoryLayer {
         let effects = self.queue.records.pop_front()?.effects;
         let position = self.queue.first_position;
         self.queue.first_position += 1;
-        for ((address, _), location) in effects.accounts.iter().zip(iter_locations(position)) {
-            self.accounts.remove(&address.0, location);
-        }
+        self.accounts.remove_keys(position, iter_account_keys(&effects));
         self.stakes.prune_block(position, &effects.stakes);
         self.remove_block(position, &effects);
-        self.accounts.shrink_table();
-        self.transactions.shrink_table();
         Some(effects)
     }
 
     fn remove_block(&mut self, position: u64, effects: &BlockEffects) {
-        for (hash, location) in effects.transaction_hashes.iter().zip(iter_locations(position)) {
-            self.transactions.remove(&hash.0, location);
-        }
+        self.transactions.remove_keys(position, iter_transaction_keys(effects));
         self.blocks.remove(&effects.block_hash);
     }
 }

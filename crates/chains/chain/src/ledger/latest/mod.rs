@@ -22,8 +22,8 @@ use self::{effects_log::EffectsLog, memory_layer::MemoryLayer, stored_layer::Sto
 use super::{Account, Stake, load_body};
 use crate::{Transaction, dag::Dag};
 
-/// Blocks that are not in the log may use one part in this many of the memory limit.
-const UNLOGGED_MEMORY_DIVISOR: usize = 64;
+/// Blocks that are not in the log may use one part in this many of the memory limit: 4 MiB by default.
+const UNLOGGED_MEMORY_DIVISOR: usize = 320;
 
 /// What one block changed.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -98,6 +98,10 @@ impl LatestState {
             None => self.stored.get_account(address),
             account => Ok(account),
         }
+    }
+
+    pub fn prefetch_accounts(&self, addresses: &[Address]) {
+        self.memory.prefetch_accounts(addresses);
     }
 
     pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
@@ -235,6 +239,7 @@ impl LatestState {
             self.log.truncate(self.memory.count_blocks())?;
             let Some(undone) = undone else { return Ok(None) };
             changes.add_addresses(undone.iter_addresses());
+            changes.undone_count += undone.transaction_hashes.len() as u64;
             changes.undone_blocks.push(undone.block_hash);
         }
     }

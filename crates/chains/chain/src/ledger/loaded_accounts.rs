@@ -1,0 +1,176 @@
+//! Every final account whose address starts with certain bytes, in memory. Other threads read them
+//! from the store.
+
+use std::{sync::Arc, time::Duration};
+
+use pawl_certificate::Address;
+use pawl_store::{Snapshot, StoreResult, Table, decode_value};
+
+use super::Account;
+use crate::probe_table::{KeyHash, KeyHasher, PREFETCH_COUNT, ProbeTable};
+
+/// One per first byte, so that no step moves millions of entries.
+const SHARD_COUNT: usize = 256;
+/// The other threads remain for signatures.
+const MAX_CONCURRENT_LOADS: usize = 4;
+const PAGE_ROWS: usize = 4096;
+
+type AccountTable = ProbeTable<(Address, Account)>;
+
+enum Shard {
+    Absent,
+    /// With the updates since its loader's snapshot.
+    Loading(Vec<(Address, Account)>),
+    Loaded(AccountTable),
+}
+
+/// Reads one shard, on any thread.
+pub struct ShardLoader {
+    snapshot: Snapshot,
+    hasher: Arc<KeyHasher>,
+    index: usize,
+    byte_limit: usize,
+}
+
+pub struct LoadedShard {
+    /// Also identifies the [`LoadedAccounts`] that asked for it.
+    hasher: Arc<KeyHasher>,
+    index: usize,
+    /// `None` if it exceeds the limit.
+    table: Option<AccountTable>,
+}
+
+fn insert_account(table: &mut AccountTable, hash: KeyHash, entry: (Address, Account)) {
+    table.insert(hash, |other| other.0 == entry.0, entry);
+}
+
+impl ShardLoader {
+    /// The estimated time of [`Self::load_shard`] among a million accounts.
+    pub const COST: Duration = Duration::from_millis(2);
+
+    pub fn load_shard(self) -> StoreResult<LoadedShard> {
+        let Self { snapshot, hasher, index, byte_limit } = self;
+        let (mut table, mut start) = (AccountTable::default(), vec![index as u8]);
+        while table.count_bytes() <= byte_limit {
+            // The first page is short, because it passes the end of a small shard.
+            let row_count = table.count_values().clamp(64, PAGE_ROWS);
+            let rows = snapshot.scan(Table::Accounts, &start, row_count + 1)?;
+            let own_count = rows.partition_point(|(key, _)| key.first() == Some(&(index as u8)));
+            for (key, value) in &rows[..own_count.min(row_count)] {
+                let address: Address = decode_value(Table::Accounts, key, key)?;
+                let account = decode_value(Table::Accounts, key, value)?;
+                insert_account(&mut table, hasher.hash_key(&address.0), (address, account));
+            }
+            match rows[..own_count].get(row_count) {
+                Some((key, _)) => start.clone_from(key),
+                None => return Ok(LoadedShard { hasher, index, table: Some(table) }),
+            }
+        }
+        Ok(LoadedShard { hasher, index, table: None })
+    }
+}
+
+pub(super) struct LoadedAccounts {
+    shards: Vec<Shard>,
+    hasher: Arc<KeyHasher>,
+    byte_limit: usize,
+    /// No shard is loaded twice, so one that the limit has evicted stays absent.
+    next_index: usize,
+    loading_count: usize,
+}
+
+impl LoadedAccounts {
+    pub fn new(byte_limit: usize) -> Self {
+        let shards = (0..SHARD_COUNT).map(|_| Shard::Absent).collect();
+        Self { shards, hasher: Arc::default(), byte_limit, next_index: 0, loading_count: 0 }
+    }
+
+    fn get_table(&self, address: &Address) -> Option<&AccountTable> {
+        match &self.shards[usize::from(address.0[0])] {
+            Shard::Loaded(table) => Some(table),
+            _ => None,
+        }
+    }
+
+    /// Returns `None` unless the shard of `address` is loaded.
+    pub fn get_account(&self, address: &Address) -> Option<Account> {
+        let table = self.get_table(address)?;
+        let mut candidates = table.iter_candidates(self.hasher.hash_key(&address.0));
+        Some(candidates.find(|it| it.0 == *address).map_or_else(Account::default, |it| it.1))
+    }
+
+    /// Loads the slots of `addresses` into the CPU's cache, and returns their hashes.
+    pub fn prefetch_slots<'a>(
+        &self,
+        addresses: impl Iterator<Item = &'a Address> + Clone,
+    ) -> Vec<KeyHash> {
+        let hashes = Vec::from_iter(addresses.clone().map(|it| self.hasher.hash_key(&it.0)));
+        for (address, hash) in addresses.zip(&hashes) {
+            self.get_table(address).inspect(|table| table.prefetch_slot(*hash));
+        }
+        hashes
+    }
+
+    pub fn update_accounts(&mut self, accounts: &[(Address, Account)]) {
+        for chunk in accounts.chunks(PREFETCH_COUNT) {
+            let hashes = self.prefetch_slots(chunk.iter().map(|(address, _)| address));
+            for (&entry, hash) in chunk.iter().zip(hashes) {
+                match &mut self.shards[usize::from(entry.0.0[0])] {
+                    Shard::Absent => {}
+                    Shard::Loading(updates) => updates.push(entry),
+                    Shard::Loaded(table) => insert_account(table, hash, entry),
+                }
+            }
+        }
+        self.evict_shards();
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        let count_bytes = |shard: &Shard| match shard {
+            Shard::Loaded(table) => table.count_bytes(),
+            _ => 0,
+        };
+        self.shards.iter().map(count_bytes).sum()
+    }
+
+    fn evict_shards(&mut self) {
+        while self.count_bytes() > self.byte_limit
+            && let Some(shard) = self.shards.iter_mut().rfind(|it| matches!(it, Shard::Loaded(_)))
+        {
+            (*shard, self.next_index) = (Shard::Absent, SHARD_COUNT);
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.shards.iter().all(|shard| matches!(shard, Shard::Loaded(_)))
+    }
+
+    pub fn poll_loader(
+        &mut self,
+        create_snapshot: impl FnOnce() -> Snapshot,
+    ) -> Option<ShardLoader> {
+        let index = self.next_index;
+        if index == SHARD_COUNT || self.loading_count == MAX_CONCURRENT_LOADS {
+            return None;
+        }
+        self.shards[index] = Shard::Loading(Vec::new());
+        (self.next_index, self.loading_count) = (index + 1, self.loading_count + 1);
+        let (hasher, byte_limit) = (self.hasher.clone(), self.byte_limit / MAX_CONCURRENT_LOADS);
+        Some(ShardLoader { snapshot: create_snapshot(), hasher, index, byte_limit })
+    }
+
+    pub fn add_shard(&mut self, LoadedShard { hasher, index, table }: LoadedShard) {
+        if Arc::ptr_eq(&hasher, &self.hasher)
+            && let Shard::Loading(updates) = &self.shards[index]
+        {
+            self.shards[index] = table.map_or(Shard::Absent, |mut table| {
+                for &entry in updates {
+                    insert_account(&mut table, hasher.hash_key(&entry.0.0), entry);
+                }
+                Shard::Loaded(table)
+            });
+            self.loading_count -= 1;
+            self.evict_shards();
+        }
+    }
+}

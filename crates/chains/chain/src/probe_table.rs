@@ -1,0 +1,205 @@
+//! A hash table whose slots can be loaded into the CPU's cache before they are needed.
+//!
+//! A lookup among millions of keys waits for memory twice in a standard table, and the next lookup
+//! cannot start meanwhile. Here a key's slot follows from its hash alone, so a batch waits about once.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    hint::black_box,
+    mem,
+    num::NonZeroU32,
+};
+
+use siphasher::sip::SipHasher13;
+
+/// The number of keys whose slots are loaded together. They stay in the CPU's cache and TLB.
+pub(crate) const PREFETCH_COUNT: usize = 256;
+
+/// SipHash with a random key, because peers choose the addresses and the transactions.
+pub(crate) struct KeyHasher(SipHasher13);
+
+impl Default for KeyHasher {
+    fn default() -> Self {
+        let source = RandomState::new();
+        Self(SipHasher13::new_with_keys(source.hash_one(0), source.hash_one(1)))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct KeyHash(u64);
+
+impl KeyHasher {
+    /// Unlike the standard hasher, it is compiled for the length of `key`.
+    #[inline]
+    pub fn hash_key<const LENGTH: usize>(&self, key: &[u8; LENGTH]) -> KeyHash {
+        KeyHash(self.0.hash(key))
+    }
+}
+
+impl KeyHash {
+    /// Is independent of the slot within that shard.
+    pub fn get_shard_index(self, shard_count: usize) -> usize {
+        (self.0 >> 32) as usize % shard_count
+    }
+
+    fn get_fingerprint(self) -> NonZeroU32 {
+        NonZeroU32::new(self.0 as u32).unwrap_or(NonZeroU32::MIN)
+    }
+}
+
+/// Linear probing. It stores no key: the caller confirms a value with `is_match`. It has no iterator,
+/// so no behavior depends on the hasher's key.
+pub(crate) struct ProbeTable<T> {
+    /// At most three quarters are occupied.
+    slots: Vec<Option<(NonZeroU32, T)>>,
+    value_count: usize,
+}
+
+impl<T> Default for ProbeTable<T> {
+    fn default() -> Self {
+        Self { slots: Vec::new(), value_count: 0 }
+    }
+}
+
+impl<T> ProbeTable<T> {
+    pub fn count_values(&self) -> usize {
+        self.value_count
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        size_of_val(&self.slots[..])
+    }
+
+    fn get_first_index(&self, fingerprint: NonZeroU32) -> usize {
+        ((u64::from(fingerprint.get()) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    fn get_next_index(&self, index: usize) -> usize {
+        if index + 1 == self.slots.len() { 0 } else { index + 1 }
+    }
+
+    /// Starts to load the first two cache lines of a probe. No branch depends on them.
+    pub fn prefetch_slot(&self, hash: KeyHash) {
+        let index = self.get_first_index(hash.get_fingerprint());
+        for index in [index, index + (64 / size_of::<Option<(NonZeroU32, T)>>()).max(1)] {
+            if let Some(slot) = self.slots.get(index) {
+                black_box(slot.is_some());
+            }
+        }
+    }
+
+    /// Yields the values that may have the key of `hash`, with the indexes of their slots.
+    fn iter_slots(&self, hash: KeyHash) -> impl Iterator<Item = (usize, &T)> {
+        let fingerprint = hash.get_fingerprint();
+        let mut next_index = self.get_first_index(fingerprint);
+        std::iter::from_fn(move || {
+            loop {
+                let (other, value) = self.slots.get(next_index)?.as_ref()?;
+                let index = next_index;
+                next_index = self.get_next_index(index);
+                if *other == fingerprint {
+                    return Some((index, value));
+                }
+            }
+        })
+    }
+
+    fn find_index(&self, hash: KeyHash, is_match: impl Fn(&T) -> bool) -> Option<usize> {
+        self.iter_slots(hash).find(|(_, value)| is_match(value)).map(|(index, _)| index)
+    }
+
+    /// Yields the values that may have the key of `hash`.
+    pub fn iter_candidates(&self, hash: KeyHash) -> impl Iterator<Item = &T> {
+        self.iter_slots(hash).map(|(_, value)| value)
+    }
+
+    /// Replaces the value that `is_match`, or adds `value`. Returns the previous one.
+    pub fn insert(&mut self, hash: KeyHash, is_match: impl Fn(&T) -> bool, value: T) -> Option<T> {
+        let slot = (hash.get_fingerprint(), value);
+        if let Some(index) = self.find_index(hash, is_match) {
+            return self.slots[index].replace(slot).map(|(_, previous)| previous);
+        }
+        self.value_count += 1;
+        if 4 * self.value_count > 3 * self.slots.len() {
+            self.resize_slots(2 * self.value_count + 2);
+        }
+        self.fill_slot(slot);
+        None
+    }
+
+    fn fill_slot(&mut self, slot: (NonZeroU32, T)) {
+        let mut index = self.get_first_index(slot.0);
+        while self.slots[index].is_some() {
+            index = self.get_next_index(index);
+        }
+        self.slots[index] = Some(slot);
+    }
+
+    fn resize_slots(&mut self, slot_count: usize) {
+        let slots = Vec::from_iter((0..slot_count).map(|_| None));
+        mem::replace(&mut self.slots, slots)
+            .into_iter()
+            .flatten()
+            .for_each(|it| self.fill_slot(it));
+    }
+
+    pub fn remove(&mut self, hash: KeyHash, is_match: impl Fn(&T) -> bool) -> Option<T> {
+        let mut gap = self.find_index(hash, is_match)?;
+        let (removed, mut index) = (self.slots[gap].take(), self.get_next_index(gap));
+        // A later value moves into the gap if its probe passes that slot.
+        while let Some((fingerprint, _)) = self.slots[index] {
+            if index.wrapping_sub(self.get_first_index(fingerprint)) >= index.wrapping_sub(gap) {
+                self.slots.swap(gap, index);
+                gap = index;
+            }
+            index = self.get_next_index(index);
+        }
+        self.value_count -= 1;
+        removed.map(|(_, value)| value)
+    }
+
+    /// Frees memory if the table could hold far more than `value_count` values. The slack keeps it from
+    /// shrinking and growing at every block.
+    pub fn shrink_table(&mut self, value_count: usize) {
+        let slot_count = 2 * value_count.max(self.value_count) + 8;
+        if self.slots.len() > 2 * slot_count {
+            self.resize_slots(slot_count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        /// The hashes collide, and their probes wrap around the end of the table.
+        #[test]
+        fn table_agrees_with_a_map(
+            hashes in vec(prop_oneof![any::<u32>(), u32::MAX - 2.., Just(0)], 40),
+            operations in vec((0..40_usize, any::<Option<u8>>()), 0..300),
+        ) {
+            let (mut table, mut expected) = (ProbeTable::default(), BTreeMap::new());
+            let get_hash = |key: usize| KeyHash(hashes[key].into());
+            for (key, value) in operations {
+                let is_match = |it: &(usize, u8)| it.0 == key;
+                table.prefetch_slot(get_hash(key));
+                let (previous, expected_previous) = match value {
+                    Some(it) => (table.insert(get_hash(key), is_match, (key, it)), expected.insert(key, it)),
+                    None => (table.remove(get_hash(key), is_match), expected.remove(&key)),
+                };
+                prop_assert_eq!(previous.map(|it| it.1), expected_previous);
+                table.shrink_table(0);
+                prop_assert_eq!(table.count_values(), expected.len());
+                for key in 0..hashes.len() {
+                    let found = table.iter_candidates(get_hash(key)).find(|it| it.0 == key);
+                    prop_assert_eq!(found.map(|it| &it.1), expected.get(&key));
+                }
+            }
+        }
+    }
+}
