@@ -63,9 +63,9 @@ impl AdmissionQueue {
             && self.batches.iter().all(|it| it.source != Source::Peer(connection))
     }
 
-    /// Returns whether a peer may be asked for more before its last batch is verified.
-    pub fn has_spare_capacity(&self, mirror: &Mirror) -> bool {
-        self.batches.len() < MAX_QUEUED_BATCHES && !mirror.load.is_saturated()
+    /// Returns the number of transactions that wait for their verification or admission.
+    pub fn count_queued_transactions(&self) -> usize {
+        self.batches.iter().map(|it| it.unverified_count).sum()
     }
 
     /// Returns whether `message` may leave the inbox.
@@ -83,8 +83,7 @@ impl AdmissionQueue {
     ) -> StoreResult<SubmissionId> {
         let Mirror { ledger, mempool, verifier, load, .. } = mirror;
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
-        let queued_count: usize = self.batches.iter().map(|it| it.unverified_count).sum();
-        let mut ready_count = mempool.count_ready_transactions() + queued_count;
+        let mut ready_count = mempool.count_ready_transactions() + self.count_queued_transactions();
         let limit = load.compute_backlog_limit();
         let check_load = |body: &TransactionBody, nonce_distance: u64| {
             let backlog =

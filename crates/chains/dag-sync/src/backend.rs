@@ -151,6 +151,7 @@ impl DagBackend {
             delay: now - times.into_iter().flatten().min().unwrap_or(now),
             insertion_count: mempool.count_insertions(),
             block_count: dag.get_next_arrival_index(),
+            execution_count: mempool.count_executions(),
             ready_count: mempool.count_ready_transactions(),
         });
         let limits = load.compute_selection_limits(parameters.get_block_interval());
@@ -250,6 +251,7 @@ impl DagBackend {
     /// Does the periodic work, handles messages up to `SLICE_COST`, and mines a block, each if it is due.
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
         self.sample_load(context.now);
+        self.mirror.load_accounts(context);
         self.transactions.relay.handle_timer(context, &self.mirror);
         if self.mirror.mempool.is_recovering() {
             // No block is stored meanwhile, so no peer can prolong the recovery.
@@ -431,10 +433,14 @@ impl ChainBackend for DagBackend {
             }
             ChainInput::Verified(verdict) => match verdict.downcast() {
                 Ok(verdict) => self.transactions.admission.handle_verdict(verdict),
-                Err(verdict) => {
-                    self.block_sync
-                        .queue_verdict(verdict.downcast().expect("there are two kinds of verdict"));
-                }
+                Err(verdict) => match verdict.downcast() {
+                    Ok(verdict) => self.block_sync.queue_verdict(verdict),
+                    Err(verdict) => {
+                        let shard = verdict.downcast().expect("there are three kinds of verdict");
+                        self.mirror.ledger.add_loaded_shard(shard)?;
+                        self.mirror.load_accounts(context);
+                    }
+                },
             },
         }
         Ok(())

@@ -5,6 +5,8 @@ use std::time::Duration;
 /// A sender with fewer unfinalized transactions is admitted up to `FLOOR_FACTOR` times the limit.
 const FLOOR_TRANSACTION_COUNT: u64 = 2;
 const FLOOR_FACTOR: usize = 16;
+/// The floor exceeds the limit by no more, since a load from millions of senders is all within it.
+const MAX_FLOOR_EXCESS: usize = 1 << 15;
 /// Each doubling of a sender's unfinalized transactions closes one of this many parts of the limit
 /// to it, up to half of them.
 const PRIORITY_LEVEL_COUNT: usize = 32;
@@ -42,11 +44,13 @@ impl ClientLimit {
         Backlog { count, limit }: Backlog,
         unfinalized_count: u64,
     ) -> Result<(), Duration> {
-        if unfinalized_count < FLOOR_TRANSACTION_COUNT {
-            return (count / FLOOR_FACTOR < limit).then_some(()).ok_or(MIN_RETRY_DELAY);
-        }
-        let level = (unfinalized_count.ilog2() as usize).min(PRIORITY_LEVEL_COUNT / 2);
-        if count < limit - limit / PRIORITY_LEVEL_COUNT * level {
+        let threshold = if unfinalized_count < FLOOR_TRANSACTION_COUNT {
+            limit.saturating_mul(FLOOR_FACTOR).min(limit.saturating_add(MAX_FLOOR_EXCESS))
+        } else {
+            let level = (unfinalized_count.max(1).ilog2() as usize).min(PRIORITY_LEVEL_COUNT / 2);
+            limit - limit / PRIORITY_LEVEL_COUNT * level
+        };
+        if count < threshold {
             return Ok(());
         }
         // The retries are spaced, so that their cost stays constant while the clients' backlog grows.
@@ -71,7 +75,7 @@ mod tests {
         };
         assert_eq!(
             [u64::MAX, 1024, 2, 1].map(find_threshold),
-            [1600, 2200, 3100, 51_200].map(Some)
+            [1600, 2200, 3100, 35_968].map(Some)
         );
     }
 

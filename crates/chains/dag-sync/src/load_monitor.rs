@@ -9,6 +9,9 @@ use pawl_chain::mempool::SelectionLimits;
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// The queue delay of an unsaturated node stays below this.
 const NORMAL_DELAY: Duration = Duration::from_millis(25);
+/// A block or a checkpoint is one step, whose length grows with the rate also on a node that keeps
+/// up. Above this many transactions per second, the delay is divided by the multiple of it.
+const MAX_SHORT_STEP_RATE: f64 = 8000.0;
 /// Bounds the effect of a pause of the process.
 const MAX_DELAY_SAMPLE: Duration = Duration::from_secs(2);
 /// The time constants of the moving averages.
@@ -20,6 +23,8 @@ const MIN_RATE: f64 = 256.0;
 const MIN_READY_COUNT: usize = 512;
 /// The time of work that the backlog may hold.
 const BACKLOG_TIME: Duration = Duration::from_secs(2);
+/// The time of work that the outstanding requests for transactions may hold. It exceeds a round trip.
+const REQUEST_TIME: Duration = Duration::from_millis(400);
 /// No limit is lower than this many transactions.
 const MIN_LIMIT: usize = 16;
 /// About this many queues lie between an entry node and the last node.
@@ -33,6 +38,8 @@ pub(crate) struct LoadSample {
     /// The transactions that have entered the mempool, and the blocks that have been stored, so far.
     pub insertion_count: u64,
     pub block_count: u64,
+    /// The transactions that have taken effect so far.
+    pub execution_count: u64,
     /// The pending transactions that a block can take.
     pub ready_count: usize,
 }
@@ -41,13 +48,20 @@ pub(crate) struct LoadMonitor {
     last_sample: LoadSample,
     delay_s: f64,
     transaction_rate: f64,
+    execution_rate: f64,
     block_rate: f64,
 }
 
 impl LoadMonitor {
     pub fn new(time: Duration, block_count: u64) -> Self {
         let last_sample = LoadSample { time, block_count, ..LoadSample::default() };
-        Self { last_sample, delay_s: 0.0, transaction_rate: 0.0, block_rate: 0.0 }
+        Self {
+            last_sample,
+            delay_s: 0.0,
+            transaction_rate: 0.0,
+            execution_rate: 0.0,
+            block_rate: 0.0,
+        }
     }
 
     pub fn record_sample(&mut self, sample: LoadSample) {
@@ -60,10 +74,13 @@ impl LoadMonitor {
         // The delay has grown linearly to the sample, which follows a long step of the engine.
         let delay_s = sample.delay.min(MAX_DELAY_SAMPLE).as_secs_f64();
         let growth_s = delay_s.min(interval_s);
-        let delay_integral = (delay_s - growth_s / 2.0) * growth_s;
+        let step_factor = (self.get_rate() / MAX_SHORT_STEP_RATE).max(1.0);
+        let delay_integral = (delay_s - growth_s / 2.0) * growth_s / step_factor;
         update_average(&mut self.delay_s, delay_integral, DELAY_AVERAGING_TIME);
         let insertion_count = (sample.insertion_count - previous.insertion_count) as f64;
         update_average(&mut self.transaction_rate, insertion_count, RATE_AVERAGING_TIME);
+        let execution_count = (sample.execution_count - previous.execution_count) as f64;
+        update_average(&mut self.execution_rate, execution_count, RATE_AVERAGING_TIME);
         let block_count = (sample.block_count - previous.block_count) as f64;
         update_average(&mut self.block_rate, block_count, BLOCK_AVERAGING_TIME);
     }
@@ -72,13 +89,22 @@ impl LoadMonitor {
         self.delay_s > TARGET_DELAY.as_secs_f64()
     }
 
+    /// Returns how many transactions may be requested from peers and not yet admitted.
+    pub fn compute_request_limit(&self) -> usize {
+        self.compute_limit(REQUEST_TIME.as_secs_f64())
+    }
+
+    /// While a backlog drains, few transactions enter and many take effect.
+    fn get_rate(&self) -> f64 {
+        self.transaction_rate.max(self.execution_rate)
+    }
+
     /// Returns transactions per second, or `None` if they cause no delay.
     fn estimate_capacity(&self) -> Option<f64> {
         let is_busy =
             self.transaction_rate >= MIN_RATE || self.last_sample.ready_count >= MIN_READY_COUNT;
-        is_busy.then(|| {
-            self.transaction_rate.max(MIN_RATE) * TARGET_DELAY.as_secs_f64() / self.delay_s
-        })
+        let rate = self.get_rate().max(MIN_RATE);
+        is_busy.then(|| rate * TARGET_DELAY.as_secs_f64() / self.delay_s)
     }
 
     /// Returns how many transactions this node processes in `time_s`.
@@ -118,6 +144,7 @@ mod tests {
                 delay,
                 insertion_count: step * transaction_rate / 10,
                 block_count: 2 * step,
+                execution_count: 0,
                 ready_count: 0,
             });
         }

@@ -6,11 +6,11 @@ use pawl_certificate::{Hash, SignatureScheme};
 use pawl_chain::{
     Block, Genesis, Parameters,
     dag::{BlockError, BlockStatus, Dag},
-    ledger::{LATEST_STATE_BYTES, Ledger},
+    ledger::{LATEST_STATE_BYTES, Ledger, ShardLoader},
     mempool::{MEMPOOL_BYTES, Mempool},
     verifier::Verifier,
 };
-use pawl_gadget::{Event, GadgetGenesis};
+use pawl_gadget::{Event, GadgetGenesis, Priority, Verification};
 use pawl_store::{Store, StoreResult};
 
 use crate::{
@@ -80,6 +80,18 @@ impl Mirror {
         self.load = LoadMonitor::new(now, self.dag.get_next_arrival_index());
         self.ledger.reload_tables(self.store.clone(), factor * LATEST_STATE_BYTES)?;
         self.mempool.reload_tables(self.store.clone(), factor * MEMPOOL_BYTES)
+    }
+
+    /// Starts the jobs that fill the cache of final accounts.
+    pub(crate) fn load_accounts(&mut self, context: &mut Context) {
+        while let Some(loader) = self.ledger.poll_shard_loader(context.now) {
+            let load_shard = || loader.load_shard();
+            context.start_verification(Verification::new(
+                Priority::Chain,
+                ShardLoader::COST,
+                load_shard,
+            ));
+        }
     }
 
     pub(crate) fn has_block(&self, hash: &Hash) -> StoreResult<bool> {

@@ -22,8 +22,10 @@ const GOSSIP_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Requests per pass that are not full. Fewer and larger responses are cheaper to verify.
 const MAX_PARTIAL_REQUESTS: usize = 2;
-/// Full requests that one peer may owe: 80,000 transactions a second at a round trip of 100 ms.
-const MAX_PIPELINED_REQUESTS: usize = 8;
+/// Full requests that one peer may owe: 80,000 transactions a second at a round trip of 200 ms.
+const MAX_PIPELINED_REQUESTS: usize = 16;
+/// No request is pipelined beyond this: 6 MiB of transfers, which the inbox holds.
+const MAX_OUTSTANDING_TRANSACTIONS: usize = 40 * MAX_MESSAGE_TRANSACTIONS;
 /// An id that another peer owes is looked up again after this long.
 const RECHECK_DELAY: Duration = Duration::from_millis(500);
 
@@ -164,9 +166,13 @@ impl TransactionFetcher {
         }
         (self.is_pass_needed, self.next_pass_at) = (false, now + self.pass_interval);
         self.peers.values_mut().for_each(|peer| peer.apply_timeouts(now));
+        let requests = self.peers.values().flat_map(|peer| &peer.requests);
+        let mut outstanding_count =
+            requests.map(Vec::len).sum::<usize>() + admission.count_queued_transactions();
+        let limit = mirror.load.compute_request_limit().min(MAX_OUTSTANDING_TRANSACTIONS);
         let mut peers = Vec::from_iter(self.peers.iter_mut().filter(|(_, it)| it.count_ids() > 0));
         peers.sort_by_key(|(_, peer)| peer.requested_at);
-        let (mut partial_count, can_pipeline) = (0, admission.has_spare_capacity(mirror));
+        let mut partial_count = 0;
         for (&connection, peer) in peers {
             loop {
                 let is_idle = peer.requests.is_empty() && admission.can_accept_batch(connection);
@@ -175,8 +181,9 @@ impl TransactionFetcher {
                     self.is_pass_needed = true;
                     break;
                 }
-                let is_pipelined =
-                    is_full && can_pipeline && peer.requests.len() < MAX_PIPELINED_REQUESTS;
+                let is_pipelined = is_full
+                    && outstanding_count + MAX_MESSAGE_TRANSACTIONS <= limit
+                    && peer.requests.len() < MAX_PIPELINED_REQUESTS;
                 if !(is_idle || is_pipelined)
                     || !context.peers.charge_quota(
                         now,
@@ -193,6 +200,7 @@ impl TransactionFetcher {
                 if short_ids.is_empty() {
                     break;
                 }
+                outstanding_count += short_ids.len();
                 partial_count += usize::from(!is_full);
                 (peer.requested_at, peer.expected_count) = (now, peer.expected_count + 1);
                 peer.requests.push_back(short_ids.clone());

@@ -1,6 +1,6 @@
 //! Runs downloads: sends their requests, checks the responses and stores the blocks.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_chain::{
@@ -30,7 +30,7 @@ pub(crate) struct BodyVerdict {
     connection: ConnectionId,
     id: RequestId,
     /// The transactions that the mempool regards as being verified.
-    tracked_hashes: Vec<Hash>,
+    tracked_hashes: Arc<[Hash]>,
     result: Result<VerifiedBody, TransactionError>,
 }
 
@@ -271,15 +271,20 @@ impl Downloader {
                     return Ok(());
                 }
                 let id = self.downloads.suspend_fetch(context.now, connection, download);
-                let tracked_hashes = mirror.mempool.track_verification(&body);
-                let (cost, verifier) = (body.estimate_cost(), mirror.verifier.clone());
-                let verify_body = move || BodyVerdict {
-                    connection,
-                    id,
-                    tracked_hashes,
-                    result: verifier.verify_body(body),
-                };
-                context.start_verification(Verification::new(Priority::Chain, cost, verify_body));
+                let tracked_hashes = Arc::<[_]>::from(mirror.mempool.track_verification(&body));
+                for part in body.split_into_parts() {
+                    let (cost, verifier) = (part.estimate_cost(), mirror.verifier.clone());
+                    let tracked_hashes = tracked_hashes.clone();
+                    let verify_part = move || {
+                        let result = verifier.verify_part(part)?;
+                        Some(BodyVerdict { connection, id, tracked_hashes, result })
+                    };
+                    context.start_verification(Verification::new(
+                        Priority::Chain,
+                        cost,
+                        verify_part,
+                    ));
+                }
             }
             (Progress::Continue(request), _) => {
                 self.send_request(context, connection, target, request)

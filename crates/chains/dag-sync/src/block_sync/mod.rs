@@ -161,9 +161,12 @@ impl BlockSync {
         self.downloader.handle_response(context, mirror, &mut self.offers, request, response)
     }
 
-    pub fn queue_verdict(&mut self, verdict: BodyVerdict) {
-        self.verdicts.push_back(verdict);
-        self.schedule_pass();
+    /// Only the last part of a body has a `verdict`.
+    pub fn queue_verdict(&mut self, verdict: Option<BodyVerdict>) {
+        if let Some(verdict) = verdict {
+            self.verdicts.push_back(verdict);
+            self.schedule_pass();
+        }
     }
 
     /// If a pass is due: stores the offered blocks that need no request, starts the downloads that
