@@ -85,9 +85,8 @@ impl AdmissionQueue {
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
         let mut ready_count = mempool.count_ready_transactions() + self.count_queued_transactions();
         let limit = load.compute_backlog_limit();
-        let check_load = |body: &TransactionBody, nonce_distance: u64| {
-            let backlog =
-                Backlog { count: ready_count.saturating_add(nonce_distance as usize), limit };
+        let check_load = |body: &TransactionBody| {
+            let backlog = Backlog { count: ready_count, limit };
             let mut result = Ok(());
             if source == Source::Client && !backlog.is_short() {
                 let final_nonce = ledger.get_account(&body.sender, StateView::Final)?.nonce;

@@ -160,6 +160,28 @@ mod tests {
     }
 
     #[test]
+    fn long_steps_of_a_high_rate_are_no_saturation() {
+        let delay = Duration::from_millis(250);
+        assert!(create_monitor(4000, delay).is_saturated());
+        assert!(!create_monitor(32_000, delay).is_saturated());
+    }
+
+    #[test]
+    fn backlog_drains_at_full_speed_although_nothing_enters() {
+        let mut monitor = LoadMonitor::new(Duration::ZERO, 0);
+        for step in 1..=600 {
+            monitor.record_sample(LoadSample {
+                time: Duration::from_millis(100 * step),
+                delay: TARGET_DELAY,
+                execution_count: 400 * step,
+                ready_count: 100_000,
+                ..LoadSample::default()
+            });
+        }
+        assert!(monitor.compute_selection_limits(BLOCK_INTERVAL).max_count >= 2000);
+    }
+
+    #[test]
     fn nothing_is_limited_without_a_delay_or_at_a_low_rate() {
         for monitor in [create_monitor(4000, Duration::ZERO), create_monitor(200, MAX_DELAY_SAMPLE)]
         {

@@ -177,9 +177,7 @@ impl TransactionPipeline {
     pub fn handle_tick(&mut self, context: &mut Context, mirror: &mut Mirror) {
         self.fetcher.schedule_pass();
         mirror.requests.remove_expired(context.now);
-        let (insertion_count, is_saturated) =
-            (mirror.mempool.count_insertions(), mirror.load.is_saturated());
-        mirror.transaction_rate.record_sample(context.now, insertion_count, is_saturated);
+        mirror.transaction_rate.record_sample(context.now, mirror.mempool.count_insertions());
         self.relay.rebroadcast_stale(context, mirror);
     }
 

@@ -21,12 +21,10 @@ impl TransactionRate {
         Self { max_push_rate, last_sample: (now, 0), exceeded_at: None }
     }
 
-    /// A high rate lasts while the node `is_saturated`, because saturation itself lowers the count.
-    pub fn record_sample(&mut self, now: Duration, insertion_count: u64, is_saturated: bool) {
-        let is_retained = is_saturated && self.is_high();
+    pub fn record_sample(&mut self, now: Duration, insertion_count: u64) {
         let (time, count) = mem::replace(&mut self.last_sample, (now, insertion_count));
         let min_count = self.max_push_rate as f64 * (now - time).as_secs_f64();
-        if is_retained || (now > time && (insertion_count - count) as f64 >= min_count) {
+        if now > time && (insertion_count - count) as f64 >= min_count {
             self.exceeded_at = Some(now);
         }
     }

@@ -205,15 +205,14 @@ impl Mempool {
 
     /// Makes every check except those of signatures, so that a refused transaction costs none. Rule L14.
     ///
-    /// `check_load` gets each transaction that uses a nonce and is not pending, and by how much that
-    /// nonce exceeds its sender's first missing one. If it returns a retry hint, the transaction is
-    /// refused unless it has taken effect.
+    /// `check_load` gets each transaction that uses a nonce and is not pending. If it returns a retry
+    /// hint, the transaction is refused unless it has taken effect.
     pub fn prepare_submission(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        check_load: impl FnMut(&TransactionBody, u64) -> StoreResult<Result<(), Duration>>,
+        check_load: impl FnMut(&TransactionBody) -> StoreResult<Result<(), Duration>>,
     ) -> StoreResult<Submission> {
         self.submissions.prepare_submission(
             &mut self.pool,
@@ -283,8 +282,8 @@ impl Mempool {
     }
 
     /// Restricts new blocks while this node is saturated. Rule S11.
-    pub fn set_selection_limits(&mut self, now: Duration, limits: SelectionLimits) {
-        self.sharding.set_limits(now, limits);
+    pub fn set_selection_limits(&mut self, limits: SelectionLimits) {
+        self.sharding.set_limits(limits);
     }
 
     /// Returns the transactions for a block on `template`, within the limits of a body. `seed` is

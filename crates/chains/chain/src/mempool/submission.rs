@@ -98,7 +98,7 @@ impl SubmissionTracker {
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        mut check_load: impl FnMut(&TransactionBody, u64) -> StoreResult<Result<(), Duration>>,
+        mut check_load: impl FnMut(&TransactionBody) -> StoreResult<Result<(), Duration>>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
         let mut checker = BatchChecker::default();
@@ -117,7 +117,7 @@ impl SubmissionTracker {
                 _ if self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS => {
                     Ok(Err(RETRY_DELAY))
                 }
-                _ => check_load(body, measure_nonce_distance(pool, body)),
+                _ => check_load(body),
             };
             let decision = if pool.get_pending().contains(&hash)
                 || (!is_client && self.verifying.contains(&hash))
@@ -209,13 +209,6 @@ fn prefetch_senders(pool: &Pool, ledger: &Ledger, transactions: &[Transaction], 
         pool.get_pending().prefetch_short_ids(chunk.iter().map(Transaction::get_short_id));
         ledger.prefetch_accounts(&Vec::from_iter(chunk.iter().map(|it| it.get_body().sender)));
     }
-}
-
-/// Returns by how much the nonce of `body` exceeds its sender's first missing one. It is 0
-/// for a sender without pending transactions, whose account is not read.
-fn measure_nonce_distance(pool: &Pool, body: &TransactionBody) -> u64 {
-    let queue = pool.get_pending().get_queue(&body.sender);
-    queue.map_or(0, |queue| body.nonce.saturating_sub(queue.next_nonce))
 }
 
 /// Checks the transactions of one submission, of which a later one may depend on the earlier ones.

@@ -220,9 +220,7 @@ impl Node {
         transactions: &[Transaction],
         origin: Origin,
     ) -> Submission {
-        self.mempool
-            .prepare_submission(&self.ledger, transactions, origin, |_, _| Ok(Ok(())))
-            .unwrap()
+        self.mempool.prepare_submission(&self.ledger, transactions, origin, |_| Ok(Ok(()))).unwrap()
     }
 
     pub fn complete_submission(&mut self, submission: Submission) -> Vec<AdmissionResult> {

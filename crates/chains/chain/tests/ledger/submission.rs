@@ -23,7 +23,7 @@ fn submit_limited(
     transaction_count: usize,
 ) -> Vec<AdmissionResult> {
     let mut tokens = 0..transaction_count;
-    let check_load = |_: &_, _| Ok(tokens.next().map(drop).ok_or(RETRY_AFTER));
+    let check_load = |_: &_| Ok(tokens.next().map(drop).ok_or(RETRY_AFTER));
     let submission =
         node.mempool.prepare_submission(&node.ledger, transactions, Origin::Client, check_load);
     node.complete_submission(submission.unwrap())
@@ -117,30 +117,13 @@ fn overloaded_node_refuses_only_new_transactions_and_verifies_none_of_them() {
 }
 
 #[test]
-fn load_check_gets_the_distance_from_the_first_missing_nonce() {
-    let mut node = Node::new(Limits::default());
-    node.submit(&node.sign_transfer(1, 0, 2, 1)).unwrap();
-    node.submit(&node.sign_transfer(1, 9, 2, 1)).unwrap();
-    let (transfers, mut distances) =
-        ([1, 10].map(|it| node.sign_transfer(1, it, 2, 1)), Vec::new());
-    let check_load = |_: &_, distance| {
-        distances.push(distance);
-        Ok(Err(RETRY_AFTER))
-    };
-    let submission =
-        node.mempool.prepare_submission(&node.ledger, &transfers, Origin::Client, check_load);
-    assert_eq!(node.complete_submission(submission.unwrap()), [OVERLOADED; 2]);
-    assert_eq!(distances, [0, 9]);
-}
-
-#[test]
 fn limited_block_takes_the_senders_without_a_backlog_first() {
     let mut node = Node::new(Limits::default());
     for (sender, nonce) in [1, 2].into_iter().flat_map(|it| (0..8).map(move |nonce| (it, nonce))) {
         node.submit(&node.sign_transfer(sender, nonce, 4, 1)).unwrap();
     }
     let limits = mempool::SelectionLimits { max_count: 2, min_age: Duration::ZERO };
-    node.mempool.set_selection_limits(Duration::ZERO, limits);
+    node.mempool.set_selection_limits(limits);
     assert_eq!(node.mine().len(), 2);
     let deposit = node.sign_transfer(3, 0, 4, 1);
     node.submit(&deposit).unwrap();
