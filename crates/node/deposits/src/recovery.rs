@@ -46,7 +46,7 @@ pub(crate) fn apply_recovery(
             let count = print_lost_transfers(history, store, state)?;
             ensure!(
                 config.accepted_lost_credit_count == Some(count),
-                "{error}, and neither are the {count} transfers listed above; reconcile them, then add --accept-lost-credits {count}"
+                "{error}, and neither is any transfer listed above ({count} in all); reconcile them, then add --accept-lost-credits {count}"
             );
             state.first_height
         }
@@ -198,11 +198,12 @@ fn print_lost_transfers(
                 history.find_lost_transactions(hashes).context("--recovery-history")?;
             for TransferRow { id, transaction_hash, output_index, recipient, amount } in &rows {
                 if lost_hashes.contains(transaction_hash) {
-                    // The log drops lines that its reader does not accept in time.
-                    writeln!(
-                        io::stderr(),
-                        "lost {kind}: id={id} transaction_hash={transaction_hash} recipient={recipient} amount={amount} output_index={output_index}"
-                    )?;
+                    let line = format!(
+                        "lost {kind}: id={id} transaction_hash={transaction_hash} recipient={recipient} amount={amount} output_index={output_index}\n"
+                    );
+                    // The log drops lines that its reader does not accept in time, and its thread
+                    // would split a line that takes several writes.
+                    io::stderr().write_all(line.as_bytes())?;
                     lost_count += 1;
                 }
             }

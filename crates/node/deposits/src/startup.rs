@@ -169,7 +169,7 @@ impl Startup<'_> {
             let missing_count = state.missing_rows.compute_total();
             ensure!(
                 missing_count == 0 || config.accepted_missing_row_count == Some(missing_count),
-                "{missing_count} rows are missing, and may be credits that the recovery has lost; \
+                "rows are missing ({missing_count} in all), and may be credits that the recovery has lost; \
                  restore a complete backup, or add --rescan"
             );
         }

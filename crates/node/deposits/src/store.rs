@@ -403,9 +403,11 @@ fn extend_summary(
     summary: &TableSummary,
 ) -> Result<TableSummary> {
     let last_id = summary.last_id;
+    // Without the upper bound, PostgreSQL scans a table that has no statistics, as after a restore.
     let query = format!(
         "SELECT CAST(id AS text) AS id_text, transaction_hash,
-             (SELECT CAST(count(*) AS text) FROM {table} WHERE id > {last_id})
+             (SELECT CAST(count(*) AS text) FROM {table}
+              WHERE id > {last_id} AND id <= (SELECT max(id) FROM {table}))
          FROM {table} WHERE id > {last_id} ORDER BY id DESC LIMIT 1"
     );
     let Some(row) = database.query_rows(&query, &[])?.pop() else { return Ok(summary.clone()) };
