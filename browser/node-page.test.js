@@ -23,10 +23,10 @@ const RECIPIENT = `0x${"ab".repeat(32)}`;
 const LONG_DELAY_BLOCK_COUNT = 360;
 const [FIRST_PORT = 24_100, LAST_PORT = 24_900] = process.env.PAWL_PORT_RANGE?.split("-").map(Number) ?? [];
 
-/** Returns the first of 8 consecutive free ports. */
+/** Returns the first of 16 consecutive free ports. */
 async function findBasePort() {
   const basePort = randomInt(FIRST_PORT, LAST_PORT - 8);
-  for (let port = basePort; port < basePort + 8; port++) {
+  for (let port = basePort; port < basePort + 16; port++) {
     const server = createServer().listen(port, "127.0.0.1");
     if (!(await once(server, "listening").catch(() => null))) return findBasePort();
     await once(server.close(), "close");
@@ -34,9 +34,24 @@ async function findBasePort() {
   return basePort;
 }
 
+async function waitUntilReady({ signal }, url) {
+  while (!(await fetch(`${url}/ready`).catch(() => null))?.ok) await setTimeout(100, null, { signal });
+}
+
 async function submitLookup(page, query) {
   await page.fill("#query", query);
   await page.click("#lookup button");
+}
+
+/** Downloads the files of the lookup, and returns the output of the command that it shows. */
+async function verifyDownloads(page) {
+  for (const link of await page.locator("#lookup-result a").all()) {
+    const [download] = await Promise.all([page.waitForEvent("download"), link.click()]);
+    await download.saveAs(join(outputDirectory, download.suggestedFilename()));
+  }
+  const [program, ...args] = (await page.textContent("#lookup-result .command")).split(" ");
+  assert.equal(program, "pawl");
+  return runPawl(...args);
 }
 
 const waitForText = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
@@ -71,7 +86,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   const startNode = (node) => startPawl(context, "node", "--config", resolve(directory, node.config_path));
   const processes = nodes.map(startNode);
   const url = nodes[0].rpc_url;
-  while (!(await fetch(`${url}/ready`).catch(() => null))?.ok) await setTimeout(100, null, { signal: context.signal });
+  await waitUntilReady(context, url);
   const { page, problems } = await openPage(context, url);
   const result = page.locator("#lookup-result");
   const sendTransfer = async (amount, memo, waitLevel) => {
@@ -122,13 +137,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
       text,
       new RegExp(`Amount1,234Recipient${RECIPIENT}.*Block0x\\w{64} at height.*CreditableSince \\d{4}-`),
     );
-    for (const link of await result.locator("a").all()) {
-      const [download] = await Promise.all([page.waitForEvent("download"), link.click()]);
-      await download.saveAs(join(outputDirectory, download.suggestedFilename()));
-    }
-    const [program, ...args] = (await result.locator(".command").textContent()).split(" ");
-    assert.equal(program, "pawl");
-    assert.match(await runPawl(...args), new RegExp(finalHash));
+    assert.match(await verifyDownloads(page), new RegExp(finalHash));
     await saveScreenshot(page, "final-deposit");
   });
 
@@ -293,6 +302,34 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   });
 
   assert.equal(await page.locator("#injected").count(), 0);
+  assert.deepEqual(problems, []);
+});
+
+test("the page finds a deposit and its address beside a Litecoin node", TEST_OPTIONS, async (context) => {
+  const directory = join(outputDirectory, "litecoin");
+  const options = "--work-chain litecoin --nodes 1 --signers 1 --confirmation-delay 1s";
+  await runPawl("testnet", "init", directory, "--base-port", await findBasePort(), ...options.split(" "));
+  const [node] = JSON.parse(readFileSync(join(directory, "manifest.json"))).nodes;
+  startPawl(context, "testnet", "up", directory);
+  await waitUntilReady(context, node.rpc_url);
+  const { origin, username, password } = new URL(node.work_chain_rpc_url);
+  const callNode = async (method, ...params) => {
+    const headers = { authorization: `Basic ${btoa(`${username}:${password}`)}` };
+    const response = await fetch(origin, { method: "POST", headers, body: JSON.stringify({ method, params }) });
+    return (await response.json()).result;
+  };
+  const hash = await callNode("sendtoaddress", await callNode("getnewaddress"), 1);
+  const { page, problems } = await openPage(context, node.rpc_url);
+  const result = page.locator("#lookup-result");
+  await submitLookup(page, hash);
+  await waitForText(result, ".command", "pawl verify");
+  assert.equal(await result.locator("dt", { hasText: "Output" }).count(), 2);
+  assert.match(await result.textContent(), /Amount100,000,000Recipient/);
+  assert.equal((await verifyDownloads(page)).split(hash).length - 1, 2);
+  await saveScreenshot(page, "litecoin");
+  await submitLookup(page, /Recipient(0x\w{64})/.exec(await result.textContent())[1]);
+  await waitForText(result, "tr", hash);
+  await checkFinalityLine(page);
   assert.deepEqual(problems, []);
 });
 

@@ -15,6 +15,7 @@ import { isHealthy } from "./health.js";
 import { callRpc, findItem } from "./rpc.js";
 
 const NOT_FINAL_CODE = 1003;
+const MAX_LISTED_OUTPUTS = 20;
 
 const UNFINALIZED_EXPLANATIONS = {
   pending: "Do not credit. It is in no block yet, and may never be.",
@@ -74,16 +75,29 @@ async function fetchProof(status, transaction_hash, term = status.term) {
   }
 }
 
-function createDownloads({ proof, committee }) {
+/** Returns the proofs of the first outputs of the transaction that `proof` is the first of, and whether it has more. */
+async function fetchOutputProofs(proof, trusted_term) {
+  const { transaction_hash, output_index } = proof.receipt;
+  if (output_index === undefined) return { proofs: [proof], hasMore: false };
+  if (proof.recovery) return { proofs: [proof], hasMore: true };
+  const page = await callRpc("pawl_getReceipts", { height: proof.certificate.checkpoint.height, index: proof.index });
+  const receipts = page.filter((receipt) => receipt.transaction_hash === transaction_hash);
+  const fetchOutput = ({ output_index }) =>
+    callRpc("pawl_getDepositProof", { transaction_hash, output_index, trusted_term });
+  const proofs = await Promise.all(receipts.slice(0, MAX_LISTED_OUTPUTS).map(fetchOutput));
+  return { proofs, hasMore: receipts.length > proofs.length };
+}
+
+function createDownloads(proofs, committee) {
   const { term } = committee;
-  const proofName = `proof-${proof.receipt.transaction_hash.slice(2, 10)}-term-${term}.json`;
+  const proofName = `proof-${proofs[0].receipt.transaction_hash.slice(2, 10)}-term-${term}.json`;
   const committeeName = `committee-${committee.chain_id.slice(2, 10)}-term-${term}.json`;
   const createLink = (download, value, text) =>
     createElement("a", { download, href: `data:application/json,${encodeURIComponent(JSON.stringify(value))}` }, text);
   return [
     createParagraph(
       "Download ",
-      createLink(proofName, proof, "the proof"),
+      proofs.length > 1 ? createLink(proofName, proofs, "the proofs") : createLink(proofName, proofs[0], "the proof"),
       " and ",
       createLink(committeeName, committee, `the committee record of term ${formatInteger(term)}`),
       ", and check them offline:",
@@ -93,20 +107,27 @@ function createDownloads({ proof, committee }) {
   ];
 }
 
+const describeOutput = ({ receipt: { output_index, amount, recipient, memo } }) =>
+  createFields({
+    Output: output_index?.toString(),
+    Amount: formatInteger(amount),
+    Recipient: createCode(recipient),
+    Memo: memo && createMemo(memo),
+  });
+
 async function describeFinal(status, { transaction_hash, checkpoint_height, halted_chain_id }) {
   const checkpoint = `checkpoint ${formatInteger(checkpoint_height)}${halted_chain_id ? " of a halted chain" : ""}`;
   const { proof, committee } = await fetchProof(status, transaction_hash);
   if (!proof) return [createParagraph(`Not a deposit: this transaction of ${checkpoint} is not a transfer.`)];
-  const { amount, recipient, sender, memo } = proof.receipt;
+  const { proofs, hasMore } = await fetchOutputProofs(proof, committee.term);
   const { time_ms, pivot_hash, pivot_height } = proof.certificate.checkpoint;
   const content = halted_chain_id ? null : await findItem("pawl_getTransactionContent", { transaction_hash });
   return [
     createParagraph(createStatusBadge("final"), ` This node reports it in ${checkpoint}.`),
+    ...proofs.map(describeOutput),
+    ...(hasMore ? [createNote("It may have further outputs. Look up a recipient for its own.")] : []),
     createFields({
-      Amount: formatInteger(amount),
-      Recipient: createCode(recipient),
-      Memo: createMemo(memo),
-      Sender: createCode(sender),
+      Sender: createCode(proof.receipt.sender),
       Block: describeBlock(await findBlock(content?.block_hash)) ?? [
         "In or before ",
         createCode(pivot_hash),
@@ -114,7 +135,7 @@ async function describeFinal(status, { transaction_hash, checkpoint_height, halt
       ],
       Creditable: `Since ${time_ms ? `${formatTime(time_ms)}, the time of ` : ""}${checkpoint}`,
     }),
-    ...createDownloads({ proof, committee }),
+    ...createDownloads(proofs, committee),
   ];
 }
 
