@@ -53,9 +53,10 @@ fn run_script(commands: &str) {
     assert!(output.status.success(), "{stderr}");
 }
 
-/// Runs `script` with the next block of the guide `name` at each line `# BLOCK`.
-fn run_guide_within(script: &str, name: &str) {
-    let (parts, blocks) = (Vec::from_iter(script.split("\n# BLOCK")), read_blocks(name));
+/// Runs `script` with the next block of the guides `names` at each line `# BLOCK`.
+fn run_guides_within(script: &str, names: &[&str]) {
+    let parts = Vec::from_iter(script.split("\n# BLOCK"));
+    let blocks = Vec::from_iter(names.iter().copied().flat_map(read_blocks));
     assert_eq!(parts.len(), blocks.len() + 1);
     let commands = blocks.iter().zip(&parts[1..]).map(|(block, part)| format!("\n{block}{part}"));
     run_script(&(parts[0].to_owned() + &String::from_iter(commands)));
@@ -73,13 +74,13 @@ fn the_commands_of_the_guides_succeed_under_traffic_and_a_change_of_parameters()
 #[test]
 #[ignore = "needs curl, jq and sqlite3"]
 fn the_recovery_guide_pays_and_credits_once_after_a_change_of_parameters() {
-    run_guide_within(include_str!("recovery_guide.sh"), "recovery.md");
+    run_guides_within(include_str!("recovery_guide.sh"), &["recovery.md"]);
 }
 
 #[test]
 #[ignore = "needs curl, jq and sqlite3"]
 fn the_operations_guide_credits_each_deposit_once() {
-    run_guide_within(include_str!("operations_guide.sh"), "operations.md");
+    run_guides_within(include_str!("operations_guide.sh"), &["operations.md", "configuration.md"]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-# Surrounds the commands of docs/operations.md, which the test inserts at the lines "# BLOCK".
+# Surrounds the commands of docs/operations.md and docs/configuration.md, which the test inserts at the lines "# BLOCK".
 # From the launch on, a customer keeps paying and an exchange credits.
 
 # BLOCK
@@ -21,6 +21,14 @@ traffic_id=$!
 # BLOCK
 # BLOCK
 # BLOCK
+
+# The second trusted checkpoint replaces the first.
+TRUSTED_URL=$(get_rpc_url 1)
+for _ in 1 2; do (
+  cd signer-3
+# BLOCK
+) done
+restart_node 3
 
 touch traffic-ends
 wait "$traffic_id"

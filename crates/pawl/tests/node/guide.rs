@@ -1,16 +1,18 @@
-//! Runs the `sh` blocks of `docs/signer.md` as written.
+//! Runs the `sh` blocks of `docs/signer.md` as written, under traffic and after a change of parameters.
 
 use std::{
     env,
     fs::{self, File},
     os::unix::process::CommandExt,
     path::Path,
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
 };
 
+use pawl_chain::AccountKey;
 use pawl_testnet::ports::reserve_ports;
+use serde_json::json;
 
-use crate::fixture::{Fixture, wait_until};
+use crate::fixture::{Fixture, Node, OWNER, wait_until};
 
 /// A shell and its background jobs, all killed when dropped.
 struct ProcessGroup(Child);
@@ -22,11 +24,39 @@ impl Drop for ProcessGroup {
     }
 }
 
+/// Returns the founder's node once it has changed the confirmation delay.
+fn start_changed_network(fixture: &Fixture) -> Node<'_> {
+    let node = fixture.start_node();
+    let record = node.call_method("pawl_getCommittee", &json!({ "height": 1 })).unwrap();
+    drop(node);
+    fixture.write_file("committee.json", &record.to_string());
+    let hash = fixture.run_pawl(
+        "change new delay.json --committee committee.json --set confirmation_delay=210ms",
+    );
+    let approval =
+        format!("[[signer.approved_changes]]\nfile = 'delay.json'\nhash = '{}'\n", hash.trim());
+    fixture.write_file("node.toml", &(fixture.read_file("node.toml") + &approval));
+    let node = fixture.start_node();
+    wait_until("the new delay", || (node.get_status().confirmation_delay_ms == 210).then_some(()));
+    node
+}
+
 #[test]
 fn signer_guide_leads_to_a_seat_and_moves_the_signer_and_rotates_its_key() {
     let fixture = Fixture::new();
     fixture.edit_file("genesis.json", "\"term_length\":3600", "\"term_length\":8");
-    let founder = fixture.start_node();
+    let payer = AccountKey::derive_test_key(1).get_address();
+    let founder = start_changed_network(&fixture);
+    let send = format!("wallet send --rpc-url {} --test-account", founder.rpc_url);
+    fixture.run_pawl(&format!("{send} 0 --to {payer} --amount 100000"));
+    let traffic = format!("while sleep 0.2; do \"$0\" {send} 1 --to {OWNER} --amount 1; done");
+    let mut command = Command::new("bash");
+    command.args(["-c", &traffic, env!("CARGO_BIN_EXE_pawl")]).process_group(0);
+    command
+        .env("XDG_DATA_HOME", fixture.get_path("home"))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null());
+    let _traffic = ProcessGroup(command.spawn().unwrap());
     let directory = fixture.get_path("newcomer");
     fs::create_dir(&directory).unwrap();
     for name in ["genesis.json", "password.txt"] {
@@ -63,6 +93,8 @@ fn signer_guide_leads_to_a_seat_and_moves_the_signer_and_rotates_its_key() {
         status
     });
     assert!(status.success());
+    let account = founder.call_method("pawl_getAccount", &json!({ "address": payer })).unwrap();
+    assert!(account["result"]["nonce"].as_u64() > Some(3), "{account}");
 
     let height = founder.get_status().checkpoint_height;
     wait_until("a signature of the new key", || {
