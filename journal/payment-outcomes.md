@@ -49,3 +49,6 @@ A rescan used to accept the rows that exist as the new count. Three ways to keep
 | A digest of all keys | It cannot separate restored rows from the late deposits that the same rescan finds. |
 | Count the rows that the rescan writes | Late deposits hide rows that it cannot write: those of pruned addresses and of halted chains. |
 | Count them, but make every row of the current chain restorable, and count those of halted chains apart | Chosen. While rows are missing, a rescan covers the whole database and watches each pruned address up to its removal. |
+
+Two reviews found that this was still too weak. A late deposit early in a rescan took the count to 0 and so ended the repair, and one in a halted chain's history offset a row that no history has.
+The count now falls only when the rescan ends, and in a history only for recipients that were watched at that height.
