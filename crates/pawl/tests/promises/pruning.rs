@@ -7,7 +7,7 @@ use pawl_node::config::HistoryConfig;
 use crate::network::{Network, TERM_LENGTH, wait_until};
 
 #[tokio::test]
-async fn signer_votes_after_a_snapshot_and_a_new_database_gets_every_deposit() {
+async fn empty_and_outdated_signers_vote_after_a_snapshot_and_a_new_database_gets_every_deposit() {
     let mut network = Network::create_with(4, 4, |parameters| {
         (parameters.is_test_network, parameters.reference_depth) = (true, 64);
     });
@@ -33,10 +33,21 @@ async fn signer_votes_after_a_snapshot_and_a_new_database_gets_every_deposit() {
     let paused_height = network.get_status(1).await.checkpoint_height;
     network.start_nodes([3]).await;
     network.wait_for_height(1..4, paused_height + 1).await;
-    network.start_nodes([0]).await;
+    // Finality pauses meanwhile, so that nothing is pruned that node 0 lacks.
     network.kill_nodes([2]);
+    network.start_nodes([0]).await;
+    let stopped_height = network.get_status(3).await.checkpoint_height;
     network.run_load(3, 1).await;
-    network.wait_for_height([3], paused_height + 2 * TERM_LENGTH).await;
+
+    // Node 2 returns after its peers have pruned its next checkpoint.
+    network.wait_for_height([1, 3], stopped_height + 5 * TERM_LENGTH).await;
+    network.kill_nodes([0]);
+    network.edit_config(2, |config| config.network.bootstrap_addresses = vec![peer_address.into()]);
+    let paused_height = network.get_status(1).await.checkpoint_height;
+    network.start_nodes([2]).await;
+    network.wait_for_height(1..4, paused_height + 2).await;
+    network.kill_nodes([2]);
+    network.start_nodes([0]).await;
     let balance = network.wait_for_balance(3).await;
 
     let urls = [3, 1, 0].map(|index| network.manifest.nodes[index].rpc_url.as_str()).join(",");
