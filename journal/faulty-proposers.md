@@ -49,3 +49,33 @@ checkpoint, the height cost a timeout. Withholding the reports would cost a time
 - Invalid shares are isolated on up to eight threads.
 - A single pairing runs on the event loop, which saves two wakeups and their wait for a core.
 - Only 32 heights of a term have a VRF proof. The others save a pairing per signer.
+- Thin LTO with one codegen unit. 230 nodes with 100 signers at peak on 8 cores, ten alternating pairs on five machines: a signer falls from 32.6 to 29.4 ms/s, and another node from 16.3 to 15.5.
+  A release build on 32 idle cores takes 274 s; 43bdc43, which has less code, takes 87 s.
+
+## What is left is the crowded machine
+
+`scripts/explain_waits.py` splits each wait into stages. The benchmark on 24 idle cores, three alternating runs, before the relay change of `relay.md`:
+
+| | 43bdc43 | With the timer, the skipping and LTO |
+|---|---|---|
+| Wait, p99 | 10.6, 10.1, 8.5 s | 7.2, 6.3, 6.8 s |
+| CPU of a signer | 30.8, 28.9, 28.1 ms/s | 26.9, 25.4, 24.9 ms/s |
+| Longest height | 9.4, 5.8, 5.2 s | 4.5, 3.8, 4.2 s |
+| Slowest 2%: waiting for the proposal, and so for the previous height | 6.3, 4.0, 0.8 s | 3.7, 3.0, 1.5 s |
+| Slowest 2%: their own height | 3.1, 4.8, 4.9 s | 1.5, 2.3, 2.8 s |
+
+The cores are 70 to 90% busy at peak without a fault, and 90 to 97% in the 10 s after the restart. Most of the slowest heights now have no round change: each step takes 1 to 2 s in place of 0.25 s.
+
+- **After the restart,** 99 processes each open 299 links, and verify and execute 25 s of transfers. That is about 0.2 s of CPU a second each, for 6 s. A survivor's votes wait for a core, not for its own event loop.
+- **Under malice,** the last Prepare is on time and the first Commit up to 1.1 s later. The collector isolates about 25 invalid shares, which takes 0.3 s of CPU.
+- **The profile at peak is flat.** The largest items are the kernel, with a fifth of a node's time, and Ed25519, BLS and the allocator, with under a tenth each.
+
+### Failed: trying the parent certificate's signers first
+
+While the isolation ran, the collector also verified the sum of the shares of the parent certificate's signers, which costs one pairing. On 32 cores the p99 of the malice window was 8.3 s with it and 7.2 s without (one run each).
+The guess was that the same members send invalid shares at each height. The attacker draws a behavior for each message, so a third of each certificate is malicious, and a real attacker can do the same. It was not committed.
+
+| Not built | Why |
+|---|---|
+| A restarted signer spreads its dials over 20 s | Handshakes are a small part of the restart's profile, and a half-linked proposer is skipped by only some members. |
+| Verifying shares in batches as they arrive | It overlaps at most the 0.2 s over which they arrive, and on a machine of its own the isolation takes about 40 ms on eight threads (estimated). |
