@@ -16,3 +16,9 @@ Problem: the key lived on a machine that faces the network, and a second node wi
 - **One shared secret** gives both TLS keys. A list of keys would allow revoking one node, for more setup.
 - **Wrong guess: a node id for each node.** Members recognize a key by the id in its newest address record, so they ignored the standby until it had published one. The simulator showed a takeover of 3.2 s. Both nodes now derive one id from the secret.
 - Two nodes with one key supersede each other's address record every 5 s, and every node verifies each. A standby therefore signs one record with sequence 0 for its handshakes.
+
+On processes, with 1,000 transfers a second and a key that every quorum needs, the standby was active 0.09 to 0.16 s after five kills of the other node, and 2.1 s after a sixth.
+After six pauses it took 1.9 to 2.1 s. The next certificate followed within 0.5 s.
+
+**Found by the guide's test:** after the move to `pawl signer`, the members never recognized the node. It had a new node id and an empty store, and signed sequence 0 again.
+The directories' digests covered only keys and sequences, so no repair ran. Records of one sequence are now ordered by their hash, which also removed a special case.

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-const NODE_COUNT: usize = 5;
+const NETWORK_SIZE: usize = 5;
 /// The two nodes of the key with half of the seats, which every quorum needs.
 const NODES: [usize; 2] = [0, 4];
 
@@ -32,7 +32,7 @@ fn find_active_node(simulation: &mut Simulation) -> Option<usize> {
 }
 
 fn isolate_nodes(simulation: &mut Simulation, nodes: &[usize]) {
-    let partition = Partition::isolate_group(NODE_COUNT, nodes);
+    let partition = Partition::isolate_group(NETWORK_SIZE, nodes);
     simulation.apply_action(Action::SetPartition(Some(partition)));
 }
 
@@ -72,7 +72,7 @@ fn no_partition_pause_or_restart_makes_the_key_sign_twice_or_lose_its_guard() {
             let duration = Duration::from_millis(duration);
             match rng.random_range(0..8) {
                 0..3 => simulation.set_guard_link_cut(node, rng.random_bool(0.4)),
-                3 => isolate_nodes(&mut simulation, &[node, rng.random_range(0..NODE_COUNT)]),
+                3 => isolate_nodes(&mut simulation, &[node, rng.random_range(0..NETWORK_SIZE)]),
                 4 => simulation.apply_action(Action::SetPartition(None)),
                 5 => simulation.apply_action(Action::Pause { node, duration }),
                 6 => {
