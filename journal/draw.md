@@ -51,7 +51,11 @@ could align one class per honest class with the seats' spacing, and gain a seat 
 | 600, as with a minimum of half a seat | −43 | −15 |
 | 10,000 | −25 | −11 |
 
-One seat's share was chosen over half of one for that difference. Keys fall below it only if the total grows after they entered.
+One seat's share was chosen over half of one for that difference. Keys fall below it if the total grows after they entered, or on a Bitcoin-family chain if one of their outputs expires.
+An attacker can so keep small keys, one seat's share and 14 days at a time. They gain only what honest classes lose, at most one seat per class (C18).
+
+An independent review found that the cap on suspension counted stake that C19 omits: with 4.5 times the table in omitted keys, 20% of the table got 108 seats.
+The cap now counts only keys that have had a seat. Passing the previous table to both backends would be exact, but needs more state at each handoff.
 
 ## A suspended key must stay listed
 

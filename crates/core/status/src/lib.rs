@@ -97,7 +97,7 @@ pub struct SignerStatus {
     pub seats: Seats,
     /// The seats of this signer and of the members that it has a link to.
     pub reachable_seats: Seats,
-    /// Whether the members that it has a link to are a quorum without it.
+    /// Whether the members that have signed recently, on links that are still open, are a quorum without it.
     #[serde(default)]
     pub can_stop: bool,
     /// How many of the reachable members can fail, largest first, before the rest are no quorum.

@@ -325,7 +325,7 @@ impl<B: ChainBackend> Gadget<B> {
         let source = StatusSource {
             context: &self.context,
             finalizer: &self.finalizer,
-            voter: self.signing.as_ref().map(|signing| &signing.voter),
+            signing: self.signing.as_ref(),
             lease_time: self.links.get_lease_time(self.context.now),
             tip: self.backend.get_tip(),
             chain: self.backend.create_summary()?,
@@ -625,6 +625,7 @@ impl<B: ChainBackend> Gadget<B> {
         if mem::replace(&mut self.backend_revision, revision) != revision || has_new_revision {
             self.finalizer.is_due |= self.context.checkpoints.is_behind();
             if let Some(signing) = &mut self.signing {
+                signing.voting_members.observe_certificate(&self.context);
                 signing.is_stale = true;
             }
         }

@@ -28,6 +28,7 @@ mod state_root;
 mod status;
 mod store_identity;
 mod vote_quota;
+mod voting_members;
 
 pub use backend::{
     ChainBackend, ChainInput, ChainSummary, FinalizationEffects, StakeAction, StakeStatus,

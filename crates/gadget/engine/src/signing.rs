@@ -23,6 +23,7 @@ use crate::{
     guard_queue::{GuardQueue, SignPurpose},
     stake_actions::StakeActions,
     vote_quota::{MemberQuota, estimate_cost},
+    voting_members::VotingMembers,
 };
 
 pub(crate) struct VoteVerdict(pub RequestId, pub VerifyResponse);
@@ -41,6 +42,7 @@ pub(crate) struct Signing {
     pub is_stale: bool,
     pub guard_queue: GuardQueue,
     pub stake_actions: StakeActions,
+    pub voting_members: VotingMembers,
     scheme: Arc<dyn SignatureScheme>,
     member_quota: MemberQuota,
     /// The voter's `Persist` requests, each with the position that completes it.
@@ -56,6 +58,7 @@ impl Signing {
             is_stale: true,
             guard_queue: GuardQueue::default(),
             stake_actions: StakeActions::new(scheme.clone()),
+            voting_members: VotingMembers::default(),
             scheme,
             member_quota: MemberQuota::default(),
             persist_requests: VecDeque::new(),

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use pawl_agreement::{Voter, VoterState};
-use pawl_certificate::{BlockId, Member};
+use pawl_certificate::{BlockId, Member, Seats};
 use pawl_status::{FinalityState, RefusedPeer, SignerState, SignerStatus, Status};
 
 use crate::{
     ChainSummary, CheckpointChain, Context, change_status::list_changes, finalizer::Finalizer,
+    signing::Signing,
 };
 
 /// Finality is paused once a block has been eligible, and no checkpoint executed, for this long.
@@ -18,7 +19,7 @@ const PAUSE_THRESHOLD: Duration = Duration::from_secs(4);
 pub(crate) struct StatusSource<'a, M> {
     pub context: &'a Context<M>,
     pub finalizer: &'a Finalizer,
-    pub voter: Option<&'a Voter>,
+    pub signing: Option<&'a Signing>,
     /// The reading of the clock of leases that corresponds to `context.now`.
     pub lease_time: Duration,
     pub tip: BlockId,
@@ -35,7 +36,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let (reported, reported_hash) = self.finalizer.get_reported();
         let height_context = checkpoints.get_election().get_context();
         let finalized = height_context.get_pivot_of(reported);
-        let signer = self.voter.map(|voter| create_signer_status(voter, self.context));
+        let mut signer = self.signing.map(|signing| create_signer_status(signing, self.context));
         let checkpoint_age =
             *now - self.finalizer.finalized_at.unwrap_or(self.finalizer.started_at);
         let staleness = peers.get_leases().get_age(self.lease_time);
@@ -49,6 +50,12 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             is_partitioned = !peers.get_leases().is_valid(self.lease_time);
             if is_partitioned { self.describe_missing_lease(progress) } else { progress }
         };
+        if let Some(signer) = &mut signer {
+            // In a pause, no certificate shows who still votes.
+            signer.can_stop = signer.seats == 0
+                || signer.state == SignerState::Standby
+                || signer.can_stop && finality != FinalityState::Paused;
+        }
         if let Some(history_reason) = &self.history_reason
             && (is_partitioned || finality == FinalityState::Syncing)
         {
@@ -99,8 +106,8 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             pending_transaction_count: self.chain.pending_transaction_count,
             changes: list_changes(
                 self.context,
-                self.voter.map(Voter::get_public_key),
-                self.voter.map_or(&[], |voter| &voter.get_policy().approved_changes),
+                self.signing.map(|it| it.voter.get_public_key()),
+                self.signing.map_or(&[], |it| &it.voter.get_policy().approved_changes),
             ),
             signer,
         };
@@ -142,7 +149,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             ));
         }
         // A vote at one height follows the certificate of the height before.
-        let voted_height = self.voter?.get_guard_record()?.height;
+        let voted_height = self.signing?.voter.get_guard_record()?.height;
         (voted_height > height + 1).then(|| {
             format!(
                 "at checkpoint {height}; this signer has already voted at height {voted_height}"
@@ -230,7 +237,7 @@ pub(crate) fn find_attested_height(voter: &Voter, checkpoints: &CheckpointChain)
 }
 
 fn create_signer_status<M: BorshSerialize + Clone>(
-    voter: &Voter,
+    Signing { voter, voting_members, .. }: &Signing,
     context: &Context<M>,
 ) -> SignerStatus {
     let Context { checkpoints, peers, .. } = context;
@@ -243,6 +250,10 @@ fn create_signer_status<M: BorshSerialize + Clone>(
     let reachable_seats = members.iter().filter(|it| is_reachable(it)).map(|it| it.seats).sum();
     let seats =
         committee.find_member(&public_key).map_or(0, |index| members[usize::from(index)].seats);
+    let voting_others = members.iter().filter(|it| {
+        it.public_key != public_key && voting_members.is_voting(context, &it.public_key)
+    });
+    let other_seats: Seats = voting_others.map(|it| it.seats).sum();
     SignerStatus {
         public_key,
         state: match status.state {
@@ -256,7 +267,7 @@ fn create_signer_status<M: BorshSerialize + Clone>(
         reason: status.reason,
         seats,
         reachable_seats,
-        can_stop: seats == 0 || reachable_seats - seats >= committee.get_quorum(),
+        can_stop: other_seats >= committee.get_quorum(),
         tolerated_failure_count: committee
             .count_tolerated_failures(is_reachable)
             .filter(|_| seats > 0),

@@ -390,6 +390,10 @@ impl CertificateChain {
         newest.map_or(&self.genesis_checkpoint, |certificate| &certificate.checkpoint)
     }
 
+    pub fn get_newest_certificate(&self) -> Option<&Certificate> {
+        self.newest_certificate.as_ref()
+    }
+
     /// Returns the greatest height that is known to be certified. It can exceed that of [`Self::get_newest`].
     pub fn get_proven_height(&self) -> u64 {
         self.proven_height.max(self.get_newest().height)

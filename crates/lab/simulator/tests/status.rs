@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pawl_api::{ChangeState, FinalityState, Status};
 use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
+use pawl_engine::Message;
 use pawl_sim::{Action, Config, Simulation};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -43,11 +44,36 @@ fn status_follows_a_change_and_names_a_superseded_one() {
 #[test]
 fn status_says_whether_a_signer_can_stop() {
     let mut simulation = Simulation::new(create_config());
+    simulation.run_for(Duration::from_secs(7));
     for expected in [(true, Some(1)), (false, Some(0)), (false, None)] {
         simulation.run_for(Duration::from_secs(3));
         let signer = get_status(&mut simulation, 0).signer.unwrap();
         assert_eq!((signer.can_stop, signer.tolerated_failure_count), expected);
         simulation.apply_action(Action::Kill { node: if expected.0 { 1 } else { 2 } });
+    }
+}
+
+#[test]
+fn linked_member_that_does_not_vote_lets_no_other_stop() {
+    for is_restarted in [false, true] {
+        let mut simulation = Simulation::new(create_config());
+        simulation.run_for(Duration::from_secs(1));
+        let can_stop = |it: &mut Simulation| get_status(it, 0).signer.unwrap().can_stop;
+        assert!(simulation.wait_until(TIMEOUT, can_stop));
+        simulation.set_frame_filter(Some(Box::new(|_, sender, receiver, message| {
+            let is_dropped =
+                [sender, receiver].contains(&1) && matches!(message, Message::Voter(_));
+            (!is_dropped).then_some(Duration::ZERO)
+        })));
+        if is_restarted {
+            simulation.apply_action(Action::Kill { node: 1 });
+            simulation.apply_action(Action::start_intact(1));
+        }
+        simulation.run_for(Duration::from_secs(if is_restarted { 3 } else { 20 }));
+        let signer = get_status(&mut simulation, 0).signer.unwrap();
+        assert_eq!((signer.can_stop, signer.reachable_seats), (false, 300));
+        simulation.set_frame_filter(None);
+        assert!(simulation.wait_until(TIMEOUT, can_stop));
     }
 }
 

@@ -22,7 +22,9 @@ impl StakeChecker {
             return None;
         }
         let term = record.term;
-        let table = election.get_stake_table(term).ok()??;
+        // A node that has started from a snapshot lacks the earlier table.
+        let load_table = |term| election.get_stake_table(term).expect("the store has no fault");
+        let table = load_table(term)?;
         for entry in &table.entries {
             let member = record.members.iter().find(|it| it.public_key == entry.public_key);
             let seats = u128::from(member.map_or(0, |member| member.seats));
@@ -32,14 +34,15 @@ impl StakeChecker {
             }
         }
 
-        let stakes = engine.get_ledger().get_final_reader().list_stakes().ok()?;
+        let stakes =
+            engine.get_ledger().get_final_reader().list_stakes().expect("the store has no fault");
         let sum_bonded = |is_match: &dyn Fn(&Stake) -> bool| -> u128 {
             let bonded = stakes.iter().filter(|it| it.unlocked_term.is_none() && !it.is_forfeited);
             bonded.filter(|it| is_match(it)).map(|it| u128::from(it.amount.0)).sum()
         };
         let total = sum_bonded(&|_| true);
         let earlier = sum_bonded(&|it| it.suspended_term.is_some_and(|first| first + 1 < term));
-        let next_table = election.get_stake_table(term + 1).ok()??;
+        let next_table = load_table(term + 1)?;
         let is_small_and_new = |key: &PublicKey, amount: u64| {
             let seat_share = table.sum_amounts() / record.seat_holders.len() as u128;
             record.version >= 3 && u128::from(amount) < seat_share && !table.contains_key(key)
@@ -51,11 +54,23 @@ impl StakeChecker {
         }
         let unlisted = sum_bonded(&|it| is_small_and_new(&it.public_key, it.amount.0));
         let omitted = (total - unlisted).saturating_sub(next_table.sum_amounts());
-        if omitted > earlier.max(total * u128::from(limits.max_suspended_percent) / 100) {
+        let cap = (total - unlisted) * u128::from(limits.max_suspended_percent) / 100;
+        if omitted > earlier.max(cap) {
             return Some((
                 "SuspensionCap",
                 format!("term {term} omits {omitted} of {total} units"),
             ));
+        }
+
+        let is_complete = |stake: &Stake| {
+            let entry = next_table.entries.iter().find(|it| it.public_key == stake.public_key);
+            stake.suspended_term.is_some()
+                || is_small_and_new(&stake.public_key, stake.amount.0)
+                || entry.is_some_and(|entry| entry.amount == stake.amount)
+        };
+        let dropped = sum_bonded(&|it| !is_complete(it));
+        if dropped > 0 {
+            return Some(("StakeTable", format!("term {term} drops {dropped} unsuspended units")));
         }
 
         self.seated_times_ms
