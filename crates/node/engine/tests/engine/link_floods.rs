@@ -61,6 +61,34 @@ fn new_node_syncs_from_a_signer_under_1000_dials_a_second() {
     assert!(measure_sync_under_dials(1000, Duration::from_secs(120)).is_some());
 }
 
+/// Returns the time in which a new node syncs 900 s of history. `silent_count` unstaked peers connect
+/// before its bootstrap peer answers, claim the greatest height, and reconnect four times a second.
+fn measure_sync_beside_silent_peers(silent_count: usize) -> Duration {
+    let mut network = create_network(0, 3600, 900.0);
+    network.add_node(|_| {});
+    let mut peers = RawPeers::new(&mut network);
+    peers.hello.status.checkpoint_height = u64::MAX;
+    let (start, mut links) = (network.now, Vec::<RawLink>::new());
+    for step_index in 0..6000 {
+        if step_index % 25 == 0 {
+            links.drain(..).for_each(|link| link.close(&mut network));
+            links.extend((0..silent_count).map(|_| peers.open_link(&mut network, 1, None)));
+        }
+        collect_messages(&mut network, 0.01);
+        if is_synced(&mut network, 1) {
+            break;
+        }
+    }
+    network.now - start
+}
+
+#[test]
+fn reconnecting_silent_peers_at_most_double_the_sync_time() {
+    let [usual_time, times @ ..] = [0, 1, 20].map(measure_sync_beside_silent_peers);
+    assert!(usual_time < Duration::from_secs(5), "the usual time is {usual_time:?}");
+    assert!(times.iter().all(|time| *time <= 2 * usual_time), "{times:?} against {usual_time:?}");
+}
+
 /// Returns the time in which a new node syncs 2,400 s of history, within 1,200 s, and for how long it is
 /// current meanwhile. `member_count` members claim the greatest height, send false leases, answer no
 /// request, and reconnect 1 s after each.
