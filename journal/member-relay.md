@@ -6,6 +6,7 @@ Blocks and certificates crossed nearly every link. Once two of each node's three
 
 ## Options
 
+Commit 27ba5c0 has the variants and the program that measured them.
 Measured in the simulator: 45 signers among 300 nodes in four sites, 2 blocks and 11 deposits a second, a 3 s delay, means over 8 seeds. The waits are beyond the delay, over windows of 12 s without faults and 20 s around a fault, so compare rows and not absolute values.
 "Killed" is a third of the nodes. "Withheld" is a third of the members that announce no block and send no certificate to other nodes.
 
@@ -24,6 +25,21 @@ One copy per node costs a second at p99, so a node gets two. Subscribing both en
 The adaptive subscription gains about 0.1 s for 3.5 frames, and was dropped. Repair is the `Status` every 2 s, and a subscription on every relay link once the lease is 3.5 s old.
 
 Wrong guess: the first figures had a p99 of 8 s in every variant, and I bisected for a regression. The consumer's node did not sign and nobody queried it, so it synced its disk every 6 s (R2).
+
+## On processes
+
+`scenarios/relay-failure.toml` on 6 machines, alternating with release 0.2.0 (43bdc43). The new binary also had [the idle-cost changes](idle-cost.md), a faster agreement and link-time optimization.
+
+| Run | Checkpoints in 30 s off peak | CPU off peak: signer (ms/s) | CPU off peak: other (ms/s) | p99 off peak (s) | p99 after the kill (s) | Longest gap between checkpoints after it (s) |
+|---|---|---|---|---|---|---|
+| Flooding | 25 | 30.7 | 9.5 | 9.4 | 6.3 | 2.6 |
+| Members | 35 | 23.8 | 6.7 | 6.2 | 5.1 | 3.5 |
+| Flooding | 30 | 31.0 | 8.9 | 5.3 | 5.0 | 2.3 |
+| Members | 37 | 24.4 | 6.8 | 3.7 | 5.0 | 3.1 |
+| Flooding | 29 | 29.5 | 8.1 | 5.5 | 6.5 | 1.8 |
+| Members | 37 | 24.7 | 6.9 | 3.7 | 4.6 | 1.9 |
+
+The cost is the members' upload, which more than doubles at peak. It is bounded by `max_inbound_peer_count`.
 
 ## Links between members
 

@@ -26,10 +26,25 @@ The review's suspicion that a self-signed `Hello` costs an uncharged pairing was
 - The test with ten times as many unstaked peers did not end within ten minutes of CPU. Each false tip became an offer, and each pass compared all offers with all fetches on 576 links. Untrusted tips are now ignored while 8 peers have offers, and a link has one tip.
 - A silent link counted as connected for 35 s, so a node whose members were all cut off found no other. It now gets a substitute after 5 s.
 
+## The second review
+
+It halted finality three more times without a seat. Each time, a limit or a delay that honest peers need had no bound under false claims.
+
+| Attack | Fix | Rejected, and why |
+|---|---|---|
+| Six silent links renew fetches that overlap an honest miner's offer, which is then deferred forever. | A link whose offers have waited for 10 s is asked regardless. One bound covers every cause of deferral, and members too. | No deferral among untrusted links: a member could still starve a miner. A bound of 2 s: every link would repeat the bodies that a congested network is still delivering. Neither was measured. |
+| 41 links repeat one header. The eviction of the stalest offer always hit the miner, and cancelled its download. | The exemptions of S12, and among the others a choice that holds for 8 s. | A random choice per announcement: a download's chance falls exponentially with the flood's rate. No limit: 576 links could hold a gigabyte of partial blocks. |
+| 16,384 keys with the minimum stake fill the directory, so a new member gets no link. | Members are exempt from the limit, and are served first. The limit is now 2,048, because each repair lists every record. | |
+
+Left as it is: 99 members that stay silent and reconnect stretch a sync of 1.2 s to 545 s, since each takes a turn of 400 ms. Preferring the link that last delivered would give three turns in four to a member that sends one certificate per response.
+
 ## Freshness with faulty keys
 
 No bound holds against the whole network: a lease rests on 100 seats, of which 99 may lie, and one member may relay a false lease. What holds is the 5 s bound against each honest peer to which the node is subscribed.
 The simulator checks that in seeds with a malicious key or an old guard, and its malicious signers now claim in every lease that no certificate exists. 150 seeds made 911 such checks, and had 195,140 links of unstaked peers.
+
+Larger campaigns then found three seeds that broke this bound. A certificate proves a lag only within the node's own term, so at each handoff of a sync no proof was pending, and a false lease held until the next one arrived.
+A node that has been proven behind now also believes its trusted peers' heights, for 5 s. Believing them always would let one member keep every node from being current.
 
 ## Clocks that step back
 
