@@ -22,26 +22,27 @@ The 32 Python reproductions of those defects passed. The one in Rust, of a faile
 
 ## Defects
 
-"Confirmed" means that the case was run again after the fix. "Reported" is the state when the audit ended.
+"Confirmed" means that the case was run again after the fix, on real processes.
 
 | Kind | Case | State |
 |---|---|---|
-| Pays twice | Beside Litecoin, every refusal had code 1011: a child before its parent, a lock time, and the repetition of a transaction that was already final. | The manual now says 1013; not run again |
-| Wrong outcome | A stake lock before a recovery by 0.2.0 "had no effect", because that history has only transfers. | Reported |
+| Pays twice | Beside Litecoin, every refusal had code 1011: a child before its parent, a lock time, and the repetition of a transaction that was already final. | Fixed, confirmed: code 1013, and the repetition succeeds |
+| Wrong outcome | A stake lock before a recovery by 0.2.0 "had no effect", because that history has only transfers. | Fixed, confirmed: the answer names `pawl stake show` |
 | Unknown outcome | With `--nonce`, the wallet stayed on an isolated node that had accepted the transaction. | Fixed, confirmed |
-| Unknown outcome | The recovery guide's loop exits 1 for a paid withdrawal with a memo, from another machine, or signed offline. | Reported |
+| Unknown outcome | The recovery guide's loop exits 1 for a paid withdrawal with a memo, from another machine, or signed offline. | Fixed, confirmed |
 | Unknown outcome | A node without the history file called an old cursor invalid, and `wallet submit` said "nothing was sent" of a paid file. | Fixed; the cursor confirmed |
 | Skips credits | `pawl_getDeposits` with a null cursor omitted the halted chains. | Fixed, confirmed |
 | Skips credits | `--rescan` without `--recovery-history` omitted them and exited 0. | Fixed, confirmed |
 | Skips credits | The TypeScript feed without a cursor started at its record, and could not cross a recovery. | Fixed, tested |
 | Shorter delay | The TypeScript feed stored no minimum, so a newer or a version 1 record lowered it. | Fixed, tested |
-| Hides a row | A missing credit whose sender was now watched returned as an internal transfer, with no warning. | Fixed; not run again |
-| Hides a row | A missing row that a recovery also abandons is not listed as lost, and the database moves before its rows are counted. | Reported |
-| Books twice | Rows that are written again get new ids, which `WHERE id > :last` reads again. | Reported |
-| Wrong sum | The reconciliation query compares heights, which restart at a recovery, and includes lost credits. | Reported |
-| Never expires | `genesis new` accepted the time 0. It also accepted a revision that permits no change. | Fixed; not run again |
-| Limit | A fragmented WebSocket message above 1 MiB gets no error, and the next request no answer. | Reported |
-| Input | `genesis check` read its file twice, so a pipe failed. | Reported |
+| Hides a row | A missing credit whose sender was now watched returned as an internal transfer, with no warning. | Fixed, confirmed: it returns as a credit |
+| Hides a row | A missing row that a recovery also abandons is not listed as lost, and the database moves before its rows are counted. | Fixed, confirmed: it needs `--rescan` and `--accept-missing-rows` |
+| Books twice | Rows that are written again get new ids, which `WHERE id > :last` reads again. | Unchanged. The manual now requires accounting that is idempotent on the hash and the output index. |
+| Wrong sum | The reconciliation query compares heights, which restart at a recovery, and includes lost credits. | The manual has a query for a recovered chain; confirmed on SQLite |
+| Never expires | `genesis new` accepted the time 0. It also accepted a revision that permits no change. | Fixed, confirmed |
+| Limit | A fragmented WebSocket message above 1 MiB gets no error, and the next request no answer. | Fixed, confirmed: error -32007, then the connection closes |
+| Input | `genesis check` read its file twice, so a pipe failed. | Fixed, confirmed |
+| Pauses finality | With jq 1.6 and without `pipefail`, the rolling restart of the operations guide did not wait for a node that was down. | Fixed, confirmed |
 
 The defects were where two features meet: a recovery with a cursor, a rescan or an old release, and an error code with the second work chain.
 
