@@ -15,6 +15,9 @@ use crate::{Context, Message, RequestId};
 pub const RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
 /// A second peer is asked for the same kind of data once the first has been silent this long.
 pub const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// Other peers' fetches, which rest on unverified claims, defer a link's offers for at most this long.
+/// A shorter time would duplicate the bodies that a congested network is still delivering.
+pub const MAX_DEFERRAL: Duration = Duration::from_secs(10);
 /// A fetch that keeps making progress defers others of its kind for at most this long.
 const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
 /// Exceeds a round trip at the message delay of 30 s that promise P6 allows.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_gadget::{FetchTable, RETRANSMIT_DELAY, RequestId};
+use pawl_gadget::{FetchTable, MAX_DEFERRAL, RETRANSMIT_DELAY, RequestId};
 use pawl_peers::{ConnectionId, Peer, Quota};
 use pawl_store::StoreResult;
 
@@ -37,6 +37,7 @@ const MAX_PARTIAL_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 struct Offer {
     hash: Hash,
     height: Option<u64>,
+    /// From when it may be fetched, or when its last fetch started.
     ready_at: Duration,
     /// Whether it has been delayed for another source's copy. That happens once, since the copy may be
     /// invalid and be sent again and again.
@@ -392,9 +393,10 @@ impl Downloader {
         if candidates.count_blocks(Source::Peer(connection)) > 0
             || !self.fetches.has_reached(now, offer.ready_at)
             || !self.fetches.is_available(now, connection)
-            || self.fetches.defers_hedge(now, context.peers.is_trusted(connection), |task| {
-                task.get_subject() == Some(subject)
-            })
+            || (now < offer.ready_at + MAX_DEFERRAL
+                && self.fetches.defers_hedge(now, context.peers.is_trusted(connection), |task| {
+                    task.get_subject() == Some(subject)
+                }))
         {
             return;
         }
@@ -406,6 +408,7 @@ impl Downloader {
             return;
         }
         self.fetches.start_fetch(context, connection);
+        offer.ready_at = now;
         if !offer.path.is_empty() {
             let hashes = offer.path.iter().take(MAX_BLOCKS).copied().collect();
             return self.request_bodies(context, connection, hashes, false, Vec::new());

@@ -11,7 +11,7 @@ use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_chain::{
     Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, dag::check_header,
 };
-use pawl_gadget::Event;
+use pawl_gadget::{Event, MAX_DEFERRAL};
 use pawl_peers::{ConnectionId, list_evictable_links};
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
@@ -37,9 +37,6 @@ const MAX_OFFERING_PEERS: usize = 8;
 /// Upper bound on the untrusted links with open offers, all of which each pass compares.
 const MAX_UNTRUSTED_OFFERING_PEERS: usize = 40;
 const EVICTION_DRAW_INTERVAL: Duration = Duration::from_secs(8);
-/// Other peers' fetches, which rest on unverified claims, defer a link's offers for at most this long.
-/// A shorter time would duplicate the bodies that a congested network is still delivering.
-const MAX_DEFERRAL: Duration = Duration::from_secs(10);
 /// Each turn lasts one second. The count is prime, so periodic `Status` messages meet every turn.
 const SIGNER_TIP_TURN_COUNT: u64 = 17;
 /// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
