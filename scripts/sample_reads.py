@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times proofs and pages of random final deposits, open-loop, and prints p50 and p99 in milliseconds.
+"""Times proofs and pages of random final deposits, open-loop, in milliseconds.
 
 Usage: sample_reads.py RPC_URL DURATION_S. A failed or wrong response has an infinite latency.
 """
@@ -10,34 +10,45 @@ import random
 import sys
 import time
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+Json = dict[str, Any]
 
 CALLS_PER_SECOND = 30
 SAMPLES_PER_CHECKPOINT = 3
 CHECKPOINT_COUNT = 1000
 
 
-def post_request(url, method, parameters):
+def post_request(url: str, method: str, parameters: Json) -> bytes:
     body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters})
     request = urllib.request.Request(url, body.encode(), {"content-type": "application/json"})
     with urllib.request.urlopen(request, timeout=20) as response:
-        return response.read()
+        return bytes(response.read())
 
 
-def call_method(url, method, **parameters):
+def call_method(url: str, method: str, **parameters: Any) -> Any:
     return json.loads(post_request(url, method, parameters))["result"]
 
 
-def create_cursor(certificate, index):
-    """Encodes the node's cursor before the receipt at `index`, because no method returns an arbitrary one."""
+def create_cursor(certificate: Json, index: int) -> str:
+    """Encodes the cursor before the receipt at `index`, which no method returns."""
     checkpoint = certificate["checkpoint"]
-    height, count = checkpoint["height"].to_bytes(8, "little").hex(), index.to_bytes(4, "little").hex()
-    return f"0x01{checkpoint['chain_id'][2:18]}{height}{certificate['checkpoint_hash'][2:18]}{count}"
+    height, count = (
+        checkpoint["height"].to_bytes(8, "little").hex(),
+        index.to_bytes(4, "little").hex(),
+    )
+    return (
+        f"0x01{checkpoint['chain_id'][2:18]}{height}{certificate['checkpoint_hash'][2:18]}{count}"
+    )
 
 
-def list_calls(url):
+def list_calls(url: str) -> Iterator[tuple[str, Json, str]]:
     """Yields the method, the parameters and a transaction hash that the result must contain."""
-    first_height = max(1, call_method(url, "pawl_getStatus")["checkpoint_height"] - CHECKPOINT_COUNT + 1)
+    first_height = max(
+        1, call_method(url, "pawl_getStatus")["checkpoint_height"] - CHECKPOINT_COUNT + 1
+    )
     for certificate in call_method(url, "pawl_getCertificates", height=first_height):
         indexes = range(certificate["checkpoint"]["receipt_count"])
         for index in random.sample(indexes, min(len(indexes), SAMPLES_PER_CHECKPOINT)):
@@ -48,20 +59,25 @@ def list_calls(url):
             yield "pawl_getDepositProof", {"transaction_hash": transaction_hash}, transaction_hash
 
 
-def measure_call(url, method, parameters, transaction_hash):
+def measure_call(url: str, method: str, parameters: Json, transaction_hash: str) -> float:
     start_time = time.perf_counter()
     try:
         response = post_request(url, method, parameters)
     except OSError:
         return math.inf
     latency_ms = (time.perf_counter() - start_time) * 1000
-    return latency_ms if b'"result"' in response[:40] and transaction_hash.encode() in response else math.inf
+    return (
+        latency_ms
+        if b'"result"' in response[:40] and transaction_hash.encode() in response
+        else math.inf
+    )
 
 
-def main():
+def main() -> None:
     if len(sys.argv) != 3:
         sys.exit(__doc__)
-    url, futures = sys.argv[1], {}
+    url = sys.argv[1]
+    futures: dict[str, list[Future[float]]] = {}
     calls = list(list_calls(url)) or sys.exit("the node has no recent final deposit")
     end_time = time.monotonic() + float(sys.argv[2])
     with ThreadPoolExecutor(max_workers=1000) as executor:

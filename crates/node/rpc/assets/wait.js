@@ -34,6 +34,8 @@ function summarizeSamples() {
 export function updateWait(status, statusTimeMs, blocks) {
   addSample(status, statusTimeMs, blocks);
   const width = getElement("wait").clientWidth;
+  // After a resize, this scales the plot until the next poll redraws it.
+  getElement("wait").setAttribute("viewBox", `0 0 ${width} ${PLOT_BOTTOM + 20}`);
   const maximumMs = Math.max(100, ...samples.map((sample) => sample.excessMs));
   const magnitude = 10 ** Math.floor(Math.log10(maximumMs));
   const axisMs = magnitude * [1, 2, 4, 6, 10].find((factor) => factor * magnitude >= maximumMs);
