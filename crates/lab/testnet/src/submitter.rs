@@ -27,6 +27,9 @@ const MAX_STEP_SUBMISSIONS: usize = 8192;
 const MAX_CONCURRENT_REQUESTS: usize = 6;
 /// How often a transaction that cannot take effect is offered; the node may be behind.
 const MAX_INAPPLICABLE_COUNT: u32 = 40;
+/// Overload is local to a node, so a refused transaction tries this many other nodes before its
+/// sender backs off.
+const MAX_REDIRECT_COUNT: usize = 2;
 
 #[derive(Clone)]
 pub struct Submission {
@@ -52,9 +55,22 @@ struct Attempt {
     /// The node to try next.
     node_index: usize,
     inapplicable_count: u32,
-    was_deferred: bool,
+    /// How often an overloaded node has refused it.
+    overload_count: usize,
     /// Whether its outcome has been reported.
     was_accepted: bool,
+}
+
+impl Attempt {
+    fn new(submission: Submission, node_count: usize) -> Self {
+        Self {
+            node_index: submission.entry_node_index % node_count,
+            submission,
+            inapplicable_count: 0,
+            overload_count: 0,
+            was_accepted: false,
+        }
+    }
 }
 
 struct Node {
@@ -130,16 +146,9 @@ impl Submitter {
             let now = get_unix_time();
             let due = iter::from_fn(|| submissions.next_if(|next| next.unix_time <= now));
             for submission in due.take(MAX_STEP_SUBMISSIONS) {
-                let node_index = submission.entry_node_index % self.nodes.len();
                 self.open_count += 1;
                 let &TransactionBody { sender, nonce, .. } = submission.transaction.get_body();
-                let attempt = Attempt {
-                    submission,
-                    node_index,
-                    inapplicable_count: 0,
-                    was_deferred: false,
-                    was_accepted: false,
-                };
+                let attempt = Attempt::new(submission, self.nodes.len());
                 self.backoff.add_item(sender, nonce, attempt);
             }
             self.start_requests(now);
@@ -197,11 +206,11 @@ impl Submitter {
     }
 
     fn record_result(&mut self, attempt: &Attempt, result: Result<usize, String>) {
-        let Attempt { ref submission, was_deferred, was_accepted, .. } = *attempt;
+        let Attempt { ref submission, overload_count, was_accepted, .. } = *attempt;
         self.backoff.record_answer(submission.transaction.get_body().sender);
         if !was_accepted {
             let submission = submission.clone();
-            self.outcomes.push(Outcome { submission, result, was_deferred });
+            self.outcomes.push(Outcome { submission, result, was_deferred: overload_count > 0 });
         }
     }
 
@@ -301,7 +310,11 @@ impl Submitter {
             return self.nodes[attempt.node_index].unrelayed.push_back((now, attempt));
         };
         if error.has_code(ErrorCode::MempoolFull) && !self.is_expired(now, &attempt) {
-            attempt.was_deferred = true;
+            attempt.overload_count += 1;
+            attempt.node_index = (attempt.node_index + 1) % self.nodes.len();
+            if attempt.overload_count <= MAX_REDIRECT_COUNT.min(self.nodes.len() - 1) {
+                return self.route_attempt(now, attempt);
+            }
             let delay = error.get_retry_delay().unwrap_or(RETRY_INTERVAL).min(self.timeout);
             let &TransactionBody { sender, nonce, .. } = attempt.submission.transaction.get_body();
             return self.backoff.defer_item(sender, nonce, attempt, now + delay);
@@ -317,5 +330,41 @@ impl Submitter {
         } else {
             self.retry_attempt(now, attempt, error.to_string());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::{Amount, Hash};
+    use pawl_chain::{AccountKey, Action};
+
+    use super::*;
+
+    /// Refuses one transaction wherever it is queued, and returns those nodes' indexes and the time
+    /// at which its sender resumes.
+    fn refuse_until_backoff(node_count: usize, hint: Duration) -> (Vec<usize>, Option<Duration>) {
+        // No request is sent.
+        let urls = vec!["http://127.0.0.1:1"; node_count];
+        let mut submitter = Submitter::new(&urls, hint).unwrap();
+        let (key, now) = (AccountKey::derive_test_key(0), Duration::ZERO);
+        let (recipient, memo) = (key.get_address(), String::new());
+        let action = Action::Transfer { recipient, amount: Amount(1), memo };
+        let transaction = key.sign_transaction(&Hash([0; 32]), 0, action);
+        let submission = Submission { index: 0, unix_time: now, transaction, entry_node_index: 0 };
+        submitter.route_attempt(now, Attempt::new(submission, node_count));
+        let mut node_indexes = Vec::new();
+        while let Some(attempt) = submitter.nodes.iter_mut().find_map(|it| it.queue.pop_front()) {
+            node_indexes.push(attempt.node_index);
+            submitter.handle_answer(now, attempt, Some(RpcError::for_overload("busy", hint)));
+        }
+        (node_indexes, submitter.backoff.get_deadline())
+    }
+
+    #[tokio::test]
+    async fn refused_transaction_tries_two_other_nodes_before_its_sender_backs_off() {
+        let hint = Duration::from_secs(3);
+        assert_eq!(refuse_until_backoff(5, hint), (vec![0, 1, 2], Some(hint)));
+        assert_eq!(refuse_until_backoff(2, hint), (vec![0, 1], Some(hint)));
+        assert_eq!(refuse_until_backoff(1, hint), (vec![0], Some(hint)));
     }
 }
