@@ -109,7 +109,8 @@ impl BodyBuilder<'_> {
     /// Returns whether `body` takes effect after the selected transactions, and applies it if so.
     fn apply_transaction(&mut self, body: &TransactionBody) -> StoreResult<bool> {
         for earlier in &self.transactions[self.applied_count..] {
-            assert!(self.executor.apply(earlier.get_body())?, "a certain transfer takes effect");
+            let is_applied = self.executor.apply(earlier.get_body())?;
+            debug_assert!(is_applied, "a certain transfer takes effect");
         }
         let is_applied = self.executor.apply(body)?;
         self.applied_count = self.transactions.len() + usize::from(is_applied);
