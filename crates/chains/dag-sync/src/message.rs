@@ -122,7 +122,7 @@ pub enum Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Response {
-    /// Whole epochs in ledger order: at most `max_epoch_blocks` headers, all in the past of the last.
+    /// Whole epochs in ledger order: at most `max_epoch_blocks` or 256 headers, all in the past of the last.
     Headers(Vec<Header>),
     /// No block of the locator is on the parent chain of the target: it forks below the checkpoint.
     NoCommonAncestor,

@@ -44,7 +44,15 @@ pub struct Mirror {
     chain_id: Hash,
 }
 
+/// With a smaller `max_epoch_blocks`, the blocks of two round trips could exceed one response.
+const MIN_HEADER_LIMIT: usize = 256;
+
 impl Mirror {
+    /// Returns the limit on the headers of one response. Rule S5.
+    pub(crate) fn get_max_header_count(&self) -> usize {
+        (self.parameters.max_epoch_blocks as usize).max(MIN_HEADER_LIMIT)
+    }
+
     pub(crate) fn open(
         config: &DagConfig,
         (genesis, gadget_genesis): (&Genesis, &GadgetGenesis),

@@ -18,7 +18,7 @@ pub(crate) fn answer_request(
     mirror: &Mirror,
 ) -> StoreResult<(Response, Duration)> {
     let (mut read_bytes, mut empty_count) = (0, 0);
-    let (dag, max_blocks) = (&mirror.dag, mirror.parameters.max_epoch_blocks as usize);
+    let (dag, max_blocks) = (&mirror.dag, mirror.get_max_header_count());
     let response = match &request {
         Request::Epochs { target, locator } => {
             serve_epochs(target, locator, dag, max_blocks)?.unwrap_or(Response::Unavailable)

@@ -46,7 +46,7 @@ pub(super) fn check_headers(
     mirror: &Mirror,
 ) -> StoreResult<Result<CheckedHeaders, HeadersError>> {
     let refuse = |error| Ok(Err(HeadersError::Invalid(error)));
-    if !(1..=mirror.parameters.max_epoch_blocks as usize).contains(&headers.len()) {
+    if !(1..=mirror.get_max_header_count()).contains(&headers.len()) {
         return refuse(PeerError::HeaderCount(headers.len()));
     }
     let blocks = Vec::from_iter(headers.into_iter().map(|header| (header.compute_hash(), header)));

@@ -261,7 +261,7 @@ impl BlockSync {
         let (mut last, mut block_count) = (None, 0_u32);
         for certificate in certificates.scan_certificates(height, limit as usize)? {
             block_count = block_count.saturating_add(certificate.checkpoint.block_count);
-            if last.is_some() && block_count > mirror.parameters.max_epoch_blocks {
+            if last.is_some() && block_count as usize > mirror.get_max_header_count() {
                 break;
             }
             last = Some((certificate.checkpoint.height, certificate.checkpoint.pivot_hash));
