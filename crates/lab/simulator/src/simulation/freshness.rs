@@ -34,7 +34,7 @@ impl FinalityTimes {
 pub(super) struct FreshnessChecker {
     network_times: FinalityTimes,
     node_times: Vec<FinalityTimes>,
-    /// For each node, the last probe at which it or its links had a fault.
+    /// For each node, until when it or its links had a fault.
     fault_times: Vec<Duration>,
 }
 
@@ -71,7 +71,9 @@ impl Simulation {
                 || self.config.site_delays[0][self.config.nodes[index].site] >= MIN_REMOTE_DELAY
                 || node.hardware != self.config.hardware
             {
-                checker.fault_times[index] = self.now;
+                // A delayed frame holds up the later ones of its link, also after the fault.
+                let end = self.now + network.node_lags[index] + network.conditions.jitter;
+                checker.fault_times[index] = end.max(checker.fault_times[index]);
             }
         }
     }
