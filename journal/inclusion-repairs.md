@@ -91,7 +91,28 @@ The first test of this delayed requests by 8 s and handshakes not at all. With e
 - A node that was behind fetched only certified blocks. If a download outlasted the interval between checkpoints, it was behind again at its end, and stayed a whole delay below the tip. A lag of 1 s sufficed; the random runs found it too (seeds 877 and 5161085).
 - The first form of that repair let the certified download cancel the others, which then started again at once: a busy loop (seed 5162499).
 - A longer ping timeout changed nothing.
+- With a `max_epoch_blocks` of 8 or 16, one response held fewer blocks than were mined in its two round trips (seeds 6644861 and 6653133). A response now holds at least 256.
+- Still open: under `skip` at 30 s nothing becomes final. Each of its blocks has transactions that only a request brings, so the miner's tip is a delay old. Pushing bodies unasked would be needed.
 
 ## Block counts
 
 The counts 16 and 128 first meant "derived from the block interval", so that chains of earlier versions would get the repair, and any other value was taken literally. They are now upper limits on the derived counts, which gives the same defaults without the special values.
+
+## A transaction that no honest block can consume
+
+An independent review broke P6 with one block. A flood of top-ups took the 16 pairings of every honest block, and a block named one more lock. The signer's own imitation of the template stopped at a sender's second stake action,
+so it saw room for that lock. Its lateness started defense after 31 s, and then grew until no honest block covered three quarters of the weight: under a censor, a deposit was not final after 900 s.
+
+Looking for others of the kind found two more. A miner executed its referenced blocks depth first, and the ledger by hash, so two sibling blocks could skip a nonce that every honest miner believed consumed.
+And a referenced double spend could overdraw a transfer that still looked funded at the tip.
+
+| Option | Result |
+|---|---|
+| Track no stake action | Rejected. A miner could then censor registrations and evidence for ever, and any deposit behind them. |
+| Track only what the referenced blocks consume | Rejected. With rare honest blocks, one dies before two further blocks make it evidence. |
+| Accept any block once it has waited | Rejected. A decoy is always older than the honest block, and would win each time. |
+| Execute the block that this node would mine, in the ledger's order | Kept. It replaces the imitation and the rule on conflicting stake keys. |
+| After `3D/4` on one base, leave out what no block consumes (I8) | Kept, so that a difference between mempools costs a delay and not P6. It replaces the limit of `D/2` on premature blocks. |
+
+That limit had also shut out a miner with a lag of 30 s under `aged_spends`, which cost it one more round trip for a body.
+One difference between mempools was left: a miner that held a starved lock refused the named transfer with the same nonce. A block's transaction now replaces such a lock.

@@ -4,7 +4,7 @@ use std::{cell::RefCell, cmp::Reverse};
 
 use pawl_certificate::Hash;
 use pawl_finality::{
-    inclusion::{ChildBlock, Consumption, InclusionChain, InclusionSource, Resource},
+    inclusion::{ChildBlock, Consumption, Exclusion, InclusionChain, InclusionSource, Resource},
     pivot_time::PivotChain,
 };
 use pawl_store::StoreResult;
@@ -67,14 +67,14 @@ impl InclusionChain for InclusionView<'_> {
         Ok(self.mirror.tree.find_block(hash).map(|block| block.height))
     }
 
-    fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>> {
+    fn find_exclusion(&self) -> StoreResult<Exclusion> {
         let mut resources = Vec::new();
         for (hash, resource) in self.displaced {
             if self.mirror.find_mining_block(hash)?.is_none() {
                 resources.push(*resource);
             }
         }
-        Ok(resources)
+        Ok(Exclusion { resources, cost: self.displaced.len() })
     }
 
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>> {

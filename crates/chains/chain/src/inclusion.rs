@@ -2,7 +2,7 @@
 
 use pawl_certificate::Hash;
 use pawl_finality::{
-    inclusion::{ChildBlock, Consumption, InclusionChain, Resource},
+    inclusion::{ChildBlock, Consumption, Exclusion, InclusionChain, Resource},
     pivot_time::PivotChain,
 };
 use pawl_store::StoreResult;
@@ -49,8 +49,8 @@ impl InclusionChain for InclusionView<'_> {
         Ok(self.dag.get_summary(hash)?.map(|summary| summary.header.height))
     }
 
-    fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>> {
-        self.mempool.list_excluded_resources(self.dag, self.ledger)
+    fn find_exclusion(&self) -> StoreResult<Exclusion> {
+        self.mempool.find_exclusion(self.dag, self.ledger)
     }
 
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>> {

@@ -9,6 +9,7 @@ use pawl_certificate::{Hash, MAX_REFERENCES};
 use pawl_store::StoreResult;
 
 use super::{BlockTemplate, Dag, past_set::PastSet, record::Index};
+use crate::ledger::require_stored;
 
 /// Number of most recent arrivals among which leaves are searched.
 const RECENT_BLOCKS: u64 = 1024;
@@ -51,6 +52,15 @@ impl Dag {
         let mut references = self.collect_hashes(references)?;
         references.sort_unstable();
         Ok(BlockTemplate { parent: self.state.tip, references })
+    }
+
+    /// Returns, in ledger order (rule W5), the blocks that precede a block on `template` in its epoch.
+    pub(crate) fn list_merged_blocks(&self, template: &BlockTemplate) -> StoreResult<Vec<Hash>> {
+        let load_record = |hash: &Hash| require_stored(self.find_record(hash)?, "block", *hash);
+        let references = template.references.iter().map(|hash| Ok(load_record(hash)?.index));
+        let references = references.collect::<StoreResult<Vec<_>>>()?;
+        let epoch = self.compute_epoch(load_record(&template.parent.hash)?, &references)?;
+        self.collect_hashes(epoch.map(|(members, _)| members).unwrap_or_default())
     }
 
     /// Returns up to `limit` recent live blocks that no live block depends on directly, and the

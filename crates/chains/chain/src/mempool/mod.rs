@@ -198,7 +198,7 @@ impl Mempool {
         blocks.extend(&changes.blocks_with_skips);
         if !mem::replace(&mut self.has_recovered_branches, true) {
             // The mempool of the previous process held the transactions of the side branches.
-            blocks.extend(selection::list_merged_blocks(dag, ledger, &dag.create_template()?)?);
+            blocks.extend(dag.list_merged_blocks(&dag.create_template()?)?);
         }
         blocks.into_iter().try_for_each(|hash| queue.push_block(dag, hash))
     }

@@ -60,8 +60,6 @@ pub(super) struct PendingSet {
     mined_count: usize,
     /// The sum of `count_ready_entries` over `by_sender`.
     ready_count: usize,
-    /// The sum of `stake_count` over `by_sender`.
-    stake_count: usize,
     next_sequence: u64,
     by_hash: TransactionMap<()>,
     by_sender: IndexMap<Address, SenderQueue>,
@@ -157,11 +155,14 @@ impl PendingSet {
 
     /// Returns the pending transaction with the same sender and nonce, or the same effect.
     pub fn get_conflicting(&self, body: &TransactionBody) -> Option<&Transaction> {
-        let entry = match get_effect(&body.action) {
+        self.get_conflicting_entry(body).map(|entry| &entry.transaction)
+    }
+
+    pub fn get_conflicting_entry(&self, body: &TransactionBody) -> Option<&Entry> {
+        match get_effect(&body.action) {
             Some(effect) => self.by_effect.get(&effect),
             None => self.by_sender.get(&body.sender)?.get_entry(body.nonce),
-        };
-        entry.map(|entry| &entry.transaction)
+        }
     }
 
     pub fn get_entry_mut(&mut self, transaction: &Transaction) -> Option<&mut Entry> {
@@ -207,11 +208,6 @@ impl PendingSet {
 
     pub fn has_mined_entries(&self) -> bool {
         self.mined_count > 0 || self.iter_nonceless().any(|entry| entry.is_mined)
-    }
-
-    /// Returns whether a sender's queue locks or unlocks stake.
-    pub fn has_stake_entries(&self) -> bool {
-        self.stake_count > 0
     }
 
     fn is_full(&self) -> bool {
@@ -290,14 +286,12 @@ impl PendingSet {
             map::Entry::Vacant(slot) => slot.insert_entry(SenderQueue::new(account?)),
         };
         let queue = slot.get_mut();
-        self.stake_count -= queue.stake_count;
         if let Some(index) = &mut self.eviction_index {
             index.remove_queue(sender, queue);
         }
         self.mined_count -= queue.mined_count;
         self.ready_count -= queue.count_ready_entries();
         let result = update(queue);
-        self.stake_count += queue.stake_count;
         self.mined_count += queue.mined_count;
         self.ready_count += queue.count_ready_entries();
         if queue.get_last_entry().is_none() {

@@ -184,6 +184,15 @@ impl Pool {
         if ledger.get_mining_block(&hash)?.is_some() {
             return Ok(Recovery::Unneeded);
         }
+        // Rule L14. Signers that hold this one expect a block to have room for it (rule I1).
+        let needs_pairing = |it: &Transaction| it.get_body().action.needs_pairing();
+        if let Some(other) = self.pending.get_conflicting(body).filter(|it| needs_pairing(it))
+            && !needs_pairing(transaction)
+        {
+            let other = other.clone();
+            self.pending.remove(&other);
+            record_displacement(&other, batch);
+        }
         let sender = Sender::load(&self.pending, ledger, &body.sender, None)?;
         let is_obsolete = match body.action.uses_nonce() {
             true => body.nonce < sender.account.nonce,

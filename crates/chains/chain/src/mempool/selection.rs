@@ -1,11 +1,8 @@
 //! Chooses the pending transactions for a new block. Rule L16.
 
-use std::{
-    cmp::Ordering,
-    collections::{BinaryHeap, HashSet},
-};
+use std::{cmp::Ordering, collections::BinaryHeap};
 
-use pawl_certificate::{Address, Hash, PublicKey};
+use pawl_certificate::{Address, PublicKey};
 use pawl_store::StoreResult;
 
 use super::{
@@ -15,13 +12,13 @@ use super::{
 };
 use crate::{
     Parameters, Transaction, TransactionBody,
-    dag::{BlockStatus, BlockTemplate, Dag},
+    dag::{BlockTemplate, Dag},
     has_small_order,
     ledger::{
         Account, Ledger, Stake,
         epoch_quota::load_quota,
         execution::{Changes, Executor, State},
-        load_body, require_stored,
+        load_body,
     },
     verifier::MAX_BLOCK_PAIRING_TRANSACTIONS,
 };
@@ -31,11 +28,11 @@ pub(super) const MIN_TRANSACTION_BYTES: usize = 151;
 
 /// The state on which a new body executes. An account without pending transactions reads as empty,
 /// which changes the outcome of no pending transaction and spares a read for each recipient.
-struct SenderState<'a> {
-    ledger: &'a Ledger,
-    pending: &'a PendingSet,
+pub(super) struct SenderState<'a> {
+    pub ledger: &'a Ledger,
+    pub pending: &'a PendingSet,
     /// What the referenced blocks do.
-    merged: Changes,
+    pub merged: Changes,
 }
 
 impl State for SenderState<'_> {
@@ -152,7 +149,7 @@ pub(super) fn select_transactions<'a>(
         return Ok(Vec::new());
     }
     // What the referenced blocks do is not repeated. Under a censoring miner they are many.
-    let merged_blocks = list_merged_blocks(dag, ledger, template)?;
+    let merged_blocks = dag.list_merged_blocks(template)?;
     // The new body's length is not known yet. This bound can only repeat more transactions.
     let quota = load_quota(dag, &merged_blocks, pending.count_transactions())?;
     let mut executor = Executor::new(ledger);
@@ -210,26 +207,4 @@ pub(super) fn select_transactions<'a>(
         }
     }
     Ok(body.transactions)
-}
-
-/// Returns, in a topological order, the blocks that a block on `template` adds to the ledger order.
-pub(super) fn list_merged_blocks(
-    dag: &Dag,
-    ledger: &Ledger,
-    template: &BlockTemplate,
-) -> StoreResult<Vec<Hash>> {
-    let (mut blocks, mut visited) = (Vec::new(), HashSet::new());
-    let mut stack: Vec<_> = template.references.iter().map(|hash| (*hash, false)).collect();
-    while let Some((hash, is_expanded)) = stack.pop() {
-        if is_expanded {
-            blocks.push(hash);
-        } else if visited.insert(hash) && !ledger.is_latest_block(&hash)? {
-            let summary = require_stored(dag.get_summary(&hash)?, "block", hash)?;
-            if summary.status != BlockStatus::Final {
-                stack.push((hash, true));
-                stack.extend(summary.header.iter_dependencies().map(|hash| (*hash, false)));
-            }
-        }
-    }
-    Ok(blocks)
 }

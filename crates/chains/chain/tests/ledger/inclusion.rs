@@ -1,4 +1,4 @@
-//! The gadget's inclusion rules on the real chain, with the default parameters. Rules I1 to I7.
+//! The gadget's inclusion rules on the real chain, with the default parameters. Rules I1 to I8.
 
 use std::time::Duration;
 
@@ -272,10 +272,49 @@ fn view_recovers_displaced_transactions_in_slices() {
     assert_eq!(attempt_count, Some(4));
 }
 
+/// Each side block has one nonce, so the order of their hashes decides whether the second is skipped.
+#[test]
+fn template_repeats_a_transfer_that_its_referenced_blocks_skip() {
+    for sender in 1..9 {
+        let mut signer = Signer::new(false);
+        for transfer in signer.create_transfers(sender, 2).chunks(1) {
+            signer.add_side_block(2, transfer);
+        }
+        signer.node.mine();
+        signer.mine_empty_blocks(40);
+        assert!(!signer.has_evidence(), "sender = {sender}");
+    }
+}
+
+/// The pivot chain lacks the spend, so the second transfer looks funded there.
+#[test]
+fn transfer_that_a_referenced_double_spend_overdraws_is_not_tracked() {
+    let mut signer = Signer::new(false);
+    signer.node.observe_body(&[0, 1].map(|nonce| signer.node.sign_transfer(1, nonce, 2, 1)));
+    signer.add_side_block(2, &[signer.node.sign_transfer(1, 0, 3, BALANCE)]);
+    signer.mine_empty_blocks(1);
+    assert_eq!(signer.monitor.count_tracked(), 1);
+}
+
+#[test]
+fn transaction_that_no_block_consumes_delays_an_honest_block_only_until_the_base_is_overdue() {
+    let mut signer = Signer::new(true);
+    signer.context.base_hash = signer.node.dag.get_tip().hash;
+    signer.node.observe_body(&signer.create_transfers(1, 10));
+    signer.mine_empty_blocks(115);
+    let honest = signer.add_side_block(2, &signer.create_transfers(2, 1));
+    signer.mine_empty_blocks(15);
+    assert_ne!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(signer.check_block(honest, 0), Err(Objection::Premature));
+    signer.mine_empty_blocks(6);
+    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(signer.check_block(honest, 0), Ok(()));
+}
+
 /// No block could consume both locks, nor the transfers behind the one that it skips.
 #[test]
-fn locks_of_two_senders_for_one_key_are_not_tracked() {
-    for (second_key, expected_count) in [(41, 3), (40, 0)] {
+fn locks_of_two_senders_for_one_key_are_tracked_once() {
+    for (second_key, expected_count) in [(41, 3), (40, 1)] {
         let mut signer = Signer::new(false);
         let amount = signer.node.dag.get_parameters().minimum_stake.0;
         let body = [
@@ -298,7 +337,8 @@ fn spam_that_cannot_take_effect_or_is_beyond_half_a_template_is_not_tracked() {
     assert_eq!(signer.monitor.count_tracked(), 0);
     signer.node.observe_body(&signer.create_transfers(3, 13_000));
     signer.mine_empty_blocks(1);
-    assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151);
+    // The unfunded transfer takes room, since another transfer in the body could fund it.
+    assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151 - 1);
 }
 
 /// A backlog of 100,000 mined transfers takes 50 s to drain.
@@ -457,7 +497,7 @@ fn flood_of_a_better_rank_does_not_hide_a_transfer_in_a_side_block() {
     signer.node.observe_body(&flood);
     signer.add_side_block(2, &signer.create_transfers(2, 5000));
     signer.mine_empty_blocks(1);
-    assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151 / 2 + 5000);
+    assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151 + 5000);
 }
 
 proptest! {

@@ -7,7 +7,7 @@ use pawl_store::StoreResult;
 
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
-    inclusion::{ChildBlock, Consumption, InclusionChain, InclusionSource, Resource},
+    inclusion::{ChildBlock, Consumption, Exclusion, InclusionChain, InclusionSource, Resource},
     pivot_time::{AttestedChain, PivotChain},
 };
 
@@ -163,8 +163,8 @@ impl InclusionChain for CensoredChain {
         Ok(Some(parse_block(hash).1))
     }
 
-    fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>> {
-        Ok(vec![Resource { owner: [0; 32], index: 0 }])
+    fn find_exclusion(&self) -> StoreResult<Exclusion> {
+        Ok(Exclusion { resources: vec![Resource { owner: [0; 32], index: 0 }], cost: 0 })
     }
 
     fn list_pivot_resources(&self, _: u64) -> StoreResult<Vec<Resource>> {

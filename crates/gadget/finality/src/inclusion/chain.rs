@@ -34,6 +34,14 @@ pub struct Consumption {
     pub cost: usize,
 }
 
+/// The transactions that a stored block has named, and that an honest child of the tip would consume.
+#[derive(Clone, Debug, Default)]
+pub struct Exclusion {
+    pub resources: Vec<Resource>,
+    /// The number of transactions that were visited to compute this result.
+    pub cost: usize,
+}
+
 /// A chain that brings its transactions up to date on demand.
 pub trait InclusionSource {
     /// Returns a counter that grows by one with each stored block.
@@ -61,10 +69,7 @@ pub trait InclusionChain {
     /// Returns `None` for a block that is not stored.
     fn get_block_height(&self, hash: &Hash) -> StoreResult<Option<u64>>;
 
-    /// Returns the resources of the transactions that are in the best half of this node's block
-    /// template or in the blocks that it merges, and that a stored block has named.
-    /// None is consumed on the pivot chain.
-    fn list_excluded_resources(&self) -> StoreResult<Vec<Resource>>;
+    fn find_exclusion(&self) -> StoreResult<Exclusion>;
 
     /// Returns what the pivot block at `height` consumes. It may be empty for an eligible block.
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>>;

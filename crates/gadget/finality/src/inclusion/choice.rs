@@ -65,12 +65,10 @@ fn find_restorable_blocks(
 
 /// Returns, for each node, whether it leaves out the latest transactions and is newer than they are,
 /// each by more than `slack`. An honest block that consumes them may still be in transit.
-fn find_premature_blocks(tree: &BlockTree, thresholds: &Thresholds, slack: Duration) -> Vec<bool> {
+fn find_premature_blocks(tree: &BlockTree, slack: Duration) -> Vec<bool> {
     let min_lateness = tree.max_lateness.saturating_sub(slack);
-    // The limit keeps a transaction that no miner can include from stopping defense.
-    let min_age = min_lateness.min(thresholds.delay / 2);
     let pairs = tree.nodes.iter().zip(tree.compute_lateness_maxima());
-    pairs.map(|(node, lateness)| lateness < min_lateness && node.block.age < min_age).collect()
+    pairs.map(|(node, lateness)| lateness.max(node.block.age) < min_lateness).collect()
 }
 
 /// Returns `H`, the lateness above which a transaction is overdue. Even a miner that lags has those.
@@ -83,7 +81,7 @@ pub(super) fn select_block(tree: &BlockTree, thresholds: &Thresholds) -> usize {
     let overdue = LateCoverage::new(tree, compute_overdue_threshold(tree, thresholds));
     let late_weights = weigh_lateness(tree, thresholds.get_late_threshold()).by_node;
     let get_score = |index: usize| (overdue.weights.by_node[index], late_weights[index]);
-    let is_premature = find_premature_blocks(tree, thresholds, thresholds.margin);
+    let is_premature = find_premature_blocks(tree, thresholds.margin);
     let find_best = |is_candidate: &dyn Fn(usize) -> bool| {
         (0..tree.nodes.len())
             .filter(|&it| {
@@ -139,7 +137,7 @@ pub(super) fn check_block(
     thresholds: &Thresholds,
     tolerance: Duration,
 ) -> Result<(), Objection> {
-    if find_premature_blocks(tree, thresholds, 2 * thresholds.margin + tolerance)[index] {
+    if find_premature_blocks(tree, 2 * thresholds.margin + tolerance)[index] {
         return Err(Objection::Premature);
     }
     let overdue_threshold = compute_overdue_threshold(tree, thresholds);
@@ -148,7 +146,7 @@ pub(super) fn check_block(
         (tree.max_lateness / 2).saturating_sub(thresholds.get_late_threshold()) + tolerance,
     );
     let is_displaced = find_displaced_chains(tree, thresholds);
-    let is_premature = find_premature_blocks(tree, thresholds, thresholds.margin / 2);
+    let is_premature = find_premature_blocks(tree, thresholds.margin / 2);
     // Only a block that the proposer has received and could select is an alternative.
     let is_alternative = |&other: &usize| {
         tree.nodes[other].block.age >= thresholds.margin / 4 + tolerance

@@ -1,4 +1,4 @@
-//! A signer's part of the inclusion rules, for any chain. Rules I1 to I7.
+//! A signer's part of the inclusion rules, for any chain. Rules I1 to I8.
 
 mod chain;
 mod choice;
@@ -12,7 +12,7 @@ mod window;
 
 use std::time::Duration;
 
-pub use chain::{ChildBlock, Consumption, InclusionChain, InclusionSource, Resource};
+pub use chain::{ChildBlock, Consumption, Exclusion, InclusionChain, InclusionSource, Resource};
 pub use choice::Objection;
 use pawl_certificate::{Hash, Parameters};
 use pawl_store::StoreResult;
@@ -219,7 +219,15 @@ impl InclusionMonitor {
                 work_count += tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
             }
             work_count += tree.count_items();
-            let hash = tree.nodes[choice::select_block(&tree, &thresholds)].block.hash;
+            let mut index = choice::select_block(&tree, &thresholds);
+            if index <= tree.tip_index
+                && is_base_overdue(&*chain, &base.0, &thresholds)?
+                && tree.remove_unconsumed_entries()
+            {
+                let side_index = choice::select_block(&tree, &thresholds);
+                index = if side_index > tree.tip_index { side_index } else { index };
+            }
+            let hash = tree.nodes[index].block.hash;
             self.selected_block = (hash != context.base_hash).then_some(hash);
         } else {
             self.cache = ConsumptionCache::default();
@@ -269,7 +277,16 @@ impl InclusionMonitor {
         }
         work_count += tree.count_items();
         let result = match tree.nodes.iter().position(|it| it.block.hash == required) {
-            Some(index) => choice::check_block(&tree, index, &thresholds, tolerance),
+            Some(index) => match choice::check_block(&tree, index, &thresholds, tolerance) {
+                Err(_)
+                    if !is_pivot
+                        && is_base_overdue(&*chain, &base.0, &thresholds)?
+                        && tree.remove_unconsumed_entries() =>
+                {
+                    choice::check_block(&tree, index, &thresholds, tolerance)
+                }
+                result => result,
+            },
             None if round_change_count >= DEADLOCK_ROUND_CHANGES
                 && fork::is_on_contesting_branch(&*chain, &required, base, tree.root_height)? =>
             {
@@ -280,6 +297,17 @@ impl InclusionMonitor {
         self.record_work(context, now, work_count);
         Ok(result)
     }
+}
+
+/// Returns whether the blocks of all honest miners have had time to extend the base. A transaction that
+/// none of them consumes must then no longer keep them from being required. Rule I8.
+fn is_base_overdue(
+    chain: &dyn InclusionChain,
+    base_hash: &Hash,
+    thresholds: &Thresholds,
+) -> StoreResult<bool> {
+    let children = chain.list_children(base_hash, tree::MAX_BLOCKS)?;
+    Ok(children.iter().any(|child| child.age >= thresholds.delay * 3 / 4))
 }
 
 /// The view of a chain, with the hash and the height of the base.

@@ -12,7 +12,7 @@ use indexmap::IndexMap;
 use pawl_certificate::BlockId;
 use pawl_store::StoreResult;
 
-use super::{InclusionChain, Resource, thresholds::Thresholds};
+use super::{Exclusion, InclusionChain, Resource, thresholds::Thresholds};
 use crate::pivot_time::PivotChain;
 
 /// Upper bound on the entries between updates, apart from the half template: about 6 MiB.
@@ -195,8 +195,8 @@ impl Tracker {
                 break;
             }
         }
-        let excluded = chain.list_excluded_resources()?;
-        let work_count = self.entries.len() + read_count + excluded.len();
+        let Exclusion { resources: excluded, cost } = chain.find_exclusion()?;
+        let work_count = self.entries.len() + read_count + cost;
         // An entry that a complete update misses cannot take effect, and starts again if it returns.
         let is_complete = read_count < MAX_READ_RESOURCES && excluded.len() < capacity / 2;
         for resource in excluded {

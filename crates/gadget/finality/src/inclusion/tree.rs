@@ -1,6 +1,10 @@
 //! The descendants of one pivot block, with the tracked transactions that each consumes.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    ptr,
+    time::Duration,
+};
 
 use pawl_certificate::Hash;
 use pawl_store::StoreResult;
@@ -12,7 +16,7 @@ use super::{
 };
 
 /// Upper bound on the pivot blocks of a tree, and on its side blocks.
-const MAX_BLOCKS: usize = 8192;
+pub(super) const MAX_BLOCKS: usize = 8192;
 /// Building a tree executes no further block once it has executed this many transactions.
 const MAX_EXECUTION_COST: usize = 1 << 14;
 /// The same once this many resources are cached: 20 MiB, plus one block's.
@@ -134,6 +138,17 @@ impl<'a> BlockTree<'a> {
             stack.extend(children.into_iter().rev().map(|child| (index, Some(child))));
         }
         Ok(cost)
+    }
+
+    /// Leaves out the excluded transactions that no block of the tree consumes. Returns whether there were any.
+    pub fn remove_unconsumed_entries(&mut self) -> bool {
+        let side_entries = self.nodes[self.tip_index + 1..].iter().flat_map(|node| &node.entries);
+        let consumed = HashSet::<_>::from_iter(side_entries.map(|entry| ptr::from_ref(*entry)));
+        let previous_count = self.excluded_entries.len();
+        self.excluded_entries.retain(|entry| consumed.contains(&ptr::from_ref(*entry)));
+        let pivot_lateness = self.compute_lateness_maxima()[self.tip_index];
+        self.max_lateness = pivot_lateness.max(find_max_lateness(&self.excluded_entries));
+        self.excluded_entries.len() < previous_count
     }
 
     /// Returns the number of blocks and of their entries.

@@ -52,7 +52,6 @@ fn submit_body(network: &mut Network, index: u64) {
 
 /// The attacker's only block names a transfer of `POOR` before its earlier nonce.
 #[test]
-#[ignore = "fails: the monitor tracks a transaction that no honest block takes"]
 fn one_block_and_a_flood_of_funded_transfers_start_no_defense() {
     let mut network = Network::with_fake_signatures();
     network.genesis.parameters = Parameters { difficulty: DIFFICULTY, ..Parameters::default() };

@@ -125,10 +125,12 @@ impl Flood {
 fn find_defense_start(has_rival: bool) -> Option<Duration> {
     let mut flood = Flood::start(2.0, has_rival);
     flood.publish_skipped_lock();
-    wait_for_defense(flood)
+    let start = wait_for_defense(&mut flood);
+    assert_eq!(flood.get_nonce(POOR, StateView::Latest), 2, "the flood has not delayed the lock");
+    start
 }
 
-fn wait_for_defense(mut flood: Flood) -> Option<Duration> {
+fn wait_for_defense(flood: &mut Flood) -> Option<Duration> {
     let start = flood.network.now;
     for _ in 0..2400 {
         flood.run_step();
@@ -136,26 +138,22 @@ fn wait_for_defense(mut flood: Flood) -> Option<Duration> {
             return Some(flood.network.now - start);
         }
     }
-    assert_eq!(flood.get_nonce(POOR, StateView::Latest), 2, "the flood has not delayed the lock");
     None
 }
 
 #[test]
-#[ignore = "fails: the monitor tracks a transaction that no honest block takes"]
 fn one_block_and_a_flood_of_locks_start_no_defense() {
     assert_eq!(find_defense_start(false), None);
 }
 
-/// The monitor ignores the locks of a contested key, which still take an honest block's pairings.
+/// The locks of a contested key also take an honest block's pairings.
 #[test]
-#[ignore = "fails: the monitor tracks a transaction that no honest block takes"]
 fn one_block_and_a_flood_of_locks_for_a_contested_key_start_no_defense() {
     assert_eq!(find_defense_start(true), None);
 }
 
 /// The signer holds a transfer, and the miner a lock with the same nonce, which the flood delays.
 #[test]
-#[ignore = "fails: the monitor tracks a transaction that no honest block takes"]
 fn transfer_whose_nonce_the_miner_holds_for_a_delayed_lock_starts_no_defense() {
     let mut flood = Flood::start(2.0, false);
     flood.network.add_node(|config| config.hash_rate = 2.0 * DIFFICULTY as f64);
@@ -166,7 +164,8 @@ fn transfer_whose_nonce_the_miner_holds_for_a_delayed_lock_starts_no_defense() {
     let transfer = create_payment(&flood.network, 2);
     flood.submit_transaction(transfer.clone());
     flood.publish_skipped_transaction(transfer);
-    assert_eq!(wait_for_defense(flood), None);
+    assert_eq!(wait_for_defense(&mut flood), None);
+    assert_eq!(flood.get_nonce(POOR, StateView::Latest), 3, "the transfer has not been mined");
 }
 
 /// Returns the time in which a deposit becomes final, within 900 s, under a miner with 70% that mines
@@ -208,7 +207,6 @@ fn deposit_becomes_final_under_a_censor_with_a_flood_of_locks() {
 }
 
 #[test]
-#[ignore = "fails: the monitor tracks a transaction that no honest block takes"]
 fn deposit_becomes_final_under_a_censor_with_a_flood_of_locks_and_a_skipped_lock() {
     assert!(measure_deposit_wait(true).is_some());
 }
