@@ -42,7 +42,7 @@ pub(super) struct Downloader {
     /// No download of headers starts before this time, unless bodies arrive first. It is indexed by
     /// whether the link is trusted and the offer distant: only a download of that kind defers such a one.
     resume_times: [[Duration; 2]; 2],
-    /// While this node is behind: the height of the first checkpoint whose blocks it requested as the newest.
+    /// While this node is behind: the checkpoint height of the first download that could have ended that.
     pub fetched_height: Option<u64>,
 }
 

@@ -267,10 +267,12 @@ impl BlockSync {
             last = Some((certificate.checkpoint.height, certificate.checkpoint.pivot_hash));
         }
         let Some((last_height, hash)) = last else { return Ok(()) };
-        let is_newest = last_height == context.checkpoints.get_certified_height()
+        let is_last_download = block_count as usize <= mirror.get_max_header_count()
+            && context.checkpoints.count_unexecuted() <= 2 * MAX_RESPONSE_CERTIFICATES as u64
             && !context.checkpoints.is_below_trusted_checkpoint();
-        let fetched_height = &mut self.downloader.fetched_height;
-        *fetched_height = is_newest.then(|| fetched_height.unwrap_or(last_height));
+        if is_last_download {
+            self.downloader.fetched_height.get_or_insert(last_height);
+        }
         self.download_past(context, mirror, connection, Target::Certified(hash))
     }
 
