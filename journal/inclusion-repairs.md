@@ -116,3 +116,8 @@ And a referenced double spend could overdraw a transfer that still looked funded
 
 That limit had also shut out a miner with a lag of 30 s under `aged_spends`, which cost it one more round trip for a body.
 One difference between mempools was left: a miner that held a starved lock refused the named transfer with the same nonce. A block's transaction now replaces such a lock.
+
+## The end of a burst
+
+The overload test did not look at defense. With its delay of 1 s, a burst of 15 times the load started defense in 4 of 8 seeds, mostly as the backlog drained: a signer was no longer saturated, and some miners still were.
+Saturation now excuses lateness for a further 30 s, within the same limit of 60 s. That gave 0 of 16 seeds.

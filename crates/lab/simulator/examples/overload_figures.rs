@@ -18,7 +18,7 @@ fn main() {
         println!(
             "seed {seed}: normal waits from {:.1?}; {} of {} credited; p99 wait {:.1} s before and {:.1} s \
              after; longest checkpoint gap {:.1?}; {:.1} copies and {:.0?} of CPU per deposit; \
-             settled {:.1?} after the traffic; first failure {:?}",
+             settled {:.1?} after the traffic; defense from {:.1?}; first failure {:?}",
             result.recovery_time,
             result.outcome.report.credited_count,
             result.outcome.report.deposit_count,
@@ -28,6 +28,7 @@ fn main() {
             result.copy_count,
             result.cpu_time_per_deposit,
             result.outcome.heal_duration,
+            result.outcome.defense_start,
             result.outcome.list_failures().first().and_then(|it| it.lines().next()),
         );
     });

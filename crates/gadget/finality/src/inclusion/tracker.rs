@@ -25,6 +25,8 @@ const MAX_FOLLOWED_BLOCKS: u64 = 1 << 14;
 const MAX_READ_RESOURCES: usize = 1 << 15;
 /// Upper bound on the excused time of one entry, so that a censor cannot hide behind a flood.
 const MAX_EXCUSED_TIME: Duration = Duration::from_secs(60);
+/// Other miners can stay saturated for this long after the signer.
+const SATURATION_HOLD_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Position {
@@ -139,6 +141,8 @@ pub(super) struct Tracker {
     pivot_blocks: VecDeque<(BlockId, Duration)>,
     /// Whether the newest pivot block that was read had no room for another transaction.
     is_tip_full: bool,
+    /// Until this time, lateness is excused as a result of saturation.
+    saturation_end: Duration,
 }
 
 impl Tracker {
@@ -266,7 +270,10 @@ impl Tracker {
     /// and suspends those whose position is outdated.
     fn refresh_positions(&mut self, observation: &Observation, max_suspension: Duration) {
         let Observation { now, base_height, .. } = *observation;
-        let is_overloaded = observation.is_saturated || self.is_tip_full;
+        if observation.is_saturated {
+            self.saturation_end = now + SATURATION_HOLD_TIME;
+        }
+        let is_overloaded = now < self.saturation_end || self.is_tip_full;
         let blocks = &self.pivot_blocks;
         let find_pivot_time = |block: BlockId| {
             let offset = block.height.checked_sub(blocks.front()?.0.height)?;
