@@ -3,6 +3,7 @@
 use std::{mem, net::SocketAddr};
 
 use pawl_certificate::hash_value;
+use pawl_chain::Block;
 use pawl_engine::*;
 
 use crate::network::*;
@@ -73,4 +74,20 @@ pub fn collect_messages(network: &mut Network, seconds: f64) -> Vec<(RawLink, Me
         }
     }
     received
+}
+
+/// Answers `request` from `epoch`, which is in topological order.
+pub fn create_response(request: &Request, epoch: &[Block]) -> Response {
+    match request {
+        Request::Epochs { .. } => {
+            Response::Headers(epoch.iter().map(|block| block.header.clone()).collect())
+        }
+        Request::Bodies { hashes }
+        | Request::ShortIds { hashes }
+        | Request::BlockTransactions { hashes, .. } => {
+            let find_block = |hash: &_| epoch.iter().find(|it| get_block_id(it).hash == *hash);
+            let bodies = hashes.iter().map_while(find_block).map(|it| it.transactions.clone());
+            create_body_response(request, bodies.collect())
+        }
+    }
 }
