@@ -23,7 +23,7 @@ pub struct Context<M> {
 }
 
 impl<M> Context<M> {
-    /// For display. No rule but the expiry of trust may depend on it.
+    /// For display, the expiry of trust and local history (N7). No consensus rule may depend on it.
     pub fn get_unix_time(&self) -> Duration {
         self.checkpoints.certificates.get_unix_time()
     }

@@ -10,7 +10,7 @@ use tracing::warn;
 use super::{SnapshotSync, install::install_snapshot};
 use crate::{
     ChainBackend, CheckpointChain, Context, EngineError, Event, GadgetConfig, GadgetGenesis,
-    RequestId,
+    RequestId, pruner::MIN_RETAINED_TERMS,
 };
 
 const INITIAL_SYNC_KEY: &[u8] = b"snapshot/v1/is_initial_sync";
@@ -25,6 +25,22 @@ pub(crate) struct Restorer<M> {
     pub sync: Option<SnapshotSync<M>>,
     /// Follows the ids of earlier syncs, whose responses may still arrive.
     next_request_id: RequestId,
+}
+
+/// One member can give a false lease, so the certified time must also be as recent as the history
+/// that every peer retains.
+fn has_caught_up<M: BorshSerialize + Clone>(context: &Context<M>) -> bool {
+    let Context { checkpoints, peers, lease_time, .. } = context;
+    let (executed, parameters) =
+        (checkpoints.get_executed(), &checkpoints.election.get_context().parameters);
+    let height_count = parameters.term_length.saturating_mul(MIN_RETAINED_TERMS);
+    let max_age =
+        parameters.get_block_interval().saturating_mul(height_count.try_into().unwrap_or(u32::MAX));
+    executed.height >= checkpoints.certificates.get_proven_height().max(1)
+        && !checkpoints.is_at_snapshot()
+        && peers.get_leases().is_valid(*lease_time)
+        && context.get_unix_time().saturating_sub(Duration::from_millis(executed.time_ms))
+            <= max_age
 }
 
 impl<M: BorshSerialize + Clone> Restorer<M> {
@@ -67,13 +83,8 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
 
     /// Starts or ends the search for a snapshot.
     pub fn update_sync(&mut self, context: &Context<M>) -> StoreResult<()> {
-        let Context { checkpoints, peers, lease_time, .. } = context;
-        let height = checkpoints.get_executed().height;
-        if self.is_initial_sync
-            && height >= checkpoints.certificates.get_proven_height().max(1)
-            && !checkpoints.is_at_snapshot()
-            && peers.get_leases().is_valid(*lease_time)
-        {
+        let checkpoints = &context.checkpoints;
+        if self.is_initial_sync && has_caught_up(context) {
             self.set_initial_sync(false)?;
         }
         if self.is_replaceable(checkpoints, context.get_unix_time()) {

@@ -69,7 +69,6 @@ fn first_checkpoint_does_not_end_snapshot_sync_with_a_long_retention() {
 }
 
 #[test]
-#[ignore = "fails: one false lease ends the initial sync for good"]
 fn false_lease_does_not_end_snapshot_sync() {
     expect_new_node_to_sync(EarlyMessages::FirstCheckpointAndLease, Duration::from_secs(86_400));
 }
