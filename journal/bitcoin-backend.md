@@ -22,6 +22,15 @@ Figures are from the simulator with model nodes, unless they say otherwise.
 | Reading the code | A dead branch whose tip is invalid was not marked, and a probe exposed its valid part. | Mark every dead branch. |
 | Reading the driver | A peer could name 128 large blocks in one request to the node. The reply exceeded the driver's limit and ended the session. | Read a peer's blocks two at a time. |
 | Real nodes, killed | Nodes that had fetched the anchor's ancestors lost them all, since the first flush came after an hour. | Flush when the node has blocks that the mirror lacks. |
+| Review | A final-only node that had been public kept uncertified blocks, and nothing said so. | `is_final_only_ready` and an error in the log. Invalidating them was rejected: `reconsiderblock` on the first final one restores its descendants too. |
+| Review | A flush had a timeout of 600 s, after which a second scan would start beside the first. A process that restarted within each hour never deleted a body. | No timeout, and a flush at each start. That replaced the special case for the anchor. |
+| Review | After a suspension of the machine, an expired lease counted as valid, since B3 read the monotonic clock. | Read the clock of leases. |
+| Review | Each sweep walked every inactive branch, one call per block. | The request names the heights of the roots. |
+| Review | One part of a block that did not exist held the only slot for large blocks. | A bound on the bytes of all parts, with eviction by trust and silence. |
+| Review | A miner can append `OP_NOP` to a legacy input, which hides its sender. | None. Finding the spent output would read a whole checkpoint's receipts per input. The guide forbids paying a watched address. |
+| 320 nodes, after a power loss | Nodes reported a reorg of 118 blocks: a batch of restored blocks ended in a stale sibling. | The pivot chain never shrinks during restoration. |
+| A planted bug that 150 seeds missed | The power loss of all machines left the border node running, and it supplied the lost blocks. | It stops too. Seed 0 then catches the bug. |
+| CI under load | A scenario's clock started before its nodes had loaded the history. | The start time is chosen after they are up. |
 
 ## Evidence of censorship
 
@@ -50,8 +59,27 @@ An honest block extends the tip, so most nodes connect it before the censor disp
 At first a probe stopped the whole pivot clock. At the limit of a tenth of the time, that adds 18 s to a delay of 180 s. It now stops only the blocks that it displaces.
 With requests of 2 ms, the racing censor and a delay of 180 s, the median went from 4.8, 4.3 and 4.4 s to 4.2, 4.4 and 4.0 s, and the p99 did not improve.
 
+### Probes of stale blocks cost 15 s
+
+The first `litecoin-calm` with 300 signers had a median wait of 16.6 s, where 10 signers on two machines had had about 3 s. Each node's log showed 6,100 changes of its tip for 1,086 blocks.
+To decide whether a fork contests the checkpoint, the inclusion rules listed its children, and that list probed every child that the node had not validated.
+So each stale block that reached the checkpoint made every signer undo and redo 360 blocks, whose pivot time stood still for up to a tenth of the time.
+A small network has almost no stale blocks, the simulator's requests take 2 ms at any depth, and its campaigns bound no wait.
+
+Counting work needs no validation, so it now counts stored blocks. The p99 went from 20.3 to 4.0 s, and the tips changed 650 times.
+
+## Recovery
+
+| Option | Outcome |
+|---|---|
+| Port `genesis recover`, with its history file | Not built. It exists to carry balances, which this chain keeps by itself. |
+| An anchor 100 blocks before the last certified one, so that immature coinbase outputs get receipts | Rejected. Certified blocks would be open to a fork for one more delay, and their credits would repeat. |
+| New keys for the new network | Impossible. Their locks would follow the anchor. |
+| **The last certified block as anchor, with the immature receipts and the guards' hashes in the genesis** | Chosen. The two networks' receipts are disjoint and complete, so a new database needs no migration. |
+
 ## Not built
 
 - Blocks are sent whole. Compact blocks would need the mempool in pawl's process, and at 150 s intervals a block's transfer is a small part of the wait.
 - The unfinalized blocks' records are in memory. A pause of a day at 2 blocks per second has 170,000 of them; at 150 s it has 576.
+- `pawl deposits` does not know its network, so it accepts another network's addresses.
 - No snapshots: a new node replays every certificate.
