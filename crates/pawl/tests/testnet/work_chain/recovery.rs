@@ -56,8 +56,10 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     drop(lost_signer);
     let late_hash = pay_deposit();
     let payment = call_node(wallet, "gettransaction", json!([late_hash]));
-    call_node(node, "sendrawtransaction", json!([payment["hex"]]));
+    // The payment's lock time is the height of the wallet's node, which may be ahead.
     call_node(node, "generatetoaddress", json!([100, miner_address]));
+    call_node(node, "sendrawtransaction", json!([payment["hex"]]));
+    call_node(node, "generatetoaddress", json!([1, miner_address]));
     wait_until("the survivor has no peer", || {
         call_pawl(url, GetStatus {})
             .is_ok_and(|it| it.peer_count == 0 && it.certified_height == it.checkpoint_height)
