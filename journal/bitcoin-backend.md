@@ -37,7 +37,7 @@ Figures are from the simulator with model nodes, unless they say otherwise.
 The inclusion rules forget a transaction that one update finds neither excluded nor consumed. After a reorg, a displaced transaction was in neither the pivot chain nor the last template, which was up to 3 s old.
 It also stopped counting as excluded once the only block that named it had died. So lateness started again at each reorg. The one seed of the first test passed by luck.
 
-`bitcoin_figures`, 4 signers, a 70% censor, six seeds:
+`bitcoin_figures` at that time, 4 signers, a 70% censor, six seeds:
 
 | Block interval | Delay | Defense starts, before | Defense starts, after | p99 wait in defense, after |
 |---|---|---|---|---|
@@ -67,6 +67,40 @@ So each stale block that reached the checkpoint made every signer undo and redo 
 A small network has almost no stale blocks, the simulator's requests take 2 ms at any depth, and its campaigns bound no wait.
 
 Counting work needs no validation, so it now counts stored blocks. The p99 went from 20.3 to 4.0 s, and the tips changed 650 times.
+
+## The CPU beside a node
+
+The target is 30 ms/s for every node off peak. `perf` on small networks gave BLS 31% and the kernel 28%, and nothing else above 9%. `strace` showed 21 calls to the node per second, and 30 wakeups by a timer.
+
+Three networks of 16 nodes ran side by side on one machine, with three seeds. The table has the median signer.
+
+| Step | ms/s | Kept |
+|---|---|---|
+| Before | 31.3, 31.1, 29.3 | |
+| 1. `submitblock` and the tip in one request; no read of an announced tip that is known; one request per 200 ms for all peers' transactions, which then share other frames. 12 calls per second remain. | 27.9, 28.5, 25.8 | Yes |
+| 2. A cached cookie, no turn for an announcement of an accepted transaction, and the event loop's `timerfd` (idle-cost.md) | 26.3, 25.5, 23.3 | Yes |
+
+The parts of each step were not measured alone. A second comparison had two seeds:
+
+| Step | ms/s | Median wait, s | Kept |
+|---|---|---|---|
+| As step 2 | 24.6, 21.1 | 1.11, 1.10 | |
+| 3. Push transactions to one link instead of two | 23.3, 21.7 | 1.15, 1.03 | No: no gain |
+| 4. As 3, with a request per 400 ms | 21.9, 20.3 | 1.22, 1.31 | No: 4 to 11% is not enough, and the wait has no slack with more hops |
+
+At full size, on the same 12 machines:
+
+| Code | Median signer | Busiest node | Wait, p99 |
+|---|---|---|---|
+| Step 1 | 25.2 | 35.7 | 20.3 s |
+| No probes of stale blocks | 25.1 | 35.0 | 4.0 s |
+| Step 2 | 24.4 | 35.6 | 5.4 s |
+
+So the target is met by the median and missed by the busiest node. In the last run 8 of the 12 machines had no node above 30, and the worst had 11 to 17% of its time stolen by the hypervisor. Its median went from 23.6 to 31.5 between the runs.
+Before finality starts a signer uses about 13 ms/s, so agreement is nearly half of the cost.
+
+The 5.4 s come from one race at the peak: three blocks at one height within 0.7 s, then two at each of the next two heights, and no certificate for 4.5 s. Each hop submits a block and reads it back before it relays it (B1).
+Relaying on a valid header alone would shorten such races, but needs scrypt and the difficulty rules in pawl. It was not tried.
 
 ## Recovery
 
