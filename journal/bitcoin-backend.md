@@ -101,6 +101,10 @@ Before finality starts a signer uses about 13 ms/s, so agreement is nearly half 
 
 The 5.4 s come from one race at the peak: three blocks at one height within 0.7 s, then two at each of the next two heights, and no certificate for 4.5 s. Each hop submits a block and reads it back before it relays it (B1).
 Relaying on a valid header alone would shorten such races, but needs scrypt and the difficulty rules in pawl. It was not tried.
+A third of the peak's blocks are stale. Step 1 may add to that, since a node then lacks more of a block's transactions; no full-size run precedes it.
+
+The other four scenarios passed at their first complete run, with the code of the table's second row. The last 220 s of `litecoin-deep-fork` and of `litecoin-censor` shared the machines with the start of the next scenario.
+9,600 seeds of `pawl simulate --bitcoin` passed on that code.
 
 ## Recovery
 
