@@ -21,6 +21,8 @@ struct Flood {
     network: Network,
     link: RawLink,
     next_nonce: u64,
+    /// Whether node 1 gets the locks, and node 0 transfers with their nonces.
+    is_divergent: bool,
 }
 
 fn create_lock(network: &Network, account: u64, nonce: u64, key: u64, amount: u64) -> Transaction {
@@ -31,9 +33,9 @@ fn create_lock(network: &Network, account: u64, nonce: u64, key: u64, amount: u6
     sender.sign_transaction(&network.genesis.compute_chain_id(), nonce, action)
 }
 
-/// Returns a transfer of `POOR` to itself.
-fn create_payment(network: &Network, nonce: u64) -> Transaction {
-    let sender = AccountKey::derive_test_key(POOR);
+/// Returns a transfer of `account` to itself.
+fn create_payment(network: &Network, account: u64, nonce: u64) -> Transaction {
+    let sender = AccountKey::derive_test_key(account);
     let action = Action::Transfer {
         recipient: sender.get_address(),
         amount: Amount(1),
@@ -56,7 +58,7 @@ impl Flood {
         }
         network.add_node(|config| config.hash_rate = block_rate * DIFFICULTY as f64);
         let link = RawPeers::new(&mut network).open_link(&mut network, 0, None);
-        let mut flood = Self { network, link, next_nonce: 1 };
+        let mut flood = Self { network, link, next_nonce: 1, is_divergent: false };
         if has_rival {
             flood.submit_transaction(create_lock(&flood.network, RIVAL, 1, FLOODER, stake));
         }
@@ -84,9 +86,12 @@ impl Flood {
         let latest_nonce = self.get_nonce(FLOODER, StateView::Latest);
         while latest_nonce > 0 && self.next_nonce < latest_nonce + BACKLOG {
             let lock = create_lock(&self.network, FLOODER, self.next_nonce, FLOODER, 1);
-            let results = self.network.engines[0].submit_transactions(self.network.now, &[lock]);
-            if results != Ok(vec![Ok(())]) {
+            let engine = &mut self.network.engines[usize::from(self.is_divergent)];
+            if engine.submit_transactions(self.network.now, &[lock]) != Ok(vec![Ok(())]) {
                 break;
+            }
+            if self.is_divergent {
+                self.submit_transaction(create_payment(&self.network, FLOODER, self.next_nonce));
             }
             self.next_nonce += 1;
         }
@@ -115,7 +120,8 @@ impl Flood {
     /// skipped, and returns to the mempool as a ready transaction that a block has named.
     fn publish_skipped_transaction(&mut self, transaction: Transaction) -> BlockId {
         let tip = self.network.engines[0].get_dag().get_tip();
-        let block = self.publish_block(tip, vec![transaction, create_payment(&self.network, 1)]);
+        let block =
+            self.publish_block(tip, vec![transaction, create_payment(&self.network, POOR, 1)]);
         assert_eq!(self.network.engines[0].get_dag().get_tip(), block);
         block
     }
@@ -161,11 +167,35 @@ fn transfer_whose_nonce_the_miner_holds_for_a_delayed_lock_starts_no_defense() {
     (0..600).for_each(|_| flood.run_step());
     let (now, lock) = (flood.network.now, create_lock(&flood.network, POOR, 2, POOR, 1));
     assert_eq!(flood.network.engines[1].submit_transactions(now, &[lock]), Ok(vec![Ok(())]));
-    let transfer = create_payment(&flood.network, 2);
+    let transfer = create_payment(&flood.network, POOR, 2);
     flood.submit_transaction(transfer.clone());
     flood.publish_skipped_transaction(transfer);
     assert_eq!(wait_for_defense(&mut flood), None);
     assert_eq!(flood.get_nonce(POOR, StateView::Latest), 3, "the transfer has not been mined");
+}
+
+/// As [`find_defense_start`], but node 1 is the only miner.
+fn find_defense_start_with_separate_miner(is_divergent: bool) -> Option<Duration> {
+    let mut flood = Flood::start(2.0, false);
+    flood.network.add_node(|config| config.hash_rate = 2.0 * DIFFICULTY as f64);
+    flood.network.engines[0].set_hash_rate(flood.network.now, 0.0);
+    (0..300).for_each(|_| flood.run_step());
+    flood.is_divergent = is_divergent;
+    (0..300).for_each(|_| flood.run_step());
+    flood.publish_skipped_lock();
+    wait_for_defense(&mut flood)
+}
+
+#[test]
+fn flood_of_locks_that_signer_and_miner_hold_starts_no_defense() {
+    assert_eq!(find_defense_start_with_separate_miner(false), None);
+}
+
+/// The signer holds transfers with the nonces of the miner's locks, so its own block has free pairings.
+#[test]
+#[ignore = "fails: the signer's template has free pairings, and the miner's has none"]
+fn flood_of_locks_that_only_the_miner_holds_starts_no_defense() {
+    assert_eq!(find_defense_start_with_separate_miner(true), None);
 }
 
 /// Returns the time in which a deposit becomes final, within 900 s, under a miner with 70% that mines

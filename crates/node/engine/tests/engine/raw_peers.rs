@@ -5,6 +5,7 @@ use std::{mem, net::SocketAddr};
 use pawl_certificate::hash_value;
 use pawl_chain::Block;
 use pawl_engine::*;
+use pawl_gadget::{RESPONSE_TARGET_BYTES, count_bytes};
 
 use crate::network::*;
 
@@ -86,8 +87,34 @@ pub fn create_response(request: &Request, epoch: &[Block]) -> Response {
         | Request::ShortIds { hashes }
         | Request::BlockTransactions { hashes, .. } => {
             let find_block = |hash: &_| epoch.iter().find(|it| get_block_id(it).hash == *hash);
-            let bodies = hashes.iter().map_while(find_block).map(|it| it.transactions.clone());
-            create_body_response(request, bodies.collect())
+            let mut byte_count = 0;
+            let blocks = hashes.iter().map_while(find_block).take_while(|block| {
+                let has_room = byte_count <= RESPONSE_TARGET_BYTES;
+                byte_count += count_bytes(&block.transactions);
+                has_room
+            });
+            create_body_response(request, blocks.map(|it| it.transactions.clone()).collect())
         }
     }
+}
+
+/// Announces the last block of `epoch` on `link`, and answers requests until the node has stored it.
+pub fn publish_epoch(network: &mut Network, link: RawLink, epoch: &[Block]) {
+    let block = epoch.last().unwrap();
+    link.send_message(network, create_announcement(block));
+    for _ in 0..1000 {
+        for (other, message) in collect_messages(network, 0.001) {
+            if let (true, Message::Chain(DagMessage::Request { id, request })) =
+                (other == link, message)
+            {
+                let response = create_response(&request, epoch);
+                link.send_message(network, DagMessage::Response { id, response });
+            }
+        }
+        let dag = network.engines[link.node_index].get_dag();
+        if dag.get_status(&get_block_id(block).hash).unwrap().is_some() {
+            return;
+        }
+    }
+    panic!("node {} has not stored the block within 1 s", link.node_index);
 }
