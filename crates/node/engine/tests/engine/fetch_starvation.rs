@@ -153,3 +153,44 @@ fn reconnecting_peer_does_not_take_every_turn_from_an_untrusted_link() {
     }
     assert!(request_count >= 10, "the old link was asked {request_count} times in 30 s");
 }
+
+/// 500 links announce an orphan every 2 s. If `mines_blocks`, 20 of them each deliver one block at the
+/// start of every 100 s, which takes 10% of the hash rate. Returns the longest time without a
+/// checkpoint in 600 s.
+fn measure_stall_beside_500_links(mines_blocks: bool) -> Duration {
+    let mut network = create_network();
+    let mut peers = RawPeers::new(&mut network);
+    let links = Vec::from_iter((0..500).map(|_| peers.open_link(&mut network, 0, None)));
+    let orphan = create_block(BlockId { height: 1 << 20, hash: Hash([1; 32]) }, &[], Vec::new());
+    let (mut height, mut executed_at, mut longest_stall) = (0, network.now, Duration::ZERO);
+    for step_index in 0..300 {
+        let mut parent = network.engines[0].get_dag().get_tip();
+        for link in links.iter().take(20).filter(|_| mines_blocks && step_index % 50 == 0) {
+            let block = create_block(parent, &[], Vec::new());
+            link.send_message(&mut network, create_announcement(&block));
+            network.run_for(0.001);
+            parent = get_block_id(&block);
+        }
+        links.iter().for_each(|link| link.send_message(&mut network, create_announcement(&orphan)));
+        collect_messages(&mut network, 2.0);
+        let newest_height = network.get_status(0).checkpoint_height;
+        if newest_height > height {
+            (height, executed_at) = (newest_height, network.now);
+        }
+        longest_stall = longest_stall.max(network.now - executed_at);
+    }
+    longest_stall
+}
+
+#[test]
+fn exempt_miner_is_fetched_beside_500_links_with_open_offers() {
+    let stall = measure_stall_beside_500_links(false);
+    assert!(stall < Duration::from_secs(30), "no checkpoint for {stall:?}");
+}
+
+#[test]
+#[ignore = "fails: 20 deliveries end the miner's exemption from the eviction of offers"]
+fn miner_is_fetched_beside_500_links_of_which_20_take_the_exemptions() {
+    let stall = measure_stall_beside_500_links(true);
+    assert!(stall < Duration::from_secs(30), "no checkpoint for {stall:?}");
+}

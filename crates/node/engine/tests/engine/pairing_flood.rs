@@ -174,14 +174,19 @@ fn transfer_whose_nonce_the_miner_holds_for_a_delayed_lock_starts_no_defense() {
     assert_eq!(flood.get_nonce(POOR, StateView::Latest), 3, "the transfer has not been mined");
 }
 
-/// As [`find_defense_start`], but node 1 is the only miner.
-fn find_defense_start_with_separate_miner(is_divergent: bool) -> Option<Duration> {
-    let mut flood = Flood::start(2.0, false);
-    flood.network.add_node(|config| config.hash_rate = 2.0 * DIFFICULTY as f64);
+/// Node 1 is the only honest miner.
+fn start_flood_with_separate_miner(block_rate: f64, is_divergent: bool) -> Flood {
+    let mut flood = Flood::start(block_rate, false);
+    flood.network.add_node(|config| config.hash_rate = block_rate * DIFFICULTY as f64);
     flood.network.engines[0].set_hash_rate(flood.network.now, 0.0);
     (0..300).for_each(|_| flood.run_step());
     flood.is_divergent = is_divergent;
     (0..300).for_each(|_| flood.run_step());
+    flood
+}
+
+fn find_defense_start_with_separate_miner(is_divergent: bool) -> Option<Duration> {
+    let mut flood = start_flood_with_separate_miner(2.0, is_divergent);
     flood.publish_skipped_lock();
     wait_for_defense(&mut flood)
 }
@@ -200,8 +205,7 @@ fn flood_of_locks_that_only_the_miner_holds_starts_no_defense() {
 
 /// Returns the time in which a deposit becomes final, within 900 s, under a miner with 70% that mines
 /// on its own blocks or the required one, references nothing, and includes only the flood.
-fn measure_deposit_wait(has_skipped_lock: bool) -> Option<Duration> {
-    let mut flood = Flood::start(0.6, false);
+fn measure_deposit_wait(mut flood: Flood, has_skipped_lock: bool) -> Option<Duration> {
     let mut parent = match has_skipped_lock {
         true => flood.publish_skipped_lock(),
         false => flood.network.engines[0].get_dag().get_tip(),
@@ -233,10 +237,15 @@ fn measure_deposit_wait(has_skipped_lock: bool) -> Option<Duration> {
 
 #[test]
 fn deposit_becomes_final_under_a_censor_with_a_flood_of_locks() {
-    assert!(measure_deposit_wait(false).is_some());
+    assert!(measure_deposit_wait(Flood::start(0.6, false), false).is_some());
 }
 
 #[test]
 fn deposit_becomes_final_under_a_censor_with_a_flood_of_locks_and_a_skipped_lock() {
-    assert!(measure_deposit_wait(true).is_some());
+    assert!(measure_deposit_wait(Flood::start(0.6, false), true).is_some());
+}
+
+#[test]
+fn deposit_becomes_final_under_a_censor_with_a_flood_of_locks_that_only_the_miner_holds() {
+    assert!(measure_deposit_wait(start_flood_with_separate_miner(0.6, true), true).is_some());
 }
