@@ -313,7 +313,8 @@ impl Election {
         } else if height == last_height {
             // Rule C3.
             let mut stake = stake_table.ok_or_else(|| report_missing("stake table"))?;
-            if next_committee.get_record().version >= 3 {
+            // A table of an earlier version lacks the wholly suspended keys, which are not new.
+            if self.context.get_version() >= 3 {
                 let previous = self.pending_stake.as_ref();
                 let previous = previous.ok_or_else(|| report_missing("previous stake table"))?;
                 remove_small_new_keys(&mut stake, previous, self.context.parameters.seat_count);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use pawl_certificate::PublicKey;
 use pawl_chain::ledger::Stake;
 use pawl_engine::Engine;
+use pawl_store::{StoreError, StoreResult};
 
 #[derive(Default)]
 pub(super) struct StakeChecker {
@@ -23,7 +24,7 @@ impl StakeChecker {
         }
         let term = record.term;
         // A node that has started from a snapshot lacks the earlier table.
-        let load_table = |term| election.get_stake_table(term).expect("the store has no fault");
+        let load_table = |term| skip_injected_error(election.get_stake_table(term))?;
         let table = load_table(term)?;
         for entry in &table.entries {
             let member = record.members.iter().find(|it| it.public_key == entry.public_key);
@@ -34,8 +35,7 @@ impl StakeChecker {
             }
         }
 
-        let stakes =
-            engine.get_ledger().get_final_reader().list_stakes().expect("the store has no fault");
+        let stakes = skip_injected_error(engine.get_ledger().get_final_reader().list_stakes())?;
         let sum_bonded = |is_match: &dyn Fn(&Stake) -> bool| -> u128 {
             let bonded = stakes.iter().filter(|it| it.unlocked_term.is_none() && !it.is_forfeited);
             bonded.filter(|it| is_match(it)).map(|it| u128::from(it.amount.0)).sum()
@@ -45,7 +45,9 @@ impl StakeChecker {
         let next_table = load_table(term + 1)?;
         let is_small_and_new = |key: &PublicKey, amount: u64| {
             let seat_share = table.sum_amounts() / record.seat_holders.len() as u128;
-            record.version >= 3 && u128::from(amount) < seat_share && !table.contains_key(key)
+            context.parent.version >= 3
+                && u128::from(amount) < seat_share
+                && !table.contains_key(key)
         };
         if let Some(entry) =
             next_table.entries.iter().find(|it| is_small_and_new(&it.public_key, it.amount.0))
@@ -80,5 +82,13 @@ impl StakeChecker {
                 && stakes.iter().all(|stake| stake.public_key != *key)
         })?;
         Some(("StakeLock", format!("{key} was released before lock_time_ms, by term {term}")))
+    }
+}
+
+/// An armed disk fault also hits this checker's reads. Any other error fails the run.
+fn skip_injected_error<T>(result: StoreResult<T>) -> Option<T> {
+    match result {
+        Err(StoreError::Io { .. } | StoreError::DiskFull { .. }) => None,
+        result => Some(result.expect("the store is not corrupt")),
     }
 }
