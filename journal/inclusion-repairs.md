@@ -121,3 +121,7 @@ One difference between mempools was left: a miner that held a starved lock refus
 
 The overload test did not look at defense. With its delay of 1 s, a burst of 15 times the load started defense in 4 of 8 seeds, mostly as the backlog drained: a signer was no longer saturated, and some miners still were.
 Saturation now excuses lateness for a further 30 s, within the same limit of 60 s. That gave 0 of 16 seeds.
+
+## Pairings again
+
+A second review gave the miner locks and the signer transfers with the same nonces, so only the miner's pairings were full. A signer cannot know that, so it now tracks a transaction that needs a pairing only in a referenced block, which honest miners execute whatever they hold.

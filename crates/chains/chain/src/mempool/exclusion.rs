@@ -20,7 +20,6 @@ use crate::{
         execution::{Changes, Executor},
         load_body,
     },
-    verifier::MAX_BLOCK_PAIRING_TRANSACTIONS,
 };
 
 /// Upper bound on the transactions of half a body.
@@ -86,19 +85,17 @@ impl Mempool {
         let entries = self.list_first_entries(&merged).take(quota / 2);
         let mut executor = Executor::with_changes(&state, merged);
         let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize / 2;
-        let (mut byte_count, mut pairing_count) = (0, 0);
-        // Other miners may lack a transaction that is not mined, so it takes room and has no effect.
+        let mut byte_count = 0;
+        // Other miners may lack a transaction that is not mined, and may have no pairing left for one that
+        // needs it. Either takes room and has no effect.
         for Entry { transaction, is_mined, .. } in entries {
             let body = transaction.get_body();
             exclusion.cost += 1;
             byte_count += transaction.get_byte_count();
-            pairing_count += usize::from(body.action.needs_pairing());
             if byte_count > max_bytes {
                 break;
             }
-            let has_room =
-                !body.action.needs_pairing() || pairing_count <= MAX_BLOCK_PAIRING_TRANSACTIONS / 2;
-            if *is_mined && has_room && executor.apply(body)? {
+            if *is_mined && !body.action.needs_pairing() && executor.apply(body)? {
                 exclusion.resources.push(body.get_resource());
             }
         }

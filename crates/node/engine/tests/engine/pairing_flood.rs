@@ -198,7 +198,6 @@ fn flood_of_locks_that_signer_and_miner_hold_starts_no_defense() {
 
 /// The signer holds transfers with the nonces of the miner's locks, so its own block has free pairings.
 #[test]
-#[ignore = "fails: the signer's template has free pairings, and the miner's has none"]
 fn flood_of_locks_that_only_the_miner_holds_starts_no_defense() {
     assert_eq!(find_defense_start_with_separate_miner(true), None);
 }
