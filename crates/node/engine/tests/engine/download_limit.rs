@@ -1,12 +1,12 @@
 //! Unstaked peers must not cancel every download from an unstaked miner (rule S7).
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_chain::Block;
 use pawl_engine::*;
 
-use crate::{network::*, raw_peers::*};
+use crate::{fetch_starvation::create_network, network::*, raw_peers::*};
 
 const MINER: usize = 1;
 const LINK_COUNT: usize = 16;
@@ -35,14 +35,7 @@ fn append_child(mut blocks: Vec<Block>, parent: BlockId, indexes: &[usize]) -> V
 /// download those. Its 16 links answer each request for headers with 66, and send no body. A
 /// further link announces an orphan and reconnects every 20 ms.
 fn expect_finality_beside_large_downloads(sibling_count: usize) {
-    let mut network = Network::with_fake_signatures();
-    let parameters = &mut network.genesis.parameters;
-    (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 30_000);
-    network.link_delay = Duration::from_millis(50);
-    for hash_rate in [0.0, 2.0 * DIFFICULTY as f64] {
-        network.add_node(|config| config.hash_rate = hash_rate);
-    }
-    network.run_for(60.0);
+    let mut network = create_network();
     let mut peers = RawPeers::new(&mut network);
     let links = Vec::from_iter((0..LINK_COUNT).map(|_| peers.open_link(&mut network, 0, None)));
     let miner_link = peers.open_link(&mut network, MINER, None);

@@ -10,7 +10,7 @@ use crate::{network::*, raw_peers::*};
 const MINER: usize = 1;
 
 /// Node 0 signs, and node 1 mines. The round trip is 100 ms, and the delay holds 60 blocks.
-fn create_network() -> Network {
+pub fn create_network() -> Network {
     let mut network = Network::with_fake_signatures();
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 30_000);

@@ -15,7 +15,7 @@ const BLOCK_CAPACITY: u64 = 54;
 /// More than the balance of `FLOODER`.
 const FUNDING: u64 = 1 << 25;
 
-fn create_transfer(
+pub fn create_transfer(
     network: &Network,
     [from, to]: [u64; 2],
     nonce: u64,

@@ -1,12 +1,10 @@
 //! A burst of transactions from many links must not displace a requested body from the inbox (rule S7).
 
-use std::time::Duration;
-
 use pawl_certificate::{Amount, BlockId, Hash, MAX_MEMO_BYTES};
 use pawl_chain::{AccountKey, Action};
 use pawl_engine::*;
 
-use crate::{network::*, raw_peers::*};
+use crate::{fetch_starvation::create_network, network::*, raw_peers::*};
 
 /// Each takes 10 ms.
 const STEP_COUNT: usize = 24_000;
@@ -17,14 +15,7 @@ const STEP_COUNT: usize = 24_000;
 /// The attacker gives the miner a block that references a dead one of 1.1 MB. 30 ms before each response
 /// with that body, `link_count` new links each send one message of 140 KB with invalid signatures.
 fn expect_finality_beside_bursts(link_count: u64) {
-    let mut network = Network::with_fake_signatures();
-    let parameters = &mut network.genesis.parameters;
-    (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 30_000);
-    network.link_delay = Duration::from_millis(50);
-    for hash_rate in [0.0, 2.0 * DIFFICULTY as f64] {
-        network.add_node(|config| config.hash_rate = hash_rate);
-    }
-    network.run_for(60.0);
+    let mut network = create_network();
     let sender = AccountKey::derive_test_key(0);
     let create_forgery = |nonce| {
         let (recipient, memo) = (sender.get_address(), "m".repeat(MAX_MEMO_BYTES));

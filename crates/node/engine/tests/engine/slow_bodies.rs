@@ -6,7 +6,7 @@ use pawl_certificate::{Amount, BlockId, MAX_MEMO_BYTES};
 use pawl_chain::{AccountKey, Action, Transaction};
 use pawl_engine::*;
 
-use crate::{network::*, raw_peers::*};
+use crate::{fetch_starvation::create_network, network::*, raw_peers::*};
 
 /// Submits transfers of 279 bytes to node 0.
 struct Load {
@@ -125,14 +125,7 @@ fn new_node_syncs_under_load_beside_99_members_that_withhold_bodies() {
 /// The attacker gives the miner a block whose epoch has 30 dead blocks of 1.1 MB. Every 500 ms, one of
 /// `link_count` unstaked links offers a block with that epoch to the signer. It refuses the bodies after 6 s.
 fn measure_stall_after_large_epoch(link_count: usize) -> Duration {
-    let mut network = Network::with_fake_signatures();
-    let parameters = &mut network.genesis.parameters;
-    (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 30_000);
-    network.link_delay = Duration::from_millis(50);
-    for hash_rate in [0.0, 2.0 * DIFFICULTY as f64] {
-        network.add_node(|config| config.hash_rate = hash_rate);
-    }
-    network.run_for(60.0);
+    let mut network = create_network();
     let mut peers = RawPeers::new(&mut network);
     let links = Vec::from_iter((0..link_count).map(|_| peers.open_link(&mut network, 0, None)));
     let miner_link = peers.open_link(&mut network, 1, None);

@@ -1,10 +1,9 @@
 //! A miner with at most 10% must not start defense, whatever its blocks name (rules I1 to I3).
 
-use pawl_certificate::Amount;
-use pawl_chain::{AccountKey, Action, Parameters, Transaction, ledger::StateView};
+use pawl_chain::{AccountKey, Parameters, Transaction, ledger::StateView};
 use pawl_engine::*;
 
-use crate::{network::*, raw_peers::*};
+use crate::{funded_flood::create_transfer, network::*, raw_peers::*};
 
 const MINER: usize = 1;
 /// The balance of account 0.
@@ -20,21 +19,6 @@ fn create_network() -> (Network, RawLink) {
     network.run_for(200.0);
     let link = RawPeers::new(&mut network).open_link(&mut network, 0, None);
     (network, link)
-}
-
-fn create_transfer(
-    network: &Network,
-    [from, to]: [u64; 2],
-    nonce: u64,
-    amount: u64,
-) -> Transaction {
-    let recipient = AccountKey::derive_test_key(to).get_address();
-    let action = Action::Transfer { recipient, amount: Amount(amount), memo: String::new() };
-    AccountKey::derive_test_key(from).sign_transaction(
-        &network.genesis.compute_chain_id(),
-        nonce,
-        action,
-    )
 }
 
 fn submit_transactions(network: &mut Network, node_index: usize, transactions: &[Transaction]) {
