@@ -84,6 +84,8 @@ struct Node {
     /// Accepted transactions that may not have left the node, with their acceptance times.
     unrelayed: VecDeque<(Duration, Attempt)>,
     has_probe_scheduled: bool,
+    /// The end of its last retry hint. Until then, no refused transaction is redirected to it.
+    overload_end_time: Duration,
 }
 
 struct Response {
@@ -120,6 +122,7 @@ impl Submitter {
                 failure: None,
                 unrelayed: VecDeque::new(),
                 has_probe_scheduled: false,
+                overload_end_time: Duration::ZERO,
             })
         };
         Ok(Self {
@@ -311,11 +314,16 @@ impl Submitter {
         };
         if error.has_code(ErrorCode::MempoolFull) && !self.is_expired(now, &attempt) {
             attempt.overload_count += 1;
-            attempt.node_index = (attempt.node_index + 1) % self.nodes.len();
-            if attempt.overload_count <= MAX_REDIRECT_COUNT.min(self.nodes.len() - 1) {
-                return self.route_attempt(now, attempt);
-            }
             let delay = error.get_retry_delay().unwrap_or(RETRY_INTERVAL).min(self.timeout);
+            self.nodes[attempt.node_index].overload_end_time = now + delay;
+            if attempt.overload_count <= MAX_REDIRECT_COUNT {
+                let (first_index, node_count) = (attempt.node_index, self.nodes.len());
+                let mut indexes = (1..node_count).map(|step| (first_index + step) % node_count);
+                if let Some(index) = indexes.find(|&it| self.nodes[it].overload_end_time <= now) {
+                    attempt.node_index = index;
+                    return self.route_attempt(now, attempt);
+                }
+            }
             let &TransactionBody { sender, nonce, .. } = attempt.submission.transaction.get_body();
             return self.backoff.defer_item(sender, nonce, attempt, now + delay);
         }
@@ -340,31 +348,32 @@ mod tests {
 
     use super::*;
 
-    /// Refuses one transaction wherever it is queued, and returns those nodes' indexes and the time
-    /// at which its sender resumes.
-    fn refuse_until_backoff(node_count: usize, hint: Duration) -> (Vec<usize>, Option<Duration>) {
-        // No request is sent.
-        let urls = vec!["http://127.0.0.1:1"; node_count];
-        let mut submitter = Submitter::new(&urls, hint).unwrap();
-        let (key, now) = (AccountKey::derive_test_key(0), Duration::ZERO);
+    const HINT: Duration = Duration::from_secs(3);
+
+    /// Refuses a transaction of a new sender wherever it is queued, and returns those nodes' indexes.
+    fn refuse_until_backoff(submitter: &mut Submitter, sender_index: u64) -> Vec<usize> {
+        let (key, now) = (AccountKey::derive_test_key(sender_index), Duration::ZERO);
         let (recipient, memo) = (key.get_address(), String::new());
         let action = Action::Transfer { recipient, amount: Amount(1), memo };
         let transaction = key.sign_transaction(&Hash([0; 32]), 0, action);
         let submission = Submission { index: 0, unix_time: now, transaction, entry_node_index: 0 };
-        submitter.route_attempt(now, Attempt::new(submission, node_count));
+        submitter.route_attempt(now, Attempt::new(submission, submitter.nodes.len()));
         let mut node_indexes = Vec::new();
         while let Some(attempt) = submitter.nodes.iter_mut().find_map(|it| it.queue.pop_front()) {
             node_indexes.push(attempt.node_index);
-            submitter.handle_answer(now, attempt, Some(RpcError::for_overload("busy", hint)));
+            submitter.handle_answer(now, attempt, Some(RpcError::for_overload("busy", HINT)));
         }
-        (node_indexes, submitter.backoff.get_deadline())
+        node_indexes
     }
 
     #[tokio::test]
-    async fn refused_transaction_tries_two_other_nodes_before_its_sender_backs_off() {
-        let hint = Duration::from_secs(3);
-        assert_eq!(refuse_until_backoff(5, hint), (vec![0, 1, 2], Some(hint)));
-        assert_eq!(refuse_until_backoff(2, hint), (vec![0, 1], Some(hint)));
-        assert_eq!(refuse_until_backoff(1, hint), (vec![0], Some(hint)));
+    async fn refused_transaction_tries_two_nodes_without_a_hint_before_its_sender_backs_off() {
+        // No request is sent.
+        let mut submitter = Submitter::new(&["http://127.0.0.1:1"; 4], HINT).unwrap();
+        assert_eq!(refuse_until_backoff(&mut submitter, 0), [0, 1, 2]);
+        assert_eq!(refuse_until_backoff(&mut submitter, 1), [0, 3]);
+        assert_eq!(refuse_until_backoff(&mut submitter, 2), [0]);
+        assert_eq!(submitter.backoff.take_released(HINT / 2).len(), 0);
+        assert_eq!(submitter.backoff.take_released(HINT).len(), 3);
     }
 }
