@@ -155,7 +155,7 @@ impl DagBackend {
             ready_count: mempool.count_ready_transactions(),
         });
         let limits = load.compute_selection_limits(parameters.get_block_interval());
-        mempool.set_selection_limits(limits);
+        mempool.set_selection_limits(now, limits);
     }
 
     /// Charges `message` to its sender (rule S9), and queues it if that is within its share.

@@ -282,8 +282,8 @@ impl Mempool {
     }
 
     /// Restricts new blocks while this node is saturated. Rule S11.
-    pub fn set_selection_limits(&mut self, limits: SelectionLimits) {
-        self.sharding.set_limits(limits);
+    pub fn set_selection_limits(&mut self, now: Duration, limits: SelectionLimits) {
+        self.sharding.set_limits(now, limits);
     }
 
     /// Returns the transactions for a block on `template`, within the limits of a body. `seed` is

@@ -178,10 +178,9 @@ pub(super) fn select_transactions<'a>(
         let order = if is_limited {
             // A sender without a backlog goes first. Concurrent blocks draw different senders.
             (u64::from(nonce != queue.first_nonce), filter.hash_sender(sender))
-        } else if filter.is_in_shard(sender, entry.sequence) {
-            (compute_rank(queue.account, nonce), 0)
         } else {
-            return None;
+            let position = filter.find_shard_position(sender, entry.sequence)?;
+            (compute_rank(queue.account, nonce), position)
         };
         Some(Head { order: (order.0, order.1, entry.sequence), sender, queue, entry })
     };

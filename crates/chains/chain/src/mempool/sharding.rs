@@ -17,6 +17,10 @@ const MAX_SHARD_COUNT: u64 = (2 << MAX_HALVINGS) - 1;
 const MIN_SHARD_COUNT: u64 = 4;
 /// Upper bound on `Sharding::min_age`.
 const MAX_MIN_AGE: Duration = Duration::from_secs(2);
+/// It falls by at most one part in this many of the elapsed time.
+const MIN_AGE_DECAY_DIVISOR: u32 = 4;
+/// From this minimum age the node is saturated, and shards without waiting for duplicates.
+const SATURATED_MIN_AGE: Duration = Duration::from_millis(300);
 /// The resolution of a transaction's age.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 /// The shard count is revised after this many blocks and this long.
@@ -52,6 +56,9 @@ pub(super) struct Sharding {
     max_count: usize,
     /// No block takes a younger transaction. The halvings count from this age.
     min_age: Duration,
+    min_age_set_at: Duration,
+    /// The greatest shard count that the block rate allows.
+    max_shard_count: u64,
     /// The mempool's next sequence number at recent times, oldest first.
     marks: VecDeque<(Duration, u64)>,
 }
@@ -74,14 +81,24 @@ impl Default for Sharding {
             window: None,
             max_count: usize::MAX,
             min_age: Duration::ZERO,
+            min_age_set_at: Duration::ZERO,
+            max_shard_count: 1,
             marks: VecDeque::new(),
         }
     }
 }
 
 impl Sharding {
-    pub fn set_limits(&mut self, SelectionLimits { max_count, min_age }: SelectionLimits) {
-        (self.max_count, self.min_age) = (max_count, min_age.min(MAX_MIN_AGE));
+    /// The age falls slowly, or the next few blocks would all take the same released transactions.
+    pub fn set_limits(
+        &mut self,
+        now: Duration,
+        SelectionLimits { max_count, min_age }: SelectionLimits,
+    ) {
+        self.max_count = max_count;
+        let max_decrease =
+            (now - mem::replace(&mut self.min_age_set_at, now)) / MIN_AGE_DECAY_DIVISOR;
+        self.min_age = min_age.clamp(self.min_age.saturating_sub(max_decrease), MAX_MIN_AGE);
     }
 
     /// Records that the transactions below `next_sequence` arrived by `now`.
@@ -119,6 +136,7 @@ impl Sharding {
             TARGET_DUPLICATE_DIVISOR * self.shard_count * duplicate_count / effective_count.max(1);
         // Each shard gets at least one block per second.
         let max_count = compute_rate(block_count).min(MAX_SHARD_COUNT);
+        self.max_shard_count = if max_count < MIN_SHARD_COUNT { 1 } else { max_count };
         let mut shard_count = needed_count.min(max_count);
         if shard_count < MIN_SHARD_COUNT || compute_rate(effective_count) < MIN_TRANSACTION_RATE {
             shard_count = 1;
@@ -143,9 +161,10 @@ impl Sharding {
         });
         let end_sequence =
             if self.min_age.is_zero() { u64::MAX } else { find_sequence(self.min_age) };
+        let is_saturated = self.min_age >= SATURATED_MIN_AGE;
         ShardFilter {
             max_count: self.max_count,
-            shard_count: self.shard_count,
+            shard_count: if is_saturated { self.max_shard_count } else { self.shard_count },
             multiplier: seed | 1,
             end_sequences,
             end_sequence,
@@ -164,9 +183,15 @@ impl ShardFilter {
         (prefix | 1).wrapping_mul(self.multiplier)
     }
 
-    pub fn is_in_shard(&self, sender: &Address, sequence: u64) -> bool {
+    /// Returns the order of a transaction among those of its rank, or `None` if it is outside the
+    /// shard. With shards that order is random, so that full blocks differ too.
+    pub fn find_shard_position(&self, sender: &Address, sequence: u64) -> Option<u64> {
+        if self.shard_count == 1 {
+            return Some(0);
+        }
         let halving_count = self.end_sequences.iter().filter(|end| sequence < **end).count();
-        self.hash_sender(sender) <= u64::MAX / (self.shard_count >> halving_count).max(1)
+        let hash = self.hash_sender(sender);
+        hash.checked_mul((self.shard_count >> halving_count).max(1)).map(|_| hash >> halving_count)
     }
 }
 
@@ -175,17 +200,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn minimum_age_is_bounded() {
+    fn minimum_age_is_bounded_and_falls_slowly() {
         let mut sharding = Sharding::default();
         // One transaction arrives per mark.
         let mut count_excluded = |sequence: u64, min_age| {
             let now = MARK_INTERVAL * sequence as u32;
             sharding.advance_time(now, sequence);
-            sharding.set_limits(SelectionLimits { min_age, ..SelectionLimits::NONE });
+            sharding.set_limits(now, SelectionLimits { min_age, ..SelectionLimits::NONE });
             let filter = sharding.create_filter(now, 1);
             (0..sequence).filter(|it| !filter.has_min_age(*it)).count()
         };
         assert_eq!((0..=50).map(|it| count_excluded(it, Duration::MAX)).max(), Some(20));
-        assert_eq!(count_excluded(51, Duration::ZERO), 0);
+        let counts = Vec::from_iter((51..=130).map(|it| count_excluded(it, Duration::ZERO)));
+        assert_eq!([counts[39], counts[79]], [10, 0]);
     }
 }

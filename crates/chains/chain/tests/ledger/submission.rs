@@ -123,7 +123,7 @@ fn limited_block_takes_the_senders_without_a_backlog_first() {
         node.submit(&node.sign_transfer(sender, nonce, 4, 1)).unwrap();
     }
     let limits = mempool::SelectionLimits { max_count: 2, min_age: Duration::ZERO };
-    node.mempool.set_selection_limits(limits);
+    node.mempool.set_selection_limits(Duration::ZERO, limits);
     assert_eq!(node.mine().len(), 2);
     let deposit = node.sign_transfer(3, 0, 4, 1);
     node.submit(&deposit).unwrap();
