@@ -10,7 +10,7 @@ mod offers;
 mod partial_bodies;
 mod response;
 
-use std::{cmp::Reverse, collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use download::{Download, OVERLAP_HEIGHT_RANGE, Stage, Target};
 use downloader::{BodyVerdict, Downloader};
@@ -29,10 +29,6 @@ use crate::{Announcement, Context, Mirror, Response};
 const MAX_NEEDED_BLOCKS: usize = 8;
 /// How long a needed block is sought after the voter last asked for it.
 const NEEDED_BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
-/// Each holds at most `max_epoch_blocks` headers: 2.4 MiB at the default, and 0.4 MiB typically.
-const MAX_OFFER_DOWNLOADS: usize = 8;
-/// A download that holds at most this many headers does not count toward `MAX_OFFER_DOWNLOADS`.
-const MAX_UNCOUNTED_HEADERS: usize = 64;
 
 /// A block that a proposal or a requirement names.
 struct NeededBlock {
@@ -119,6 +115,7 @@ impl BlockSync {
     ) -> StoreResult<()> {
         if self.offers.add_tip(context, mirror, connection, tip)? || context.checkpoints.is_behind()
         {
+            self.limit_untrusted_peers(context);
             self.schedule_pass();
         }
         Ok(())
@@ -132,11 +129,7 @@ impl BlockSync {
         announcement: Arc<Announcement>,
     ) -> StoreResult<()> {
         if self.offers.add_announcement(context, mirror, connection, announcement)? {
-            if let Some(evicted) = self.offers.evict_untrusted_peer(context) {
-                self.downloader.downloads.cancel_fetches(|connection, download| {
-                    connection == evicted && !matches!(download.stage, Stage::Verification(_))
-                });
-            }
+            self.limit_untrusted_peers(context);
             self.schedule_pass();
         }
         Ok(())
@@ -409,28 +402,23 @@ impl BlockSync {
                 stage,
             );
         }
-        self.limit_offer_downloads();
         let has_parent = parent.map_or(Ok(false), |it| mirror.has_block(&it.hash))?;
         let request = Stage::request_epochs(mirror, hash, parent.filter(|_| has_parent))?;
         self.downloader.start_download(context, connection, target, request);
         Ok(())
     }
 
-    /// Frees capacity for one more download of headers by cancelling the one that has waited longest,
-    /// untrusted ones first.
-    fn limit_offer_downloads(&mut self) {
+    /// Bounds the untrusted links that hold an offer or its download, whose headers can take 2.4 MiB.
+    fn limit_untrusted_peers(&mut self, context: &Context) {
+        let is_cancellable = |download: &Download| {
+            matches!(download.target, Target::Offered(_))
+                && !matches!(download.stage, Stage::Verification(_))
+        };
         let downloads = &mut self.downloader.downloads;
-        let counted = downloads.iter().filter(|(_, fetch)| match &fetch.state {
-            Download { target: Target::Offered(_), stage: Stage::Bodies { headers, .. } } => {
-                headers.missing.len() > MAX_UNCOUNTED_HEADERS
-            }
-            _ => false,
-        });
-        let mut counted =
-            Vec::from_iter(counted.map(|(id, it)| (Reverse((it.is_trusted, it.requested_at)), id)));
-        counted.sort();
-        for (_, cancelled) in counted.into_iter().skip(MAX_OFFER_DOWNLOADS - 1) {
-            downloads.cancel_fetches(|connection, _| connection == cancelled);
+        let downloading = downloads.iter().filter(|(_, it)| is_cancellable(&it.state));
+        if let Some(evicted) = self.offers.evict_untrusted_peer(context, downloading.map(|it| it.0))
+        {
+            downloads.cancel_fetches(|connection, it| connection == evicted && is_cancellable(it));
         }
     }
 }

@@ -195,10 +195,17 @@ impl OfferTable {
         self.histories.remove(&connection);
     }
 
-    /// If too many untrusted links have open offers, removes and returns one (rule S12). The choice
-    /// is redrawn only every `EVICTION_DRAW_INTERVAL`, so the rate of announcements has no effect.
-    pub fn evict_untrusted_peer(&mut self, context: &Context) -> Option<ConnectionId> {
-        let links = self.queues.keys().filter_map(|id| Some((*id, context.peers.get(*id)?)));
+    /// If too many untrusted links have open offers or are `downloading`, removes and returns one (rule
+    /// S12). The choice is redrawn only every `EVICTION_DRAW_INTERVAL`, so the rate of
+    /// announcements has no effect.
+    pub fn evict_untrusted_peer(
+        &mut self,
+        context: &Context,
+        downloading: impl Iterator<Item = ConnectionId>,
+    ) -> Option<ConnectionId> {
+        let connections =
+            downloading.filter(|id| !self.has_offers(*id)).chain(self.queues.keys().copied());
+        let links = connections.filter_map(|id| Some((id, context.peers.get(id)?)));
         let draw_index = context.now.as_secs() / EVICTION_DRAW_INTERVAL.as_secs();
         let connection = list_evictable_links(links, MAX_UNTRUSTED_OFFERING_PEERS)
             .into_iter()

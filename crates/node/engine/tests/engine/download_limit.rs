@@ -98,7 +98,6 @@ fn signer_fetches_an_epoch_of_41_blocks_beside_large_downloads() {
 }
 
 #[test]
-#[ignore = "fails: the limit on large downloads cancels the miner's before its response"]
 fn signer_fetches_an_epoch_of_71_blocks_beside_large_downloads() {
     expect_finality_beside_large_downloads(70);
 }
