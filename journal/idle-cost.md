@@ -55,6 +55,12 @@ So the chosen push costs 0.02 s. The processes' 0.1 s is within their noise: tho
 Without the repair on the other links, the p99 wait with a third of the nodes killed rose from 4.6 to 6.2 s.
 The later poll removes 5 of a signer's 96 frames a second. The greatest age of a lease was 2.5 s.
 
+## Memory
+
+In `standard.toml` with 67 nodes, the largest node that does not sign took 29.5 to 29.6 MiB in three runs, against 26.6 for release 0.2.0. Most of the growth is mapped code: the binary's text grew from 28 to 35 MB.
+A copy of the same binary took 33.5 MiB, above the target of 32, since the kernel mapped more of that file. Off peak, a node's private memory is 3 MiB.
+Unmapping the start-up code would lower the figure and free nothing, so it was not built.
+
 ## Why the targets are missed
 
 A checkpoint costs a signer three pairings, three signatures and four syncs, and any other node one pairing. With cold caches, BLS alone takes half of each target at 1.13 checkpoints a second.
