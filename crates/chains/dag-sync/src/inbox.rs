@@ -12,7 +12,8 @@ use tracing::debug;
 
 use crate::DagMessage;
 
-/// Upper bound on the encoded size of all queued messages, with `ENTRY_BYTES` added to each.
+/// Upper bound on the encoded size of all queued messages, with `ENTRY_BYTES` added to each. Responses
+/// are neither counted nor dropped: each fetch has at most one, and would wait for its timeout.
 const MAX_INBOX_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 
@@ -41,7 +42,8 @@ pub(crate) struct Inbox {
 impl Inbox {
     /// Queues `message`. If the inbox is full, drops the last messages of the longest queue.
     pub fn push_message(&mut self, now: Duration, connection: ConnectionId, message: DagMessage) {
-        let byte_count = ENTRY_BYTES + count_bytes(&message);
+        let is_response = matches!(message, DagMessage::Response { .. });
+        let byte_count = if is_response { 0 } else { ENTRY_BYTES + count_bytes(&message) };
         let queue = self
             .queues
             .entry(connection)
@@ -58,7 +60,9 @@ impl Inbox {
             && let Some((&longest, _)) = self.queues.iter().max_by_key(|(_, it)| it.byte_count)
         {
             debug!(connection = longest.0, "the inbox is full; dropping a message");
-            self.remove_message(longest, VecDeque::pop_back);
+            self.remove_message(longest, |entries| {
+                entries.remove(entries.iter().rposition(|entry| entry.byte_count > 0)?)
+            });
         }
     }
 

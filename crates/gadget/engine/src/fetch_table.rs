@@ -169,6 +169,11 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         self.fetches.retain(|connection, fetch| !is_cancelled(*connection, &fetch.state));
     }
 
+    /// Gives `connection`, which has delivered a full page, the next turn too.
+    pub fn keep_turn(&mut self, connection: ConnectionId) {
+        self.histories.entry(connection).and_modify(|it| it.last_started_at = Duration::ZERO);
+    }
+
     pub fn record_failure(&mut self, now: Duration, connection: ConnectionId) {
         if let Some(history) = self.histories.get_mut(&connection) {
             history.retry_at = now + FAILURE_DELAY;

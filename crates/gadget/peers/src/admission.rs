@@ -42,7 +42,8 @@ pub(crate) fn check_hello(
 
 /// Returns the links of which one must yield, if more than `limit` of `links` are untrusted.
 ///
-/// Half of `limit` are exempt: the links that last delivered a new block or certificate, then the oldest.
+/// Half of `limit` are exempt: the links with the most credit for new blocks and certificates, then
+/// the oldest.
 pub fn list_evictable_links<'a>(
     links: impl Iterator<Item = (ConnectionId, &'a Peer)>,
     limit: usize,
@@ -50,7 +51,7 @@ pub fn list_evictable_links<'a>(
     let untrusted = links.filter(|(_, peer)| !peer.is_trusted);
     let mut ranks = Vec::from_iter(
         untrusted
-            .map(|(connection, peer)| (Reverse(peer.delivered_at), peer.opened_at, connection)),
+            .map(|(connection, peer)| (Reverse(peer.credited_until), peer.opened_at, connection)),
     );
     if ranks.len() <= limit {
         return Vec::new();

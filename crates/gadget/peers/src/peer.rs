@@ -38,8 +38,8 @@ pub struct Peer {
     pub status_height: u64,
     pub(crate) address_digest: u64,
     pub opened_at: Duration,
-    /// When the peer last was the first to deliver a valid block or certificate.
-    pub(crate) delivered_at: Option<Duration>,
+    /// Each valid block or certificate that the peer is the first to deliver postpones this time.
+    pub(crate) credited_until: Duration,
     pub last_received_at: Duration,
     pub(crate) status_sent_at: Duration,
     pub(crate) is_status_scheduled: bool,
@@ -72,7 +72,7 @@ impl Peer {
             status_height: hello.status.checkpoint_height,
             address_digest: hello.status.address_digest,
             opened_at: now,
-            delivered_at: None,
+            credited_until: Duration::ZERO,
             last_received_at: now,
             status_sent_at: now,
             is_status_scheduled: false,

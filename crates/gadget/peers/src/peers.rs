@@ -15,6 +15,10 @@ use crate::{
     quota::Quotas, refusals::Refusals,
 };
 
+/// Credit accumulates, so a small miner cannot outrank a large one by spreading blocks over links.
+const DELIVERY_CREDIT: Duration = Duration::from_secs(60);
+const MAX_DELIVERY_CREDIT: Duration = Duration::from_secs(3600);
+
 /// A change that other parts of the engine must hear of.
 pub enum LinkChange {
     /// This node has subscribed to blocks and transactions on a link.
@@ -110,7 +114,8 @@ impl<M: WireMessage> Peers<M> {
     /// Records that `connection` was the first to deliver a valid block or certificate (rule S12).
     pub fn record_delivery(&mut self, now: Duration, connection: ConnectionId) {
         if let Some(peer) = self.links.get_mut(&connection) {
-            peer.delivered_at = Some(now);
+            let credited_until = peer.credited_until.max(now) + DELIVERY_CREDIT;
+            peer.credited_until = credited_until.min(now + MAX_DELIVERY_CREDIT);
         }
     }
 

@@ -318,7 +318,7 @@ impl Downloader {
     /// Stores the blocks up to the first that needs a verification, and announces the target unless it
     /// is certified. `first_body` is the verified body of the first block.
     fn store_blocks(
-        &self,
+        &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
         offers: &mut OfferTable,
@@ -328,6 +328,7 @@ impl Downloader {
     ) -> StoreResult<Progress> {
         // Rule S6. A quorum has verified the past of a certified block.
         let is_certified = matches!(target, Target::Certified(_));
+        let mut has_new_body = false;
         while let Some((hash, block)) = received.blocks.pop_front() {
             let mut body = first_body.take();
             if mirror.has_block(&hash)? {
@@ -350,11 +351,20 @@ impl Downloader {
                 }
             }
             received.awaited_hashes.clear();
+            has_new_body |= !block.transactions.is_empty();
             let event = Event::BlockReceived { hash, transaction_count: block.transactions.len() };
             match mirror.store_block(context, &block, event)? {
                 Ok(BlockStatus::Live) if !is_certified && hash == target.get_hash() => {
                     context.peers.record_delivery(context.now, connection);
                     offers.announce_block(context, Some(connection), &hash, &block);
+                }
+                // A peer that claims a lower height would keep its turn with short downloads.
+                Ok(BlockStatus::Live) if hash == target.get_hash() => {
+                    let height = context.checkpoints.get_certified_height();
+                    if context.peers.get(connection).is_some_and(|it| it.certified_height >= height)
+                    {
+                        self.downloads.keep_turn(connection);
+                    }
                 }
                 Ok(BlockStatus::Dead) if matches!(target, Target::Offered(_)) => {
                     offers.charge_dead_block(context.now, connection);
@@ -370,14 +380,20 @@ impl Downloader {
             }
         }
         match received.headers {
-            Some(headers) => {
-                self.continue_download(context, mirror, offers, (connection, target), headers)
-            }
+            Some(headers) => self.continue_download(
+                context,
+                mirror,
+                offers,
+                (connection, target),
+                headers,
+                has_new_body,
+            ),
             None => Ok(Progress::Complete),
         }
     }
 
-    /// Asks for the bodies of the missing `headers` or, if there are none, for the next headers.
+    /// Asks for the bodies of the missing `headers` or, if there are none, for the next headers. A peer
+    /// whose last response `has_new_body` waits for no other.
     fn continue_download(
         &self,
         context: &Context,
@@ -385,6 +401,7 @@ impl Downloader {
         offers: &mut OfferTable,
         (connection, target): (ConnectionId, Target),
         headers: CheckedHeaders,
+        has_new_body: bool,
     ) -> StoreResult<Progress> {
         if mirror.has_block(&target.get_hash())? {
             return Ok(Progress::Complete);
@@ -404,6 +421,7 @@ impl Downloader {
         let is_trusted = context.peers.is_trusted(connection);
         if self.is_verifying(first_hash)
             || (self.is_body_awaited(context.now, is_trusted, first_hash)
+                && !has_new_body
                 && !offers.is_overdue(context.now, connection))
         {
             return Ok(Progress::Deferred);

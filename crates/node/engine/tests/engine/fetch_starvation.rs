@@ -189,7 +189,6 @@ fn exempt_miner_is_fetched_beside_500_links_with_open_offers() {
 }
 
 #[test]
-#[ignore = "fails: 20 deliveries end the miner's exemption from the eviction of offers"]
 fn miner_is_fetched_beside_500_links_of_which_20_take_the_exemptions() {
     let stall = measure_stall_beside_500_links(true);
     assert!(stall < Duration::from_secs(30), "no checkpoint for {stall:?}");

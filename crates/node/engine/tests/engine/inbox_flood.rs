@@ -72,7 +72,6 @@ fn signer_fetches_a_large_body_beside_bursts_from_42_links() {
 }
 
 #[test]
-#[ignore = "fails: the full inbox drops the response, which is not requested again for 65 s"]
 fn signer_fetches_a_large_body_beside_bursts_from_120_links() {
     expect_finality_beside_bursts(120);
 }

@@ -115,7 +115,6 @@ fn new_node_syncs_under_load_beside_10_members_that_withhold_bodies() {
 }
 
 #[test]
-#[ignore = "fails: the honest link gets one response per turn of all members"]
 fn new_node_syncs_under_load_beside_99_members_that_withhold_bodies() {
     measure_sync_beside_members(99).unwrap();
 }
@@ -180,7 +179,6 @@ fn large_epoch_does_not_stall_finality() {
 }
 
 #[test]
-#[ignore = "fails: the miner's link gets one response per MAX_DEFERRAL"]
 fn large_epoch_does_not_stall_finality_beside_links_that_withhold_bodies() {
     let stall = measure_stall_after_large_epoch(20);
     assert!(stall < Duration::from_secs(30), "no checkpoint for {stall:?}");
