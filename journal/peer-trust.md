@@ -26,15 +26,18 @@ The review's suspicion that a self-signed `Hello` costs an uncharged pairing was
 - The test with ten times as many unstaked peers did not end within ten minutes of CPU. Each false tip became an offer, and each pass compared all offers with all fetches on 576 links. Untrusted tips are now ignored while 8 peers have offers, and a link has one tip.
 - A silent link counted as connected for 35 s, so a node whose members were all cut off found no other. It now gets a substitute after 5 s.
 
-## The second review
+## Later reviews
 
-It halted finality three more times without a seat. Each time, a limit or a delay that honest peers need had no bound under false claims.
+Two more reviews halted finality again without a seat. Each time, a limit or a delay that honest peers need had no bound under false claims.
 
 | Attack | Fix | Rejected, and why |
 |---|---|---|
 | Six silent links renew fetches that overlap an honest miner's offer, which is then deferred forever. | A link whose offers have waited for 10 s is asked regardless. One bound covers every cause of deferral, and members too. | No deferral among untrusted links: a member could still starve a miner. A bound of 2 s: every link would repeat the bodies that a congested network is still delivering. Neither was measured. |
 | 41 links repeat one header. The eviction of the stalest offer always hit the miner, and cancelled its download. | The exemptions of S12, and among the others a choice that holds for 8 s. | A random choice per announcement: a download's chance falls exponentially with the flood's rate. No limit: 576 links could hold a gigabyte of partial blocks. |
-| In the next review: 16 links withhold the bodies of 66 headers. The limit of 8 large downloads cancelled the oldest, which was always the miner's. | That limit is deleted. The limit of 40 untrusted links now counts downloads too, and bounds their headers at 96 MiB. | The same draw for those 8: seven members could still cancel every untrusted download. |
+| 16 links withhold the bodies of 66 headers. The limit of 8 large downloads cancelled the oldest, which was always the miner's. | That limit is deleted. The limit of 40 untrusted links now counts downloads too, and bounds their headers at 96 MiB. | The same draw for those 8: seven members could still cancel every untrusted download. |
+| Links that serve true headers and withhold bodies leave the overdue link one response in 10 s. With 99 members, a new node never syncs under load. | A link that has delivered a new body is not deferred, and one that has completed certified blocks keeps its turn. | No deferral after any body, duplicates included: two honest links would fetch a whole page twice under congestion. A peer that delivers each body just before the honest link can still slow it. |
+| 120 links fill the inbox, which drops the largest queue: the honest response. | Responses are not dropped. Each fetch has at most one. | |
+| A 10% miner delivers 20 blocks over 20 links, and takes every exemption from eviction. | The rank is a credit that accumulates, in place of the time of the last delivery. | |
 | 16,384 keys with the minimum stake fill the directory, so a new member gets no link. | Members are exempt from the limit, and are served first. The limit is now 2,048, because each repair lists every record. | |
 
 Left as it is: 99 members that stay silent and reconnect stretch a sync of 1.2 s to 545 s, since each takes a turn of 400 ms. Preferring the link that last delivered would give three turns in four to a member that sends one certificate per response.
