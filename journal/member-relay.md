@@ -41,6 +41,9 @@ Wrong guess: the first figures had a p99 of 8 s in every variant, and I bisected
 
 The cost is the members' upload, which more than doubles at peak. It is bounded by `max_inbound_peer_count`.
 
+A second cost showed late: miners now depend on the members for their blocks. In the full-size `split-votes`, where only the signers receive blocks up to 5 s late, the p99 wait rose from 9.0 to 18.3 s, with 12 distinct tips instead of 7.
+That run also had other changes, and no comparison has isolated the relay. The links between other nodes are too few to carry a block alone. Candidates, both unmeasured: the adaptive subscription above, and announcing a member's block on untrusted links too.
+
 ## Links between members
 
 They have no periodic frame while checkpoints advance, except a ping after 120 s of silence, which needs no TCP keepalive and works in the simulator too. Rule G7 needs to know whether another process with a key is alive, so two links to one key are pinged after 10 s.
