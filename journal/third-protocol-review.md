@@ -20,6 +20,8 @@ The tests are in `crates/node/engine/tests/engine/`. Those of links have a round
 
 The test of P7 models 60 ms for 16 batches of 500 signatures, and reads the time of the request from the signer's events. A peer would have to estimate it.
 
+A1 is fixed: a signer keeps the times of its unanswered pings, and accepts no other.
+
 ## Attacks that failed
 
 The first three were derived from rules I1 to I7 alone. I5 was worked out after reading the code.

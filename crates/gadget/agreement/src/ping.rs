@@ -1,6 +1,6 @@
 //! Round trips to other members, which tell a silent proposer from a slow network. Rule A17.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::{MemberIndex, PublicKey};
 
@@ -15,6 +15,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// After this many pings, which take over a second, a voter that has heard no member is isolated.
 const MAX_SILENT_COUNT: u32 = 3;
+/// These span over four minutes, which exceeds every round trip that a link survives.
+const MAX_UNANSWERED_TIMES: usize = 256;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pinger {
@@ -26,6 +28,8 @@ pub(crate) struct Pinger {
     responder: Option<PublicKey>,
     /// The pings since that answer.
     unanswered_count: u32,
+    /// When the pings after the answered one were sent, oldest first.
+    unanswered_times: VecDeque<Duration>,
     /// The pings since any message from another member.
     silent_count: u32,
 }
@@ -40,17 +44,18 @@ impl Pinger {
     }
 
     /// Returns the round trip, for the first answer to a ping that is newer than all answered ones.
+    /// Any other `sent_at` would let a member choose the round trip.
     pub fn receive_pong(
         &mut self,
         now: Duration,
         sender: PublicKey,
         sent_at: Duration,
     ) -> Option<Duration> {
-        (self.answered_sent_at < sent_at && sent_at <= self.sent_at).then(|| {
-            (self.answered_sent_at, self.responder) = (sent_at, Some(sender));
-            self.unanswered_count = 0;
-            now.saturating_sub(sent_at)
-        })
+        let index = self.unanswered_times.binary_search(&sent_at).ok()?;
+        self.unanswered_times.drain(..=index);
+        (self.answered_sent_at, self.responder) = (sent_at, Some(sender));
+        self.unanswered_count = 0;
+        Some(now.saturating_sub(sent_at))
     }
 
     /// Returns whether a ping that was sent after `time` has been answered, or none can be needed.
@@ -86,6 +91,12 @@ impl Pinger {
         }
         if view.now >= due_time {
             self.sent_at = view.now;
+            if self.unanswered_times.len() == MAX_UNANSWERED_TIMES {
+                self.unanswered_times.pop_front();
+            }
+            if view.now > self.unanswered_times.back().copied().unwrap_or(self.answered_sent_at) {
+                self.unanswered_times.push_back(view.now);
+            }
             let message = VoterMessage::Ping { sent_at_ns: view.now.as_nanos() as u64 };
             outbox.send_to_others(view, &self.list_recipients(view, round), message);
             self.unanswered_count = self.unanswered_count.saturating_add(1);

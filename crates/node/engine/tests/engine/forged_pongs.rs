@@ -70,7 +70,6 @@ fn measure_longest_stall(is_forging: bool) -> (Duration, u64) {
 }
 
 #[test]
-#[ignore = "fails: a pong may state any time since the last answered ping"]
 fn forged_pongs_at_most_double_the_longest_stall() {
     let [usual, forged] = [false, true].map(measure_longest_stall);
     assert!(usual.1 > 0 && forged.0 <= 2 * usual.0, "{forged:?} against {usual:?}");
