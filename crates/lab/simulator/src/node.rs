@@ -103,8 +103,8 @@ pub(crate) struct Node {
     pub final_height: u64,
     /// An upper bound on the Unix times at which its monotonic clock has read zero.
     pub max_time_origin: Duration,
-    /// The checkpoint hash and round of the newest Prepare without a prepare quorum.
-    pub last_prepare: Option<(pawl_certificate::Hash, u32)>,
+    /// The checkpoint hash and the round of each Prepare that this node has requested.
+    pub prepare_votes: HashSet<(pawl_certificate::Hash, u32)>,
     /// A lower bound on all readings of its wall clock.
     pub min_time_origin: Duration,
 }

@@ -78,7 +78,8 @@ impl Simulation {
         };
         let (machine, vote) = (&mut self.nodes[node], (checkpoint.compute_hash(), *round));
         // A signer that restarts with a replaced disk repeats the vote that its guard has recorded.
-        if machine.last_prepare.replace(vote) == Some(vote) {
+        // An old guard has an earlier vote than the last.
+        if !machine.prepare_votes.insert(vote) {
             return;
         }
         let mut blocks = checkpoint.required_block.iter().chain([&checkpoint.pivot_hash]);

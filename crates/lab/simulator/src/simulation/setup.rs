@@ -67,7 +67,7 @@ fn create_node(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Node {
         overdue_timer_count: 0,
         min_time_origin: super::changes::START_TIME,
         max_time_origin: super::changes::START_TIME,
-        last_prepare: None,
+        prepare_votes: Default::default(),
         final_height: 0,
     }
 }
