@@ -7,6 +7,9 @@ const FLOOR_TRANSACTION_COUNT: u64 = 2;
 const FLOOR_FACTOR: usize = 16;
 /// The floor exceeds the limit by no more, since a load from millions of senders is all within it.
 const MAX_FLOOR_EXCESS: usize = 1 << 15;
+/// Each doubling of a sender's unfinalized transactions closes one of this many parts of the limit
+/// to it, up to half of them.
+const PRIORITY_LEVEL_COUNT: usize = 32;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The hints invite as many retries as the limit in this time.
@@ -22,7 +25,7 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// Returns whether every sender is admitted.
     pub fn is_short(self) -> bool {
-        self.count < self.limit
+        self.count < self.limit / 2
     }
 }
 
@@ -44,7 +47,8 @@ impl ClientLimit {
         let threshold = if unfinalized_count < FLOOR_TRANSACTION_COUNT {
             limit.saturating_mul(FLOOR_FACTOR).min(limit.saturating_add(MAX_FLOOR_EXCESS))
         } else {
-            limit
+            let level = (unfinalized_count.max(1).ilog2() as usize).min(PRIORITY_LEVEL_COUNT / 2);
+            limit - limit / PRIORITY_LEVEL_COUNT * level
         };
         if count < threshold {
             return Ok(());
@@ -61,7 +65,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn occasional_sender_is_refused_last() {
+    fn busiest_sender_is_refused_first_and_an_occasional_one_last() {
         let find_threshold = |unfinalized_count| {
             (0..).find(|&count| {
                 let backlog = Backlog { count, limit: 3200 };
@@ -69,7 +73,10 @@ mod tests {
                 limit.check_transaction(Duration::ZERO, backlog, unfinalized_count).is_err()
             })
         };
-        assert_eq!([u64::MAX, 2, 1].map(find_threshold), [3200, 3200, 35_968].map(Some));
+        assert_eq!(
+            [u64::MAX, 1024, 2, 1].map(find_threshold),
+            [1600, 2200, 3100, 35_968].map(Some)
+        );
     }
 
     #[test]
