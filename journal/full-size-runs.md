@@ -56,3 +56,101 @@ Candidates: the cost of attestations after a start, the shorter timers of rule A
 | bf39b29 | 24,000 | None |
 | e546e10 | At least 81,900 | One censor without defense (`stalled-tip.md`), five of `LedgerAudit` during a sync, one of `Approval` (`approval-check.md`) |
 | f9a6607 | 100,230 | None |
+
+## Release 0.2.0, as `docs/attacks.md` had it
+
+One run of each at full size, on machines with 8 cores, with the sites' latency added by the runner. Above 16 nodes per core, honest relays ran at a lower priority.
+No run violated a promise, and every deposit that the pool did not double-spend was credited once. A figure in bold misses its target, and makes that scenario exit 1.
+Four machines are near CPU saturation at the peak of 1,000 nodes.
+
+| Scenario | Machines | Measure | Target | Measured |
+|---|---|---|---|---|
+| `calm` | 4 | Wait | 5 s | 3.9 s |
+| `split-votes` | 4 | Wait while blocks lag | 15 s | 9.0 s |
+| | | Wait while votes lag too | 30 s | 25.6 s |
+| | | Longest time without a checkpoint | 30 s | 13.9 s |
+| | | Distinct tips among the signers, median | 3 or more | 7 |
+| | | Checkpoints during the block lag | | 207 |
+| | | The same with "each signs its own block" | | 38 |
+| `handoff-reorg` | 4 | Handoffs, with equal committees on every node | 5 or more | 56 |
+| | | Discarded registrations that got a seat | 0 | 0 of 6 |
+| | | Least time between a reorg and a handoff | 10 s | 2.0 s |
+| `deep-fork` | 6 | Pivot blocks that the fork would displace | 200 or more | 227 |
+| | | Announcement to the last refusal | 1 s | 0.5 s |
+| | | The same for 20,000 blocks, p99 | 1 s | 0.5 s |
+| | | Bodies fetched | 0 | 0 |
+| | | Memory growth of any node | 8 MiB | 3.5 MiB |
+| | | Wait | 15 s | 6.7 s |
+| | | Restored node: memory | 32 MiB | **33.6 MiB** |
+| | | Restored node: verified certificates to leaving the fork | 1 s | 0.2 s |
+| `shallow-fork` | 4 | Pivot blocks that the winning fork displaced | 50 or more | 90 |
+| | | Deposits that it double-spent, credited | 0 | 0 of 100 |
+| `censor` | 4 | Longest wait of the first attack | 60 s | 39.9 s |
+| | | Wait in defense | 15 s | 13.3 s |
+| `outscore` | 1 | Wait | 20 s | 13.4 s |
+| `signer-faults`, two runs | 6 | Wait with 99 seats killed | 10 s | 4.7 to 5.5 s |
+| | | Wait with 99 malicious seats | 10 s | 5.8 to 9.8 s |
+| `signer-faults` | 4 | Wait with 99 seats killed | 10 s | **11.7 s** |
+| | | Wait with 99 malicious seats | 10 s | **17.0 s** |
+| `restart-then-malice` | 6 | Wait with 99 malicious seats | 10 s | 6.6 s |
+| | 4 | The same | 10 s | **15.7 s** |
+| `slow-proposers` | 2 | Wait | 8 s | 7.8 s |
+| `rolling-restart` | 1 | Wait | 6 s | 4.9 s |
+| `signer-move` | 1 | Wait | 6 s | 3.2 s |
+| `committee-capture` | 1 | Most seats of the attacker in 514 terms | Under 100 | 68 |
+| `quorum-loss` | 4 | Memory growth of any node during the pause | 8 MiB | 5.0 MiB |
+| | | First certificate after the seats return | 5 s | **14.3 s** |
+| | | First certificate after the heal | 5 s | **7.8 s** |
+| | | Wait of the backlog after the seats return | 10 s | **41.3 s** |
+
+These are in the simulator, with one seed, 80 ms links and a delay of 180 s:
+
+| Case of `signer_figures` | Fault | Target | Wait, p99 |
+|---|---|---|---|
+| `backlog` | 156 seats are down for 10 minutes. The longest wait after they return: | 10 s | 5.7 s |
+| `slow`, `slow-100` | 8 of 25, or 33 of 100 signers propose as slowly as they can. | 8 s | 5.1; 5.2 s |
+| `threshold` | 8 of 25 propose just fast enough not to be skipped. | 8 s | 5.3 s |
+
+```sh
+cargo run --release -p pawl-sim --example signer_figures -- 1 rolling-restart slow
+```
+
+A reorg above the checkpoint has no target for the wait. The blocks that replace a deposit's block serve the
+whole delay from their release, so the deposit waits longer by as much as the fork was withheld: up to 69 s in
+`handoff-reorg` and 182 s in `shallow-fork`.
+
+A node that does not sign peaked at 28 MiB in `calm`, 29 MiB in `censor` and 37 MiB in `quorum-loss`.
+
+## Release 0.3.0
+
+One run each, with equal priorities. *A* is the code before the relay through members, *B* has that relay, and *C* also has the stale-proposal rule of `slow-proposers.md`, LTO and the dropped change below.
+None has the later changes to admission and to the idle cost.
+
+| Scenario | Code | Machines | Wait | Note |
+|---|---|---|---|---|
+| `restart-then-malice` | A | 5 | 5.3 s | The restart lost two rounds to stale-proposal rejections. |
+| `quorum-loss` | A | 5 | Backlog 20.7 s | Three rounds lost in the same way; first certificate after 5.4 s |
+| `quorum-loss` | C | 5 | Backlog 17.4 s | Three heights of 2.8, 2.8 and 7.0 s after the first certificate, while 150 signers catch up on shared cores. One still had three round changes. |
+| `rolling-restart`, `signer-move` | B | 1 | 3.1 s each | |
+| `calm`, `deep-fork`, `signer-faults`, `slow-proposers` | C | 4, 6, 5, 2 | 4.1, 7.3, 8.4, 7.4 s | |
+| `standard` | C | 4 | 5.8 s | The slowest deposits met a gap of 3.1 s between blocks, after 1.4 s in which they had not reached the miners. |
+| `split-votes` | C | 4 | 18.3 s; 36.5 s with vote lag | **Worse than 0.2.0.** See below. |
+| `split-votes`, busy, 300 signers | B | 7 | 352 s | The machines were 97% busy, and entry nodes refused the busiest senders. |
+| `split-votes`, `handoff-reorg`, busy, 100 signers | C | 4 each | 37.5 s, 63.0 s | |
+| `shallow-fork`, busy | B | 6 | 287 s | Saturated from the reorg until the traffic ended |
+
+**`split-votes`.** The mean wait for the next pivot block rose from about 0.9 s in other scenarios to 3.0 s, and the signers held 12 tips where 0.2.0 had 7. The scenario delays every block that a signer receives.
+The likely cause is that blocks now reach the other miners through members, and so through that delay. No run has compared the two relays alone, and no fix was tried.
+
+### `peak-attack`, 13 machines
+
+The floor is the wait for the next pivot block, whose p99 was 8.2 s at 0.6 public blocks a second, plus about 1.4 s.
+
+| Attempt | Wait, p50 | p99 | Refused at first |
+|---|---|---|---|
+| B | 8.2 s | 57 s | 15,136 |
+| C: blocks and the backlog limit follow the measured block interval, up to 5 s | 8.6 s | 67 s | 10,839 |
+
+- **Wrong guess:** a block takes the capacity of one nominal interval, so with 70% of the blocks withheld the miners would take less than the load. The change gained nothing and was dropped.
+- The order of the history's submissions showed the cause. The busiest sender's transfers were accepted up to 60 s late, and the longest gaps ended at entry nodes of one machine.
+  Admission now reads only the node's own queue delay, and the load generator retried at the same node while it held all later nonces of that sender.
