@@ -23,7 +23,7 @@ use pawl_testnet::{
     runner::{PROOF_COMMITTEE_FILE, PROOF_FILE},
     scenario::Chain,
     work_chain::{
-        GATEWAY_NODE_INDEX, HISTORY_DIRECTORY, WorkChain, WorkChainManifest, miner::MiningClock,
+        GATEWAY_INDEX, HISTORY_DIRECTORY, WorkChain, WorkChainManifest, miner::MiningClock,
         stock_pool::StockPool,
     },
 };
@@ -95,9 +95,9 @@ pub fn run_demo(
         directory,
         manifest,
         work_chain,
-        customer: work_chain.enforcing_nodes[GATEWAY_NODE_INDEX].0.create_client(),
+        customer: work_chain.enforcing_nodes[GATEWAY_INDEX].0.create_client(),
         exchange: work_chain.final_only_node.create_client(),
-        pawl: Client::new(&manifest.nodes[GATEWAY_NODE_INDEX].rpc_url)?,
+        pawl: Client::new(&manifest.nodes[GATEWAY_INDEX].rpc_url)?,
     };
     println!(
         "Starting {NODE_COUNT} pawl nodes, each with an unmodified node and a miner, and a border node, a \

@@ -26,7 +26,7 @@ use super::{
 use crate::layout::{Layout, derive_signing_key, format_node_name, get_node_directory};
 
 /// The pawl node beside which the border node and the final-only node run, and the wallet.
-pub const GATEWAY_NODE_INDEX: usize = 0;
+pub const GATEWAY_INDEX: usize = 0;
 /// The scenario of several hosts may start later than they create its genesis.
 const GENESIS_AGE: Duration = Duration::from_secs(3600);
 /// How long stake is locked beyond the least time that makes it eligible.
@@ -201,12 +201,7 @@ impl Layout {
     fn create_extra_nodes(&self) -> [WorkNode; 3] {
         std::array::from_fn(|index| {
             let name = EXTRA_NODE_NAMES[index];
-            self.create_work_node(
-                format!("the {name} node"),
-                name.into(),
-                GATEWAY_NODE_INDEX,
-                index,
-            )
+            self.create_work_node(format!("the {name} node"), name.into(), GATEWAY_INDEX, index)
         })
     }
 
@@ -234,7 +229,7 @@ impl Layout {
     pub(crate) fn create_work_chain_config(&self, node_index: usize) -> WorkChainConfig {
         let network_directory = Path::new("../..");
         let [border_node, final_only_node, _] = self.create_extra_nodes().map(|node| {
-            (node_index == GATEWAY_NODE_INDEX).then(|| node.create_config(network_directory))
+            (node_index == GATEWAY_INDEX).then(|| node.create_config(network_directory))
         });
         WorkChainConfig {
             // A signer that also mines must still validate the branches that defense selects.

@@ -14,7 +14,7 @@ use std::{
 };
 
 pub use history::{ChainHistory, HISTORY_DIRECTORY};
-pub use layout::{GATEWAY_NODE_INDEX, WorkChainLayout, WorkChainManifest, count_work_chain_ports};
+pub use layout::{GATEWAY_INDEX, WorkChainLayout, WorkChainManifest, count_work_chain_ports};
 pub use node::{NodeLauncher, PORTS_PER_WORK_NODE, WorkNode, ensure_wallet};
 use pawl_bitcoin::Network;
 use serde::{Deserialize, Serialize};

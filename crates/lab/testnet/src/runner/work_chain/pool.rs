@@ -22,7 +22,7 @@ use crate::{
     runner::{CLIENT_HOST_INDEX, Shared},
     scenario::{Action, CoinSpend, StockFork, compute_transaction_hash},
     work_chain::{
-        GATEWAY_NODE_INDEX,
+        GATEWAY_INDEX,
         miner::{BlockTemplate, MiningClock},
         stock_pool::StockPool,
     },
@@ -58,7 +58,7 @@ pub(super) async fn mine_forks(shared: &Shared, spends: &[CoinSpend]) -> Result<
         };
         sleep_until(interval.start.saturating_sub(PREPARATION_TIME)).await;
         let pool = &StockPool::connect(work_chain).await?;
-        let gateway = work_chain.enforcing_nodes[GATEWAY_NODE_INDEX].0.create_client();
+        let gateway = work_chain.enforcing_nodes[GATEWAY_INDEX].0.create_client();
         pool.copy_chain(&gateway).await?;
         sleep_until(interval.start).await;
         let fork_point = pool.copy_chain(&gateway).await?;
@@ -152,7 +152,7 @@ impl Attack<'_> {
         let first_hash = *self.block_hashes.first().context("the pool mined no block")?;
         let first_block = BlockId { height: self.fork_point.height + 1, hash: first_hash };
         let finalized_height =
-            wait_for_status(self.shared.get_url(GATEWAY_NODE_INDEX)).await?.finalized_height;
+            wait_for_status(self.shared.get_url(GATEWAY_INDEX)).await?.finalized_height;
         let (public_depth, time) = (self.measure_public_depth().await?, get_unix_time());
         let is_live = finalized_height <= self.fork_point.height;
         journal.record_events(
