@@ -48,6 +48,9 @@ affected disk, and compared receipts, blocks and history proofs with those of th
 - A miner that waited for its snapshot extended the genesis, and a pruned node took a syncing peer's old tip for a fork. Both raised the alert for refused forks on every peer.
 - Before it had caught up, the emptied signer released only Sign votes for first checkpoints of terms, which were already certified.
 
+A third run tested rule N7. It restored an old copy of `data_directory` where the others emptied it, with 200,000 accounts and terms of 16 checkpoints. Through 92 power losses and 199 installations, 6,108 answers matched, and all 216,000 transfers
+were credited once. Of 31 interrupted downloads, 29 resumed; the other two were restarted less than 3 s after they began. Peers logged refused forks, probably because a node on an old copy mines until it learns that it is behind.
+
 ## A retention on an old store
 
 A retention of one day on 30 days of history deleted 2.5 million certificates in two minutes, during which the slowest status call took 0.1 s. Blocks follow at 2,048 per tick, so the 5 million take about 40 minutes (extrapolated).
@@ -58,5 +61,7 @@ The directory peaked at 1.4 times its size during a full merge. Blocks were not 
 A node without a retention still executes all history, which took 17 minutes for 30 days. Fetching old receipts behind a snapshot would make it ready at once, but needs a second sync protocol.
 
 Chunks are cut by row count, so one new account changes all later chunks, and each term writes the whole state again.
+
+The simulator does not bound an outage of all unpruned nodes by the retention. In seed 8085213 one pruning signer certifies alone on a chain of version 1, and the others stall.
 
 Beside a Bitcoin-family node there is neither a retention nor a snapshot.
