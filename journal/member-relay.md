@@ -42,7 +42,17 @@ Wrong guess: the first figures had a p99 of 8 s in every variant, and I bisected
 The cost is the members' upload, which more than doubles at peak. It is bounded by `max_inbound_peer_count`.
 
 A second cost showed late: miners now depend on the members for their blocks. In the full-size `split-votes`, where only the signers receive blocks up to 5 s late, the p99 wait rose from 9.0 to 18.3 s, with 12 distinct tips instead of 7.
-That run also had other changes, and no comparison has isolated the relay. The links between other nodes are too few to carry a block alone. Candidates, both unmeasured: the adaptive subscription above, and announcing a member's block on untrusted links too.
+That run also had other changes.
+
+In the simulator, with 30 signers among 100 nodes, the same lag and a 20 s delay, the relay explains a small part. Means over 8 seeds:
+
+| A block from a trusted link goes to | Wait, p50 (s) | Wait, p99 (s) |
+|---|---|---|
+| Subscribers | 5.38 | 7.9 |
+| Subscribers and untrusted links (chosen) | 5.03 | 7.6 |
+| Every relay link | 5.03 | 7.3 |
+
+The figures on processes predate this change, which adds frames between nodes that do not sign. The full-size run was not repeated.
 
 ## Links between members
 

@@ -350,10 +350,11 @@ impl OfferTable {
         match source {
             None => context.peers.broadcast(&message, |_, peer| peer.carries_blocks()),
             Some(source) => {
-                // The members send a block to every node once one of them has it.
+                // The members pass a block among themselves. Other nodes still relay it to each other,
+                // so that a miner does not lag with its own members.
                 let is_flooded = !context.peers.is_trusted(source);
                 context.peers.relay(&message, |connection, peer| {
-                    (is_flooded || peer.remote_subscription.finality)
+                    (is_flooded || !peer.is_trusted || peer.remote_subscription.finality)
                         && connection != source
                         && self.get_offer(connection, hash).is_none()
                 })
