@@ -39,7 +39,7 @@ Later findings:
 
 ## Results and open problems
 
-[The performance page](../docs/performance.md#overload-and-the-cost-of-a-transfer) has the comparison with 626f18d. Its capacity is defined by the wait, and is about half of the rate
+The last section has the comparison with 626f18d. Its capacity is defined by the wait, and is about half of the rate
 that a saturated network finalizes. Against that rate, its loads are about 1.5 to 2 and 2.5 to 3.3 times, so it overstates the margin. Single runs on a busy machine went further:
 
 | Offered, transfers/s | Final during the burst | Longest gap (s) | Note |
@@ -54,3 +54,25 @@ that a saturated network finalizes. Against that rate, its loads are about 1.5 t
 - In the simulator, clients keep sending later nonces after a refusal. A burst of 6 times the load passes. One of 15 times is fully credited, but with a gap of 22 s and a later p99 of 44 s.
 - The reduced `peak-attack` had a p99 of 27 s before those two fixes, and 10.9 and 15.1 s after. Its nodes use 83 to 95 of their 100 ms/s, and no function but the signatures (24%) stands out.
   While the pool withholds its blocks, 0.6 remain per second, so a gap of 10 s also occurs by chance.
+
+## Figures of that design
+
+    pawl testnet run scenarios/overload-rate.toml ...    # also overload-recovery and transfer-cost
+
+Three runs of each version, alternating, on a dedicated 32-core machine. In the first six rows, twelve nodes share one core at 20 blocks/s.
+*Capacity* is the highest probed rate with a p99 wait of at most 5 s. A saturated network finalizes about twice that, with longer waits.
+
+| Measure | Target | Commit 626f18d | Commit 7aa9f99 |
+|---|---|---|---|
+| Capacity, transfers/s | | 1,000 | 1,000 to 1,250 |
+| Final rate at 3 times the capacity, transfers/s | 90% of the capacity | 220 to 250 | 1,900 to 2,070 |
+| Recovery from 30 s at 5 times the capacity, under a quarter of it | 128 to 157 s | None within 210 s | 28 to 60 s |
+| Longest gap between checkpoints in those two | 10 s | 148 to 213 s | 1.2 to 1.9 s |
+| Wait, p99, 22 s after 6 s at 6,000 transfers/s | 5 s | 17 s, or not credited | 1.1 to 1.2 s |
+| Longest gap between checkpoints in that run | 10 s | 10 to 22 s | 1.1 to 1.3 s |
+| CPU per transfer, a million accounts: mining entry node; exchange's node | 50 µs | 107 to 117; 67 to 72 | **55 to 59**; 41 to 43 |
+| Disk writes per transfer, mining entry node | 1.5 KB | 6.3 to 6.8 | 1.3 to 1.4 |
+| Checkpoint rate while clients flood two signers with proof requests | 90% | 13 to 25% | 98% |
+| CPU off peak of a node that does not sign, among 100 nodes, with a 60 s delay | 6 ms/s | 7.2 to 7.5 | **7.8 to 8.0** |
+
+The costs per transfer are for 110 s at 6,000 transfers/s. Far past saturation the final rate still falls: on a busy machine, it was 1,300/s with 6,000/s offered, and 560/s with 10,000/s.

@@ -41,3 +41,10 @@ While transfers arrived and became final together, a node used 460 to 520 ms of 
 The profile is flat: about 35% Ed25519, 15% kernel, 10% `malloc`. Not tried: verification on another thread, a cache of decompressed keys, another allocator,
 and a minimum interval between the syncs for submissions, of which an entry node made about 190 a second. On one node, 54 turns of the event loop in 290 s took more than 250 ms, 2 of them more than 1 s;
 the write buffer's stalls were not changed. Under a lasting shortage of CPU, 50 nodes finalize far less than they could execute, because no part of a node puts votes and blocks ahead of new transactions.
+
+## Release 0.1.0 on separate machines
+
+    pawl testnet run scenarios/throughput.toml --hosts FILE ...
+
+On 50 nodes and 12 machines with 8 cores, with the 180 s delay and 5 minutes of traffic, the exchange credited 1,800,000 of 1,800,000 transfers once and verified 339 sampled proofs.
+The wait was 1.4 s at p50, 3.9 s at p99 and 5.6 s at most. While transfers both arrived and became final, the median node used 400 ms of CPU a second and 118 MiB.
