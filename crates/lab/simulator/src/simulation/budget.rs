@@ -230,7 +230,8 @@ impl Simulation {
             height = height.max(record.height.saturating_sub(1));
             let prepared = record.prepared.map(|value| value.checkpoint);
             let voted = prepared.into_iter().chain(record.lock.map(|lock| lock.checkpoint));
-            let open = voted.filter(|checkpoint| checkpoint.height > self.final_height);
+            // The required block of the final checkpoint is not final itself.
+            let open = voted.filter(|checkpoint| checkpoint.height >= self.final_height);
             blocks.extend(open.flat_map(|it| it.required_block.into_iter().chain([it.pivot_hash])));
         }
         (0..self.nodes.len()).any(|other| {
