@@ -48,6 +48,14 @@ Candidates: the cost of attestations after a start, the shorter timers of rule A
 `calm`, `split-votes`, `handoff-reorg`, `censor`, `outscore`, `slow-proposers` and `committee-capture` ran on 38e00c3; `shallow-fork`, `rolling-restart` and `signer-move` on bf39b29.
 `deep-fork` ran on six machines on e546e10. On four (38e00c3) its wait was 7.9 s, and it missed two limits: 1.12 s to the last refusal, and 34.8 MiB on the restored node, where 626f18d's predecessor had 28.3.
 
+After the repairs to inclusion, on 216a5c9 (before the signer executed its own block to find excluded transactions), one run each:
+
+| Scenario | Machines | Result |
+|---|---|---|
+| `censor` | 4 | 11,334 of 11,334 credited; first attack 44.3 s; p99 in defense 11.5 s |
+| `outscore` | 1 | 9,333 of 9,333 credited; p99 12.1 s |
+| `committee-capture` | 1 | At most 67 seats in 525 terms |
+
 ## Campaigns
 
 | Commit | Seeds | Failures |

@@ -92,7 +92,7 @@ The first test of this delayed requests by 8 s and handshakes not at all. With e
 - The first form of that repair let the certified download cancel the others, which then started again at once: a busy loop (seed 5162499).
 - A longer ping timeout changed nothing.
 - With a `max_epoch_blocks` of 8 or 16, one response held fewer blocks than were mined in its two round trips (seeds 6644861 and 6653133). A response now holds at least 256.
-- Still open: under `skip` at 30 s nothing becomes final. Each of its blocks has transactions that only a request brings, so the miner's tip is a delay old. Pushing bodies unasked would be needed.
+- Still open: under `skip` at 30 s, most runs make nothing final; at 20 s all is. Each of its blocks has transactions that only a request brings, so the miner's tip is a delay old. Pushing bodies unasked would be needed.
 
 ## Block counts
 

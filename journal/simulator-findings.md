@@ -69,3 +69,21 @@ P3 still rejects early votes: `delay-by-depth` at seed 0, `false-times-adopted` 
 
 Seeds 3083597 and 3093193 ended while a node had executed a checkpoint whose sync had not completed. The audit compared that ledger with the receipts up to the reported height,
 and the difference was exactly one deposit of that checkpoint. No query sees such a state. The audit now adds the receipts up to the executed height, so it still compares every balance exactly.
+
+## Campaigns with unstaked peers, lagging miners, slow chains and pruning
+
+About 130,000 seeds ran before the closing campaign, on five builds.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 5160129, 5160633 and four more | `Stall` at checkpoint 0 | A snapshot sync that never completed had no fallback. |
+| 5161085 | `Stall` of a lagging miner | A node that was behind fetched only certified blocks ([inclusion-repairs.md](inclusion-repairs.md)). |
+| 5162499 | `BusyLoop` | The first repair of that. |
+| 6622925, 6627405 | `Stall` of a lagging miner | That repair was reset whenever an unstaked peer with a lower height took a turn. |
+| 6600509, 6644861, 6653133 | `Stall` of a lagging miner | A response held only `max_epoch_blocks` headers. |
+| 5171509, 6612229, 6627181 | `Freshness` under a false lease | A syncing node was current between two proofs of its lag. |
+| 5170221, 5170253 | `Freshness` under a false lease | The checker expected the bound on a link with seconds of delay, where no certificate can arrive in time. A remote site now counts as a lag. |
+| 6603886, 6606252 and three more | The same | The checker ended a lag when it was removed, and not when its frames had arrived. |
+| 8048910, 8036916 and others | `SuspensionCap` | At the change to version 3, rule C19 took a small, wholly suspended key for a new one, and dropped it for good. |
+| 8012087 and others | `Panic` | The stake checker did not expect an injected read error. |
+| 8085213 | `Stall` | One signer had a quorum alone and a retention of 6 s. It pruned checkpoints that no other node had yet. |
