@@ -70,6 +70,10 @@ The cores are 70 to 90% busy at peak without a fault, and 90 to 97% in the 10 s 
 - **Under malice,** the last Prepare is on time and the first Commit up to 1.1 s later. The collector isolates about 25 invalid shares, which takes 0.3 s of CPU.
 - **The profile at peak is flat.** The largest items are the kernel, with a fifth of a node's time, and Ed25519, BLS and the allocator, with under a tenth each.
 
+With the relay through members, the cuts to the idle cost and the stale-proposal rule, three more runs on another machine of that type gave 8.1, 5.0 and 5.6 s, and 23.3, 24.1 and 23.7 ms/s. Those three changes were not measured apart here.
+The worst run had one height of 6.9 s with four round changes of about 1.1 s each: isolation keeps the steps, and so the timer, long. The targets of 4.5 s and 18 ms/s are missed.
+The floor is 3.5 s without any computation, and a run has only about 300 blocks at peak, so one gap of 3 s between them can set its p99. That also decided the worst `standard` run with a 20 s delay, at 6.6 s.
+
 ### Failed: trying the parent certificate's signers first
 
 While the isolation ran, the collector also verified the sum of the shares of the parent certificate's signers, which costs one pairing. On 32 cores the p99 of the malice window was 8.3 s with it and 7.2 s without (one run each).

@@ -29,3 +29,33 @@ now does that, with the same limits, and gave 9.3 s in its one run. The review a
   with no key and no client wait. Its gain was not measured alone.
 
 `crowded-machine.md` continues with 2,000 nodes on 32 cores.
+
+## Release 0.1.0: 2,000 nodes on one machine
+
+    pawl testnet run scenarios/standard.toml --output-directory run
+
+An otherwise idle machine with 32 cores and one virtual disk. All 9,334 deposits were credited. CPU is that of the median node.
+
+| Window | Wait: p50; p99 | Pivot wait, p99 | CPU of a signer; of another node |
+|---|---|---|---|
+| Off peak | 2.1; 4.0 s | 1.5 s | 23.2; 7.6 ms/s |
+| Peak | 2.8; 5.3 s | 1.9 s | 25.5; 12.0 ms/s |
+| Whole run | 2.7; 5.2 s | 4.6 s | 17.7; 6.6 ms/s |
+
+Those medians add up to 28 of the 32 cores at peak. The peak also needs much of the disk's bandwidth, so the result depends on what else the host runs. The scenario exits 1 for its three missed targets.
+
+A shorter run compares commits. Its 20 s delay makes the peak's deposits final during the peak, which is harder:
+
+    pawl testnet run scenarios/standard.toml --output-directory run --start-at $(( $(date +%s) + 70 )) --set 'chain.confirmation_delay="20s"' \
+      --set 'duration="150s"' --set 'traffic.duration="100s"' --set 'traffic.peak={start="60s",end="100s",factor=10}' \
+      --set 'windows.off_peak={start="22s",end="38s"}' --set 'windows.peak={start="60s",end="100s"}'
+
+Three runs with random seeds, alternating with the `baseline` tag, whose runner gives all nodes equal priority. Median, and range in parentheses.
+
+| Measure | `baseline` | 0.1.0 |
+|---|---|---|
+| Off peak: wait, p99 | 3.8 s (3.5 to 8.1) | 3.5 s (2.8 to 3.6) |
+| Peak: wait, p50 | 13.1 s (11.8 to 16.4) | 3.4 s (3.1 to 3.5) |
+| Peak: wait, p99 | 22.2 s (21.6 to 23.3) | 5.7 s (5.2 to 5.8) |
+| Peak: pivot wait, p99 | 21.2 s (20.0 to 21.7) | 3.6 s (3.4 to 3.7) |
+| CPU of a node that does not sign: off peak; at peak | 10.2; 13.9 ms/s | 7.8; 12.0 ms/s |

@@ -13,6 +13,7 @@ Times are in seconds, from the first submission. The stages add up to the wait b
 
 import bisect
 import json
+import signal
 import sys
 from collections import defaultdict
 from pathlib import Path
@@ -109,6 +110,7 @@ def format_stages(waits: list[Wait]) -> str:
 
 
 def main() -> None:
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     if len(sys.argv) < 2:
         sys.exit(__doc__)
     history = History(sys.argv[1:])
