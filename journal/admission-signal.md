@@ -97,6 +97,8 @@ Two machines ran every rate, two runs at a time, before the four rules were rest
 
 The two floods keep at least 89% of the best median, and the worst single run 63%. In 5 of their 16 runs a deposit waited more than 10 s. One run at 3,000 had a gap of 12.6 s between checkpoints.
 
+Senders that follow the hints (`overload-rate`, six alternating runs on three machines) got 1,220 to 1,680 a second from 43bdc43, and get 1,100 to 2,060 now. The median of the longest gap between checkpoints rose from 2.9 to 5.3 s.
+
 ## A refused client tries other nodes
 
 The signal is local, so one saturated machine refuses transfers that the others have room for. In `peak-attack` on 13 machines, the load generator retried at the refusing node, and the busiest sender's nonces were accepted up to 60 s late.
