@@ -148,7 +148,8 @@ None has the later changes to admission and to the idle cost.
 | `shallow-fork`, busy | B | 6 | 287 s | Saturated from the reorg until the traffic ended |
 
 **`split-votes`.** The mean wait for the next pivot block rose from about 0.9 s in other scenarios to 3.0 s, and the signers held 12 tips where 0.2.0 had 7. The scenario delays every block that a signer receives.
-The likely cause is that blocks now reach the other miners through members, and so through that delay. No run has compared the two relays alone, and no fix was tried.
+Blocks now reach the other miners through members, so that delay looked like the cause. That was a guess. In the simulator, with signers 0 to 5 s late, flooding gives a p99 of 7.3 s and the relay through members 7.9 s,
+so the relay explains only a small part there. 870a6be lowers it to 7.6 s. The full size was not run again, and the rest of the cause is unknown.
 
 ### `peak-attack`, 13 machines
 
@@ -158,6 +159,7 @@ The floor is the wait for the next pivot block, whose p99 was 8.2 s at 0.6 publi
 |---|---|---|---|
 | B | 8.2 s | 57 s | 15,136 |
 | C: blocks and the backlog limit follow the measured block interval, up to 5 s | 8.6 s | 67 s | 10,839 |
+| The later admission rules, and a load generator that tries two other nodes at once (not measured apart) | 4.9 s | 11.9 s | 10,907 |
 
 - **Wrong guess:** a block takes the capacity of one nominal interval, so with 70% of the blocks withheld the miners would take less than the load. The change gained nothing and was dropped.
 - The order of the history's submissions showed the cause. The busiest sender's transfers were accepted up to 60 s late, and the longest gaps ended at entry nodes of one machine.
