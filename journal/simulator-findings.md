@@ -87,3 +87,14 @@ About 130,000 seeds ran before the closing campaign, on five builds.
 | 8048910, 8036916 and others | `SuspensionCap` | At the change to version 3, rule C19 took a small, wholly suspended key for a new one, and dropped it for good. |
 | 8012087 and others | `Panic` | The stake checker did not expect an injected read error. |
 | 8085213 | `Stall` | One signer had a quorum alone and a retention of 6 s. It pruned checkpoints that no other node had yet. |
+
+## The closing campaign of release 0.3.0
+
+Seeds 9,000,000 to 9,099,999 ran on the product code of 25f6ee1, in a release build. A debug build can take another course, because its assertions read the store. Later commits have had no campaign.
+
+| Seeds | Failure | Cause | State |
+|---|---|---|---|
+| 9000333, 9023101, 9040225 | `UnsyncedVote` | A signer with an old guard repeated an earlier Prepare, and the check exempted only the last. The first seed was traced. | All three pass with the corrected check. |
+| 9079066 | `Stall` | A signer with a quorum of its own required its own block, and its disk was replaced before anyone had fetched it. The bound on lost disks omitted the final checkpoint's required block. | The bound is corrected. |
+| 9004393 | `Stall` | As 8085213: every node that had the checkpoints pruned them. | Open in the simulator |
+| 9078261 | `Freshness` | A node that waited for a snapshot's manifest stayed current at checkpoint 0 for 5.7 s under a false lease. | Open |
