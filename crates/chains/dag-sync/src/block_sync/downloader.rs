@@ -338,7 +338,6 @@ impl Downloader {
                 let Mirror { dag, ledger, mempool, verifier, .. } = mirror;
                 let result = match mempool.prepare_body(dag, ledger, block.transactions.clone()) {
                     Ok(known) if known.estimate_cost().is_zero() => verifier.verify_body(known),
-                    Ok(_) if self.is_verifying(&hash) => return Ok(Progress::Deferred),
                     Ok(unverified) => {
                         received.blocks.push_front((hash, block));
                         return Ok(Progress::Unverified(received, unverified));
@@ -419,10 +418,11 @@ impl Downloader {
             return Ok(Progress::Continue(request));
         };
         let is_trusted = context.peers.is_trusted(connection);
-        if self.is_verifying(first_hash)
-            || (self.is_body_awaited(context.now, is_trusted, first_hash)
-                && !has_new_body
-                && !offers.is_overdue(context.now, connection))
+        // A verification may store nothing: an earlier body can be invalid, or its link can close.
+        if (self.is_verifying(first_hash)
+            || self.is_body_awaited(context.now, is_trusted, first_hash))
+            && !has_new_body
+            && !offers.is_overdue(context.now, connection)
         {
             return Ok(Progress::Deferred);
         }

@@ -9,9 +9,12 @@ use crate::{network::*, raw_peers::*};
 
 const MINER: usize = 1;
 
-/// Node 0 signs, and node 1 mines. The round trip is 100 ms, and the delay holds 60 blocks.
 pub fn create_network() -> Network {
-    let mut network = Network::with_fake_signatures();
+    add_signer_and_miner(Network::with_fake_signatures())
+}
+
+/// Node 0 signs, and node 1 mines. The round trip is 100 ms, and the delay holds 60 blocks.
+pub fn add_signer_and_miner(mut network: Network) -> Network {
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 30_000);
     network.link_delay = Duration::from_millis(50);

@@ -1,6 +1,6 @@
 //! Inbound connections whose messages a test writes and reads itself.
 
-use std::{mem, net::SocketAddr};
+use std::{mem, net::SocketAddr, time::Duration};
 
 use pawl_certificate::hash_value;
 use pawl_chain::Block;
@@ -117,4 +117,25 @@ pub fn publish_epoch(network: &mut Network, link: RawLink, epoch: &[Block]) {
         }
     }
     panic!("node {} has not stored the block within 1 s", link.node_index);
+}
+
+/// Measures the longest time in which node 0 gets no new certificate.
+pub struct StallTimer {
+    height: u64,
+    certified_at: Duration,
+    pub longest_stall: Duration,
+}
+
+impl StallTimer {
+    pub fn new(network: &Network) -> Self {
+        Self { height: 0, certified_at: network.now, longest_stall: Duration::ZERO }
+    }
+
+    pub fn sample_height(&mut self, network: &Network) {
+        let height = network.engines[0].get_certificates().get_newest().height;
+        if height > self.height {
+            (self.height, self.certified_at) = (height, network.now);
+        }
+        self.longest_stall = self.longest_stall.max(network.now - self.certified_at);
+    }
 }
