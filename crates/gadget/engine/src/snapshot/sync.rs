@@ -323,6 +323,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         self.store_history(&page.handoffs)?;
         if let Some(manifest) = page.manifest.filter(|it| it.get_height() > self.manifest_height) {
             self.start_download(manifest)?;
+            self.fetches.keep_turn(connection);
         } else if page.handoffs.is_empty() {
             self.fetches.record_failure(context.now, connection);
             return Ok(());
@@ -370,6 +371,9 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 self.progress_at = Some(context.now);
                 context.persistence.request_sync();
             }
+        }
+        if batch.writes.len() == hashes.len() {
+            self.fetches.keep_turn(connection);
         }
         self.store.write(batch)
     }

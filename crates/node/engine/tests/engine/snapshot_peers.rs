@@ -1,8 +1,9 @@
 //! An unstaked peer must not keep a new node from starting from a snapshot (rules N3 and N4).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use pawl_chain::Block;
+use pawl_certificate::{Address, Amount, hash_value};
+use pawl_chain::{Block, GenesisAccount};
 use pawl_engine::*;
 
 use crate::{network::*, raw_peers::*};
@@ -71,4 +72,66 @@ fn first_checkpoint_does_not_end_snapshot_sync_with_a_long_retention() {
 #[test]
 fn false_lease_does_not_end_snapshot_sync() {
     expect_new_node_to_sync(EarlyMessages::FirstCheckpointAndLease, Duration::from_secs(86_400));
+}
+
+/// Returns the time in which a new node syncs from a snapshot with 24 chunks of accounts, within 600 s.
+/// Each of `member_count` members claims the height of node 0, and refuses each request after 1.9 s.
+fn measure_snapshot_sync_beside_members(member_count: usize) -> Option<Duration> {
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(100);
+    network.genesis.stakes[0].amount = Amount(201_000_000);
+    let parameters = &mut network.genesis.parameters;
+    (parameters.term_length, parameters.reference_depth) = (128, 16);
+    parameters.is_test_network = true;
+    network.genesis.accounts.extend((0..24 * 4096).map(|index: u32| GenesisAccount {
+        address: Address(hash_value("test", &index).0),
+        balance: Amount(1),
+    }));
+    let set_retention = |config: &mut EngineConfig| config.retention = Some(Duration::from_secs(1));
+    network.add_node(set_retention);
+    while network.get_status(0).first_retained_height < 2 {
+        assert!(network.now < Duration::from_secs(3600), "node 0 has not pruned within 3,600 s");
+        network.run_for(10.0);
+    }
+    network.link_delay = Duration::from_millis(50);
+    network.add_node(set_retention);
+    let mut peers = RawPeers::new(&mut network);
+    peers.hello.status.checkpoint_height = network.get_status(0).checkpoint_height;
+    let links =
+        Vec::from_iter((1..=member_count).map(|it| peers.open_link(&mut network, 1, Some(it))));
+    let (start, mut refusals) = (network.now, VecDeque::new());
+    for step_index in 0..6000 {
+        if step_index % 20 == 0 {
+            let checkpoint_height = network.get_status(0).checkpoint_height;
+            let status =
+                LinkMessage::Status(PeerStatus { checkpoint_height, ..peers.hello.status });
+            links.iter().for_each(|link| link.send_message(&mut network, status.clone()));
+        }
+        for (link, message) in collect_messages(&mut network, 0.1) {
+            if let Message::Snapshot(SnapshotMessage::Request { id, .. }) = message {
+                refusals.push_back((step_index + 18, link, id));
+            }
+        }
+        while let Some((_, link, id)) = refusals.pop_front_if(|it| it.0 <= step_index) {
+            let message =
+                SnapshotMessage::Response { id, response: SnapshotResponse::Unavailable.into() };
+            link.send_message(&mut network, Message::Snapshot(message));
+        }
+        if network.events.drain(..).any(|it| matches!(it, (1, Event::SnapshotInstalled { .. }))) {
+            return Some(network.now - start);
+        }
+    }
+    None
+}
+
+#[test]
+fn new_node_installs_a_snapshot_beside_7_members_that_refuse_slowly() {
+    let time = measure_snapshot_sync_beside_members(7);
+    assert!(time.is_some_and(|it| it < Duration::from_secs(60)), "installed after {time:?}");
+}
+
+#[test]
+fn new_node_installs_a_snapshot_beside_99_members_that_refuse_slowly() {
+    let time = measure_snapshot_sync_beside_members(99);
+    assert!(time.is_some_and(|it| it < Duration::from_secs(60)), "installed after {time:?}");
 }
