@@ -131,7 +131,7 @@ struct OfferHistory {
     refused_blocks: VecDeque<Hash>,
     /// No offer is fetched before this time, after the peer made this node fetch dead blocks.
     fetchable_at: Duration,
-    /// Since when the peer has had no turn. `None` once this node has stored all of its offers.
+    /// Since when the peer has had no overdue turn. `None` once this node has stored all of its offers.
     waiting_since: Option<Duration>,
 }
 
@@ -220,10 +220,11 @@ impl OfferTable {
         waiting_since.is_some_and(|since| now >= since + MAX_DEFERRAL)
     }
 
-    /// Records that `connection` is asked for bodies or transactions.
+    /// Records that `connection` is asked for bodies or transactions. That ends only an overdue wait, or
+    /// the small blocks that an attacker sends through this peer would defer its other offers forever.
     pub fn record_turn(&mut self, now: Duration, connection: ConnectionId) {
-        if let Some(history) = self.histories.get_mut(&connection) {
-            history.waiting_since = history.waiting_since.map(|_| now);
+        if self.is_overdue(now, connection) {
+            self.histories.entry(connection).or_default().waiting_since = Some(now);
         }
     }
 

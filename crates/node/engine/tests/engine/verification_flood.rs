@@ -17,6 +17,8 @@ enum Decoy {
     InvalidAndValidBlock,
     /// The valid block. The link closes before the verdict.
     ValidBlock,
+    /// As `InvalidAndValidBlock`. Every 3 s, the attacker also gives the miner a child of the checkpoint.
+    InvalidAndValidBlockWithLeaves,
 }
 
 /// Node 0 signs, and node 1 mines. A verification on node 0 takes 30 ms. Finality must never pause for
@@ -35,15 +37,16 @@ fn expect_finality_beside_verifications(decoy: Decoy, is_miner_member: bool) {
     let tip = network.engines[0].get_dag().get_tip();
     // No mempool admits a transfer of this account, which has no balance.
     let sender = AccountKey::derive_test_key(50);
-    let create_child = |chain_id: Hash, nonce| {
+    let chain_id = network.genesis.compute_chain_id();
+    let create_child = |parent, chain_id: Hash, nonce| {
         let (recipient, memo) = (sender.get_address(), String::new());
         let action = Action::Transfer { recipient, amount: Amount(1), memo };
-        create_block(tip, &[], vec![sender.sign_transaction(&chain_id, nonce, action)])
+        create_block(parent, &[], vec![sender.sign_transaction(&chain_id, nonce, action)])
     };
-    let valid_block = create_child(network.genesis.compute_chain_id(), 0);
+    let valid_block = create_child(tip, chain_id, 0);
     let offers = [1, 2].map(|index| {
         let mut epoch = Vec::new();
-        epoch.extend((decoy != Decoy::ValidBlock).then(|| create_child(Hash::ZERO, index)));
+        epoch.extend((decoy != Decoy::ValidBlock).then(|| create_child(tip, Hash::ZERO, index)));
         epoch.extend((decoy != Decoy::InvalidBlock).then(|| valid_block.clone()));
         let mut references = Vec::from_iter(epoch.iter().map(|it| get_block_id(it).hash));
         references.sort();
@@ -55,9 +58,15 @@ fn expect_finality_beside_verifications(decoy: Decoy, is_miner_member: bool) {
 
     network.engines[0].defer_jobs(|job| matches!(job, Job::Verify(_)));
     let (mut stall_timer, mut links) = (StallTimer::new(&network), VecDeque::new());
-    let mut held_responses = Vec::<(RawLink, DagMessage)>::new();
+    let (mut held_responses, mut leaves) = (Vec::<(RawLink, DagMessage)>::new(), Vec::new());
     for (step_index, (orphan, epoch)) in offers.iter().cycle().take(6000).enumerate() {
         network.drops_frames = step_index < 5;
+        if decoy == Decoy::InvalidAndValidBlockWithLeaves && step_index % 100 == 99 {
+            let parent = network.engines[0].get_dag().get_checkpoint();
+            let leaf = create_child(parent, chain_id, step_index as u64);
+            miner_link.send_message(&mut network, create_announcement(&leaf));
+            leaves = vec![leaf];
+        }
         // The previous link's response starts the next verification, and the new link's is held.
         for (link, message) in mem::take(&mut held_responses) {
             link.send_message(&mut network, message);
@@ -67,7 +76,7 @@ fn expect_finality_beside_verifications(decoy: Decoy, is_miner_member: bool) {
         for round_index in 0..4 {
             for (link, message) in collect_messages(&mut network, 0.0) {
                 let Message::Chain(DagMessage::Request { id, request }) = message else { continue };
-                let Some((_, epoch)) = links.iter().find(|it| it.0 == link) else { continue };
+                let epoch = links.iter().find(|it| it.0 == link).map_or(&leaves, |it| it.1);
                 let is_held = link == new_link
                     && matches!(request, Request::Epochs { .. }) == (decoy == Decoy::ValidBlock);
                 let message =
@@ -111,4 +120,10 @@ fn invalid_bodies_before_a_valid_block_do_not_defer_a_member() {
 #[test]
 fn links_that_close_before_the_verdict_on_a_valid_block_do_not_defer_a_member() {
     expect_finality_beside_verifications(Decoy::ValidBlock, true);
+}
+
+/// A request for a leaf's transactions must not restart the wait after which the miner is asked for bodies.
+#[test]
+fn leaves_that_a_member_relays_do_not_defer_its_other_offers() {
+    expect_finality_beside_verifications(Decoy::InvalidAndValidBlockWithLeaves, true);
 }
