@@ -25,7 +25,8 @@ P14 and N3 confirm the third review's items on rules S4 and N4. The terms of N3 
 **P10, P11.** A block that any download held in the stage of verification deferred every other download of it, on trusted links too, without a time limit. A received body of that block was discarded.
 Such a verification stores nothing if an earlier body is invalid or its link closes. The limit of 10 s in S7 now covers it, and a received body is kept.
 
-**P12.** Each request for bodies or transactions restarted a link's 10 s, whichever offer it served. Now only a request to an overdue link does.
+**P12.** Each request for bodies or transactions restarted a link's 10 s, whichever offer it served. A request for a block more than 32 heights below another of the link's offers now does so only if the link is overdue.
+A first attempt applied that to every request. The simulator's overload test then failed with 2.06 blocks per transfer, where its limit is 2.0. That figure varies across the limit between seeds, so one run does not show a cost.
 
 **N3.** An honest peer got one request per round of all members. A peer that delivers a new manifest or all requested chunks now keeps its turn.
 

@@ -75,7 +75,7 @@ impl Downloader {
         stage: Stage,
     ) -> StoreResult<()> {
         self.downloads.start_fetch(context, source.0);
-        offers.record_turn(context.now, source.0);
+        offers.record_turn(context.now, source.0, source.1);
         self.apply_progress(context, mirror, offers, source, Progress::Partial(stage))
     }
 
@@ -426,7 +426,7 @@ impl Downloader {
         {
             return Ok(Progress::Deferred);
         }
-        offers.record_turn(context.now, connection);
+        offers.record_turn(context.now, connection, target);
         let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
         let hashes = Vec::from_iter(with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash));
         let request = if mirror.transaction_rate.was_recently_high() && !headers.has_wrong_short_ids

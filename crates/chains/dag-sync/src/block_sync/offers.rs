@@ -16,6 +16,7 @@ use pawl_peers::{ConnectionId, list_evictable_links};
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
 
+use super::download::{OVERLAP_HEIGHT_RANGE, Target};
 use crate::{Announcement, Context, DagMessage, Mirror, peer_error::PeerError};
 
 /// Per peer. An offer that is dropped is found again in the past of a later one. Those that arrive
@@ -131,7 +132,7 @@ struct OfferHistory {
     refused_blocks: VecDeque<Hash>,
     /// No offer is fetched before this time, after the peer made this node fetch dead blocks.
     fetchable_at: Duration,
-    /// Since when the peer has had no overdue turn. `None` once this node has stored all of its offers.
+    /// Since when the peer has had no turn. `None` once this node has stored all of its offers.
     waiting_since: Option<Duration>,
 }
 
@@ -220,11 +221,16 @@ impl OfferTable {
         waiting_since.is_some_and(|since| now >= since + MAX_DEFERRAL)
     }
 
-    /// Records that `connection` is asked for bodies or transactions. That ends only an overdue wait, or
-    /// the small blocks that an attacker sends through this peer would defer its other offers forever.
-    pub fn record_turn(&mut self, now: Duration, connection: ConnectionId) {
-        if self.is_overdue(now, connection) {
-            self.histories.entry(connection).or_default().waiting_since = Some(now);
+    /// Records that `connection` is asked for bodies or transactions. A `target` far below another of its
+    /// offers restarts only an overdue wait, or an attacker's leaves could defer that offer forever.
+    pub fn record_turn(&mut self, now: Duration, connection: ConnectionId, target: Target) {
+        let mut offers = self.queues.get(&connection).into_iter().flatten();
+        let has_higher_offer = matches!(target, Target::Offered(block)
+            if offers.any(|it| it.block.height.saturating_sub(block.height) > OVERLAP_HEIGHT_RANGE));
+        if (!has_higher_offer || self.is_overdue(now, connection))
+            && let Some(history) = self.histories.get_mut(&connection)
+        {
+            history.waiting_since = history.waiting_since.map(|_| now);
         }
     }
 
