@@ -63,7 +63,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Finality pauses if the largest member that {{ $labels.instance }} reaches stops. Bring members back, or spread the stake."
+          summary: "Finality pauses if the largest member that {{ $labels.instance }} sees voting stops. Bring members back, or spread the stake."
 
       - alert: PawlSignerNotSigning
         expr: pawl_signer_seats > 0 and pawl_checkpoint_height - pawl_signer_last_signed_height > 60

@@ -100,8 +100,8 @@ pub struct SignerStatus {
     /// Whether the members that have signed recently, on links that are still open, are a quorum without it.
     #[serde(default)]
     pub can_stop: bool,
-    /// How many of the reachable members can fail, largest first, before the rest are no quorum.
-    /// Null if they are none now, or if this signer has no seat and so no links to them.
+    /// How many of the members that have signed recently can fail, largest first, before the rest are no quorum.
+    /// Null if they are none now, in a pause, or if this signer has no seat and so no links to them.
     pub tolerated_failure_count: Option<usize>,
     pub round: u32,
     pub last_signed_height: u64,

@@ -52,9 +52,10 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         };
         if let Some(signer) = &mut signer {
             // In a pause, no certificate shows who still votes.
-            signer.can_stop = signer.seats == 0
-                || signer.state == SignerState::Standby
-                || signer.can_stop && finality != FinalityState::Paused;
+            if finality == FinalityState::Paused {
+                (signer.can_stop, signer.tolerated_failure_count) = (false, None);
+            }
+            signer.can_stop |= signer.seats == 0 || signer.state == SignerState::Standby;
         }
         if let Some(history_reason) = &self.history_reason
             && (is_partitioned || finality == FinalityState::Syncing)
@@ -200,7 +201,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
                 stall.as_secs()
             );
             if let Some(signer) = signer.filter(|signer| signer.seats > 0) {
-                reason += &format!("; this signer reaches {} seats", signer.reachable_seats);
+                reason += &format!("; this signer has links to {} seats", signer.reachable_seats);
                 reason.extend(signer.reason.iter().map(|detail| format!("; {detail}")));
             }
             return (FinalityState::Paused, reason);
@@ -250,10 +251,13 @@ fn create_signer_status<M: BorshSerialize + Clone>(
     let reachable_seats = members.iter().filter(|it| is_reachable(it)).map(|it| it.seats).sum();
     let seats =
         committee.find_member(&public_key).map_or(0, |index| members[usize::from(index)].seats);
-    let voting_others = members.iter().filter(|it| {
-        it.public_key != public_key && voting_members.is_voting(context, &it.public_key)
-    });
+    let is_voting = |member: &Member| match member.public_key == public_key {
+        true => matches!(status.state, VoterState::Active | VoterState::Standby),
+        false => voting_members.is_voting(context, &member.public_key),
+    };
+    let voting_others = members.iter().filter(|it| it.public_key != public_key && is_voting(it));
     let other_seats: Seats = voting_others.map(|it| it.seats).sum();
+    let tolerated_failure_count = committee.count_tolerated_failures(is_voting);
     SignerStatus {
         public_key,
         state: match status.state {
@@ -268,9 +272,7 @@ fn create_signer_status<M: BorshSerialize + Clone>(
         seats,
         reachable_seats,
         can_stop: other_seats >= committee.get_quorum(),
-        tolerated_failure_count: committee
-            .count_tolerated_failures(is_reachable)
-            .filter(|_| seats > 0),
+        tolerated_failure_count: tolerated_failure_count.filter(|_| seats > 0),
         round: status.round,
         last_signed_height: status.last_signed_height,
     }

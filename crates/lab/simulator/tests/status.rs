@@ -72,6 +72,7 @@ fn linked_member_that_does_not_vote_lets_no_other_stop() {
         simulation.run_for(Duration::from_secs(if is_restarted { 3 } else { 20 }));
         let signer = get_status(&mut simulation, 0).signer.unwrap();
         assert_eq!((signer.can_stop, signer.reachable_seats), (false, 300));
+        assert_eq!(signer.tolerated_failure_count, Some(0));
         simulation.set_frame_filter(None);
         assert!(simulation.wait_until(TIMEOUT, can_stop));
     }

@@ -97,7 +97,7 @@ fn add_signer_status(registry: &mut Registry, signer: &SignerStatus) {
         ("signer_last_signed_height", "Newest checkpoint signed", signer.last_signed_height),
         (
             "signer_can_stop",
-            "1 if the linked members are a quorum without this one",
+            "1 if the voting members are a quorum without this one",
             signer.can_stop.into(),
         ),
     ] {
@@ -107,7 +107,7 @@ fn add_signer_status(registry: &mut Registry, signer: &SignerStatus) {
         add_gauge(
             registry,
             "signer_tolerated_failures",
-            "Reachable members that can fail",
+            "Voting members that can fail",
             count as f64,
         );
     }
