@@ -137,6 +137,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
             result.with_context(|| genesis_file.display().to_string())?;
             check_genesis_time(genesis.version, genesis.time_ms).context("time_ms")?;
+            // Nodes check only the ranges of an earlier version, whose chain may already run.
+            genesis.parameters.validate(genesis.version).context(
+                "launch no network from this genesis; a running one needs `pawl change`",
+            )?;
             genesis
         }
     };

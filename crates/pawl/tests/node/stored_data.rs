@@ -336,3 +336,12 @@ fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records(
     fixture.run_pawl("key renew-guard recovery/genesis.json");
     assert_eq!(fixture.start_node().wait_for_checkpoint(2).chain_id.to_string(), chain_id.trim());
 }
+
+#[test]
+fn genesis_check_refuses_a_version_2_genesis_that_ends_its_chain() {
+    let fixture = extract_archive(SECOND_ARCHIVE_PATH);
+    let mut genesis: Value = serde_json::from_str(&fixture.read_file("genesis.json")).unwrap();
+    genesis["parameters"]["stake"]["trusting_period_ms"] = 30.into();
+    fixture.write_file("genesis.json", &genesis.to_string());
+    fixture.expect_failure("genesis check", "stake.trusting_period_ms: 30ms is below the minimum");
+}
