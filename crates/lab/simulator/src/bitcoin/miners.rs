@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use bitcoin::Transaction;
 use pawl_bitcoin::{BitcoinMessage, NodeRole, RawBlock};
 use pawl_bitcoin_model::{BlockBuilder, EXTENSION_MARKER};
 use pawl_certificate::{BlockId, Hash};
@@ -61,6 +62,34 @@ impl BitcoinSimulation {
     pub fn push_block(&mut self, parent: BlockId, is_valid: bool) -> BlockId {
         let builder = self.start_block(parent);
         let builder = if is_valid { builder } else { builder.with_excessive_reward() };
+        self.push_mined_block(builder, is_valid)
+    }
+
+    /// As [`Self::push_block`], with `transactions`. `is_valid` states whether a node would connect it.
+    pub fn push_transactions(
+        &mut self,
+        parent: BlockId,
+        transactions: Vec<Transaction>,
+        is_valid: bool,
+    ) -> BlockId {
+        let builder = BlockBuilder { transactions, ..self.start_block(parent) };
+        self.push_mined_block(builder, is_valid)
+    }
+
+    /// Mines a valid child of `parent` on the node of `machine`. Unlike a pushed block, it may have any size.
+    pub fn submit_block(
+        &mut self,
+        machine: usize,
+        parent: BlockId,
+        transactions: Vec<Transaction>,
+    ) -> BlockId {
+        let builder = BlockBuilder { transactions, ..self.start_block(parent) };
+        let (id, block) = self.finish_block(builder, true);
+        self.call_node(machine, NodeRole::Enforcing, |node| node.submit_block(&block));
+        id
+    }
+
+    fn push_mined_block(&mut self, builder: BlockBuilder, is_valid: bool) -> BlockId {
         let (id, block) = self.finish_block(builder, is_valid);
         for machine in 0..self.machines.len() {
             self.inject_message(

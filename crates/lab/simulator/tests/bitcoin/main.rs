@@ -2,6 +2,7 @@
 
 mod chain;
 mod defense;
+mod exclusion;
 mod faults;
 mod peers;
 mod stake;
