@@ -23,6 +23,10 @@ filler_transaction_count = 1
 
 /// Runs one member of a pool, whose clock starts at `origin` and whose timers fire `lag` late.
 fn run_pool_member(seed_byte: u8, origin: Duration, lag: Duration) -> Release {
+    run_attack(POOL_CONFIG, seed_byte, origin, lag)
+}
+
+fn run_attack(config_text: &str, seed_byte: u8, origin: Duration, lag: Duration) -> Release {
     let (owner, parameters) = (AccountKey::derive_test_key(0).get_address(), Parameters::default());
     let registration = create_registration(&FakeSecretKey::from_index(0), &owner);
     let stakes = vec![GenesisStake { owner, amount: parameters.minimum_stake, registration }];
@@ -42,7 +46,7 @@ fn run_pool_member(seed_byte: u8, origin: Duration, lag: Duration) -> Release {
     let engine = Engine::open(engine_config, &genesis, &resources, origin).unwrap();
 
     let (config, setup) =
-        (toml::from_str(POOL_CONFIG).unwrap(), Setup { origin, random_seed: [seed_byte; 32] });
+        (toml::from_str(config_text).unwrap(), Setup { origin, random_seed: [seed_byte; 32] });
     let hash_rate = 2.0 * genesis.parameters.difficulty as f64;
     let mut miner = MaliciousMiner::new(engine, &genesis, config, hash_rate, setup);
     loop {
@@ -64,6 +68,15 @@ fn pool_members_with_one_seed_derive_the_same_fork() {
     assert!((10 + 70..10 + 150).contains(&release.block_count), "{release:?}");
     assert_eq!(run_pool_member(1, Duration::from_secs(1000), Duration::from_millis(900)), release);
     assert_ne!(run_pool_member(2, Duration::ZERO, Duration::from_millis(1)).tip, release.tip);
+}
+
+#[test]
+fn rented_hash_rate_adds_to_the_fork() {
+    let config_text =
+        format!("rented_hash_rate = {}{POOL_CONFIG}", 8 * Parameters::DEFAULT.difficulty);
+    let release = run_attack(&config_text, 1, Duration::ZERO, Duration::from_millis(1));
+    // 550 blocks are expected, with a standard deviation of 23.
+    assert!((10 + 460..10 + 640).contains(&release.block_count), "{release:?}");
 }
 
 #[test]

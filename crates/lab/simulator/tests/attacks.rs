@@ -341,6 +341,35 @@ fn member_that_sends_bad_shares_is_ignored_and_causes_no_redial() {
 }
 
 #[test]
+fn colluders_sign_one_private_checkpoint_that_never_becomes_final() {
+    let behaviors = vec![Behavior::PrivateBranch];
+    let role = Role::MaliciousSigner(SignerConfig { start: Duration::ZERO, end: None, behaviors });
+    let mut config = Config::with_equal_signers(1, Duration::from_secs(3));
+    config.nodes = vec![NodeConfig::create_signer(67, 0.6); 3];
+    config.nodes.extend(vec![NodeConfig { role, ..NodeConfig::create_signer(33, 0.0) }; 3]);
+    let mut simulation = Simulation::new(config);
+    let (vote_sender, votes) = std::sync::mpsc::channel();
+    simulation.set_frame_filter(Some(Box::new(move |_, sender, _, message| {
+        if let pawl_engine::Message::Voter(message) = message
+            && let pawl_agreement::VoterMessage::Sign { vote, .. } = &**message
+        {
+            vote_sender.send((vote.checkpoint.pivot_hash, sender)).unwrap();
+        }
+        Some(Duration::ZERO)
+    })));
+    simulation.run_for(Duration::from_secs(30));
+    let status = simulation.get_engine(0).unwrap().create_status().unwrap();
+    // The checkers require that a miner has published each final pivot block.
+    assert_no_failure(&simulation.finish(), "private branch");
+    let mut signers = std::collections::BTreeMap::<_, BTreeSet<_>>::new();
+    for (pivot_hash, sender) in votes.try_iter() {
+        signers.entry(pivot_hash).or_default().insert(sender);
+    }
+    let private_count = signers.values().filter(|it| it.iter().eq(&[3, 4, 5])).count();
+    assert!(status.checkpoint_height >= 10 && private_count >= 10, "{signers:?}");
+}
+
+#[test]
 fn member_that_signs_two_checkpoints_forfeits_its_stake() {
     let behaviors = vec![Behavior::EquivocatingVoter];
     let role = Role::MaliciousSigner(SignerConfig { start: Duration::ZERO, end: None, behaviors });

@@ -46,6 +46,7 @@ define_scenario_tests!(
     censor,
     outscore,
     signer_faults,
+    targeted_attacks,
     restart_then_malice,
     rolling_restart,
     signer_move,
@@ -176,6 +177,12 @@ fn invalid_scenario_is_refused_with_its_field() {
         ("consumer.group = 'bank'", "consumer.group: there is no group \"bank\""),
         ("expectations.block_count.max = inf", "the bound inf is not finite"),
         ("traffic.duration = '44s'", "cannot be final within the duration"),
+        ("chain.max_block_transaction_bytes = 1", "limits.max_block_transaction_bytes"),
+        ("chain.account_count = 1_000_000_000_000", "10 nodes need about"),
+        (
+            "faults.a = { start = '1s', target = { seats = 50 }, action = { kind = 'misbehave', behaviors = ['silent'], toward = { groups = ['relays'] } } }",
+            "toward must be groups of signers",
+        ),
         (
             "faults.a = { start = '1s', target = { seats = 7 }, action = { kind = 'kill' } }",
             "faults.a: target: found no nodes with exactly 7 seats",

@@ -16,13 +16,22 @@ pub struct MinerConfig {
     /// Whether the hash rate mines honestly before `start` and after the attack.
     #[serde(default)]
     pub mines_honestly_when_idle: bool,
+    /// Hashes per second that the miner has only while it attacks, in addition to its own.
+    #[serde(default)]
+    pub rented_hash_rate: f64,
     pub strategy: Strategy,
 }
 
 impl MinerConfig {
     /// Returns an attack that starts at the origin and never ends.
     pub fn new(strategy: Strategy) -> Self {
-        Self { start: Duration::ZERO, end: None, mines_honestly_when_idle: false, strategy }
+        Self {
+            start: Duration::ZERO,
+            end: None,
+            mines_honestly_when_idle: false,
+            rented_hash_rate: 0.0,
+            strategy,
+        }
     }
 }
 
@@ -163,6 +172,8 @@ pub struct PrivateForkConfig {
     /// Subtracted from each block's timestamp.
     #[serde(with = "humantime_serde")]
     pub backdate: Duration,
+    /// Each announcement of the fork goes to this many peers, drawn at random; by default to all.
+    pub announced_peer_count: Option<usize>,
     /// How often a released fork is announced again.
     pub replay_count: u32,
     #[serde(with = "humantime_serde")]

@@ -61,7 +61,7 @@ pub(super) struct Context {
     pub chain_id: Hash,
     pub parameters: Parameters,
     pub delay: Duration,
-    /// The miner's blocks per second.
+    /// The miner's blocks per second in the current attack.
     pub block_rate: f64,
     pub origin: Duration,
     pub now: Duration,
@@ -70,6 +70,7 @@ pub(super) struct Context {
     pub own_blocks: HashMap<Hash, OwnBlock>,
     pub private_transactions: Vec<Transaction>,
     pub sends_dead_headers: bool,
+    pub announced_peer_count: Option<usize>,
     /// The connections on which a `Hello` has arrived.
     pub peers: BTreeSet<ConnectionId>,
     pub eclipse: Eclipse,
@@ -83,25 +84,20 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(
-        engine: Engine,
-        genesis: &Genesis,
-        hash_rate: f64,
-        origin: Duration,
-        miner_tag: u32,
-    ) -> Self {
+    pub fn new(engine: Engine, genesis: &Genesis, origin: Duration, miner_tag: u32) -> Self {
         Self {
             engine,
             chain_id: genesis.compute_chain_id(),
             parameters: genesis.parameters,
             delay: genesis.parameters.get_confirmation_delay(),
-            block_rate: hash_rate / genesis.parameters.difficulty as f64,
+            block_rate: 0.0,
             origin,
             now: Duration::ZERO,
             mining_time: Duration::ZERO,
             own_blocks: HashMap::new(),
             private_transactions: Vec::new(),
             sends_dead_headers: false,
+            announced_peer_count: None,
             peers: BTreeSet::new(),
             eclipse: Eclipse::default(),
             replays: Vec::new(),
@@ -114,9 +110,10 @@ impl Context {
         }
     }
 
-    pub fn start_attack(&mut self, start_time: Duration) {
+    pub fn start_attack(&mut self, start_time: Duration, hash_rate: f64) {
+        self.block_rate = hash_rate / self.parameters.difficulty as f64;
         (self.attack_start_time, self.mining_time) = (start_time, start_time);
-        self.honest_block_count = 0;
+        (self.honest_block_count, self.announced_peer_count) = (0, None);
     }
 
     pub fn get_dag(&self) -> &Dag {

@@ -151,7 +151,7 @@ impl MaliciousMiner {
         setup: Setup,
     ) -> Self {
         let mut random = ChaCha8Rng::from_seed(setup.random_seed);
-        let context = Context::new(engine, genesis, hash_rate, setup.origin, random.random());
+        let context = Context::new(engine, genesis, setup.origin, random.random());
         Self {
             context,
             attack: create_attack(&config.strategy),
@@ -201,7 +201,7 @@ impl MaliciousMiner {
         }
         if self.phase == Phase::Waiting && now >= start_time {
             self.set_phase(Phase::Attacking);
-            self.context.start_attack(start_time);
+            self.context.start_attack(start_time, self.hash_rate + self.config.rented_hash_rate);
             self.schedule_block(start_time);
         }
         while self.phase == Phase::Attacking {

@@ -104,6 +104,7 @@ impl Attack for PrivateFork {
             let (interval, remaining_count) =
                 (self.config.replay_interval, self.config.replay_count);
             context.sends_dead_headers = self.config.sends_dead_headers;
+            context.announced_peer_count = self.config.announced_peer_count;
             context.eclipse.fork_tip = self.config.hides_certificates.then_some(tip);
             let next_time = context.now + interval;
             context.replays.push(Replay { tip, next_time, interval, remaining_count });

@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_chain::Transaction;
 use pawl_engine::{Announcement, DagMessage, Event, Message, Output};
 
@@ -49,7 +49,7 @@ impl Context {
                 self.outputs.extend((depth > 0).then_some(Output::Event(Event::Reorg { depth })));
             }
         }
-        self.announce_blocks(self.select_announced(&blocks));
+        let peer_count = self.announce_blocks(self.select_announced(&blocks));
 
         let block_count = blocks.len() as u64;
         let branch_weight = self.get_weight(&branch_root.unwrap_or(first.hash))?;
@@ -63,7 +63,7 @@ impl Context {
             displaced_depth: public_tip.height - self.find_fork_point(public_tip)?.0.height,
             finalized_height: self.get_dag().get_checkpoint().height,
             is_live,
-            peer_count: self.peers.len(),
+            peer_count,
         };
         self.report_activity(Activity::Released(release));
         Ok(())
@@ -115,8 +115,7 @@ impl Context {
     pub fn replay_releases(&mut self) {
         for mut replay in mem::take(&mut self.replays) {
             if replay.next_time <= self.now && replay.remaining_count > 0 {
-                self.announce_blocks(&[replay.tip]);
-                let peer_count = self.peers.len();
+                let peer_count = self.announce_blocks(&[replay.tip]);
                 self.report_activity(Activity::Replayed { tip: replay.tip, peer_count });
                 replay.next_time = self.now + replay.interval;
                 replay.remaining_count -= 1;
@@ -138,17 +137,25 @@ impl Context {
         if blocks.windows(2).all(is_dependency) { &blocks[blocks.len() - 1..] } else { blocks }
     }
 
-    fn announce_blocks(&mut self, blocks: &[BlockId]) {
+    /// Returns the number of recipients.
+    fn announce_blocks(&mut self, blocks: &[BlockId]) -> usize {
         let announcements: Vec<Message> = blocks
             .iter()
             .filter_map(|id| self.own_blocks.get(&id.hash))
             .map(|own| Announcement::new(own.block.header.clone(), &own.block.transactions))
             .map(|announcement| Message::Chain(DagMessage::Announce(Arc::new(announcement))))
             .collect();
-        for &connection in &self.peers {
+        let mut recipients = Vec::from_iter(self.peers.iter().copied());
+        if let Some(count) = self.announced_peer_count {
+            let time_ns = self.now.as_nanos();
+            recipients.sort_by_cached_key(|it| hash_value("pawl/adversary", &(time_ns, it.0)));
+            recipients.truncate(count);
+        }
+        for &connection in &recipients {
             for frame in announcements.chunks(ANNOUNCEMENTS_PER_FRAME) {
                 self.outputs.push_back(Output::Send { connection, messages: frame.to_vec() });
             }
         }
+        recipients.len()
     }
 }

@@ -20,7 +20,8 @@ pub struct SignerConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Behavior {
-    /// Proposes two different valid checkpoints, each to one half of the members.
+    /// Proposes two different valid checkpoints, each to one half of the members, or as
+    /// [`crate::MaliciousSigner::set_deceived_keys`] divides them.
     EquivocatingProposer,
     /// Gives Prepare, Commit and Sign for every proposal that it sees, and for a forged conflicting one.
     EquivocatingVoter,
@@ -51,6 +52,9 @@ pub enum Behavior {
     UnknownBlock,
     /// Proposes a valid pivot block with a required block that no peer can fetch.
     WithheldBlock,
+    /// Proposes and votes for an unpublished block in place of each public one. All such signers
+    /// derive the same block, so their signatures add up.
+    PrivateBranch,
 }
 
 impl Behavior {
@@ -70,5 +74,6 @@ impl Behavior {
         Self::UselessRequirement,
         Self::UnknownBlock,
         Self::WithheldBlock,
+        Self::PrivateBranch,
     ];
 }

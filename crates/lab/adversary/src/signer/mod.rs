@@ -2,6 +2,7 @@
 
 mod collector;
 mod config;
+mod private_branch;
 mod proposer;
 mod slow_proposer;
 mod voter;
@@ -34,11 +35,14 @@ type Position = (u64, u32);
 pub struct MaliciousSigner {
     engine: Engine,
     chain_id: Hash,
+    difficulty: u64,
     config: SignerConfig,
     key: Arc<dyn SecretKey>,
     setup: Setup,
     /// The signer forges nothing for the heights from 1 to this one.
     last_honest_height: u64,
+    /// The members that get the forged side of an equivocation. Empty if it is not aimed.
+    deceived_keys: BTreeSet<PublicKey>,
     now: Duration,
     /// The signing key that each peer claimed in its `Hello`.
     signer_links: BTreeMap<ConnectionId, PublicKey>,
@@ -67,10 +71,12 @@ impl MaliciousSigner {
         Self {
             engine,
             chain_id: genesis.compute_chain_id(),
+            difficulty: genesis.parameters.difficulty,
             config,
             key,
             setup,
             last_honest_height: 0,
+            deceived_keys: BTreeSet::new(),
             now: Duration::ZERO,
             signer_links: BTreeMap::new(),
             height: 0,
@@ -87,6 +93,19 @@ impl MaliciousSigner {
     /// or its peers may not have reached yet.
     pub fn set_last_honest_height(&mut self, height: u64) {
         self.last_honest_height = height;
+    }
+
+    /// Aims each equivocation: the members with `keys` get the forged proposal or votes, and the others
+    /// the original.
+    pub fn set_deceived_keys(&mut self, keys: BTreeSet<PublicKey>) {
+        self.deceived_keys = keys;
+    }
+
+    /// Returns whether `connection` gets the forged side of an equivocation, if that is aimed.
+    fn is_deceived(&self, connection: ConnectionId) -> Option<bool> {
+        let key = self.signer_links.get(&connection);
+        let is_listed = key.is_some_and(|key| self.deceived_keys.contains(key));
+        (!self.deceived_keys.is_empty()).then_some(is_listed)
     }
 
     fn is_enabled(&self, behavior: Behavior) -> bool {

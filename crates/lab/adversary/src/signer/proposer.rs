@@ -17,6 +17,7 @@ const PROPOSER_BEHAVIORS: &[Behavior] = &[
     Behavior::UselessRequirement,
     Behavior::UnknownBlock,
     Behavior::WithheldBlock,
+    Behavior::PrivateBranch,
 ];
 
 impl MaliciousSigner {
@@ -38,8 +39,12 @@ impl MaliciousSigner {
         if proposals != std::slice::from_ref(original) {
             self.report_behavior(behavior, position);
         }
-        let link_index = self.signer_links.range(..connection).count();
-        let proposal = proposals.get(link_index % proposals.len().max(1)).cloned();
+        // The forged proposal is the first.
+        let index = match self.is_deceived(connection) {
+            Some(is_deceived) => usize::from(!is_deceived),
+            None => self.signer_links.range(..connection).count(),
+        };
+        let proposal = proposals.get(index % proposals.len().max(1)).cloned();
         self.forged_proposals = Some((position, proposals));
         Ok(proposal)
     }
@@ -92,6 +97,11 @@ impl MaliciousSigner {
         let dag = self.engine.get_dag();
         let forged_pivot = match behavior {
             Behavior::Silent | Behavior::SilentProposer => return Ok(Vec::new()),
+            Behavior::PrivateBranch => {
+                let checkpoint = self.move_to_private_branch(&original.checkpoint);
+                let checkpoint = Checkpoint { round, ..checkpoint };
+                return Ok(vec![self.sign_proposal(checkpoint, Some(original))]);
+            }
             Behavior::EarlySigner => dag.get_tip(),
             Behavior::EquivocatingProposer => {
                 let has_live_parent = pivot.height > dag.get_checkpoint().height + 1;

@@ -17,8 +17,13 @@ const EXTRA_RECIPIENT_COUNT: usize = 2;
 const REPORT_BEHAVIORS: &[Behavior] =
     &[Behavior::Silent, Behavior::FalseReports, Behavior::EarlySigner];
 const ATTESTATION_BEHAVIORS: &[Behavior] = &[Behavior::Silent, Behavior::FalsePivotTimes];
-const VOTE_BEHAVIORS: &[Behavior] =
-    &[Behavior::Silent, Behavior::BadShares, Behavior::EquivocatingVoter, Behavior::EarlySigner];
+const VOTE_BEHAVIORS: &[Behavior] = &[
+    Behavior::Silent,
+    Behavior::BadShares,
+    Behavior::EquivocatingVoter,
+    Behavior::EarlySigner,
+    Behavior::PrivateBranch,
+];
 
 fn get_position(message: &VoterMessage) -> Position {
     let round = match message {
@@ -46,25 +51,32 @@ impl MaliciousSigner {
         else {
             return;
         };
-        let behavior = self.select_behavior(VOTE_BEHAVIORS, position);
-        let Some(behavior @ (Behavior::EquivocatingVoter | Behavior::EarlySigner)) = behavior
-        else {
-            return;
+        let Some(behavior) = self.select_behavior(VOTE_BEHAVIORS, position) else { return };
+        let original = proposal.checkpoint.clone();
+        let checkpoints = match behavior {
+            Behavior::EarlySigner => vec![original],
+            Behavior::EquivocatingVoter => {
+                let pivot_hash = self.derive_hash("conflicting", position);
+                vec![original.clone(), Checkpoint { pivot_hash, ..original }]
+            }
+            Behavior::PrivateBranch if position.0 == self.height => {
+                vec![self.move_to_private_branch(&original)]
+            }
+            _ => return,
         };
         self.report_behavior(behavior, position);
-        let mut votes = self.forge_votes(proposal.round, &proposal.checkpoint);
-        if behavior == Behavior::EquivocatingVoter {
-            let pivot_hash = self.derive_hash("conflicting", position);
-            let conflicting = Checkpoint { pivot_hash, ..proposal.checkpoint.clone() };
-            votes.extend(self.forge_votes(proposal.round, &conflicting));
-            // The recipient counts the first vote of each kind.
-            votes.rotate_left(3 * self.draw_index("order", position, 2));
-        }
+        let sides = Vec::from_iter(checkpoints.iter().map(|it| self.forge_votes(position.1, it)));
         let first_index = self.draw_index("recipient", position, self.signer_links.len());
         let extra_recipients =
             self.signer_links.keys().copied().skip(first_index).take(EXTRA_RECIPIENT_COUNT);
         for recipient in Vec::from_iter(extra_recipients.chain([connection])) {
-            self.send_messages(recipient, &votes);
+            let (first_side, side_count) = match self.is_deceived(recipient) {
+                Some(is_deceived) => (usize::from(is_deceived), 1),
+                // The recipient counts the first vote of each kind.
+                None => (self.draw_index("order", position, 2), sides.len()),
+            };
+            let votes = sides.iter().cycle().skip(first_side).take(side_count).flatten();
+            self.send_messages(recipient, &Vec::from_iter(votes.cloned()));
         }
     }
 
@@ -101,6 +113,13 @@ impl MaliciousSigner {
         let create_bad_share = || self.key.sign_message(&false_hash.0);
         match (behavior, Arc::make_mut(&mut message)) {
             (Behavior::Silent, _) => {}
+            // `observe_message` has sent the votes for the private branch.
+            (Behavior::PrivateBranch, VoterMessage::Vote { vote, .. })
+                if vote.statement.phase != Phase::Timeout =>
+            {
+                return None;
+            }
+            (Behavior::PrivateBranch, VoterMessage::Sign { .. }) => return None,
             (Behavior::EarlySigner, VoterMessage::Report { eligible, .. }) => {
                 *eligible = self.engine.get_dag().get_tip();
             }

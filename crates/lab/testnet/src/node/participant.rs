@@ -11,8 +11,12 @@ use pawl_certificate::hash_value;
 use pawl_chain::Transaction;
 use pawl_engine::Engine;
 use pawl_node::{StartContext, signer_files::unlock_keystore};
+use pawl_signer::SecretKey;
 
-use crate::scenario::{Action, Plan, PlannedFault};
+use crate::{
+    layout::derive_signing_key,
+    scenario::{Action, Plan, PlannedFault},
+};
 
 /// The start of an attack that never starts.
 const NEVER: Duration = Duration::from_secs(1 << 32);
@@ -77,7 +81,7 @@ impl Builder<'_> {
             Some((_, fault, Action::Mine { .. })) => {
                 self.create_pool_node(engine, fault, &mut changes)
             }
-            Some((fault_index, fault, Action::Misbehave { behaviors })) => {
+            Some((fault_index, fault, Action::Misbehave { behaviors, .. })) => {
                 changes.extend(self.list_hash_rate_changes());
                 changes.push(self.create_start(fault_index, Change::StartMisbehaving));
                 let Range { start, end } = self.get_monotonic_interval(fault);
@@ -93,8 +97,11 @@ impl Builder<'_> {
                 let (_, key) = unlock_keystore(keystore_file, files.password_file.as_deref())?;
                 let setup = self.create_setup(self.node_index);
                 let genesis = self.context.genesis;
-                let signer =
+                let mut signer =
                     MaliciousSigner::new(engine, genesis, config, std::sync::Arc::new(key), setup);
+                let derive_key = |&index| derive_signing_key(self.plan.settings.seed, index);
+                let deceived_keys = fault.other_nodes.iter().map(derive_key);
+                signer.set_deceived_keys(deceived_keys.map(|key| key.get_public_key()).collect());
                 Participant::Signer(Box::new(signer))
             }
             _ => {
@@ -217,24 +224,28 @@ impl Builder<'_> {
                 });
             }
         }
+        let chain = &plan.get_scenario().chain;
+        let total_hash_rate = chain.blocks_per_s * chain.difficulty as f64;
         for &(fault_index, fault) in &attacks {
             let Range { start, end } = self.get_monotonic_interval(fault);
-            if let Action::Mine { strategy, .. } = plan.get_action(fault) {
-                let (end, strategy) = (Some(end), strategy.clone());
-                let config =
-                    MinerConfig { start, end, mines_honestly_when_idle: is_first, strategy };
+            if let Action::Mine { strategy, rented_hash_share, .. } = plan.get_action(fault) {
+                let config = MinerConfig {
+                    start,
+                    end: Some(end),
+                    mines_honestly_when_idle: is_first,
+                    rented_hash_rate: rented_hash_share * total_hash_rate,
+                    strategy: strategy.clone(),
+                };
                 changes.push(self.create_start(fault_index, Change::SetAttack(config)));
             }
         }
-        let chain = &plan.get_scenario().chain;
         let groups = pool.iter().map(|&index| plan.get_group(index));
         let hash_share: f64 = groups.map(|group| group.hash_share / group.count as f64).sum();
-        let hash_rate = hash_share * chain.blocks_per_s * chain.difficulty as f64;
         let miner = MaliciousMiner::new(
             engine,
             context.genesis,
             idle,
-            hash_rate,
+            hash_share * total_hash_rate,
             self.create_setup(pool[0]),
         );
         Participant::Miner(Box::new(miner))

@@ -42,6 +42,8 @@ struct PartitionRule {
 struct LagRule {
     fault_index: usize,
     interval: Range<Duration>,
+    /// Sorted indexes of the senders whose messages lag. Empty if those of all do.
+    peers: Vec<usize>,
     traffic: TrafficClass,
     /// This node's constant part.
     delay: Duration,
@@ -102,8 +104,10 @@ pub fn hash_to_fraction(seed: u64, key: u64) -> f64 {
 }
 
 impl LagRule {
-    fn applies_to(&self, now: Duration, class: MessageClass) -> bool {
+    fn applies_to(&self, now: Duration, peer_index: Option<usize>, class: MessageClass) -> bool {
+        let is_listed = peer_index.is_some_and(|index| self.peers.binary_search(&index).is_ok());
         self.interval.contains(&now)
+            && (is_listed || self.peers.is_empty())
             && match self.traffic {
                 TrafficClass::All => true,
                 TrafficClass::Blocks => class == MessageClass::Block,
@@ -134,9 +138,10 @@ impl Shaper {
                         drops_received: !is_target || !one_way,
                     });
                 }
-                &Action::Lag(Lag { traffic, delay, spread, jitter }) if is_target => {
+                &Action::Lag(Lag { traffic, delay, spread, jitter, .. }) if is_target => {
                     let delay = delay + spread.mul_f64(hash_to_fraction(seed, 0));
-                    lags.push(LagRule { fault_index, interval, traffic, delay, jitter });
+                    let peers = fault.other_nodes.clone();
+                    lags.push(LagRule { fault_index, interval, peers, traffic, delay, jitter });
                 }
                 _ => {}
             }
@@ -294,13 +299,13 @@ impl Shaper {
             }
             _ => self.sequence + 1,
         };
+        let link = self.links.get_mut(&connection).expect("the caller found the link");
         let mut release_time = now;
-        for rule in self.lags.iter().filter(|rule| rule.applies_to(now, class)) {
+        for rule in self.lags.iter().filter(|rule| rule.applies_to(now, link.peer_index, class)) {
             release_time +=
                 rule.delay + rule.jitter.mul_f64(hash_to_fraction(self.seed, jitter_key));
             *self.counts.entry((rule.fault_index, DELAYED_MESSAGES)).or_default() += 1;
         }
-        let link = self.links.get_mut(&connection).expect("the caller found the link");
         let last_release = &mut link.last_release[class as usize];
         *last_release = release_time.max(*last_release);
         *last_release

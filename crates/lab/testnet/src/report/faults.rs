@@ -85,7 +85,7 @@ fn list_counters(action: &Action, has_end: bool) -> Vec<(String, bool)> {
         Action::RestartConsumer { .. } => {
             &[(counter::CONSUMER_STOPS, true), (counter::REPLAYED_CHECKPOINTS, false)]
         }
-        Action::Misbehave { behaviors } => {
+        Action::Misbehave { behaviors, .. } => {
             return behaviors.iter().map(|&it| (counter::format_behavior(it), false)).collect();
         }
         Action::LockStake(_) | Action::UnlockStake(_) => &[],

@@ -2,6 +2,7 @@
 
 mod clients;
 mod consumer;
+mod disk_space;
 mod injector;
 mod journal;
 mod output;

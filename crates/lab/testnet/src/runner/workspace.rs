@@ -10,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use pawl_disk::sync_directory;
 use rayon::prelude::*;
 
-use super::{RunOptions, Shared, journal::Journal, roles::ClientRoles};
+use super::{
+    RunOptions, Shared, disk_space::check_disk_space, journal::Journal, roles::ClientRoles,
+};
 use crate::{
     clock::get_unix_time,
     files::{create_directory, read_json, remove_directory, write_bytes},
@@ -134,8 +136,17 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
     let first_spare_index = if scenario.work_chain.is_some() { host_count } else { node_count };
     let roles = ClientRoles::new(host_index, host_count, first_spare_index);
     let counts_background = options.writes_digests && scenario.work_chain.is_none();
+    let (directory, file_trace) = (&options.network_directory, scenario.take_trace()?);
+    let is_resumed = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    if !is_resumed {
+        let local_count =
+            (0..node_count).filter(|&it| hosts.get_host_index(it) == host_index).count();
+        let transfer_count =
+            file_trace.as_ref().map_or(scenario.estimate_transfer_count(), |it| it.len() as f64);
+        check_disk_space(directory, &scenario, local_count, transfer_count)?;
+    }
     // Every host mines a work chain's history, which has a coin for each transfer.
-    let trace = match scenario.take_trace()? {
+    let trace = match file_trace {
         _ if !roles.is_client() && scenario.work_chain.is_none() => Vec::new(),
         Some(trace) => trace,
         None => scenario.generate_traffic(seed)?,
@@ -153,8 +164,6 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
         start_unix_ms: options.start_unix_ms.unwrap_or(0),
         history: None,
     };
-    let directory = &options.network_directory;
-    let is_resumed = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
     let layout = create_layout(options, &mut settings, trace.len(), is_resumed)?;
     let (mut plan, network) = Plan::derive_from_layout(settings, layout)?;
     if is_resumed {

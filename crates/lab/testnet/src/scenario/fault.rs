@@ -81,6 +81,9 @@ pub enum Action {
         /// Deposits that the pool sends in public and spends again in its private fork.
         #[serde(default)]
         double_spend_count: u32,
+        /// A further share of `chain.blocks_per_s`, which exists only during this attack.
+        #[serde(default)]
+        rented_hash_share: f64,
     },
     StockFork(StockFork),
     /// The target's miners extend only their own blocks, which are empty, as far as certificates allow.
@@ -92,6 +95,9 @@ pub enum Action {
     /// The target's signers deviate from the protocol.
     Misbehave {
         behaviors: Vec<Behavior>,
+        /// These signers get the forged side of each equivocation, and the others the original.
+        #[serde(default)]
+        toward: Option<Target>,
     },
     /// The exchange stops reading.
     PauseConsumer {},
@@ -125,9 +131,11 @@ pub enum DirectoryState {
 
 /// Delays what the target receives by `delay`, a part of `spread` that is drawn once per node, and
 /// a part of `jitter` that is drawn per message.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Lag {
+    /// Delays only what these nodes outside the target send.
+    pub from: Option<Target>,
     pub traffic: TrafficClass,
     #[serde(with = "humantime_serde")]
     pub delay: Duration,
@@ -196,6 +204,17 @@ impl Action {
     pub fn get_stake_change(&self) -> Option<&StakeChange> {
         match self {
             Self::LockStake(change) | Self::UnlockStake(change) => Some(change),
+            _ => None,
+        }
+    }
+
+    /// Returns the name and the value of the field that selects further nodes, outside the target.
+    pub fn get_other_side(&self) -> Option<(&'static str, &Target)> {
+        match self {
+            Self::Partition { from, .. } | Self::Lag(Lag { from: Some(from), .. }) => {
+                Some(("from", from))
+            }
+            Self::Misbehave { toward: Some(toward), .. } => Some(("toward", toward)),
             _ => None,
         }
     }

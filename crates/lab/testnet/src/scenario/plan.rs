@@ -54,7 +54,7 @@ pub struct PlannedFault {
     pub end: Option<Duration>,
     /// Sorted indexes of the target's nodes.
     pub nodes: Vec<usize>,
-    /// Sorted indexes of the other side of a partition.
+    /// Sorted indexes of the nodes of [`Action::get_other_side`].
     pub other_nodes: Vec<usize>,
 }
 
@@ -236,11 +236,11 @@ impl Plan {
             return Ok(());
         }
         let nodes = self.select_nodes(&fault.name, target, &[]).context("target")?;
-        let other_nodes = match action {
-            Action::Partition { from, .. } => {
-                self.select_nodes(&fault.name, from, &nodes).context("action.from")?
+        let other_nodes = match action.get_other_side() {
+            Some((field, side)) => {
+                self.select_nodes(&fault.name, side, &nodes).context(format!("action.{field}"))?
             }
-            _ => Vec::new(),
+            None => Vec::new(),
         };
         for earlier in &self.faults[..fault_index] {
             let overlaps = earlier.end.is_none_or(|end| end > fault.start);

@@ -59,6 +59,7 @@ pub struct Chain {
     pub blocks_per_s: f64,
     pub difficulty: u64,
     pub max_epoch_blocks: u32,
+    pub max_block_transaction_bytes: u32,
     pub seat_count: u32,
     pub cohort_count: u32,
     pub term_length: u64,
@@ -80,6 +81,7 @@ impl Default for Chain {
             blocks_per_s: 2.0,
             difficulty: defaults.difficulty,
             max_epoch_blocks: defaults.max_epoch_blocks,
+            max_block_transaction_bytes: defaults.limits.max_block_transaction_bytes,
             seat_count: defaults.seat_count,
             cohort_count: defaults.cohort_count,
             term_length: defaults.term_length,
@@ -104,6 +106,10 @@ impl Chain {
             cohort_count: self.cohort_count,
             term_length: self.term_length,
             evidence_terms: self.evidence_terms,
+            limits: pawl_certificate::SizeLimits {
+                max_block_transaction_bytes: self.max_block_transaction_bytes,
+                ..Parameters::DEFAULT.limits
+            },
             stake: pawl_certificate::StakeParameters {
                 lock_time_ms: to_ms(self.lock_time),
                 ..Default::default()

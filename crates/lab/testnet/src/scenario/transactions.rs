@@ -78,6 +78,19 @@ impl Scenario {
         Ok(trace)
     }
 
+    /// Returns the mean length of the result of [`Self::generate_traffic`].
+    pub fn estimate_transfer_count(&self) -> f64 {
+        let traffic = &self.traffic;
+        let deposits = self.list_phases(traffic.deposits_per_hour / 3600.0, traffic.peak.as_ref());
+        let background = traffic.background.iter();
+        let phases =
+            background.flat_map(|it| self.list_phases(it.transfers_per_s, it.peak.as_ref()));
+        phases
+            .chain(deposits)
+            .map(|it| (it.end - it.start).as_secs_f64() * it.transfers_per_s)
+            .sum()
+    }
+
     fn list_phases(&self, base_rate: f64, peak: Option<&Peak>) -> [Phase; 3] {
         let end = self.traffic.duration;
         let (peak_start, peak_end, factor) =

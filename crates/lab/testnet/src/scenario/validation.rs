@@ -180,6 +180,9 @@ impl Scenario {
             let has_keys = target.groups.iter().all(|name| self.groups[name].role == Role::Signer);
             target.seats.is_some() || (has_keys && !target.groups.is_empty())
         };
+        if let Some((field, side)) = fault.action.get_other_side() {
+            self.validate_target(side).context(field)?;
+        }
         match &fault.action {
             Action::Kill(restart) | Action::PowerLoss(restart) => {
                 ensure!(
@@ -192,7 +195,6 @@ impl Scenario {
                     "guard needs signers as target"
                 );
             }
-            Action::Partition { from, .. } => self.validate_target(from).context("from")?,
             Action::Lag(lag) => {
                 let total = lag.delay.saturating_add(lag.spread).saturating_add(lag.jitter);
                 ensure!(
@@ -217,16 +219,22 @@ impl Scenario {
                     );
                 }
             }
-            Action::Mine { strategy, double_spend_count } => {
+            Action::Mine { strategy, double_spend_count, rented_hash_share } => {
+                require_range("rented_hash_share", *rented_hash_share, 1000.0)?;
                 let is_fork = matches!(strategy, Strategy::PrivateFork(_));
                 let limit = if is_fork { MAX_DOUBLE_SPEND_COUNT } else { 0 };
                 require_range("double_spend_count", (*double_spend_count).into(), limit.into())?;
             }
-            Action::Misbehave { behaviors } => {
+            Action::Misbehave { behaviors, toward } => {
+                ensure!(
+                    toward.as_ref().is_none_or(is_on_signers),
+                    "toward must be groups of signers"
+                );
                 ensure!(!behaviors.is_empty(), "behaviors is empty");
                 ensure!(is_on_signers(&fault.target), "the target must be groups of signers");
             }
             Action::Pause {}
+            | Action::Partition { .. }
             | Action::StockFork(_)
             | Action::EmptyBlocks { .. }
             | Action::ClockSkew { .. }

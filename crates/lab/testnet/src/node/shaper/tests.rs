@@ -25,6 +25,12 @@ const SCENARIO: &str = r#"
     duration = "10s"
     target.sites = ["east"]
     action = { kind = "lag", traffic = "blocks", delay = "3s" }
+
+    [faults.outside_lag]
+    start = "50s"
+    duration = "10s"
+    target.sites = ["east"]
+    action = { kind = "lag", from = {}, delay = "3s" }
 "#;
 const CONNECTION: ConnectionId = ConnectionId(1);
 
@@ -100,4 +106,15 @@ fn lag_delays_only_its_class_and_keeps_that_class_in_order() {
     receive_frame(&mut shaper, 41, vec![block_message.clone()]);
     receive_frame(&mut shaper, 43, vec![block_message]);
     assert_eq!(drain_release_times(&mut shaper), [39_000, 42_000, 42_000, 43_000]);
+}
+
+#[test]
+fn lag_from_other_nodes_spares_the_remaining_links() {
+    let mut shaper = create_shaper(0);
+    let messages = vec![Message::Chain(DagMessage::Transactions(Vec::new()))];
+    receive_frame(&mut shaper, 51, messages.clone());
+    assert_eq!(drain_release_times(&mut shaper), [54_000]);
+    shaper.links.get_mut(&CONNECTION).unwrap().peer_index = Some(0);
+    receive_frame(&mut shaper, 55, messages);
+    assert_eq!(drain_release_times(&mut shaper), [55_000]);
 }
