@@ -21,7 +21,7 @@ pub struct SignerConfig {
 #[serde(rename_all = "snake_case")]
 pub enum Behavior {
     /// Proposes two different valid checkpoints, each to one half of the members, or as
-    /// [`crate::MaliciousSigner::set_deceived_keys`] divides them.
+    /// [`crate::MaliciousSigner::set_victim_keys`] divides them.
     EquivocatingProposer,
     /// Gives Prepare, Commit and Sign for every proposal that it sees, and for a forged conflicting one.
     EquivocatingVoter,

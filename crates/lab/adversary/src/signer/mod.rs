@@ -41,8 +41,8 @@ pub struct MaliciousSigner {
     setup: Setup,
     /// The signer forges nothing for the heights from 1 to this one.
     last_honest_height: u64,
-    /// The members that get the forged side of an equivocation. Empty if it is not aimed.
-    deceived_keys: BTreeSet<PublicKey>,
+    /// The members that get the forged side of an equivocation. Empty if it is not targeted.
+    victim_keys: BTreeSet<PublicKey>,
     now: Duration,
     /// The signing key that each peer claimed in its `Hello`.
     signer_links: BTreeMap<ConnectionId, PublicKey>,
@@ -76,7 +76,7 @@ impl MaliciousSigner {
             key,
             setup,
             last_honest_height: 0,
-            deceived_keys: BTreeSet::new(),
+            victim_keys: BTreeSet::new(),
             now: Duration::ZERO,
             signer_links: BTreeMap::new(),
             height: 0,
@@ -95,17 +95,17 @@ impl MaliciousSigner {
         self.last_honest_height = height;
     }
 
-    /// Aims each equivocation: the members with `keys` get the forged proposal or votes, and the others
+    /// Targets each equivocation: the members with `keys` get the forged proposal or votes, and the others
     /// the original.
-    pub fn set_deceived_keys(&mut self, keys: BTreeSet<PublicKey>) {
-        self.deceived_keys = keys;
+    pub fn set_victim_keys(&mut self, keys: BTreeSet<PublicKey>) {
+        self.victim_keys = keys;
     }
 
-    /// Returns whether `connection` gets the forged side of an equivocation, if that is aimed.
-    fn is_deceived(&self, connection: ConnectionId) -> Option<bool> {
+    /// Returns whether `connection` gets the forged side of an equivocation, if that is targeted.
+    fn is_victim(&self, connection: ConnectionId) -> Option<bool> {
         let key = self.signer_links.get(&connection);
-        let is_listed = key.is_some_and(|key| self.deceived_keys.contains(key));
-        (!self.deceived_keys.is_empty()).then_some(is_listed)
+        let is_listed = key.is_some_and(|key| self.victim_keys.contains(key));
+        (!self.victim_keys.is_empty()).then_some(is_listed)
     }
 
     fn is_enabled(&self, behavior: Behavior) -> bool {

@@ -40,8 +40,8 @@ impl MaliciousSigner {
             self.report_behavior(behavior, position);
         }
         // The forged proposal is the first.
-        let index = match self.is_deceived(connection) {
-            Some(is_deceived) => usize::from(!is_deceived),
+        let index = match self.is_victim(connection) {
+            Some(is_victim) => usize::from(!is_victim),
             None => self.signer_links.range(..connection).count(),
         };
         let proposal = proposals.get(index % proposals.len().max(1)).cloned();

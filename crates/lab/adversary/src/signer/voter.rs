@@ -70,8 +70,8 @@ impl MaliciousSigner {
         let extra_recipients =
             self.signer_links.keys().copied().skip(first_index).take(EXTRA_RECIPIENT_COUNT);
         for recipient in Vec::from_iter(extra_recipients.chain([connection])) {
-            let (first_side, side_count) = match self.is_deceived(recipient) {
-                Some(is_deceived) => (usize::from(is_deceived), 1),
+            let (first_side, side_count) = match self.is_victim(recipient) {
+                Some(is_victim) => (usize::from(is_victim), 1),
                 // The recipient counts the first vote of each kind.
                 None => (self.draw_index("order", position, 2), sides.len()),
             };

@@ -100,8 +100,8 @@ impl Builder<'_> {
                 let mut signer =
                     MaliciousSigner::new(engine, genesis, config, std::sync::Arc::new(key), setup);
                 let derive_key = |&index| derive_signing_key(self.plan.settings.seed, index);
-                let deceived_keys = fault.other_nodes.iter().map(derive_key);
-                signer.set_deceived_keys(deceived_keys.map(|key| key.get_public_key()).collect());
+                let victim_keys = fault.other_nodes.iter().map(derive_key);
+                signer.set_victim_keys(victim_keys.map(|key| key.get_public_key()).collect());
                 Participant::Signer(Box::new(signer))
             }
             _ => {
