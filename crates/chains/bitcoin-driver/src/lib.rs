@@ -1,5 +1,6 @@
 //! Connects `pawl-bitcoin` to unmodified nodes of the Bitcoin Core family, over their RPC and peer ports.
 
+mod connector;
 mod driver;
 mod node_check;
 mod peer_connection;

@@ -25,6 +25,8 @@ use serde::{
 use serde_json::value::RawValue;
 use url::{Position, Url};
 
+use crate::connector::QuickAckConnector;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// `invalidateblock` takes over a minute for 20,000 blocks.
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -84,7 +86,7 @@ pub struct RpcClient {
     /// The credentials of the last call, unless it failed.
     cached_credentials: Arc<Mutex<Option<Vec<u8>>>>,
     timeout: Duration,
-    http: Client<HttpConnector, Full<Bytes>>,
+    http: Client<QuickAckConnector, Full<Bytes>>,
 }
 
 enum Authentication {
@@ -120,7 +122,7 @@ impl RpcClient {
         let http = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
-            .build(connector);
+            .build(QuickAckConnector(connector));
         Ok(Self {
             uri: uri.parse().map_err(|_| refuse("the URL has an invalid host or path"))?,
             authentication: Arc::new(authentication),
