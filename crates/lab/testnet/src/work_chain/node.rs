@@ -53,7 +53,8 @@ const ENFORCEMENT_ARGUMENTS: [&str; 4] = [
 const TEST_ARGUMENTS: [&str; 11] = [
     "-checkblockindex=0",
     "-checkmempool=0",
-    "-maxsigcachesize=1",
+    // Two caches of 1 MiB. With 1, each has 2 entries, and a signature is verified four times.
+    "-maxsigcachesize=2",
     "-dbcache=4",
     "-par=1",
     "-keypool=10",
