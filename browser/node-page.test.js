@@ -318,7 +318,8 @@ test("the page finds a deposit and its address beside a Litecoin node", TEST_OPT
     const response = await fetch(origin, { method: "POST", headers, body: JSON.stringify({ method, params }) });
     return (await response.json()).result;
   };
-  const hash = await callNode("sendtoaddress", await callNode("getnewaddress"), 1);
+  const address = await callNode("getnewaddress", "", "legacy");
+  const hash = await callNode("sendtoaddress", address, 1);
   const { page, problems } = await openPage(context, node.rpc_url);
   const result = page.locator("#lookup-result");
   await submitLookup(page, hash);
@@ -328,6 +329,10 @@ test("the page finds a deposit and its address beside a Litecoin node", TEST_OPT
   assert.equal((await verifyDownloads(page)).split(hash).length - 1, 2);
   await saveScreenshot(page, "litecoin");
   await submitLookup(page, /Recipient(0x\w{64})/.exec(await result.textContent())[1]);
+  await waitForText(result, "tr", hash);
+  await submitLookup(page, "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4");
+  await waitForText(result, "p", "it is not an address of litecoin-regtest");
+  await submitLookup(page, address);
   await waitForText(result, "tr", hash);
   await checkFinalityLine(page);
   assert.deepEqual(problems, []);

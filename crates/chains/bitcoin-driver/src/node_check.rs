@@ -74,7 +74,8 @@ pub(crate) async fn check_chain(
             let BlockId { height, hash: expected } = anchor;
             format!(
                 "{client} is on another chain than genesis_file: its block {height} is {hash}, but \
-                 the anchor is {expected}; start the node with an empty -datadir"
+                 the anchor is {expected}; call invalidateblock on the first block that differs, or \
+                 start the node with an empty -datadir"
             )
         })?;
     }

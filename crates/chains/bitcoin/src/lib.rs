@@ -30,9 +30,9 @@ pub use driver_interface::{
     SubmitResult, Template,
 };
 pub use genesis::{BitcoinGenesis, BitcoinRecovery, GenesisStake};
-pub use ledger::{COINBASE_MATURITY, StakeOutput, create_receipts};
+pub use ledger::{COINBASE_MATURITY, StakeOutput, create_receipts, map_outpoint};
 pub use links::{BitcoinMessage, Request, Response};
-pub use mirror::{BlockInfo, FinalBlockReader};
+pub use mirror::{BlockInfo, FinalBlockReader, read_body};
 pub use network::Network;
 pub use stake_proofs::StakeProof;
 pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};

@@ -102,6 +102,8 @@ define_tables! {
     ImmatureReceipts,
     /// Outpoint to a final, unspent stake output.
     StakeOutputs,
+    /// Outpoint to the recipient of a final, unspent output that has a receipt.
+    OutputRecipients,
 
     // RPC.
     /// The checkpoints and transactions of the halted chains that a recovered chain continues.

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Certificate, Checkpoint, CommitteeRecord, Hash, Receipt, RecoveredTree, RecoveryLink, encode,
+    Address, Certificate, Checkpoint, CommitteeRecord, Hash, Receipt, RecoveredTree, RecoveryLink,
+    encode,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -198,4 +199,14 @@ pub struct RecoveryInfo {
     pub links: Vec<RecoveryLink>,
     /// Whether the node has their history, and so knows which of their transactions took effect.
     pub has_history: bool,
+}
+
+/// An address in hexadecimal. Beside a Bitcoin-family node, also in Base58Check or Bech32.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct AddressText(pub String);
+
+impl From<Address> for AddressText {
+    fn from(address: Address) -> Self {
+        Self(address.to_string())
+    }
 }

@@ -135,13 +135,13 @@ define_methods! {
         /// Null starts at the first deposit, also of a halted chain.
         pub cursor: Option<Cursor>,
         /// The recipients to return. All by default.
-        pub addresses: Option<Vec<Address>>,
+        pub addresses: Option<Vec<AddressText>>,
         pub limit: Option<usize>,
     } -> DepositPage | BehindCursor | ScanIncomplete | Pruned | MissingRecoveryHistory;
 
     /// Returns the newest final transfers to an address, for display. Credit from `pawl_getDeposits`.
     "pawl_findDeposits" FindDeposits {
-        pub address: Address,
+        pub address: AddressText,
         /// The checkpoint at which the search starts. The newest by default.
         pub height: Option<u64>,
         /// The checkpoint at which it ends at the latest; 1 by default.
@@ -170,7 +170,7 @@ define_methods! {
 
     /// Returns pending and mined transfers to an address. They must not be credited.
     "pawl_getUnfinalizedTransfers" GetUnfinalizedTransfers {
-        pub address: Address,
+        pub address: AddressText,
         pub limit: Option<usize>,
     } -> Vec<UnfinalizedTransfer>;
 
@@ -223,7 +223,7 @@ define_methods! {
         /// Null starts at the first deposit, also of a halted chain.
         pub cursor: Option<Cursor>,
         /// The recipients to return. All by default.
-        pub addresses: Option<Vec<Address>>,
+        pub addresses: Option<Vec<AddressText>>,
     } -> DepositPage | BehindCursor | Pruned | MissingRecoveryHistory;
 
     /// Sends every certificate from a height, one per notification.

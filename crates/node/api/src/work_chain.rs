@@ -49,7 +49,7 @@ define_methods! {
     } -> crate::SentTransaction | DeclinedTransaction;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct WorkChainInfo {
     /// Such as `litecoin` or `bitcoin-regtest`.
     pub network: String,

@@ -27,8 +27,12 @@ struct FileVersion {
     change_time: (i64, i64),
 }
 
+/// Checks the addresses that are not in hexadecimal, before any of them is watched.
+type TextCheck = Box<dyn FnMut(&[&str]) -> Result<()>>;
+
 pub(crate) struct AddressFile {
     path: PathBuf,
+    check_texts: TextCheck,
     version: FileVersion,
     /// When `version` was first observed.
     version_time: Instant,
@@ -46,9 +50,10 @@ pub(crate) struct AddressFile {
 }
 
 impl AddressFile {
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, check_texts: TextCheck) -> Result<Self> {
         let mut file = Self {
             path: expand_path(path),
+            check_texts,
             version: FileVersion::default(),
             version_time: Instant::now(),
             is_version_read: false,
@@ -103,6 +108,7 @@ impl AddressFile {
             .map(|layout| layout.read_addresses(bytes))
             .transpose()?
             .unwrap_or_default();
+        (self.check_texts)(&Vec::from_iter(listed.iter().filter_map(|(_, text)| text.as_deref())))?;
         self.last_read = layout.map(|layout| (layout, bytes.len(), self.hasher.hash_one(bytes)));
         let addresses = listed.iter().map(|(address, _)| address);
         self.new_addresses
@@ -148,7 +154,7 @@ mod tests {
         let (file, [a, b, c, d]) =
             (NamedTempFile::new().unwrap(), [1, 2, 3, 4].map(|byte| Address([byte; 32])));
         fs::write(&file, format!("{a}\n{b}")).unwrap();
-        let mut list = AddressFile::open(file.path()).unwrap();
+        let mut list = AddressFile::open(file.path(), Box::new(|_| Ok(()))).unwrap();
         let mut reload_list = |text: String| {
             fs::write(&file, text).unwrap();
             list.reload_addresses()
@@ -170,7 +176,7 @@ mod tests {
             (NamedTempFile::new().unwrap(), [1, 2].map(|byte| Address([byte; 32])));
         fs::write(&file, format!("{first}\n")).unwrap();
         let modification_time = fs::metadata(&file).unwrap().modified().unwrap();
-        let mut list = AddressFile::open(file.path()).unwrap();
+        let mut list = AddressFile::open(file.path(), Box::new(|_| Ok(()))).unwrap();
         while !list.is_version_read {
             std::thread::sleep(TIMESTAMP_RESOLUTION);
             list.reload_addresses().unwrap();

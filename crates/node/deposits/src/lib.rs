@@ -5,6 +5,7 @@ mod database;
 mod failure;
 mod metrics;
 mod metrics_server;
+mod network_check;
 mod nodes;
 mod postgres;
 mod postgres_connection;

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use pawl_api::methods::{GetRecovery, GetStatus, Method};
+use pawl_api::{
+    methods::{GetRecovery, GetStatus, Method},
+    work_chain::{GetWorkChain, WorkChainInfo},
+};
+use pawl_bitcoin::Network;
 use pawl_certificate::Hash;
 use pawl_client::{
     Client, ClientError, SecretUrl, StreamCursor, StreamError, fetch_earlier_cursor,
@@ -27,6 +31,7 @@ pub(crate) struct NoAnswer {
     reason: String,
 }
 
+#[derive(Clone)]
 pub(crate) struct Nodes {
     clients: Vec<Client>,
     runtime: Handle,
@@ -39,13 +44,17 @@ impl Nodes {
         Ok(Self { clients: clients.collect::<Result<_, _>>()?, runtime })
     }
 
-    /// Returns the results that `is_relevant` accepts, of the nodes that answer in time. There are none
-    /// only if a node is of a release without the method.
+    pub fn count_nodes(&self) -> usize {
+        self.clients.len()
+    }
+
+    /// Returns the results that `is_relevant` accepts, of the nodes that answer in time: at least one.
+    /// That of a node without the method is `None`.
     fn call_nodes<M: Method + Clone>(
         &self,
         parameters: M,
         is_relevant: impl Fn(&M::Output) -> bool,
-    ) -> Result<Vec<M::Output>, NoAnswer> {
+    ) -> Result<Vec<Option<M::Output>>, NoAnswer> {
         self.runtime.block_on(async {
             let mut calls = JoinSet::new();
             for client in &self.clients {
@@ -53,12 +62,12 @@ impl Nodes {
                 calls.spawn(async move { client.call(parameters).await });
             }
             let (mut deadline, mut results) = (Instant::now() + FIRST_ANSWER_TIMEOUT, Vec::new());
-            let (mut is_method_missing, mut reason) = (false, "the calls timed out".to_owned());
+            let mut reason = "the calls timed out".to_owned();
             while let Ok(Some(Ok(result))) = timeout_at(deadline, calls.join_next()).await {
                 match result {
-                    Ok(result) if is_relevant(&result) => results.push(result),
+                    Ok(result) if is_relevant(&result) => results.push(Some(result)),
                     Err(ClientError::Rpc(error)) if error.code == METHOD_NOT_FOUND_CODE => {
-                        is_method_missing = true
+                        results.push(None)
                     }
                     result => {
                         reason = result
@@ -69,22 +78,33 @@ impl Nodes {
                 }
                 deadline = deadline.min(Instant::now() + OTHER_ANSWERS_TIMEOUT);
             }
-            let has_answer = is_method_missing || !results.is_empty();
-            has_answer.then_some(results).ok_or(NoAnswer { method: M::NAME, reason })
+            (!results.is_empty()).then_some(results).ok_or(NoAnswer { method: M::NAME, reason })
         })
     }
 
     /// Returns the halted chain that `chain_id` continues, if a node proves that there is one.
     pub fn find_halted_chain(&self, chain_id: Hash) -> Result<Option<Hash>, NoAnswer> {
-        let mut links =
-            self.call_nodes(GetRecovery {}, |_| true)?.into_iter().flat_map(|it| it.links);
+        let mut links = self
+            .call_nodes(GetRecovery {}, |_| true)?
+            .into_iter()
+            .flatten()
+            .flat_map(|it| it.links);
         Ok(links.find(|link| link.compute_chain_id() == chain_id).map(|link| link.point.chain_id))
     }
 
     /// Returns the greatest confirmation delay that a node of `chain_id` reports. It is not verified.
     pub fn fetch_confirmation_delay_ms(&self, chain_id: Hash) -> Result<Option<u64>, NoAnswer> {
         let statuses = self.call_nodes(GetStatus {}, |status| status.chain_id == chain_id)?;
-        Ok(statuses.iter().map(|status| status.confirmation_delay_ms).max())
+        Ok(statuses.iter().flatten().map(|status| status.confirmation_delay_ms).max())
+    }
+
+    /// Returns the network that each answering node reports, or `None` for the built-in chain.
+    pub fn fetch_networks(&self) -> Result<Vec<Option<Network>>, NoAnswer> {
+        let find_network = |info: &WorkChainInfo| {
+            Network::ALL.into_iter().find(|it| it.to_string() == info.network)
+        };
+        let results = self.call_nodes(GetWorkChain {}, |info| find_network(info).is_some())?;
+        Ok(results.iter().map(|info| find_network(info.as_ref()?)).collect())
     }
 
     /// Waits for a proof of the position before `height`, from the trusted `anchor` after it.

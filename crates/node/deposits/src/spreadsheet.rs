@@ -51,7 +51,16 @@ fn is_total(record: &ByteRecord) -> bool {
 /// An address, and its text if that is in the format of a Bitcoin-family chain.
 pub type ListedAddress = (Address, Option<Box<str>>);
 
+/// Reads an output of a Bitcoin-family chain, `TXID:INDEX`, as the sender that stands for it.
+pub(crate) fn parse_outpoint(text: &str) -> Option<Address> {
+    let (hash, index) = text.split_once(':')?;
+    Some(pawl_bitcoin::map_outpoint(hash.parse().ok()?, index.parse().ok()?))
+}
+
 fn parse_address(text: &str) -> Result<ListedAddress> {
+    if let Some(address) = parse_outpoint(text) {
+        return Ok((address, Some(text.into())));
+    }
     let digits = text.strip_prefix("0x").or(text.strip_prefix("0X"));
     if let Some(digits) = digits
         .or(Some(text)

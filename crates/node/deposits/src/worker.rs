@@ -4,7 +4,7 @@
 //! range of a stored rescan. Rescans are idempotent and cursors only advance over what was written,
 //! so any number of instances may run at once.
 
-use std::{cmp::max_by_key, future::pending, sync::Arc, time::Duration};
+use std::{cmp::max_by_key, future::pending, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use pawl_api::Deposit;
@@ -20,6 +20,7 @@ use crate::{
     Credit, ServiceConfig,
     address_file::AddressFile,
     metrics::Metrics,
+    network_check::{NetworkCheck, UnconfirmedNetwork},
     nodes::{NoAnswer, Nodes},
     repair::require_no_missing_rows,
     row_audit::RowAudit,
@@ -90,6 +91,24 @@ fn create_live_stream(config: &ServiceConfig, state: &State) -> Result<DepositSt
     create_stream(config, state.cursor, state, Duration::from_millis(delay_ms))
 }
 
+/// Waits for the nodes if the file has addresses of a Bitcoin-family chain.
+fn open_address_file(path: &Path, nodes: &Nodes) -> Result<AddressFile> {
+    let (mut check, mut is_first_read) = (NetworkCheck::new(nodes.clone()), true);
+    let check_texts = move |texts: &[&str]| loop {
+        match check.check_addresses(texts) {
+            Err(error) if is_first_read && error.is::<UnconfirmedNetwork>() => {
+                tracing::warn!("crediting waits for the address list: {error:#}");
+                std::thread::sleep(RELOAD_INTERVAL);
+            }
+            result => {
+                is_first_read = false;
+                return result;
+            }
+        }
+    };
+    AddressFile::open(path, Box::new(check_texts))
+}
+
 impl Worker {
     pub fn start(
         config: ServiceConfig,
@@ -98,10 +117,11 @@ impl Worker {
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
         // Refuses a bad file or URL before the database is changed.
-        let open_file = || config.address_file.as_deref().map(AddressFile::open).transpose();
+        let nodes = Nodes::new(&config.rpc_urls, runtime.clone())?;
+        let open_file =
+            || config.address_file.as_deref().map(|it| open_address_file(it, &nodes)).transpose();
         let mut watch_list =
             watchdog.run_operation(ADDRESS_FILE, Duration::MAX, open_file)?.map(WatchList::new);
-        let nodes = Nodes::new(&config.rpc_urls, runtime.clone())?;
         let mut store = Store::open(&config, watchdog.clone())?;
         let fetch_cursor = |height| {
             let fetch = || nodes.fetch_earlier_cursor(config.initial_cursor, height);

@@ -80,8 +80,11 @@ export async function describeAddress(status, address, search) {
   const account = await findItem("pawl_getAccount", { address, block: "finalized" });
   const finalHashes = new Set(search.deposits.map((deposit) => deposit.transaction_hash));
   const balance = account ? `its final balance is ${formatInteger(account.balance)}` : "it has these deposits";
+  const introduction = address.startsWith("0x")
+    ? `This node has no transaction with this hash. As an address, ${balance}.`
+    : "This address has these deposits. A payment is listed once it is mined.";
   return [
-    createParagraph(`This node has no transaction with this hash. As an address, ${balance}.`),
+    createParagraph(introduction),
     ...createTransferTable(
       "Unconfirmed amount",
       transfers.filter((transfer) => !finalHashes.has(transfer.transaction_hash)),

@@ -14,7 +14,11 @@ import { describeTransaction } from "./lookup-transaction.js";
 import { findItem } from "./rpc.js";
 
 const PRUNED_CODE = 1007;
+const INVALID_PARAMETER_CODE = -32602;
 const KEY_DIGIT_COUNT = 96;
+/** Base58Check or Bech32. Only the node knows the formats of its chain. */
+const WORK_CHAIN_ADDRESS = /^(?!0x|[0-9a-f]*$)[0-9a-z]{26,130}$/i;
+const EXPECTATION = "Expected a transaction hash or an address (64 hexadecimal digits), or a signer's key (96).";
 /** What a paste from a log, a spreadsheet or a chat adds. */
 const STRAY_CHARACTERS = /[\s\p{Cf}\p{Pi}\p{Pf}"'`„<>()[\],;.]/gu;
 
@@ -41,10 +45,20 @@ async function describeSigner(public_key) {
   ];
 }
 
+async function describeWorkChainAddress({ address, search }) {
+  if (!(await findItem("pawl_getWorkChain"))) return [createParagraph(EXPECTATION)];
+  return describeAddress(status, address, search).catch((error) =>
+    error.code === INVALID_PARAMETER_CODE
+      ? [createParagraph(`The node refuses it: ${error.message}.`)]
+      : Promise.reject(error),
+  );
+}
+
 async function describeLookup(current) {
   if (!status) throw new Error("the node does not answer");
   if (status.finality === "conflict") throw new Error("the node has seen conflicting certificates");
   if (current.finalContent) return current.finalContent;
+  if (current.address) return describeWorkChainAddress(current);
   if (current.hex.length === KEY_DIGIT_COUNT + 2) return describeSigner(current.hex);
   let pruningNotes = [];
   const transaction = await findItem("pawl_getTransaction", { transaction_hash: current.hex }).catch((error) => {
@@ -89,10 +103,10 @@ getElement("lookup-result").addEventListener("click", ({ target }) => {
 
 getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  const text = getElement("query").value.replace(STRAY_CHARACTERS, "").toLowerCase();
-  const digits = /^(?:0x)?([0-9a-f]{64}|[0-9a-f]{96})$/.exec(text)?.[1];
-  lookup = digits ? { hex: `0x${digits}`, search: createSearch() } : null;
-  const expectation = "Expected a transaction hash or an address (64 hexadecimal digits), or a signer's key (96).";
-  setChildren("lookup-result", createParagraph(lookup ? "Looking up…" : expectation));
+  const text = getElement("query").value.replace(STRAY_CHARACTERS, "");
+  const digits = /^(?:0x)?([0-9a-f]{64}|[0-9a-f]{96})$/.exec(text.toLowerCase())?.[1];
+  const subject = digits ? { hex: `0x${digits}` } : WORK_CHAIN_ADDRESS.test(text) && { address: text };
+  lookup = subject ? { ...subject, search: createSearch() } : null;
+  setChildren("lookup-result", createParagraph(lookup ? "Looking up…" : EXPECTATION));
   updateLookup(status);
 });

@@ -87,7 +87,8 @@ async fn main() {
         transaction_hash: select_hash(number),
     })
     .await;
-    for (detail, addresses) in [("1,000 a page", None), ("one address in 251", Some(vec![address]))]
+    for (detail, addresses) in
+        [("1,000 a page", None), ("one address in 251", Some(vec![address.into()]))]
     {
         let create = async |number| GetDeposits {
             cursor: select_cursor(number).await,
@@ -100,7 +101,11 @@ async fn main() {
     let start = Instant::now();
     let result = node
         .client
-        .call(GetDeposits { cursor: None, addresses: Some(vec![Address([255; 32])]), limit: None })
+        .call(GetDeposits {
+            cursor: None,
+            addresses: Some(vec![Address([255; 32]).into()]),
+            limit: None,
+        })
         .await;
     println!(
         "filter without a match, from genesis: {:.2?}, complete: {}",

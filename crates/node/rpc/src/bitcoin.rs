@@ -3,9 +3,12 @@
 use std::{io, sync::Arc, time::Duration};
 
 use pawl_api::{limits::*, methods::*, work_chain::*, *};
-use pawl_bitcoin::{BitcoinBackend, BitcoinGenesis, FinalBlockReader, NodeRole, StakeOutput};
+use pawl_bitcoin::{
+    BitcoinBackend, BitcoinGenesis, FinalBlockReader, NodeRole, StakeOutput, create_receipts,
+    read_body,
+};
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient, get_tip};
-use pawl_certificate::{Amount, BitcoinHeader, BlockId, DepositProof, Hash, RawHeader};
+use pawl_certificate::{Address, Amount, BitcoinHeader, BlockId, DepositProof, Hash, RawHeader};
 use pawl_finality::receipt_tables::load_position;
 use pawl_gadget::{CheckpointChain, EngineError, Gadget};
 use pawl_store::Store;
@@ -14,6 +17,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     RpcConfig, RpcServer, ServedEngine,
+    address_format::AddressFormat,
     blocks::DEFAULT_DAG_HEIGHTS,
     engine_handle::{EngineHandle, LookupKind, QueryResult},
     freshness::{create_state_error, require_current},
@@ -27,6 +31,9 @@ use crate::{
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls that wait for the enforcing node. More would fill its work queue, and delay validation.
 const MAX_NODE_CALLS: usize = 2;
+/// Bound a search for unfinalized transfers.
+const MAX_SEARCHED_BLOCKS: usize = 2000;
+const MAX_SEARCHED_BYTES: usize = 16 << 20;
 /// The node's `RPC_DESERIALIZATION_ERROR` and `RPC_VERIFY_ALREADY_IN_CHAIN`.
 const UNDECODABLE_CODE: i32 = -22;
 const ALREADY_MINED_CODE: i32 = -27;
@@ -69,7 +76,7 @@ impl RpcServer<BitcoinGadget> {
         client: RpcClient,
     ) -> io::Result<Self> {
         let (network, anchor) = (genesis.work_chain, genesis.anchor);
-        let client = client.with_timeout(NODE_TIMEOUT);
+        let (client, format) = (client.with_timeout(NODE_TIMEOUT), AddressFormat(Some(network)));
         let node = Arc::new(MempoolNode { client, permits: Semaphore::new(MAX_NODE_CALLS) });
         let register_methods = move |builder: &mut RegistryBuilder| {
             add_lookup(builder, LookupKind::Point, move |gadget, _, _: GetWorkChain| {
@@ -83,13 +90,14 @@ impl RpcServer<BitcoinGadget> {
                 handle.read_view(move |view| get_headers(view, anchor, parameters)).await
             });
             add_lookup(builder, LookupKind::Point, get_locked_stake);
+            builder.add_method(move |handle, it| get_mined_transfers(handle, it, format));
             add_node_method(builder, &node, |node, handle, it: GetTransaction| async move {
                 find_transaction(&node, &handle, it.transaction_hash).await
             });
             add_node_method(builder, &node, get_deposit_proof);
             add_node_method(builder, &node, send_transaction);
         };
-        Self::start_with_methods(config, store, register_methods).await
+        Self::start_with_methods(config, store, format, register_methods).await
     }
 }
 
@@ -227,6 +235,51 @@ fn get_chain(
     let (refused_forks, checkpoint_height) =
         (gadget.list_refused_forks(), status.checkpoint_height);
     Ok(LinearChainView { blocks, refused_forks, checkpoint_height })
+}
+
+/// Searches the unfinalized pivot blocks, newest first. The node's mempool has no index by address.
+async fn get_mined_transfers(
+    handle: EngineHandle,
+    parameters: GetUnfinalizedTransfers,
+    format: AddressFormat,
+) -> Result<Vec<UnfinalizedTransfer>, RpcError> {
+    let address = format.parse_address("address", &parameters.address)?;
+    let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
+    let list_blocks = |gadget: &BitcoinGadget, status: &Status| {
+        let heights = (status.finalized_height + 1..=status.tip_height).rev();
+        let blocks =
+            heights.take(MAX_SEARCHED_BLOCKS).map(|it| gadget.get_backend().get_pivot_block(it));
+        Ok((require_current(status)?, blocks.collect::<Result<Vec<_>, _>>()?))
+    };
+    let (unfinalized_at_height, blocks) =
+        handle.inspect_engine(LookupKind::Scan, list_blocks).await?;
+    let search_blocks = move |view: &NodeView| {
+        let (mut transfers, mut byte_count) = (Vec::new(), 0);
+        for block in blocks.iter().flatten() {
+            if transfers.len() >= limit || byte_count >= MAX_SEARCHED_BYTES {
+                break;
+            }
+            let Some(body) = read_body(&*view.snapshot, &block.id.hash)? else { continue };
+            byte_count += body.0.len();
+            let transactions = body
+                .decode_transactions()
+                .map_err(|_| report_corruption(format!("block {}", block.id.hash)))?;
+            let receipts = transactions.iter().flat_map(|it| create_receipts(it, Address::ZERO));
+            transfers.extend(receipts.filter(|it| it.recipient == address).map(|it| {
+                UnfinalizedTransfer {
+                    transaction_hash: it.transaction_hash,
+                    status: TransactionStatus::Mined,
+                    recipient: address,
+                    unconfirmed_amount: it.amount,
+                    memo: it.memo,
+                    unfinalized_at_height,
+                }
+            }));
+        }
+        transfers.truncate(limit);
+        Ok(transfers)
+    };
+    handle.read_view(search_blocks).await
 }
 
 fn get_locked_stake(

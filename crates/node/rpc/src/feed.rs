@@ -12,6 +12,7 @@ use tokio::{
 };
 
 use crate::{
+    address_format::AddressFormat,
     engine_handle::{EngineHandle, QueryResult, create_shutdown_error},
     freshness::require_current,
     history::{
@@ -44,7 +45,7 @@ struct DepositScan {
 }
 
 impl DepositScan {
-    fn new(parameters: GetDeposits) -> Result<Self, RpcError> {
+    fn new(parameters: GetDeposits, format: AddressFormat) -> Result<Self, RpcError> {
         let address_count = parameters.addresses.as_ref().map_or(1, Vec::len);
         if !(1..=MAX_FILTER_ADDRESSES).contains(&address_count) {
             let reason = format!(
@@ -52,9 +53,15 @@ impl DepositScan {
             );
             return Err(RpcError::for_parameter("addresses", reason));
         }
+        let parse_entry =
+            |(index, text)| format.parse_address(format_args!("addresses[{index}]"), text);
+        let addresses = parameters
+            .addresses
+            .as_ref()
+            .map(|it| it.iter().enumerate().map(parse_entry).collect());
         Ok(Self {
             cursor: parameters.cursor,
-            addresses: parameters.addresses.map(|list| Arc::new(list.into_iter().collect())),
+            addresses: Option::<Result<_, _>>::transpose(addresses)?.map(Arc::new),
             limit: resolve_limit(parameters.limit, MAX_PAGE_SIZE)?,
         })
     }
@@ -160,8 +167,9 @@ impl DepositScan {
 pub(crate) async fn get_deposits(
     handle: EngineHandle,
     parameters: GetDeposits,
+    format: AddressFormat,
 ) -> Result<DepositPage, RpcError> {
-    let mut scan = DepositScan::new(parameters)?;
+    let mut scan = DepositScan::new(parameters, format)?;
     let deadline = Instant::now() + SCAN_TIMEOUT;
     loop {
         let (page, is_complete) = scan.advance(&handle).await?;
@@ -247,9 +255,12 @@ async fn wait_for_change(changes: &mut watch::Receiver<()>) -> Result<(), RpcErr
 pub(crate) async fn stream_deposits(
     handle: EngineHandle,
     SubscribeDeposits { cursor, addresses }: SubscribeDeposits,
+    format: AddressFormat,
 ) -> Result<impl Stream<Item = Result<DepositPage, RpcError>>, RpcError> {
-    let scan =
-        DepositScan::new(GetDeposits { cursor, addresses, limit: Some(SUBSCRIPTION_PAGE_SIZE) })?;
+    let scan = DepositScan::new(
+        GetDeposits { cursor, addresses, limit: Some(SUBSCRIPTION_PAGE_SIZE) },
+        format,
+    )?;
     let changes = handle.watch_finality();
     // Reports a bad cursor. The page is dropped: no memory limit would count it until it is sent.
     DepositScan { limit: 1, ..scan.clone() }.advance(&handle).await?;

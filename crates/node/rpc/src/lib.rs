@@ -16,6 +16,7 @@
 //! # }
 //! ```
 
+mod address_format;
 mod balances;
 mod bitcoin;
 mod blocks;

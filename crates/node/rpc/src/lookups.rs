@@ -11,6 +11,7 @@ use pawl_chain::{
 use pawl_engine::Queries;
 
 use crate::{
+    address_format::AddressFormat,
     engine_handle::{EngineHandle, LookupKind, QueryResult},
     freshness::require_current,
     history::{report_absence, resolve_limit},
@@ -100,9 +101,10 @@ pub(crate) async fn get_unfinalized_transfers(
     parameters: GetUnfinalizedTransfers,
 ) -> Result<Vec<UnfinalizedTransfer>, RpcError> {
     let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
+    let address = AddressFormat::BUILT_IN.parse_address("address", &parameters.address)?;
     let start_search = move |queries: &Queries| {
         require_current(&queries.status)?;
-        Ok(TransferSearch::new(queries.mempool, queries.ledger, parameters.address)?)
+        Ok(TransferSearch::new(queries.mempool, queries.ledger, address)?)
     };
     let search = handle.run_lookup(LookupKind::Scan, start_search).await?;
     if search.is_empty() {

@@ -13,6 +13,7 @@ use serde::de::IgnoredAny;
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::{
+    address_format::AddressFormat,
     balances::{HeldStates, get_balances},
     blocks,
     engine_handle::{EngineClient, EngineHandle, LookupKind, QueryResult},
@@ -50,6 +51,7 @@ pub(crate) fn register_builtin_methods(builder: &mut RegistryBuilder) {
 /// Returns the methods of every work chain, and those that `register_chain_methods` adds.
 pub(crate) fn create_registry(
     client: &Arc<EngineClient>,
+    format: AddressFormat,
     register_chain_methods: impl FnOnce(&mut RegistryBuilder),
 ) -> Registry {
     let mut builder =
@@ -63,15 +65,23 @@ pub(crate) fn create_registry(
     builder.add_read(history::get_stake_table);
     builder.add_method(history::get_conflict);
     builder.add_read(recovered_history::get_recovery);
-    builder.add_method(feed::get_deposits);
-    builder.add_read(search::find_deposits);
+    builder.add_method(move |handle, parameters| feed::get_deposits(handle, parameters, format));
+    builder.add_method(move |handle: EngineHandle, parameters| async move {
+        handle.read_view(move |view| search::find_deposits(view, parameters, format)).await
+    });
     builder.add_read(proofs::get_history_proof);
     register_chain_methods(&mut builder);
-    builder.add_subscription(feed::stream_deposits);
+    builder.add_subscription(move |handle, it| feed::stream_deposits(handle, it, format));
     builder.add_subscription(feed::stream_certificates);
     let RegistryBuilder { mut registry, descriptions, .. } = builder;
     // Concurrent sends share one sync.
     registry.concurrent_method = SendTransaction::NAME;
+    registry.missing_method_note = format.0.map(|network| {
+        format!(
+            "this node runs beside a {network} node and has no accounts, so use that node's wallet \
+             in place of `pawl wallet`"
+        )
+    });
     let descriptions = Arc::new(descriptions);
     let document = Arc::new(OnceLock::<Arc<RawValue>>::new());
     registry.add_method("rpc.discover", &[], move |_, _: IgnoredAny| {

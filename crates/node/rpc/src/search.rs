@@ -6,6 +6,7 @@ use pawl_chain::{Action, Transaction, dag::DagReader, mempool::TransactionState}
 use pawl_engine::Queries;
 
 use crate::{
+    address_format::AddressFormat,
     engine_handle::{EngineHandle, LookupKind, QueryResult},
     freshness::{create_state_error, require_current},
     history::{iter_receipts, load_certificate},
@@ -24,7 +25,9 @@ const MAX_FOUND_DEPOSITS: usize = 100;
 pub(crate) fn find_deposits(
     view: &NodeView,
     parameters: FindDeposits,
+    format: AddressFormat,
 ) -> QueryResult<DepositSearch> {
+    let address = format.parse_address("address", &parameters.address)?;
     let checkpoint_height = view.status.checkpoint_height;
     let min_height = parameters.min_height.unwrap_or(0).max(1);
     let (mut height, mut end_index) = match parameters.height {
@@ -41,7 +44,7 @@ pub(crate) fn find_deposits(
         let count = end_index.take().unwrap_or(u32::MAX) as usize;
         for entry in iter_receipts(view, &certificate, 0)?.take(count) {
             let (index, receipt) = entry?;
-            if receipt.recipient == parameters.address {
+            if receipt.recipient == address {
                 matches.push(Deposit::new(&certificate.checkpoint, index, receipt));
             }
         }

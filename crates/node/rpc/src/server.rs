@@ -11,6 +11,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::{
     RpcConfig, ServedEngine,
+    address_format::AddressFormat,
     engine_handle::{EngineChannels, EngineClient, MAX_QUEUED_LOOKUPS},
     methods::{RegistryBuilder, create_registry, register_builtin_methods},
     read_queue::{ReadContext, ReadQueue},
@@ -36,7 +37,8 @@ pub struct RpcServer<E = Engine> {
 impl RpcServer {
     /// Binds the port. `store` is that of the engine.
     pub async fn start(config: &RpcConfig, store: Arc<dyn Store>) -> io::Result<Self> {
-        Self::start_with_methods(config, store, register_builtin_methods).await
+        Self::start_with_methods(config, store, AddressFormat::BUILT_IN, register_builtin_methods)
+            .await
     }
 }
 
@@ -44,6 +46,7 @@ impl<E: ServedEngine> RpcServer<E> {
     pub(crate) async fn start_with_methods(
         config: &RpcConfig,
         store: Arc<dyn Store>,
+        format: AddressFormat,
         register_chain_methods: impl FnOnce(&mut RegistryBuilder) + Clone + Send + 'static,
     ) -> io::Result<Self> {
         let listener = TcpListener::bind(config.listen_address).await?;
@@ -58,9 +61,9 @@ impl<E: ServedEngine> RpcServer<E> {
             submissions: submission_sender,
             finality_changes: finality_changes.subscribe(),
         };
-        let _listener = start_listener(listener, config.clone(), || {
+        let _listener = start_listener(listener, config.clone(), move || {
             let client = EngineClient::start(channels, store);
-            let registry = create_registry(&client, register_chain_methods);
+            let registry = create_registry(&client, format, register_chain_methods);
             let serve_path =
                 move |caller, path| serve_path(path, client.create_handle(caller)).boxed();
             Application { registry, serve_path: Box::new(serve_path) }

@@ -67,8 +67,8 @@ struct NewArguments {
     /// With --work-chain-url: the height of the block that is final from the start
     #[arg(long, value_name = "HEIGHT", requires = "stake_files")]
     anchor_height: Option<u64>,
-    /// With --anchor-height: a file from `pawl stake lock --before-genesis`. Repeat for each stake
-    #[arg(long = "stake-file", value_name = "FILE", requires = "anchor_height")]
+    /// With --anchor-height: the files from `pawl stake lock --before-genesis`, one for each stake
+    #[arg(long = "stake-file", value_name = "FILE", num_args = 1.., requires = "anchor_height")]
     stake_files: Vec<PathBuf>,
     /// With --anchor-height: the survivors' files from `pawl key export-guard`, to continue a halted
     /// network whose last certified block is the anchor

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::{BitcoinGenesis, BitcoinRecovery, RawBlock, create_receipts};
 use pawl_bitcoin_driver::{NodeHash, RpcClient, has_active_block};
-use pawl_certificate::Receipt;
+use pawl_certificate::{Address, Receipt};
 use pawl_node::{STANDARD_ERROR, signer_files::read_guard_export};
 use pawl_signer::GuardStatus;
 
@@ -78,7 +78,8 @@ pub async fn read_immature_receipts(
         let digits: String = client.call("getblock", (hash, 0)).await?;
         let transactions = RawBlock(const_hex::decode(digits)?.into()).decode_transactions();
         let transactions = transactions.with_context(|| format!("cannot decode block {height}"))?;
-        receipts.insert(height, transactions.iter().take(1).flat_map(create_receipts).collect());
+        let rewards = transactions.iter().take(1).flat_map(|it| create_receipts(it, Address::ZERO));
+        receipts.insert(height, rewards.collect());
     }
     Ok(receipts)
 }

@@ -42,6 +42,7 @@ fn run_script(commands: &str) {
         .args(["180", "bash", "-c", &script])
         .env("PATH", format!("{binary_directory}:{}", std::env::var("PATH").unwrap()))
         .env("BASE_PORT", ports.base_port.to_string())
+        .env("GUIDE_DIRECTORY", Path::new(REPOSITORY).join("docs"))
         .env("XDG_DATA_HOME", directory.path())
         .env_remove("PAWL_DATABASE")
         .current_dir(&directory)
@@ -81,6 +82,12 @@ fn the_recovery_guide_pays_and_credits_once_after_a_change_of_parameters() {
 #[ignore = "needs curl, jq and sqlite3"]
 fn the_operations_guide_credits_each_deposit_once() {
     run_guides_within(include_str!("operations_guide.sh"), &["operations.md", "configuration.md"]);
+}
+
+#[test]
+#[ignore = "needs litecoind, python3-bitcoinlib, curl, jq and sqlite3"]
+fn the_bitcoin_guide_credits_no_own_payment_and_recovers_from_a_conflict() {
+    run_guides_within(include_str!("bitcoin_guide.sh"), &["bitcoin.md"]);
 }
 
 #[test]

@@ -157,7 +157,7 @@ impl BitcoinBackend {
 
     /// Returns whether the final-only node is connected, and its tip is final.
     pub fn is_final_only_ready(&self) -> StoreResult<bool> {
-        self.final_only.get_node_tip().map_or(Ok(false), |tip| self.is_final(&tip.hash))
+        self.final_only.get_resolved_tip().map_or(Ok(false), |tip| self.is_final(&tip.hash))
     }
 
     pub(crate) fn is_final(&self, hash: &Hash) -> StoreResult<bool> {
@@ -211,7 +211,7 @@ impl ChainBackend for BitcoinBackend {
     type DriverEvent = NodeEvent;
 
     const STATE_TABLES: &'static [Table] =
-        &[Table::Stakes, Table::ImmatureReceipts, Table::StakeOutputs];
+        &[Table::Stakes, Table::ImmatureReceipts, Table::StakeOutputs, Table::OutputRecipients];
 
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
         self.mirror.tree.advance_clock(now);

@@ -6,12 +6,14 @@ mod stakes;
 use std::collections::BTreeMap;
 
 use bitcoin::Script;
-use pawl_certificate::{Amount, BlockId, Hash, Parameters, Receipt};
+use pawl_certificate::{Address, Amount, BlockId, Hash, Parameters, Receipt};
 use pawl_finality::{
     ExecutionResult,
     receipt_tables::{ChunkRoots, index_transaction, write_receipts},
 };
 use pawl_store::{Batch, StoreResult, Table};
+use sender::OutputRecipients;
+pub use sender::map_outpoint;
 pub use stakes::StakeOutput;
 pub(crate) use stakes::{StakeEvent, Stakes};
 
@@ -40,9 +42,11 @@ fn iter_payments(transaction: &BlockTransaction) -> impl Iterator<Item = (u32, &
     outputs.filter(|(_, it)| it.value.to_sat() > 0 && is_address_script(&it.script_pubkey))
 }
 
-/// Rule B9.
-pub fn create_receipts(transaction: &BlockTransaction) -> impl Iterator<Item = Receipt> {
-    let sender = sender::find_sender(&transaction.body);
+/// Rule B9. The `sender` of a coinbase transaction is zero.
+pub fn create_receipts(
+    transaction: &BlockTransaction,
+    sender: Address,
+) -> impl Iterator<Item = Receipt> {
     iter_payments(transaction).map(move |(index, output)| Receipt {
         transaction_hash: transaction.hash,
         sender,
@@ -121,6 +125,7 @@ pub(crate) struct Execution {
     hashes_without_receipts: Vec<Hash>,
     /// The changed rows of [`Table::ImmatureReceipts`]. An empty list deletes its row.
     immature_receipts: BTreeMap<u64, Vec<Receipt>>,
+    outputs: OutputRecipients,
 }
 
 impl Execution {
@@ -129,6 +134,7 @@ impl Execution {
         let (mut receipts, mut immature_receipts) = (Vec::new(), BTreeMap::new());
         let (mut transaction_hashes, mut hashes_without_receipts) = (Vec::new(), Vec::new());
         let (mut stake_events, mut block_count, mut byte_count) = (Vec::new(), 0, 0);
+        let mut outputs = OutputRecipients::default();
         for block in mirror.tree.iter_path(pivot_hash) {
             block_count += 1;
             if let Some(height) = block.height.checked_sub(COINBASE_MATURITY) {
@@ -137,17 +143,21 @@ impl Execution {
                     None => load_immature_receipts(mirror, height)?,
                 };
                 transaction_hashes.extend(matured.first().map(|it: &Receipt| it.transaction_hash));
+                outputs.add_outputs(&matured);
                 receipts.extend(matured);
             }
             for (index, transaction) in mirror.load_transactions(&block.hash)?.iter().enumerate() {
                 byte_count += transaction.body.total_size();
                 if index == 0 && iter_payments(transaction).next().is_some() {
-                    immature_receipts.insert(block.height, create_receipts(transaction).collect());
+                    let rewards = create_receipts(transaction, Address::ZERO);
+                    immature_receipts.insert(block.height, rewards.collect());
                     continue;
                 }
                 transaction_hashes.push(transaction.hash);
                 let receipt_count = receipts.len();
-                receipts.extend(create_receipts(transaction));
+                let sender = outputs.spend_inputs(&*mirror.store, transaction)?;
+                receipts.extend(create_receipts(transaction, sender));
+                outputs.add_outputs(&receipts[receipt_count..]);
                 hashes_without_receipts
                     .extend((receipts.len() == receipt_count).then_some(transaction.hash));
                 stake_events.extend(StakeEvent::extract_events(transaction));
@@ -166,11 +176,13 @@ impl Execution {
             chunk_roots,
             hashes_without_receipts,
             immature_receipts,
+            outputs,
         })
     }
 
     pub fn write_receipts(&self, checkpoint_height: u64, batch: &mut Batch) {
         write_receipts(checkpoint_height, &self.receipts, &self.chunk_roots, batch);
+        self.outputs.write_changes(batch);
         for hash in &self.hashes_without_receipts {
             index_transaction(checkpoint_height, hash, batch);
         }

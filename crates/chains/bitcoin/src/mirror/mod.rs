@@ -9,7 +9,7 @@ use final_chain::FinalChain;
 pub use final_chain::{BlockInfo, FinalBlockReader};
 use pawl_certificate::{BlockId, Hash, Receipt};
 use pawl_gadget::RESPONSE_TARGET_BYTES;
-use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreError, StoreReader, StoreResult, Table};
 pub(crate) use tree::{BlockRecord, BlockSummary, BlockTree, Validity};
 
 use crate::{BitcoinGenesis, BlockTransaction, RawBlock, ledger::summarize_block};
@@ -74,9 +74,8 @@ impl Mirror {
         }))
     }
 
-    /// Returns the body of an unfinalized block, or of a final one that the node may not have flushed.
     pub fn get_body(&self, hash: &Hash) -> StoreResult<Option<RawBlock>> {
-        self.store.load(Table::MirrorBodies, &hash.0)
+        read_body(&*self.store, hash)
     }
 
     /// Returns the stored bodies of a prefix of `hashes`, until they fill one response.
@@ -209,6 +208,11 @@ impl Mirror {
         self.tree.write_changes(&mut batch);
         if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
     }
+}
+
+/// Returns the body of an unfinalized block, or of a final one that the node may not have flushed.
+pub fn read_body(store: &dyn StoreReader, hash: &Hash) -> StoreResult<Option<RawBlock>> {
+    store.load(Table::MirrorBodies, &hash.0)
 }
 
 fn report_corrupt_body(hash: &Hash, reason: impl std::fmt::Display) -> StoreError {

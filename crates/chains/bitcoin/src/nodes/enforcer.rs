@@ -12,7 +12,7 @@ use pawl_store::StoreResult;
 use tracing::{debug, info, warn};
 
 use super::{
-    Step,
+    MARKED_INVALID, Step,
     flusher::Flusher,
     locator::{Location, Locator},
     probe::{ProbeStep, Prober},
@@ -28,8 +28,6 @@ const ROLE: NodeRole = NodeRole::Enforcing;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// What the node's time for a rejected block is charged as, besides its bytes.
 const REJECTION_COST: Duration = Duration::from_millis(20);
-/// What `submitblock` returns for a block that is marked invalid.
-const MARKED_INVALID: &str = "duplicate-invalid";
 /// Of more new blocks than this at once, peers get only the newest, and fetch its past.
 const MAX_RELAYED_BLOCKS: usize = 4;
 

@@ -1,13 +1,14 @@
 //! Copies the pivot chain to the border node, and the final chain to the final-only node (rule B11).
 
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 use tracing::{error, warn};
 
 use super::{
-    BorderReader, HistoryReader, Recipient, Step,
+    BorderReader, HistoryReader, MARKED_INVALID, Recipient, Step,
+    final_only::HiddenBlocks,
     locator::{Location, Locator},
 };
 use crate::{
@@ -28,7 +29,8 @@ pub(crate) struct Feeder {
     /// Blocks from the [`HistoryReader`].
     read_blocks: Vec<RawBlock>,
     retry_at: Duration,
-    has_reported_uncertified_tip: bool,
+    /// Only the final-only node has any.
+    hidden_blocks: HiddenBlocks,
     /// Only the border node is read.
     reader: Option<BorderReader>,
 }
@@ -42,7 +44,7 @@ impl Feeder {
             first_height: 0,
             read_blocks: Vec::new(),
             retry_at: Duration::ZERO,
-            has_reported_uncertified_tip: false,
+            hidden_blocks: HiddenBlocks::default(),
             reader: (role == NodeRole::Border).then(BorderReader::default),
         }
     }
@@ -53,6 +55,11 @@ impl Feeder {
 
     pub fn get_node_tip(&self) -> Option<BlockId> {
         self.locator.get_tip()
+    }
+
+    /// Returns the node's tip, unless it has hidden blocks that may return.
+    pub fn get_resolved_tip(&self) -> Option<BlockId> {
+        self.get_node_tip().filter(|tip| self.hidden_blocks.is_resolved(*tip))
     }
 
     /// Takes the result of a [`HistoryReader::queue_read`].
@@ -89,7 +96,7 @@ impl Feeder {
         request: NodeRequest,
         response: NodeResponse,
     ) -> StoreResult<()> {
-        self.locator.add_response(&request, &response);
+        let has_moved = self.locator.add_response(&request, &response);
         match (request, response, &mut self.reader) {
             (NodeRequest::SubmitBlocks(blocks), NodeResponse::Submitted { results, .. }, _) => {
                 for (height, (block, result)) in
@@ -97,7 +104,11 @@ impl Feeder {
                 {
                     let id = BlockId { height, hash: block.compute_hash().unwrap_or_default() };
                     if let SubmitResult::Rejected(reason) = result {
-                        warn!(role = ?self.role, block = ?id, reason, "a node rejected a block");
+                        if self.role == NodeRole::FinalOnly && reason == MARKED_INVALID {
+                            self.hidden_blocks.record_marked_block(id);
+                        } else {
+                            warn!(role = ?self.role, block = ?id, reason, "a node rejected a block");
+                        }
                         (self.accepted, self.retry_at) = (None, step.context.now + RETRY_DELAY);
                         break;
                     }
@@ -106,6 +117,11 @@ impl Feeder {
             }
             (NodeRequest::GetBlocks(hashes), NodeResponse::Blocks(blocks), Some(reader)) => {
                 reader.add_blocks(step, &hashes, blocks);
+            }
+            (_, NodeResponse::Branches(branches), _) => self.hidden_blocks.add_branches(&branches),
+            (NodeRequest::InvalidateBlock(_), ..) => {
+                (self.accepted, self.retry_at) =
+                    (None, step.context.now + RETRY_DELAY * u32::from(!has_moved));
             }
             _ => {}
         }
@@ -134,35 +150,30 @@ impl Feeder {
                     {
                         error!(%hash, "the final-only node has a block that conflicts with a certificate; \
                              it must have no other source of blocks");
-                        (self.accepted, self.retry_at) = (None, now + RETRY_DELAY);
                         request = Some(NodeRequest::InvalidateBlock(hash));
                     }
-                    (None, _) => self.report_uncertified_tip(step),
+                    (None, _) if now >= self.retry_at => {
+                        let first_hash = match common.height.cmp(&checkpoint.height) {
+                            Ordering::Less => None,
+                            Ordering::Equal => successor,
+                            Ordering::Greater => {
+                                step.mirror.tree.get_ancestor(&common.hash, checkpoint.height + 1)
+                            }
+                        };
+                        let tip = self.get_node_tip().unwrap_or(common);
+                        request = self.hidden_blocks.select_request(step, tip, first_hash);
+                    }
                     _ => {}
                 }
-                if request.is_none() && now >= self.retry_at {
+                if request.is_none()
+                    && now >= self.retry_at
+                    && !self.hidden_blocks.has_marked_block()
+                {
                     request = self.submit_blocks(step.mirror, history, common)?;
                 }
             }
         }
         Ok(request.or_else(|| self.locator.request_stale_tip()))
-    }
-
-    /// A node that had other peers keeps their newest blocks. Invalidating those would not hide them,
-    /// because `reconsiderblock` on the first that becomes final also restores its descendants.
-    fn report_uncertified_tip(&mut self, Step { context, mirror, certified, .. }: &Step) {
-        let finalized_height = mirror.tree.get_checkpoint().height;
-        if let Some(tip) = self.get_node_tip().filter(|tip| tip.height > finalized_height)
-            && certified.admits_uncertified(context)
-            && !std::mem::replace(&mut self.has_reported_uncertified_tip, true)
-        {
-            error!(
-                tip_height = tip.height,
-                finalized_height,
-                "the final-only node has blocks that are not final; \
-                 credit nothing from its wallet until pawl_getWorkChain shows is_final_only_ready"
-            );
-        }
     }
 
     /// Submits the next blocks after `common`, or has them read from the enforcing node.

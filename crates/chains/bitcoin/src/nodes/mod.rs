@@ -3,6 +3,7 @@
 mod border;
 mod enforcer;
 mod feeder;
+mod final_only;
 mod flusher;
 mod history;
 mod locator;
@@ -20,6 +21,9 @@ use crate::{
     Context, candidates::Candidates, certified::CertifiedBlocks, links::BlockRelay, mirror::Mirror,
     transactions::DisplacedTransactions,
 };
+
+/// What `submitblock` returns for a block that is marked invalid.
+const MARKED_INVALID: &str = "duplicate-invalid";
 
 /// What one step of a node's state machine reads and changes.
 pub(crate) struct Step<'a> {

@@ -19,7 +19,7 @@ test_on_each_database!(
     an_earlier_late_deposit_does_not_end_a_repair,
     a_missing_credit_returns_as_a_credit_after_its_sender_is_listed,
     a_transfer_between_watched_addresses_is_no_credit,
-    a_bitcoin_address_is_stored_and_reported_as_it_is_listed,
+    an_address_of_the_nodes_network_is_stored_and_reported_as_it_is_listed,
 );
 
 fn addresses_can_be_added_while_running_and_rescanned(database: TestDatabase) {
@@ -183,7 +183,7 @@ fn a_transfer_between_watched_addresses_is_no_credit(database: TestDatabase) {
     assert_eq!(run_with(config, |_| {}).unwrap(), receipts);
 }
 
-fn a_bitcoin_address_is_stored_and_reported_as_it_is_listed(database: TestDatabase) {
+fn an_address_of_the_nodes_network_is_stored_and_reported_as_it_is_listed(database: TestDatabase) {
     let texts =
         ["1BgGZ9tcN4rm9KBzDn7KprQz87SZ26SAMH", "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"];
     let create_output = |(id, text)| Receipt {
@@ -195,6 +195,14 @@ fn a_bitcoin_address_is_stored_and_reported_as_it_is_listed(database: TestDataba
     let setup = Setup::new(chain);
     std::fs::write(&setup.address_file, format!("name,address\na,{}\nb,{}\n", texts[0], texts[1]))
         .unwrap();
+    assert_error(setup.run_until(&database, 1), "the nodes run the built-in chain");
+    setup.node.set_network("litecoin");
+    assert_error(setup.run_until(&database, 1), "it is not an address of litecoin");
+    // One node that reports the network suffices.
+    let honest_node = setup._runtime.block_on(pawl_fixtures::MockNode::start_honest(&setup.chain));
+    honest_node.set_network("bitcoin");
+    let mut config = setup.create_config(&database, 1);
+    config.rpc_urls.push(pawl_client::SecretUrl::new(&honest_node.url));
     let check_credits = move |credits: &[Credit]| {
         assert_eq!(
             Vec::from_iter(credits.iter().flat_map(|credit| credit.address.as_deref())),
@@ -202,7 +210,7 @@ fn a_bitcoin_address_is_stored_and_reported_as_it_is_listed(database: TestDataba
         );
         Ok(())
     };
-    run_service(setup.create_config(&database, 1), check_credits).unwrap();
+    run_service(config, check_credits).unwrap();
     let query =
         "SELECT address FROM pawl_credits JOIN pawl_addresses USING (recipient) ORDER BY id";
     assert_eq!(database.query_rows(query).concat(), texts);

@@ -35,6 +35,8 @@ pub(crate) struct Registry {
     parsers: HashMap<&'static str, Parser>,
     /// The calls of a batch run concurrently if all have this method, and otherwise in order.
     pub concurrent_method: &'static str,
+    /// Follows the error for a method that does not exist.
+    pub missing_method_note: Option<String>,
 }
 
 impl Registry {
@@ -112,8 +114,11 @@ impl Registry {
         method: &str,
         parameters: &str,
     ) -> Result<(&'static str, Operation), RpcError> {
-        let (name, parser) =
-            self.parsers.get_key_value(method).ok_or(ProtocolError::MethodNotFound)?;
+        let Some((name, parser)) = self.parsers.get_key_value(method) else {
+            let mut error = RpcError::from(ProtocolError::MethodNotFound);
+            error.message.extend(self.missing_method_note.iter().flat_map(|note| ["; ", note]));
+            return Err(error);
+        };
         Ok((name, parser(parameters)?))
     }
 }

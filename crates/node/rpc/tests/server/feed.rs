@@ -37,7 +37,7 @@ async fn get_page(
     recipient: Option<u8>,
     limit: usize,
 ) -> Result<DepositPage, ClientError> {
-    let addresses = recipient.map(|byte| vec![Address([byte; 32])]);
+    let addresses = recipient.map(|byte| vec![Address([byte; 32]).into()]);
     node.client.call(GetDeposits { cursor, addresses, limit: Some(limit) }).await
 }
 

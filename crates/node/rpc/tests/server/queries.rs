@@ -17,7 +17,7 @@ async fn a_transfer_is_pending_then_mined_then_final_with_a_proof() {
     let (client, transfers) = (&node.client, [node.create_transfer(0, 1)]);
     let (hash, recipient) = (transfers[0].get_hash(), Address([1; 32]));
     let get_unfinalized =
-        || client.call(GetUnfinalizedTransfers { address: recipient, limit: None });
+        || client.call(GetUnfinalizedTransfers { address: recipient.into(), limit: None });
     let get_balance = async |block| client.get_account(recipient, block).await.unwrap().balance.0;
     assert_code(client.get_transaction(hash).await, ErrorCode::NotFound);
 
@@ -80,7 +80,7 @@ async fn check_absence_errors(node: &TestNode, code: ErrorCode) {
     client.get_deposit_proof(page.deposits[0].receipt.transaction_hash).await.unwrap();
     let cursor = Some(page.next_cursor);
     assert_code(client.call(GetDeposits { cursor, addresses: None, limit: None }).await, code);
-    let addresses = Some(vec![Address::ZERO]);
+    let addresses = Some(vec![Address::ZERO.into()]);
     assert_code(client.call(GetDeposits { cursor: None, addresses, limit: None }).await, code);
     assert_code(
         client
@@ -213,7 +213,8 @@ async fn deposit_search_goes_from_newer_to_older_checkpoints() {
         node.finalize_transactions(&Vec::from_iter(transfers));
     }
     let search_part = async |height, min_height, end_index| {
-        let parameters = FindDeposits { address: Address([1; 32]), height, min_height, end_index };
+        let parameters =
+            FindDeposits { address: Address([1; 32]).into(), height, min_height, end_index };
         let result = node.client.call(parameters).await.unwrap();
         let amounts = Vec::from_iter(result.deposits.iter().map(|it| it.receipt.amount.0));
         ((amounts, result.next_height), result.next_end_index)

@@ -1,9 +1,9 @@
 //! An exchange's existing wallet code sees only final deposits on the final-only node.
 
-use std::{path::Path, process::Command};
+use std::{fs, path::Path, process::Command};
 
 use pawl_api::{
-    BlockSelector, ErrorCode, TransactionStatus,
+    AddressText, BlockSelector, ErrorCode, TransactionStatus,
     methods::{GetDepositProof, GetDeposits, GetStatus, GetTransaction},
     work_chain::{GetLinearBlock, GetLinearHeaders, GetWorkChain, SendRawTransaction},
 };
@@ -135,6 +135,23 @@ fn public_client_lists_a_deposit_only_once_it_is_final() {
     let error = call_pawl(url, SendRawTransaction { transaction: "00".into() }).unwrap_err();
     assert!(error.has_code(ErrorCode::InvalidParams), "{error}");
 
+    // Uncertified blocks from another source are hidden, and return once all of them are final.
+    let (final_only, log_path) =
+        (&work_chain.final_only_node, directory.path().join("network/nodes/node-0/node.log"));
+    let get_height = |node| call_node(node, "getblockcount", json!([])).as_u64().unwrap();
+    let is_ready = || call_pawl(url, GetWorkChain {}).unwrap().is_final_only_ready;
+    wait_until("the final-only node has hidden a block", || {
+        let blocks = (get_height(final_only) + 1..=get_height(customer)).map(|height| {
+            let hash = call_node(customer, "getblockhash", json!([height]));
+            call_node(customer, "getblock", json!([hash, 0]))
+        });
+        blocks
+            .map(|it| call_node(final_only, "submitblock", json!([it])))
+            .any(|it| it == "duplicate-invalid")
+    });
+    let height = get_height(customer);
+    wait_until("the hidden blocks return", || get_height(final_only) > height && is_ready());
+
     // Without one of the two signers, finality pauses while the first node's miner goes on.
     let signer_id = *list_children(launcher.get_id()).last().unwrap();
     send_signal(signer_id, rustix::process::Signal::STOP);
@@ -144,19 +161,22 @@ fn public_client_lists_a_deposit_only_once_it_is_final() {
     });
     let (cursor, hashes) = list_deposits(exchange_url, &cursor);
     assert_eq!(hashes, []);
+    let text = AddressText(address.as_str().unwrap().into());
+    let request = GetDeposits { cursor: None, addresses: Some(vec![text]), limit: None };
+    let deposits = call_pawl(url, request).unwrap().deposits;
+    assert_eq!(Vec::from_iter(deposits.iter().map(|it| it.receipt.transaction_hash)), [first_hash]);
     let request =
         GetDepositProof { transaction_hash: second_hash, output_index: None, trusted_term: None };
     call_pawl(url, request).unwrap_err();
 
     // A block from another source is reported, and invalidated once it conflicts with a certificate.
-    let is_ready = || call_pawl(url, GetWorkChain {}).unwrap().is_final_only_ready;
     assert!(is_ready());
+    let count_reports =
+        || fs::read_to_string(&log_path).unwrap().matches("blocks that are not final").count();
+    let report_count = count_reports();
     let miner_address = call_node(customer, "getnewaddress", json!([]));
     call_node(&work_chain.final_only_node, "generatetoaddress", json!([1, miner_address]));
-    wait_for_line(
-        &directory.path().join("network/nodes/node-0/node.log"),
-        "blocks that are not final",
-    );
+    wait_until("the block is reported", || count_reports() > report_count);
     assert!(!is_ready());
     send_signal(signer_id, rustix::process::Signal::CONT);
     wait_until("the final-only node is ready", is_ready);

@@ -1,0 +1,72 @@
+//! Hides the uncertified blocks of a final-only node that had other peers (rule B11).
+//!
+//! `reconsiderblock` also restores a block's descendants. So a hidden block that becomes final stays
+//! hidden until the checkpoint has reached the height of its last descendant.
+
+use pawl_certificate::{BlockId, Hash};
+use tracing::error;
+
+use super::Step;
+use crate::{Branch, NodeRequest};
+
+#[derive(Default)]
+pub(super) struct HiddenBlocks {
+    /// The greatest height at which the node is known to have had an uncertified block.
+    max_height: u64,
+    /// A final block that the node has marked invalid, and whether its descendants have been listed.
+    marked_block: Option<(BlockId, bool)>,
+}
+
+impl HiddenBlocks {
+    /// Returns whether a node whose `tip` is final can no longer show a block that is not.
+    pub fn is_resolved(&self, tip: BlockId) -> bool {
+        tip.height >= self.max_height && self.marked_block.is_none()
+    }
+
+    pub fn has_marked_block(&self) -> bool {
+        self.marked_block.is_some()
+    }
+
+    pub fn record_marked_block(&mut self, block: BlockId) {
+        self.marked_block = Some((block, false));
+    }
+
+    pub fn add_branches(&mut self, branches: &[Branch]) {
+        let Some((block, _)) = self.marked_block else { return };
+        let heights = branches.iter().filter(|it| it.root == block).map(|it| it.tip.height);
+        self.max_height = heights.fold(self.max_height, u64::max);
+        self.marked_block = Some((block, true));
+    }
+
+    /// `first_hash` is the node's active block above the checkpoint, if it has one.
+    pub fn select_request(
+        &mut self,
+        Step { context, mirror, certified, .. }: &Step,
+        tip: BlockId,
+        first_hash: Option<Hash>,
+    ) -> Option<NodeRequest> {
+        let finalized_height = mirror.tree.get_checkpoint().height;
+        if let Some(hash) = first_hash.filter(|_| certified.admits_uncertified(context)) {
+            if tip.height > self.max_height {
+                self.max_height = tip.height;
+                error!(
+                    tip_height = tip.height,
+                    finalized_height,
+                    "the final-only node has blocks that are not final; \
+                     credit nothing from its wallet until pawl_getWorkChain shows is_final_only_ready"
+                );
+            }
+            // Without a lease, these may be final blocks whose certificates this node has lost.
+            let has_lease = context.peers.get_leases().is_valid(context.lease_time);
+            return has_lease.then_some(NodeRequest::InvalidateBlock(hash));
+        }
+        match self.marked_block? {
+            (BlockId { height, .. }, false) => Some(NodeRequest::ListBranches {
+                min_tip_height: height,
+                root_heights: height..height + 1,
+            }),
+            (block, true) => (self.marked_block.take_if(|_| finalized_height >= self.max_height))
+                .map(|_| NodeRequest::ReconsiderBlock(block.hash)),
+        }
+    }
+}
