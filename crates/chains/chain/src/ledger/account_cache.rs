@@ -12,6 +12,8 @@ use super::{
 
 /// Fills a hash table of 1.6 MiB.
 const GENERATION_ACCOUNTS: usize = 28_672;
+/// A generation also ends at this age, so that the cache's size follows the load and not the uptime.
+const GENERATION_DURATION: Duration = Duration::from_secs(300);
 /// A node that reads a generation from the store within this time starts to load all accounts.
 const WINDOW: Duration = Duration::from_secs(10);
 /// It drops them after this long without a generation of reads per window.
@@ -22,6 +24,7 @@ pub(super) struct AccountCache {
     /// The accounts that were inserted a whole generation ago are evicted.
     current: HashMap<Address, Account>,
     previous: HashMap<Address, Account>,
+    generation_started_at: Duration,
     loaded: Option<LoadedAccounts>,
     loaded_until: Duration,
     byte_limit: usize,
@@ -84,6 +87,9 @@ impl AccountCache {
         }
         if now >= self.window_started_at + WINDOW {
             (self.window_started_at, self.window_read_count, self.window_miss_count) = (now, 0, 0);
+        }
+        if now >= self.generation_started_at + GENERATION_DURATION {
+            (self.generation_started_at, self.previous) = (now, mem::take(&mut self.current));
         }
         self.loaded.take_if(|_| now > self.loaded_until);
         self.loaded.as_mut()?.poll_loader(create_snapshot)
@@ -155,6 +161,18 @@ mod tests {
             cache.poll_loader(now, || unreachable!());
         }
         assert!(cache.loaded.is_none());
+    }
+
+    #[test]
+    fn size_of_a_quiet_cache_does_not_grow_with_the_uptime() {
+        let mut cache = AccountCache::new(usize::MAX);
+        for second in 0..7200_u64 {
+            let address = Address(hash_value("", &second).0);
+            cache.insert_account(address, Account::default());
+            assert!(cache.poll_loader(Duration::from_secs(second), || unreachable!()).is_none());
+            assert!(cache.get_account(&address).is_some());
+            assert!(cache.current.capacity() + cache.previous.capacity() < 1000, "at {second} s");
+        }
     }
 
     #[test]

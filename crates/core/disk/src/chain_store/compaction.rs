@@ -187,6 +187,7 @@ impl Compactor {
             catalog.retire_files(input.iter_files(), &run);
         }
         self.shared.update_version(|version| drop(version.runs.splice(range, [run])));
+        self.shared.source.evict_obsolete_blocks(&self.shared.get_version().runs);
         Ok(())
     }
 
@@ -256,6 +257,28 @@ mod tests {
         drop(store);
         let store = DiskStore::open(directory.path()).unwrap();
         assert_eq!(store.scan(Table::Accounts, &[], 9).unwrap().len(), 4);
+    }
+
+    #[test]
+    fn cache_holds_no_block_of_a_merged_run() {
+        let directory = tempfile::tempdir().unwrap();
+        let store =
+            DiskStore::open_with_memtable_bytes(directory.path(), 1 << 14..=1 << 14).unwrap();
+        let shared = &store.writer.shared;
+        for round in 0..20_u32 {
+            let mut batch = Batch::default();
+            (0..1000_u32)
+                .for_each(|key| batch.put(Table::Accounts, &key.to_be_bytes(), &[round; 4]));
+            store.write(batch).unwrap();
+            store.wait_for_compaction();
+            assert!(store.get(Table::Accounts, &[0; 4]).unwrap().is_some());
+            let live_numbers =
+                BTreeSet::from_iter(shared.get_version().runs.iter().map(|run| run.pointer.number));
+            let cached_numbers = BTreeSet::from_iter(shared.source.cache.iter().map(|it| it.0.0));
+            assert!(!cached_numbers.is_empty());
+            assert!(cached_numbers.is_subset(&live_numbers), "{cached_numbers:?} {live_numbers:?}");
+        }
+        assert!(shared.get_version().runs.len() < 10);
     }
 
     #[test]

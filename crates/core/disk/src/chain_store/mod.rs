@@ -42,7 +42,7 @@ use self::{
 use crate::data_directory::{Content, DataDirectory};
 
 /// Two memtables, their hash tables and the block cache take up to five times this much.
-const MEMTABLE_BYTES: RangeInclusive<usize> = 1 << 20..=64 << 20;
+const MEMTABLE_BYTES: RangeInclusive<usize> = 512 << 10..=64 << 20;
 
 pub(crate) fn is_store_file(name: &str) -> bool {
     manifest::FILE_NAMES.contains(&name) || FileId::parse_name(name).is_some()

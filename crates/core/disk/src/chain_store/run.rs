@@ -44,6 +44,12 @@ impl BlockSource {
         // So low an estimate of the item count selects a single shard.
         Self { directory, cache: Cache::with_weighter(32, cache_bytes, BlockWeighter) }
     }
+
+    /// Evicts the blocks of all runs but `live_runs`. Otherwise those of merged runs would fill the
+    /// cache of a quiet node, over hours.
+    pub fn evict_obsolete_blocks(&self, live_runs: &[Arc<Run>]) {
+        self.cache.retain(|(number, _), _| live_runs.iter().any(|it| it.pointer.number == *number));
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
