@@ -225,7 +225,7 @@ fn full_scenarios_resolve_at_full_size() {
             "outscore" => (100, 30),
             "throughput" => (16, 10),
             "overload-rate" | "overload-recovery" => (12, 4),
-            "transfer-cost" => (3, 1),
+            "transfer-cost" | "engine-cost" => (3, 1),
             name if name.starts_with("litecoin-") => (320, 300),
             _ => (1000, 300),
         };

@@ -1,0 +1,64 @@
+#!/usr/bin/env python3
+"""Prints the CPU time of each node's engine thread, and of all its threads, per transfer.
+
+Usage: measure_engine_cost.py PAWL OUTPUT_DIRECTORY [ARGUMENT...]
+
+It runs scenarios/engine-cost.toml with the arguments of `pawl testnet run`, and reads /proc during the
+window `steady`. With PERF_NODE=INDEX it also writes that node's call stacks to OUTPUT_DIRECTORY/perf.data.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import time
+import tomllib
+from pathlib import Path
+
+SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "engine-cost.toml"
+STARTUP_SECONDS = 10
+
+
+def find_nodes(runner_id):
+    """Returns the process id of each node, by its index, which is its last argument."""
+    tasks = Path(f"/proc/{runner_id}/task").iterdir()
+    process_ids = [it for task in tasks for it in (task / "children").read_text().split()]
+    read_index = lambda it: Path(f"/proc/{it}/cmdline").read_text().split("\0")[-2]
+    return dict(sorted((read_index(it), it) for it in process_ids))
+
+
+def read_cpu_seconds(process_id):
+    """Returns the time of the main thread and that of the process."""
+    engine_ns = int(Path(f"/proc/{process_id}/schedstat").read_text().split()[0])
+    fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
+    return engine_ns / 1e9, (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def main():
+    program, output_directory, *arguments = sys.argv[1:]
+    window = tomllib.loads(SCENARIO_PATH.read_text())["windows"]["steady"]
+    start_s, end_s = (int(window[key].removesuffix("s")) for key in ["start", "end"])
+    started_at = int(time.time()) + STARTUP_SECONDS
+    command = [program, "testnet", "run", SCENARIO_PATH, "--digest", "--seed", "1"]
+    command += ["--start-at", str(started_at), "--output-directory", output_directory]
+    runner = subprocess.Popen([*command, *arguments], stdout=subprocess.DEVNULL)
+    time.sleep(started_at + start_s - time.time())
+    nodes = find_nodes(runner.pid)
+    first_times = {index: read_cpu_seconds(it) for index, it in nodes.items()}
+    if index := os.environ.get("PERF_NODE"):
+        output = ["-o", f"{output_directory}/perf.data", "sleep", str(end_s - start_s)]
+        subprocess.Popen(["perf", "record", "-q", "-g", "-F", "1999", "-p", nodes[index], *output])
+    time.sleep(started_at + end_s - time.time())
+    last_times = {index: read_cpu_seconds(it) for index, it in nodes.items()}
+    runner.wait()
+    report = json.loads((Path(output_directory) / "report.json").read_text())
+    rate = report["windows"]["steady"]["final_transfers_per_s"]
+    print(f"{rate:.0f} final/s, passed {report['passed']}; µs per transfer, engine/all:", end="")
+    for index in nodes:
+        times = zip(first_times[index], last_times[index])
+        engine_us, total_us = (1e6 * (b - a) / (rate * (end_s - start_s)) for a, b in times)
+        print(f"  node {index} {engine_us:.1f}/{total_us:.1f}", end="")
+    print()
+
+
+main()
