@@ -23,6 +23,7 @@ use tracing::{debug, error, info, warn};
 use crate::{
     NodeConfig,
     bootstrap::BootstrapResolver,
+    heap_policy::HeapPolicy,
     hosted_chain::{ChainMessage, HostedChain},
     job_pool::JobPool,
     logging::Logger,
@@ -91,6 +92,7 @@ pub(crate) struct EventLoop<C: HostedChain> {
     pub signals: Signals,
     pub logger: Logger,
     pub metrics: Metrics,
+    pub heap_policy: HeapPolicy,
 }
 
 async fn wait_for_requests(rpc: &mut Option<RpcServer<impl ServedEngine>>) {
@@ -222,6 +224,7 @@ impl<C: HostedChain> EventLoop<C> {
         if !self.chain.get_gadget().has_lease(now) {
             self.resolver.request_lookup(now);
         }
+        self.heap_policy.update_allocator(now);
         if self.logger.is_status_due(now) {
             self.logger.log_status(now, &self.chain.report_status(now)?);
         }
@@ -279,6 +282,7 @@ impl<C: HostedChain> EventLoop<C> {
                 Output::Event(event) => {
                     self.logger.log_event(&event);
                     self.metrics.record_event(&event);
+                    self.heap_policy.record_event(&event);
                     if let Some(rpc) = &self.rpc {
                         rpc.handle_event(&event);
                     }

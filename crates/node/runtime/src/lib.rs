@@ -10,6 +10,7 @@ mod descriptors;
 mod event_loop;
 mod genesis_check;
 mod genesis_summary;
+mod heap_policy;
 mod hosted_chain;
 mod job_pool;
 mod json_file;

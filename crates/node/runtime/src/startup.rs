@@ -280,6 +280,7 @@ impl OpenedNode {
             signals: self.signals,
             logger: Logger::default(),
             metrics: Metrics::new(),
+            heap_policy: Default::default(),
         })
     }
 }

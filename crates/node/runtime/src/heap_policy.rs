@@ -1,0 +1,138 @@
+//! Trades memory for speed while the node is busy: glibc keeps freed memory, in huge pages.
+//!
+//! Otherwise each buffer of a large block or checkpoint is mapped, faulted in and unmapped, and most
+//! lookups in the ledger's tables miss the TLB. `journal/engine-cost.md` has the gain.
+
+use std::{fs, mem, time::Duration};
+
+use pawl_gadget::Event;
+
+const WINDOW: Duration = Duration::from_secs(2);
+/// A node is busy if a window's blocks have this many transactions and it has this much resident memory.
+const MIN_TRANSACTION_COUNT: usize = 4000;
+const MIN_RESIDENT_BYTES: usize = 128 << 20;
+/// The node stays busy for this long, and afterwards returns free memory this often.
+const RETENTION: Duration = Duration::from_secs(60);
+
+#[derive(Debug, PartialEq, Eq)]
+enum HeapAction {
+    Retain,
+    Release,
+}
+
+#[derive(Default)]
+pub(crate) struct HeapPolicy {
+    window_started_at: Duration,
+    transaction_count: usize,
+    /// Is set from the first busy window until the resident memory is below `MIN_RESIDENT_BYTES`.
+    release_at: Option<Duration>,
+}
+
+impl HeapPolicy {
+    pub fn record_event(&mut self, event: &Event) {
+        if let Event::BlockMined { transaction_count, .. }
+        | Event::BlockReceived { transaction_count, .. } = event
+        {
+            self.transaction_count += transaction_count;
+        }
+    }
+
+    pub fn update_allocator(&mut self, now: Duration) {
+        if let Some(action) = self.select_action(now, read_resident_bytes) {
+            apply_action(action);
+        }
+    }
+
+    fn select_action(&mut self, now: Duration, read_bytes: fn() -> usize) -> Option<HeapAction> {
+        if now < self.window_started_at + WINDOW {
+            return None;
+        }
+        self.window_started_at = now;
+        let is_large = || read_bytes() >= MIN_RESIDENT_BYTES;
+        if mem::take(&mut self.transaction_count) >= MIN_TRANSACTION_COUNT && is_large() {
+            self.release_at = Some(now + RETENTION);
+            return Some(HeapAction::Retain);
+        }
+        self.release_at.take_if(|time| now >= *time)?;
+        self.release_at = is_large().then_some(now + RETENTION);
+        Some(HeapAction::Release)
+    }
+}
+
+/// Returns 0 where there is no `/proc`.
+fn read_resident_bytes() -> usize {
+    let text = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = text.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+    line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0) << 10
+}
+
+#[cfg(not(target_env = "gnu"))]
+fn apply_action(_: HeapAction) {}
+
+/// A failed call costs only speed or memory.
+#[cfg(target_env = "gnu")]
+#[allow(unsafe_code)]
+fn apply_action(action: HeapAction) {
+    /// The heap grows by this much address space, so that it has the advice before it is touched.
+    const GROWTH_BYTES: i32 = 256 << 20;
+    /// The defaults of glibc.
+    const DEFAULT_GROWTH_BYTES: i32 = 128 << 10;
+    const DEFAULT_MAPPING_COUNT: i32 = 1 << 16;
+
+    let (mapping_count, growth_bytes, advice) = match action {
+        HeapAction::Retain => (0, GROWTH_BYTES, libc::MADV_HUGEPAGE),
+        HeapAction::Release => (DEFAULT_MAPPING_COUNT, DEFAULT_GROWTH_BYTES, libc::MADV_NOHUGEPAGE),
+    };
+    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let parse_range = |line: &str| {
+        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        usize::from_str_radix(start, 16).ok().zip(usize::from_str_radix(end, 16).ok())
+    };
+    // SAFETY: `mallopt` and `malloc_trim` take no pointer and hold the allocator's lock. This advice
+    // changes no content or protection, also if the range is no longer mapped.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_MAX, mapping_count);
+        libc::mallopt(libc::M_TOP_PAD, growth_bytes);
+        for (start, end) in maps.lines().filter(|it| it.ends_with("[heap]")).filter_map(parse_range)
+        {
+            libc::madvise(start as *mut libc::c_void, end - start, advice);
+        }
+        if action == HeapAction::Release {
+            libc::malloc_trim(0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the action at `now`, after a window with `transaction_count`.
+    fn finish_window(
+        policy: &mut HeapPolicy,
+        now: Duration,
+        transaction_count: usize,
+        read_bytes: fn() -> usize,
+    ) -> Option<HeapAction> {
+        policy.transaction_count = transaction_count;
+        policy.select_action(now, read_bytes)
+    }
+
+    #[test]
+    fn small_or_quiet_node_keeps_the_defaults() {
+        let policy = &mut HeapPolicy::default();
+        assert_eq!(finish_window(policy, RETENTION, 1 << 20, || 32 << 20), None);
+        assert_eq!(finish_window(policy, 2 * RETENTION, 250, || unreachable!()), None);
+        assert!(read_resident_bytes() > 0);
+    }
+
+    #[test]
+    fn memory_is_released_after_the_load_until_the_node_is_small() {
+        let (policy, large): (_, fn() -> usize) = (&mut HeapPolicy::default(), || 1 << 30);
+        assert_eq!(finish_window(policy, WINDOW, 1 << 20, large), Some(HeapAction::Retain));
+        assert_eq!(finish_window(policy, RETENTION, 0, large), None);
+        assert_eq!(finish_window(policy, 2 * RETENTION, 0, large), Some(HeapAction::Release));
+        assert_eq!(finish_window(policy, 3 * RETENTION, 0, || 0), Some(HeapAction::Release));
+        assert_eq!(finish_window(policy, 4 * RETENTION, 0, || unreachable!()), None);
+    }
+}
