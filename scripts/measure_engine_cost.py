@@ -16,7 +16,7 @@ import tomllib
 from pathlib import Path
 
 SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "engine-cost.toml"
-STARTUP_SECONDS = 10
+STARTUP_SECONDS = 14
 
 
 def find_nodes(runner_id):
