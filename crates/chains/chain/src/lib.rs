@@ -2,11 +2,13 @@
 //!
 //! This crate knows nothing of voting: it is told a checkpoint. It has no sockets, disk or clock.
 
+mod address_map;
 mod block;
 pub mod dag;
 mod genesis;
 mod genesis_encoding;
 pub mod inclusion;
+mod key_hash;
 pub mod ledger;
 pub mod mempool;
 mod probe_table;

@@ -3,49 +3,12 @@
 //! A lookup among millions of keys waits for memory twice in a standard table, and the next lookup
 //! cannot start meanwhile. Here a key's slot follows from its hash alone, so a batch waits about once.
 
-use std::{
-    hash::{BuildHasher, RandomState},
-    hint::black_box,
-    mem,
-    num::NonZeroU32,
-};
+use std::{hint::black_box, mem, num::NonZeroU32};
 
-use siphasher::sip::SipHasher13;
+use crate::key_hash::KeyHash;
 
 /// The number of keys whose slots are loaded together. They stay in the CPU's cache and TLB.
 pub(crate) const PREFETCH_COUNT: usize = 256;
-
-/// SipHash with a random key, because peers choose the addresses and the transactions.
-pub(crate) struct KeyHasher(SipHasher13);
-
-impl Default for KeyHasher {
-    fn default() -> Self {
-        let source = RandomState::new();
-        Self(SipHasher13::new_with_keys(source.hash_one(0), source.hash_one(1)))
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct KeyHash(u64);
-
-impl KeyHasher {
-    /// Unlike the standard hasher, it is compiled for the length of `key`.
-    #[inline]
-    pub fn hash_key<const LENGTH: usize>(&self, key: &[u8; LENGTH]) -> KeyHash {
-        KeyHash(self.0.hash(key))
-    }
-}
-
-impl KeyHash {
-    /// Is independent of the slot within that shard.
-    pub fn get_shard_index(self, shard_count: usize) -> usize {
-        (self.0 >> 32) as usize % shard_count
-    }
-
-    fn get_fingerprint(self) -> NonZeroU32 {
-        NonZeroU32::new(self.0 as u32).unwrap_or(NonZeroU32::MIN)
-    }
-}
 
 /// Linear probing. It stores no key: the caller confirms a value with `is_match`. It has no iterator,
 /// so no behavior depends on the hasher's key.
@@ -62,6 +25,10 @@ impl<T> Default for ProbeTable<T> {
 }
 
 impl<T> ProbeTable<T> {
+    pub fn with_capacity(value_count: usize) -> Self {
+        Self { slots: Vec::from_iter((0..2 * value_count).map(|_| None)), value_count: 0 }
+    }
+
     pub fn count_values(&self) -> usize {
         self.value_count
     }
@@ -80,7 +47,7 @@ impl<T> ProbeTable<T> {
 
     /// Starts to load the first two cache lines of a probe. No branch depends on them.
     pub fn prefetch_slot(&self, hash: KeyHash) {
-        let index = self.get_first_index(hash.get_fingerprint());
+        let index = self.get_first_index(hash.0);
         for index in [index, index + (64 / size_of::<Option<(NonZeroU32, T)>>()).max(1)] {
             if let Some(slot) = self.slots.get(index) {
                 black_box(slot.is_some());
@@ -90,7 +57,7 @@ impl<T> ProbeTable<T> {
 
     /// Yields the values that may have the key of `hash`, with the indexes of their slots.
     fn iter_slots(&self, hash: KeyHash) -> impl Iterator<Item = (usize, &T)> {
-        let fingerprint = hash.get_fingerprint();
+        let fingerprint = hash.0;
         let mut next_index = self.get_first_index(fingerprint);
         std::iter::from_fn(move || {
             loop {
@@ -115,16 +82,20 @@ impl<T> ProbeTable<T> {
 
     /// Replaces the value that `is_match`, or adds `value`. Returns the previous one.
     pub fn insert(&mut self, hash: KeyHash, is_match: impl Fn(&T) -> bool, value: T) -> Option<T> {
-        let slot = (hash.get_fingerprint(), value);
         if let Some(index) = self.find_index(hash, is_match) {
-            return self.slots[index].replace(slot).map(|(_, previous)| previous);
+            return self.slots[index].replace((hash.0, value)).map(|(_, previous)| previous);
         }
+        self.add_value(hash, value);
+        None
+    }
+
+    /// Adds a `value` whose key no other has.
+    pub fn add_value(&mut self, hash: KeyHash, value: T) {
         self.value_count += 1;
         if 4 * self.value_count > 3 * self.slots.len() {
             self.resize_slots(2 * self.value_count + 2);
         }
-        self.fill_slot(slot);
-        None
+        self.fill_slot((hash.0, value));
     }
 
     fn fill_slot(&mut self, slot: (NonZeroU32, T)) {
@@ -180,11 +151,11 @@ mod tests {
         /// The hashes collide, and their probes wrap around the end of the table.
         #[test]
         fn table_agrees_with_a_map(
-            hashes in vec(prop_oneof![any::<u32>(), u32::MAX - 2.., Just(0)], 40),
+            hashes in vec(prop_oneof![any::<u32>(), u32::MAX - 2.., Just(1)], 40),
             operations in vec((0..40_usize, any::<Option<u8>>()), 0..300),
         ) {
             let (mut table, mut expected) = (ProbeTable::default(), BTreeMap::new());
-            let get_hash = |key: usize| KeyHash(hashes[key].into());
+            let get_hash = |key: usize| KeyHash(hashes[key].max(1).try_into().unwrap());
             for (key, value) in operations {
                 let is_match = |it: &(usize, u8)| it.0 == key;
                 table.prefetch_slot(get_hash(key));

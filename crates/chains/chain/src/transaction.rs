@@ -1,6 +1,6 @@
 //! Signed transactions and account keys.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{hash::Hasher, io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
@@ -9,6 +9,11 @@ use pawl_certificate::{
     Signature, StakeRegistration, hash_value,
 };
 use pawl_finality::inclusion::Resource;
+
+use crate::{
+    key_hash::{HashedAddress, KeyHash},
+    transaction_map::get_short_id,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Action {
@@ -41,6 +46,13 @@ impl Action {
     /// Returns whether verifying the action costs pairings.
     pub fn needs_pairing(&self) -> bool {
         !matches!(self, Self::Transfer { .. } | Self::UnlockStake { .. })
+    }
+
+    fn get_recipient(&self) -> Option<Address> {
+        match self {
+            Self::Transfer { recipient, .. } => Some(*recipient),
+            _ => None,
+        }
     }
 
     /// Returns the amount that leaves the sender's balance.
@@ -92,24 +104,63 @@ impl TransactionBody {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+/// Table lookups read only the fields before `body`.
+#[derive(Debug, PartialEq, Eq)]
+#[repr(C)]
 struct SignedBody {
     hash: Hash,
-    byte_count: usize,
+    short_id_hash: KeyHash,
+    sender_hash: KeyHash,
+    recipient_hash: Option<KeyHash>,
+    byte_count: u32,
     body: TransactionBody,
     signature: [u8; 64],
 }
 
 /// A body and an Ed25519 signature, not necessarily valid. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction(Arc<SignedBody>);
+
+impl std::hash::Hash for Transaction {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.hash.hash(hasher);
+    }
+}
 
 impl Transaction {
     pub fn new(body: TransactionBody, signature: [u8; 64]) -> Self {
         let byte_count = borsh::object_length(&(&body, &signature)).expect("counting cannot fail");
+        let byte_count = byte_count as u32;
         // The count and the fields encode as the bytes of the transaction in a `Vec<u8>` would.
-        let hash = hash_value("pawl/transaction", &(byte_count as u32, &body, &signature));
-        Self(Arc::new(SignedBody { hash, byte_count, body, signature }))
+        let hash = hash_value("pawl/transaction", &(byte_count, &body, &signature));
+        let hash_address = |address: Address| HashedAddress::from(address).hash;
+        Self(Arc::new(SignedBody {
+            hash,
+            short_id_hash: KeyHash::from_short_id(get_short_id(&hash)),
+            sender_hash: hash_address(body.sender),
+            recipient_hash: body.action.get_recipient().map(hash_address),
+            byte_count,
+            body,
+            signature,
+        }))
+    }
+
+    pub(crate) fn get_short_id_hash(&self) -> KeyHash {
+        self.0.short_id_hash
+    }
+
+    pub(crate) fn get_sender(&self) -> HashedAddress {
+        HashedAddress { hash: self.0.sender_hash, address: self.0.body.sender }
+    }
+
+    pub(crate) fn get_recipient(&self) -> Option<HashedAddress> {
+        let address = self.0.body.action.get_recipient()?;
+        Some(HashedAddress { hash: self.0.recipient_hash?, address })
+    }
+
+    /// Returns whether both have the same hash. Clones of one transaction are not read.
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.0.hash == other.0.hash
     }
 
     /// Returns the hash of body and signature.
@@ -119,12 +170,12 @@ impl Transaction {
 
     /// Returns the first 8 bytes of the hash, big-endian.
     pub fn get_short_id(&self) -> u64 {
-        crate::transaction_map::get_short_id(&self.0.hash)
+        get_short_id(&self.0.hash)
     }
 
     /// Returns the length of the Borsh encoding.
     pub fn get_byte_count(&self) -> usize {
-        self.0.byte_count
+        self.0.byte_count as usize
     }
 
     pub fn get_body(&self) -> &TransactionBody {
@@ -139,8 +190,8 @@ impl Transaction {
 /// Loads what execution reads of `transactions` into the CPU's cache, with overlapping waits.
 pub(crate) fn prefetch_transactions(transactions: &[Transaction]) {
     for Transaction(signed) in transactions {
-        let SignedBody { hash, body, .. } = &**signed;
-        std::hint::black_box((hash.0[0], body.sender.0[0], body.action.is_transfer()));
+        let SignedBody { hash, byte_count, body, .. } = &**signed;
+        std::hint::black_box((hash.0[0], *byte_count, body.nonce, body.action.is_transfer()));
     }
 }
 

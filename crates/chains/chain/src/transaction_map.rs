@@ -4,7 +4,8 @@ use pawl_certificate::Hash;
 
 use crate::{
     Transaction,
-    probe_table::{KeyHash, KeyHasher, PREFETCH_COUNT, ProbeTable},
+    key_hash::KeyHash,
+    probe_table::{PREFETCH_COUNT, ProbeTable},
     transaction::prefetch_transactions,
 };
 
@@ -15,20 +16,13 @@ struct Entry<V> {
     value: V,
 }
 
-impl<V> Entry<V> {
-    fn has_hash(&self, hash: &Hash) -> bool {
-        self.short_id == get_short_id(hash) && self.transaction.get_hash() == *hash
-    }
-}
-
 pub(crate) struct TransactionMap<V> {
-    hasher: KeyHasher,
     entries: ProbeTable<Entry<V>>,
 }
 
 impl<V> Default for TransactionMap<V> {
     fn default() -> Self {
-        Self { hasher: KeyHasher::default(), entries: ProbeTable::default() }
+        Self { entries: ProbeTable::default() }
     }
 }
 
@@ -43,10 +37,6 @@ pub(crate) fn compute_retained_capacity(length: usize) -> usize {
 }
 
 impl<V> TransactionMap<V> {
-    fn hash_short_id(&self, short_id: u64) -> KeyHash {
-        self.hasher.hash_key(&short_id.to_le_bytes())
-    }
-
     /// Frees the memory that `length` entries do not need.
     pub fn shrink_table(&mut self, length: usize) {
         self.entries.shrink_table(length + 128);
@@ -56,24 +46,33 @@ impl<V> TransactionMap<V> {
         self.entries.count_values()
     }
 
-    /// Loads the slots of `short_ids` into the CPU's cache.
-    pub fn prefetch_short_ids(&self, short_ids: impl Iterator<Item = u64>) {
-        let hashes = Vec::from_iter(short_ids.map(|short_id| self.hash_short_id(short_id)));
-        hashes.into_iter().for_each(|hash| self.entries.prefetch_slot(hash));
+    /// Loads the slots of `transactions` into the CPU's cache.
+    pub fn prefetch_slots(&self, transactions: &[Transaction]) {
+        transactions.iter().for_each(|it| self.entries.prefetch_slot(it.get_short_id_hash()));
     }
 
-    pub fn get(&self, hash: &Hash) -> Option<&V> {
-        let mut candidates = self.entries.iter_candidates(self.hash_short_id(get_short_id(hash)));
-        candidates.find(|entry| entry.has_hash(hash)).map(|entry| &entry.value)
+    pub fn prefetch_short_id(&self, hash: KeyHash) {
+        self.entries.prefetch_slot(hash);
     }
 
-    pub fn contains(&self, hash: &Hash) -> bool {
-        self.get(hash).is_some()
+    pub fn get(&self, transaction: &Transaction) -> Option<&V> {
+        let mut candidates = self.entries.iter_candidates(transaction.get_short_id_hash());
+        candidates.find(|entry| entry.transaction.is_same(transaction)).map(|entry| &entry.value)
+    }
+
+    pub fn contains(&self, transaction: &Transaction) -> bool {
+        self.get(transaction).is_some()
+    }
+
+    pub fn find_by_hash(&self, hash: &Hash) -> Option<&Transaction> {
+        let candidates = self.entries.iter_candidates(KeyHash::from_short_id(get_short_id(hash)));
+        candidates.map(|entry| &entry.transaction).find(|it| it.get_hash() == *hash)
     }
 
     /// Returns the transaction with the smallest hash that starts with `short_id`, big-endian.
-    pub fn find_by_short_id(&self, short_id: u64) -> Option<&Transaction> {
-        let candidates = self.entries.iter_candidates(self.hash_short_id(short_id));
+    /// `hash` is that of `short_id`.
+    pub fn find_by_short_id(&self, short_id: u64, hash: KeyHash) -> Option<&Transaction> {
+        let candidates = self.entries.iter_candidates(hash);
         let matches = candidates.filter(|entry| entry.short_id == short_id);
         // A single match is returned without a read of its hash.
         let transactions = matches.map(|entry| &entry.transaction);
@@ -81,20 +80,21 @@ impl<V> TransactionMap<V> {
     }
 
     /// Adds `transaction`, or replaces its value.
-    pub fn insert(&mut self, transaction: Transaction, value: V) {
-        let (hash, short_id) = (transaction.get_hash(), transaction.get_short_id());
-        let entry = Entry { short_id, transaction, value };
-        self.entries.insert(self.hash_short_id(short_id), |other| other.has_hash(&hash), entry);
+    pub fn insert(&mut self, transaction: &Transaction, value: V) {
+        let short_id = transaction.get_short_id();
+        let entry = Entry { short_id, transaction: transaction.clone(), value };
+        let is_match = |other: &Entry<V>| other.transaction.is_same(transaction);
+        self.entries.insert(transaction.get_short_id_hash(), is_match, entry);
     }
 
-    pub fn remove(&mut self, hash: &Hash) {
-        self.remove_if(hash, |_| true);
+    pub fn remove(&mut self, transaction: &Transaction) {
+        self.remove_if(transaction, |_| true);
     }
 
-    /// Removes the transaction with `hash` if its value satisfies `predicate`.
-    pub fn remove_if(&mut self, hash: &Hash, predicate: impl Fn(&V) -> bool) {
-        let is_match = |entry: &Entry<V>| entry.has_hash(hash) && predicate(&entry.value);
-        self.entries.remove(self.hash_short_id(get_short_id(hash)), is_match);
+    /// Removes `transaction` if its value satisfies `predicate`.
+    pub fn remove_if(&mut self, transaction: &Transaction, predicate: impl Fn(&V) -> bool) {
+        let is_match = |it: &Entry<V>| it.transaction.is_same(transaction) && predicate(&it.value);
+        self.entries.remove(transaction.get_short_id_hash(), is_match);
     }
 
     /// Calls `update` for each of `transactions`, after their slots are in the CPU's cache.
@@ -105,7 +105,7 @@ impl<V> TransactionMap<V> {
     ) {
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             prefetch_transactions(chunk);
-            self.prefetch_short_ids(chunk.iter().map(Transaction::get_short_id));
+            self.prefetch_slots(chunk);
             chunk.iter().for_each(|transaction| update(self, transaction));
         }
     }

@@ -45,7 +45,7 @@ pub use self::{
     reader::{DagReader, StoredBlock},
     window::{is_window_complete, restore_window},
 };
-use crate::{Block, Parameters, Transaction, has_valid_work};
+use crate::{Block, Parameters, Transaction, has_valid_work, transaction_map::TransactionMap};
 
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -342,13 +342,9 @@ impl Dag {
         }
     }
 
-    /// Returns a transaction of a recent block whose hash starts with `short_id`, big-endian.
-    pub(crate) fn find_recent_transaction(&self, short_id: u64) -> Option<&Transaction> {
-        self.bodies.get_recent_transactions().find_by_short_id(short_id)
-    }
-
-    pub(crate) fn has_recent_transaction(&self, hash: &Hash) -> bool {
-        self.bodies.get_recent_transactions().contains(hash)
+    /// Returns the transactions of the recent blocks.
+    pub(crate) fn get_recent_transactions(&self) -> &TransactionMap<impl Sized + use<>> {
+        self.bodies.get_recent_transactions()
     }
 
     /// Returns the newest reading of the host's clock.

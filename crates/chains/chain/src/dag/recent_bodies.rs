@@ -54,7 +54,7 @@ impl RecentBodies {
     pub fn find_locations(&mut self, transactions: &[Transaction]) -> Vec<Option<Location>> {
         let mut found = Vec::with_capacity(transactions.len());
         self.locations.update_each(transactions, |locations, transaction| {
-            found.push(locations.get(&transaction.get_hash()).copied());
+            found.push(locations.get(transaction).copied());
         });
         found
     }
@@ -71,7 +71,7 @@ impl RecentBodies {
         let mut byte_count = size_of::<RecentBody>() + size_of_val(transactions);
         for (position, &transaction) in (0..segment_length).zip(segment) {
             let location = Location { segment: index, position, segment_length };
-            self.locations.insert(transaction.clone(), location);
+            self.locations.insert(transaction, location);
             byte_count += transaction.get_byte_count() + TRANSACTION_OVERHEAD_BYTES;
         }
         let body = RecentBody { transactions: transactions.into(), arrived_at: now, byte_count };
@@ -83,7 +83,7 @@ impl RecentBodies {
         let Some(body) = self.bodies.remove(&index) else { return };
         self.byte_count -= body.byte_count;
         self.locations.update_each(&body.transactions, |locations, transaction| {
-            locations.remove_if(&transaction.get_hash(), |location| location.segment == index);
+            locations.remove_if(transaction, |location| location.segment == index);
         });
     }
 

@@ -9,6 +9,7 @@ use super::{
     Account,
     loaded_accounts::{LoadedAccounts, LoadedShard, ShardLoader},
 };
+use crate::key_hash::HashedAddress;
 
 /// Fills a hash table of 1.6 MiB.
 const GENERATION_ACCOUNTS: usize = 28_672;
@@ -38,7 +39,7 @@ impl AccountCache {
         Self { byte_limit, ..Self::default() }
     }
 
-    pub fn get_account(&mut self, address: &Address) -> Option<Account> {
+    pub fn get_account(&mut self, address: &HashedAddress) -> Option<Account> {
         self.window_read_count += 1;
         let loaded = self.loaded.as_ref().and_then(|loaded| loaded.get_account(address));
         loaded.or_else(|| self.current.get(address).or_else(|| self.previous.get(address)).copied())
@@ -54,12 +55,12 @@ impl AccountCache {
         self.current.insert(address, account);
     }
 
-    pub fn prefetch_accounts(&self, addresses: &[Address]) {
-        self.loaded.as_ref().map(|loaded| loaded.prefetch_slots(addresses.iter()));
+    pub fn prefetch_accounts(&self, addresses: &[HashedAddress]) {
+        self.loaded.as_ref().inspect(|loaded| loaded.prefetch_slots(addresses.iter()));
     }
 
     /// Follows a write to the store.
-    pub fn update_accounts(&mut self, accounts: &[(Address, Account)]) {
+    pub fn update_accounts(&mut self, accounts: &[(HashedAddress, Account)]) {
         if let Some(loaded) = &mut self.loaded {
             loaded.update_accounts(accounts);
         }
@@ -128,7 +129,7 @@ mod tests {
                 let mut batch = Batch::default();
                 for (index, address) in chunk.iter().enumerate() {
                     let stored: Account = expected.get(address).copied().unwrap_or_default();
-                    match cache.get_account(address) {
+                    match cache.get_account(&(*address).into()) {
                         Some(account) => assert_eq!(account, stored),
                         None => {
                             miss_count += 1;
@@ -139,7 +140,7 @@ mod tests {
                         let account = Account { balance: Amount(1), nonce: stored.nonce + 1 };
                         expected.insert(*address, account);
                         batch.put(Table::Accounts, &address.0, &account);
-                        cache.update_accounts(&[(*address, account)]);
+                        cache.update_accounts(&[((*address).into(), account)]);
                     }
                 }
                 store.write(batch).unwrap();

@@ -1,6 +1,6 @@
 //! Executes blocks that are off the pivot chain, for the inclusion rules.
 
-use pawl_certificate::{Address, Hash, PublicKey};
+use pawl_certificate::{Hash, PublicKey};
 use pawl_finality::inclusion::Consumption;
 use pawl_store::StoreResult;
 
@@ -10,7 +10,7 @@ use super::{
     execution::{Changes, Executor, State},
     load_body, load_epoch, require_stored,
 };
-use crate::{Parameters, dag::Dag};
+use crate::{Parameters, dag::Dag, key_hash::HashedAddress};
 
 /// The size of a transfer with the longest memo.
 const MAX_TRANSFER_BYTES: usize = 151 + 128;
@@ -25,7 +25,7 @@ struct PivotState<'a> {
 }
 
 impl State for PivotState<'_> {
-    fn get_account(&self, address: &Address) -> StoreResult<Account> {
+    fn get_account(&self, address: &HashedAddress) -> StoreResult<Account> {
         let Ledger { latest_state, final_state, .. } = self.ledger;
         let account = self.height.map(|height| latest_state.get_account_at(address, height));
         account.transpose()?.flatten().map_or_else(|| final_state.get_account(address), Ok)
@@ -114,7 +114,7 @@ impl BranchState {
             for block_hash in &epoch {
                 for transaction in load_body(dag, block_hash)?.iter().take(quota) {
                     consumption.cost += 1;
-                    if executor.apply(transaction.get_body())? {
+                    if executor.apply(transaction)? {
                         consumption.resources.push(transaction.get_body().get_resource());
                     }
                 }

@@ -30,7 +30,7 @@ impl Candidate {
         for (block_hash, quota) in list_blocks(dag, pivot)? {
             candidate.block_count += 1;
             for transaction in load_body(dag, &block_hash)?.iter().take(quota) {
-                if executor.apply(transaction.get_body())? {
+                if executor.apply(transaction)? {
                     candidate.add_transaction(transaction);
                 }
             }
@@ -52,7 +52,9 @@ impl Candidate {
         };
         for effects @ BlockEffects { accounts, stakes, .. } in blocks {
             candidate.block_count += 1;
-            candidate.changes.accounts.extend(accounts.iter().copied());
+            for &(address, account) in accounts {
+                candidate.changes.accounts.insert(address, account);
+            }
             candidate.changes.stakes.extend(stakes.iter().map(|it| (it.public_key, it.clone())));
             effects
                 .visit_transactions(dag, |transaction| candidate.add_transaction(transaction))?;

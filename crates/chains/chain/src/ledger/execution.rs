@@ -3,16 +3,20 @@
 
 use std::collections::BTreeMap;
 
-use indexmap::IndexMap;
 use pawl_certificate::{Address, Amount, PublicKey};
 use pawl_store::StoreResult;
 
 use super::{Account, Stake};
-use crate::{Action, Parameters, TransactionBody, has_small_order};
+use crate::{
+    Action, Parameters, Transaction, TransactionBody, address_map::AddressMap, has_small_order,
+    key_hash::HashedAddress,
+};
 
 /// What execution reads.
 pub(crate) trait State {
-    fn get_account(&self, address: &Address) -> StoreResult<Account>;
+    fn get_account(&self, address: &HashedAddress) -> StoreResult<Account>;
+    /// Loads what [`Self::get_account`] reads into the CPU's cache.
+    fn prefetch_accounts(&self, _: &[HashedAddress]) {}
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake>;
     fn get_term(&self) -> u64;
     fn get_version(&self) -> u16;
@@ -46,14 +50,13 @@ pub(crate) enum SkipReason {
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct Changes {
     /// In the order of their first change, which is the same in every process.
-    pub accounts: IndexMap<Address, Account>,
+    pub accounts: AddressMap<Account>,
     pub stakes: BTreeMap<PublicKey, Stake>,
 }
 
 impl Changes {
     pub fn with_capacity(account_count: usize) -> Self {
-        let accounts = IndexMap::with_capacity_and_hasher(account_count, Default::default());
-        Self { accounts, stakes: BTreeMap::new() }
+        Self { accounts: AddressMap::with_capacity(account_count), stakes: BTreeMap::new() }
     }
 }
 
@@ -83,20 +86,19 @@ impl<'a> Executor<'a> {
         self.changes
     }
 
-    /// Returns an account that an applied transaction has changed.
-    pub fn get_changed_account(&self, address: &Address) -> Option<Account> {
-        self.changes.accounts.get(address).copied()
-    }
-
-    fn get_account(&self, address: &Address) -> StoreResult<Account> {
-        self.get_changed_account(address).map_or_else(|| self.base.get_account(address), Ok)
+    fn get_account(&self, address: &HashedAddress) -> StoreResult<Account> {
+        self.changes
+            .accounts
+            .get(address)
+            .map_or_else(|| self.base.get_account(address), |it| Ok(*it))
     }
 
     /// Returns why a verified transaction would be skipped, or what it writes. Rule L6.
-    pub fn check(&self, body: &TransactionBody) -> StoreResult<Result<Update, SkipReason>> {
-        let mut sender = None;
+    pub fn check(&self, transaction: &Transaction) -> StoreResult<Result<Update, SkipReason>> {
+        let (body, mut sender) = (transaction.get_body(), None);
         if body.action.uses_nonce() {
-            let account @ Account { balance, nonce } = self.get_account(&body.sender)?;
+            let account @ Account { balance, nonce } =
+                self.get_account(&transaction.get_sender())?;
             let amount = body.action.get_debit();
             if body.nonce != nonce {
                 return Ok(Err(SkipReason::WrongNonce { actual: body.nonce, expected: nonce }));
@@ -110,13 +112,18 @@ impl<'a> Executor<'a> {
     }
 
     /// Applies a verified transaction completely or not at all, and returns whether it took effect.
-    pub fn apply(&mut self, body: &TransactionBody) -> StoreResult<bool> {
-        let Ok(update) = self.check(body)? else { return Ok(false) };
-        self.changes.accounts.extend(update.sender.map(|account| (body.sender, account)));
-        self.changes.stakes.extend(update.stake.map(|stake| (stake.public_key, stake)));
-        if let Action::Transfer { recipient, amount, .. } = &body.action {
-            let account = self.get_account(recipient)?;
-            self.changes.accounts.insert(*recipient, account.credit(*amount));
+    pub fn apply(&mut self, transaction: &Transaction) -> StoreResult<bool> {
+        let Ok(update) = self.check(transaction)? else { return Ok(false) };
+        if let Some(account) = update.sender {
+            self.changes.accounts.insert(transaction.get_sender(), account);
+        }
+        if let Some(stake) = update.stake {
+            self.changes.stakes.insert(stake.public_key, stake);
+        }
+        if let Some(recipient) = transaction.get_recipient() {
+            let amount = transaction.get_body().action.get_debit();
+            let account = self.get_account(&recipient)?.credit(amount);
+            self.changes.accounts.insert(recipient, account);
         }
         Ok(true)
     }

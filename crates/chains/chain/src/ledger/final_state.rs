@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 
-use pawl_certificate::{Address, Announcement, PublicKey, StakeTable};
+use pawl_certificate::{Announcement, PublicKey, StakeTable};
 use pawl_finality::{
     election::Handoff,
     receipt_tables::{index_transaction, write_receipts},
@@ -17,7 +17,7 @@ use super::{
     execution::{Changes, State},
     schema::Metadata,
 };
-use crate::{Genesis, Parameters};
+use crate::{Genesis, Parameters, key_hash::HashedAddress};
 
 /// Key of the version and the parameters, once they differ from those of the genesis.
 const PARAMETERS_KEY: &[u8] = b"ledger/v2/parameters";
@@ -83,10 +83,6 @@ impl FinalState {
         self.account_cache.get_mut().add_shard(shard)
     }
 
-    pub fn prefetch_accounts(&self, addresses: &[Address]) {
-        self.account_cache.borrow().prefetch_accounts(addresses);
-    }
-
     pub fn get_reader(&self) -> &FinalReader {
         &self.reader
     }
@@ -109,8 +105,8 @@ impl FinalState {
             Some(handoff) => self.start_term(handoff, &mut changes, batch)?,
             None => TermEffects::default(),
         };
-        batch.writes.reserve(changes.accounts.len() + receipts.len());
-        let accounts = Vec::from_iter(changes.accounts);
+        let accounts = changes.accounts.into_entries();
+        batch.writes.reserve(accounts.len() + receipts.len());
         accounts.iter().for_each(|(address, it)| batch.put(Table::Accounts, &address.0, it));
         self.account_cache.get_mut().update_accounts(&accounts);
         for hash in stake_transaction_hashes {
@@ -145,9 +141,10 @@ impl FinalState {
             }
         }
         for &(owner, amount) in &releases {
-            let stored = self.get_account(&owner)?;
-            let account = changes.accounts.entry(owner).or_insert(stored);
-            *account = account.credit(amount);
+            let owner = HashedAddress::from(owner);
+            let account =
+                changes.accounts.get(&owner).copied().unwrap_or(self.get_account(&owner)?);
+            changes.accounts.insert(owner, account.credit(amount));
         }
         Ok(TermEffects {
             has_suspension,
@@ -162,12 +159,18 @@ impl FinalState {
 }
 
 impl State for FinalState {
-    fn get_account(&self, address: &Address) -> StoreResult<Account> {
+    fn get_account(&self, address: &HashedAddress) -> StoreResult<Account> {
         let mut cache = self.account_cache.borrow_mut();
         if let Some(account) = cache.get_account(address) {
             return Ok(account);
         }
-        self.reader.get_account(address).inspect(|account| cache.insert_account(*address, *account))
+        self.reader
+            .get_account(address)
+            .inspect(|account| cache.insert_account(address.address, *account))
+    }
+
+    fn prefetch_accounts(&self, addresses: &[HashedAddress]) {
+        self.account_cache.borrow().prefetch_accounts(addresses);
     }
 
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {

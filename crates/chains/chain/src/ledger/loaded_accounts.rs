@@ -7,7 +7,10 @@ use pawl_certificate::Address;
 use pawl_store::{Snapshot, StoreResult, Table, decode_value};
 
 use super::Account;
-use crate::probe_table::{KeyHash, KeyHasher, PREFETCH_COUNT, ProbeTable};
+use crate::{
+    key_hash::HashedAddress,
+    probe_table::{PREFETCH_COUNT, ProbeTable},
+};
 
 /// One per first byte, so that no step moves millions of entries.
 const SHARD_COUNT: usize = 256;
@@ -17,31 +20,33 @@ const PAGE_ROWS: usize = 4096;
 
 type AccountTable = ProbeTable<(Address, Account)>;
 
+/// Identifies one [`LoadedAccounts`] by its pointer.
+type OwnerId = Arc<()>;
+
 enum Shard {
     Absent,
     /// With the updates since its loader's snapshot.
-    Loading(Vec<(Address, Account)>),
+    Loading(Vec<(HashedAddress, Account)>),
     Loaded(AccountTable),
 }
 
 /// Reads one shard, on any thread.
 pub struct ShardLoader {
     snapshot: Snapshot,
-    hasher: Arc<KeyHasher>,
+    owner: OwnerId,
     index: usize,
     byte_limit: usize,
 }
 
 pub struct LoadedShard {
-    /// Also identifies the [`LoadedAccounts`] that asked for it.
-    hasher: Arc<KeyHasher>,
+    owner: OwnerId,
     index: usize,
     /// `None` if it exceeds the limit.
     table: Option<AccountTable>,
 }
 
-fn insert_account(table: &mut AccountTable, hash: KeyHash, entry: (Address, Account)) {
-    table.insert(hash, |other| other.0 == entry.0, entry);
+fn insert_account(table: &mut AccountTable, (key, account): (HashedAddress, Account)) {
+    table.insert(key.hash, |other| other.0 == key.address, (key.address, account));
 }
 
 impl ShardLoader {
@@ -49,7 +54,7 @@ impl ShardLoader {
     pub const COST: Duration = Duration::from_millis(2);
 
     pub fn load_shard(self) -> StoreResult<LoadedShard> {
-        let Self { snapshot, hasher, index, byte_limit } = self;
+        let Self { snapshot, owner, index, byte_limit } = self;
         let (mut table, mut start) = (AccountTable::default(), vec![index as u8]);
         while table.count_bytes() <= byte_limit {
             // The first page is short, because it passes the end of a small shard.
@@ -57,22 +62,22 @@ impl ShardLoader {
             let rows = snapshot.scan(Table::Accounts, &start, row_count + 1)?;
             let own_count = rows.partition_point(|(key, _)| key.first() == Some(&(index as u8)));
             for (key, value) in &rows[..own_count.min(row_count)] {
-                let address: Address = decode_value(Table::Accounts, key, key)?;
+                let address = decode_value(Table::Accounts, key, key)?;
                 let account = decode_value(Table::Accounts, key, value)?;
-                insert_account(&mut table, hasher.hash_key(&address.0), (address, account));
+                insert_account(&mut table, (address, account));
             }
             match rows[..own_count].get(row_count) {
                 Some((key, _)) => start.clone_from(key),
-                None => return Ok(LoadedShard { hasher, index, table: Some(table) }),
+                None => return Ok(LoadedShard { owner, index, table: Some(table) }),
             }
         }
-        Ok(LoadedShard { hasher, index, table: None })
+        Ok(LoadedShard { owner, index, table: None })
     }
 }
 
 pub(super) struct LoadedAccounts {
     shards: Vec<Shard>,
-    hasher: Arc<KeyHasher>,
+    owner: OwnerId,
     byte_limit: usize,
     /// No shard is loaded twice, so one that the limit has evicted stays absent.
     next_index: usize,
@@ -82,7 +87,7 @@ pub(super) struct LoadedAccounts {
 impl LoadedAccounts {
     pub fn new(byte_limit: usize) -> Self {
         let shards = (0..SHARD_COUNT).map(|_| Shard::Absent).collect();
-        Self { shards, hasher: Arc::default(), byte_limit, next_index: 0, loading_count: 0 }
+        Self { shards, owner: Arc::default(), byte_limit, next_index: 0, loading_count: 0 }
     }
 
     fn get_table(&self, address: &Address) -> Option<&AccountTable> {
@@ -93,32 +98,27 @@ impl LoadedAccounts {
     }
 
     /// Returns `None` unless the shard of `address` is loaded.
-    pub fn get_account(&self, address: &Address) -> Option<Account> {
+    pub fn get_account(&self, address: &HashedAddress) -> Option<Account> {
         let table = self.get_table(address)?;
-        let mut candidates = table.iter_candidates(self.hasher.hash_key(&address.0));
-        Some(candidates.find(|it| it.0 == *address).map_or_else(Account::default, |it| it.1))
+        let mut candidates = table.iter_candidates(address.hash);
+        Some(candidates.find(|it| it.0 == address.address).map_or_else(Account::default, |it| it.1))
     }
 
-    /// Loads the slots of `addresses` into the CPU's cache, and returns their hashes.
-    pub fn prefetch_slots<'a>(
-        &self,
-        addresses: impl Iterator<Item = &'a Address> + Clone,
-    ) -> Vec<KeyHash> {
-        let hashes = Vec::from_iter(addresses.clone().map(|it| self.hasher.hash_key(&it.0)));
-        for (address, hash) in addresses.zip(&hashes) {
-            self.get_table(address).inspect(|table| table.prefetch_slot(*hash));
+    /// Loads the slots of `addresses` into the CPU's cache.
+    pub fn prefetch_slots<'a>(&self, addresses: impl Iterator<Item = &'a HashedAddress>) {
+        for address in addresses {
+            self.get_table(address).inspect(|table| table.prefetch_slot(address.hash));
         }
-        hashes
     }
 
-    pub fn update_accounts(&mut self, accounts: &[(Address, Account)]) {
+    pub fn update_accounts(&mut self, accounts: &[(HashedAddress, Account)]) {
         for chunk in accounts.chunks(PREFETCH_COUNT) {
-            let hashes = self.prefetch_slots(chunk.iter().map(|(address, _)| address));
-            for (&entry, hash) in chunk.iter().zip(hashes) {
+            self.prefetch_slots(chunk.iter().map(|(address, _)| address));
+            for &entry in chunk {
                 match &mut self.shards[usize::from(entry.0.0[0])] {
                     Shard::Absent => {}
                     Shard::Loading(updates) => updates.push(entry),
-                    Shard::Loaded(table) => insert_account(table, hash, entry),
+                    Shard::Loaded(table) => insert_account(table, entry),
                 }
             }
         }
@@ -155,17 +155,17 @@ impl LoadedAccounts {
         }
         self.shards[index] = Shard::Loading(Vec::new());
         (self.next_index, self.loading_count) = (index + 1, self.loading_count + 1);
-        let (hasher, byte_limit) = (self.hasher.clone(), self.byte_limit / MAX_CONCURRENT_LOADS);
-        Some(ShardLoader { snapshot: create_snapshot(), hasher, index, byte_limit })
+        let (owner, byte_limit) = (self.owner.clone(), self.byte_limit / MAX_CONCURRENT_LOADS);
+        Some(ShardLoader { snapshot: create_snapshot(), owner, index, byte_limit })
     }
 
-    pub fn add_shard(&mut self, LoadedShard { hasher, index, table }: LoadedShard) {
-        if Arc::ptr_eq(&hasher, &self.hasher)
+    pub fn add_shard(&mut self, LoadedShard { owner, index, table }: LoadedShard) {
+        if Arc::ptr_eq(&owner, &self.owner)
             && let Shard::Loading(updates) = &self.shards[index]
         {
             self.shards[index] = table.map_or(Shard::Absent, |mut table| {
                 for &entry in updates {
-                    insert_account(&mut table, hasher.hash_key(&entry.0.0), entry);
+                    insert_account(&mut table, entry);
                 }
                 Shard::Loaded(table)
             });

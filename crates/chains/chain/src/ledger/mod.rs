@@ -33,8 +33,8 @@ use self::{
     latest::{BlockEffects, LatestState},
 };
 use crate::{
-    Action, Genesis, Parameters, Transaction, dag::Dag, probe_table::PREFETCH_COUNT,
-    transaction::prefetch_transactions,
+    Genesis, Parameters, Transaction, dag::Dag, key_hash::HashedAddress,
+    probe_table::PREFETCH_COUNT, transaction::prefetch_transactions,
 };
 
 /// Upper bound on the memory of the latest state, by default: at least 5 million transfers. It is not
@@ -170,7 +170,7 @@ impl Ledger {
         changes.has_new_checkpoint = true;
         // A checkpoint that repeats its pivot block (rule I5) leaves the latest state as it is.
         if *pivot != dag.get_checkpoint().hash && !latest_state.contains_epoch(pivot)? {
-            changes.add_addresses(candidate.changes.accounts.keys().copied());
+            changes.add_addresses(candidate.changes.accounts.get_entries().iter().map(|it| it.0));
             latest_state.undo_blocks(changes, |block| {
                 Ok(dag.get_ancestor(pivot, block.height)? == Some(block.hash))
             })?;
@@ -227,14 +227,15 @@ impl Ledger {
         let (mut transaction_hashes, mut skipped_hashes) =
             (Vec::with_capacity(body.len()), Vec::new());
         for (index, transaction) in self.iter_prefetched(&body).enumerate() {
-            match index < quota && executor.apply(transaction.get_body())? {
+            match index < quota && executor.apply(transaction)? {
                 true => transaction_hashes.push(transaction.get_hash()),
                 false => skipped_hashes.push(transaction.get_hash()),
             }
         }
         transaction_hashes.shrink_to_fit();
         let changes = executor.into_changes();
-        let accounts = Vec::from_iter(changes.accounts.iter().map(|(key, value)| (*key, *value)));
+        let mut accounts = changes.accounts.into_entries();
+        accounts.shrink_to_fit();
         let stakes = changes.stakes.into_values().collect();
         let has_only_transfers = body.iter().all(|it| it.get_body().action.is_transfer());
         let effects = BlockEffects {
@@ -258,10 +259,9 @@ impl Ledger {
         Ok(())
     }
 
-    /// Loads accounts of the latest state into the CPU's cache.
-    pub(crate) fn prefetch_accounts(&self, addresses: &[Address]) {
-        self.latest_state.prefetch_accounts(addresses);
-        self.final_state.prefetch_accounts(addresses);
+    /// Loads what [`Self::get_mining_block`] reads for `transactions` into the CPU's cache.
+    pub(crate) fn prefetch_mining_blocks(&self, transactions: &[Transaction]) {
+        self.latest_state.prefetch_mining_blocks(transactions);
     }
 
     /// Yields `transactions`, and loads the accounts of the next ones into the CPU's cache.
@@ -272,11 +272,9 @@ impl Ledger {
         let prefetch_chunk = |chunk: &&[Transaction]| {
             prefetch_transactions(chunk);
             let mut addresses = Vec::with_capacity(2 * chunk.len());
-            for body in chunk.iter().map(Transaction::get_body) {
-                addresses.push(body.sender);
-                if let Action::Transfer { recipient, .. } = body.action {
-                    addresses.push(recipient);
-                }
+            for transaction in *chunk {
+                addresses.push(transaction.get_sender());
+                addresses.extend(transaction.get_recipient());
             }
             self.prefetch_accounts(&addresses);
         };
@@ -298,7 +296,7 @@ impl Ledger {
         self.revision
     }
 
-    fn get_state(&self, view: StateView) -> &dyn State {
+    pub(crate) fn get_state(&self, view: StateView) -> &dyn State {
         match view {
             StateView::Final => &self.final_state,
             StateView::Latest => self,
@@ -320,7 +318,7 @@ impl Ledger {
     }
 
     pub fn get_account(&self, address: &Address, view: StateView) -> StoreResult<Account> {
-        self.get_state(view).get_account(address)
+        self.get_state(view).get_account(&(*address).into())
     }
 
     pub fn get_stake(&self, key: &PublicKey, view: StateView) -> StoreResult<Option<Stake>> {
@@ -356,8 +354,8 @@ impl Ledger {
     /// As [`Self::has_taken_effect`], but reads no index for a nonce that is still unused.
     pub(crate) fn is_effective(&self, transaction: &Transaction) -> StoreResult<bool> {
         let body = transaction.get_body();
-        let is_unused =
-            body.action.uses_nonce() && State::get_account(self, &body.sender)?.nonce <= body.nonce;
+        let is_unused = body.action.uses_nonce()
+            && State::get_account(self, &transaction.get_sender())?.nonce <= body.nonce;
         Ok(!is_unused && self.has_taken_effect(&transaction.get_hash())?)
     }
 
@@ -381,20 +379,25 @@ impl Ledger {
 
     /// Returns up to `limit` unfinalized blocks that changed an account, newest first.
     pub(crate) fn list_blocks_of(&self, address: &Address, limit: usize) -> StoreResult<Vec<Hash>> {
-        self.latest_state.list_blocks_of(address, limit)
+        self.latest_state.list_blocks_of(&(*address).into(), limit)
     }
 
     /// Returns whether `transaction` would take effect as the next one after the latest state.
     pub(crate) fn can_take_effect(&self, transaction: &Transaction) -> StoreResult<bool> {
-        Ok(Executor::new(self).check(transaction.get_body())?.is_ok())
+        Ok(Executor::new(self).check(transaction)?.is_ok())
     }
 }
 
 /// The latest state.
 impl State for Ledger {
-    fn get_account(&self, address: &Address) -> StoreResult<Account> {
+    fn get_account(&self, address: &HashedAddress) -> StoreResult<Account> {
         let account = self.latest_state.get_account(address)?;
         account.map_or_else(|| self.final_state.get_account(address), Ok)
+    }
+
+    fn prefetch_accounts(&self, addresses: &[HashedAddress]) {
+        self.latest_state.prefetch_accounts(addresses);
+        self.final_state.prefetch_accounts(addresses);
     }
 
     fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {

@@ -12,9 +12,10 @@ use super::{
 };
 use crate::{
     Action, Transaction, TransactionBody, TransactionError,
+    key_hash::HashedAddress,
     ledger::{
-        Account, Ledger, StateView,
-        execution::{Executor, SkipReason},
+        Account, Ledger,
+        execution::{Executor, SkipReason, State},
     },
 };
 
@@ -38,10 +39,10 @@ impl Projections {
     pub fn add_transaction(
         &mut self,
         pending: &PendingSet,
-        body: &TransactionBody,
+        transaction: &Transaction,
         account: Account,
     ) {
-        let queue = pending.get_queue(&body.sender);
+        let (body, queue) = (transaction.get_body(), pending.get_queue(&transaction.get_sender()));
         let find_gap = |nonce| queue.map_or(nonce, |queue| queue.find_gap(nonce));
         let next_nonce = &mut self.0.entry(body.sender).or_default().next_nonce;
         if body.action.uses_nonce() && body.nonce == find_gap(account.nonce).max(*next_nonce) {
@@ -83,13 +84,13 @@ impl<'a> Sender<'a> {
     pub fn load(
         pending: &'a PendingSet,
         ledger: &Ledger,
-        address: &Address,
+        address: &HashedAddress,
         known_account: Option<Account>,
     ) -> StoreResult<Self> {
         let queue = pending.get_queue(address);
         let account = match queue.map(|queue| queue.account).or(known_account) {
             Some(account) => account,
-            None => ledger.get_account(address, StateView::Latest)?,
+            None => State::get_account(ledger, address)?,
         };
         Ok(Self { account, queue })
     }
@@ -137,7 +138,7 @@ pub(super) fn check_admission(
     known_account: Option<Account>,
 ) -> StoreResult<Decision> {
     let (hash, body) = (transaction.get_hash(), transaction.get_body());
-    let sender = Sender::load(pending, ledger, &body.sender, known_account)?;
+    let sender = Sender::load(pending, ledger, &transaction.get_sender(), known_account)?;
     let account = sender.account;
     let outcome = if body.action.uses_nonce() && body.nonce < account.nonce {
         Err(SkipReason::WrongNonce { actual: body.nonce, expected: account.nonce })
@@ -146,12 +147,13 @@ pub(super) fn check_admission(
     };
     if let Err(reason) = outcome {
         // A peer gets no answer, so its late copy is worth no read of the store.
-        let is_known = !is_retained || pending.contains(&hash) || ledger.has_taken_effect(&hash)?;
+        let is_known =
+            !is_retained || pending.contains(transaction) || ledger.has_taken_effect(&hash)?;
         return if is_known { Ok(Decision::Known) } else { refuse(reason) };
     }
     let conflicting = match body.action.uses_nonce() {
         true => sender.queue.and_then(|it| it.get_entry(body.nonce)).map(|it| &it.transaction),
-        false => pending.get_conflicting(body),
+        false => pending.get_conflicting(transaction),
     };
     if let Some(other) = conflicting {
         if other.get_hash() == hash {

@@ -72,8 +72,8 @@ impl Mempool {
             for transaction in load_body(dag, block)?.iter().take(quota) {
                 let body = transaction.get_body();
                 exclusion.cost += 1;
-                if let Some(entry) = pending.get_conflicting_entry(body)
-                    && executor.apply(body)?
+                if let Some(entry) = pending.get_conflicting_entry(transaction)
+                    && executor.apply(transaction)?
                 {
                     oldest.insert_item(entry.sequence, body.get_resource());
                 }
@@ -95,7 +95,7 @@ impl Mempool {
             if byte_count > max_bytes {
                 break;
             }
-            if *is_mined && !body.action.needs_pairing() && executor.apply(body)? {
+            if *is_mined && !body.action.needs_pairing() && executor.apply(transaction)? {
                 exclusion.resources.push(body.get_resource());
             }
         }

@@ -243,10 +243,9 @@ impl Mempool {
     ) -> Result<UnverifiedBody, TransactionError> {
         let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize;
         UnverifiedBody::new(transactions, max_bytes, |transaction| {
-            let hash = &transaction.get_hash();
             // A failed read only costs a verification; the next write reports the failure.
-            self.pool.get_pending().contains(hash)
-                || dag.has_recent_transaction(hash)
+            self.pool.get_pending().contains(transaction)
+                || dag.get_recent_transactions().contains(transaction)
                 || ledger.is_effective(transaction).unwrap_or(false)
         })
     }
@@ -254,16 +253,19 @@ impl Mempool {
     /// Regards the unverified transactions of `body` as being verified, and returns their hashes for
     /// [`Self::untrack_verification`]. Meanwhile short ids find them, and peers' copies are ignored.
     pub fn track_verification(&mut self, body: &UnverifiedBody) -> Vec<Hash> {
-        body.unverified.iter().for_each(|it| self.submissions.verifying.insert(it.clone(), ()));
+        body.unverified.iter().for_each(|it| self.submissions.verifying.insert(it, ()));
         body.unverified.iter().map(Transaction::get_hash).collect()
     }
 
     pub fn untrack_verification(&mut self, hashes: &[Hash]) {
-        hashes.iter().for_each(|hash| self.submissions.verifying.remove(hash));
+        let verifying = &mut self.submissions.verifying;
+        for hash in hashes {
+            verifying.find_by_hash(hash).cloned().inspect(|it| verifying.remove(it));
+        }
     }
 
     pub fn is_verifying(&self, hash: &Hash) -> bool {
-        self.submissions.verifying.contains(hash)
+        self.submissions.verifying.find_by_hash(hash).is_some()
     }
 
     /// Returns the unverified transactions of `body` that are being verified for another source.

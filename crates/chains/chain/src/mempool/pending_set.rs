@@ -8,8 +8,7 @@ use std::{
     collections::BTreeMap,
 };
 
-use indexmap::{IndexMap, map};
-use pawl_certificate::{Address, Hash, PublicKey};
+use pawl_certificate::{Address, PublicKey};
 use pawl_store::StoreResult;
 
 use super::{
@@ -19,10 +18,12 @@ use super::{
     sender_queue::{Entry, SenderQueue},
 };
 use crate::{
-    Action, Transaction, TransactionBody,
-    ledger::{Account, Ledger, StateView},
+    Action, Transaction,
+    address_map::AddressMap,
+    key_hash::{HashedAddress, KeyHash},
+    ledger::{Account, Ledger, execution::State},
     probe_table::PREFETCH_COUNT,
-    transaction_map::{TransactionMap, compute_retained_capacity},
+    transaction_map::TransactionMap,
 };
 
 /// Memory of a pending transaction beyond its encoded size: its decoded form and the indexes.
@@ -62,7 +63,7 @@ pub(super) struct PendingSet {
     ready_count: usize,
     next_sequence: u64,
     by_hash: TransactionMap<()>,
-    by_sender: IndexMap<Address, SenderQueue>,
+    by_sender: AddressMap<SenderQueue>,
     by_effect: BTreeMap<Effect, Entry>,
     /// Built by the first lookup. Few nodes need it, and it doubles the cost of an insertion.
     by_recipient: OnceCell<RecipientIndex>,
@@ -93,25 +94,26 @@ impl PendingSet {
         self.next_sequence
     }
 
-    pub fn contains(&self, hash: &Hash) -> bool {
-        self.by_hash.contains(hash)
+    pub fn get_transactions(&self) -> &TransactionMap<()> {
+        &self.by_hash
     }
 
-    pub fn find_by_short_id(&self, short_id: u64) -> Option<&Transaction> {
-        self.by_hash.find_by_short_id(short_id)
+    pub fn contains(&self, transaction: &Transaction) -> bool {
+        self.by_hash.contains(transaction)
     }
 
-    pub fn prefetch_short_ids(&self, short_ids: impl Iterator<Item = u64>) {
-        self.by_hash.prefetch_short_ids(short_ids);
+    /// Loads the queues of `senders` into the CPU's cache.
+    pub fn prefetch_queues(&self, senders: impl Iterator<Item = HashedAddress> + Clone) {
+        self.by_sender.prefetch_entries(senders.map(|sender| sender.hash));
     }
 
-    pub fn get_queue(&self, sender: &Address) -> Option<&SenderQueue> {
+    pub fn get_queue(&self, sender: &HashedAddress) -> Option<&SenderQueue> {
         self.by_sender.get(sender)
     }
 
     /// Yields the queues in no particular order.
-    pub fn iter_queues(&self) -> impl Iterator<Item = (&Address, &SenderQueue)> {
-        self.by_sender.iter()
+    pub fn iter_queues(&self) -> impl Iterator<Item = (&HashedAddress, &SenderQueue)> {
+        self.by_sender.get_entries().iter().map(|(sender, queue)| (sender, queue))
     }
 
     /// Yields the transactions that use no nonce.
@@ -120,15 +122,16 @@ impl PendingSet {
     }
 
     /// Returns the senders in ascending order.
-    pub fn list_senders(&self) -> Vec<Address> {
-        let mut senders = Vec::from_iter(self.by_sender.keys().copied());
-        senders.sort_unstable();
+    pub fn list_senders(&self) -> Vec<HashedAddress> {
+        let mut senders = Vec::from_iter(self.iter_queues().map(|(sender, _)| *sender));
+        senders.sort_unstable_by_key(|sender| sender.address);
         senders
     }
 
     /// Yields the transactions that use a nonce, by sender and then by nonce.
     pub fn iter_sorted_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.list_senders().into_iter().flat_map(|sender| self.by_sender[&sender].iter_entries())
+        let queues = self.list_senders().into_iter().filter_map(|sender| self.get_queue(&sender));
+        queues.flat_map(SenderQueue::iter_entries)
     }
 
     /// Returns the total amount of the pending transfers to `address`, if there are any.
@@ -139,7 +142,9 @@ impl PendingSet {
     /// Yields the pending transfers to `recipient`. If short ids collide, one may be another transaction.
     pub fn iter_transfers_to(&self, recipient: &Address) -> impl Iterator<Item = &Transaction> {
         self.load_recipient_index().iter_short_ids(recipient).map(|short_id| {
-            self.find_by_short_id(short_id).expect("by_recipient lists only pending transfers")
+            let transaction =
+                self.by_hash.find_by_short_id(short_id, KeyHash::from_short_id(short_id));
+            transaction.expect("by_recipient lists only pending transfers")
         })
     }
 
@@ -147,21 +152,22 @@ impl PendingSet {
         self.recipient_index_age.set(0);
         self.by_recipient.get_or_init(|| {
             let mut index = RecipientIndex::default();
-            let entries = self.by_sender.values().flat_map(SenderQueue::iter_entries);
+            let entries = self.iter_queues().flat_map(|(_, queue)| queue.iter_entries());
             entries.for_each(|entry| index.insert_transaction(&entry.transaction));
             index
         })
     }
 
     /// Returns the pending transaction with the same sender and nonce, or the same effect.
-    pub fn get_conflicting(&self, body: &TransactionBody) -> Option<&Transaction> {
-        self.get_conflicting_entry(body).map(|entry| &entry.transaction)
+    pub fn get_conflicting(&self, transaction: &Transaction) -> Option<&Transaction> {
+        self.get_conflicting_entry(transaction).map(|entry| &entry.transaction)
     }
 
-    pub fn get_conflicting_entry(&self, body: &TransactionBody) -> Option<&Entry> {
+    pub fn get_conflicting_entry(&self, transaction: &Transaction) -> Option<&Entry> {
+        let body = transaction.get_body();
         match get_effect(&body.action) {
             Some(effect) => self.by_effect.get(&effect),
-            None => self.by_sender.get(&body.sender)?.get_entry(body.nonce),
+            None => self.by_sender.get(&transaction.get_sender())?.get_entry(body.nonce),
         }
     }
 
@@ -169,9 +175,9 @@ impl PendingSet {
         let body = transaction.get_body();
         let entry = match get_effect(&body.action) {
             Some(effect) => self.by_effect.get_mut(&effect),
-            None => self.by_sender.get_mut(&body.sender)?.get_entry_mut(body.nonce),
+            None => self.by_sender.get_mut(&transaction.get_sender())?.get_entry_mut(body.nonce),
         };
-        entry.filter(|entry| entry.transaction.get_hash() == transaction.get_hash())
+        entry.filter(|entry| entry.transaction.is_same(transaction))
     }
 
     /// Marks a pending transaction as stored, and returns whether it was pending and unmarked.
@@ -190,7 +196,7 @@ impl PendingSet {
                 entry.is_mined |=
                     entry.transaction.get_body().get_resource() == body.get_resource();
             });
-        } else if let Some(queue) = self.by_sender.get_mut(&body.sender) {
+        } else if let Some(queue) = self.by_sender.get_mut(&mined.get_sender()) {
             self.mined_count += usize::from(queue.mark_mined(mined));
         }
     }
@@ -198,9 +204,9 @@ impl PendingSet {
     /// Marks `mined` as retained and as named by a block. Returns whether a sender's queue has it.
     pub fn mark_queued(&mut self, mined: &Transaction) -> bool {
         let body = mined.get_body();
-        let Some(queue) = self.by_sender.get_mut(&body.sender) else { return false };
+        let Some(queue) = self.by_sender.get_mut(&mined.get_sender()) else { return false };
         let entry = queue.get_entry_mut(body.nonce);
-        let entry = entry.filter(|entry| entry.transaction.get_hash() == mined.get_hash());
+        let entry = entry.filter(|entry| entry.transaction.is_same(mined));
         let is_queued = entry.map(|entry| entry.is_retained = true).is_some();
         self.mined_count += usize::from(is_queued && queue.mark_mined(mined));
         is_queued
@@ -247,7 +253,7 @@ impl PendingSet {
         if victim.is_blocked {
             self.evicted_rank = self.evicted_rank.min(victim.rank);
         }
-        let last = self.by_sender[&victim.sender].get_last_entry()?.transaction.clone();
+        let last = self.get_queue(&victim.sender.into())?.get_last_entry()?.transaction.clone();
         self.remove(&last)
     }
 
@@ -262,9 +268,7 @@ impl PendingSet {
         }
         self.peak_count = self.count_transactions().max(self.peak_count * 15 / 16);
         self.by_hash.shrink_table(self.peak_count);
-        if self.by_sender.capacity() > 2 * compute_retained_capacity(self.peak_count) {
-            self.by_sender.shrink_to(compute_retained_capacity(self.peak_count));
-        }
+        self.by_sender.shrink_table(self.peak_count);
         if let Some(index) = self.by_recipient.get_mut() {
             index.shrink_table(self.peak_count);
             *self.recipient_index_age.get_mut() += 1;
@@ -278,16 +282,16 @@ impl PendingSet {
     /// if `account` is given.
     fn update_queue<T>(
         &mut self,
-        (sender, account): (Address, Option<Account>),
+        (sender, account): (HashedAddress, Option<Account>),
         update: impl FnOnce(&mut SenderQueue) -> T,
     ) -> Option<T> {
-        let mut slot = match self.by_sender.entry(sender) {
-            map::Entry::Occupied(slot) => slot,
-            map::Entry::Vacant(slot) => slot.insert_entry(SenderQueue::new(account?)),
+        let queue_index = match self.by_sender.find_index(&sender) {
+            Some(index) => index,
+            None => self.by_sender.push_entry(sender, SenderQueue::new(account?)),
         };
-        let queue = slot.get_mut();
+        let queue = self.by_sender.get_mut_at(queue_index);
         if let Some(index) = &mut self.eviction_index {
-            index.remove_queue(sender, queue);
+            index.remove_queue(*sender, queue);
         }
         self.mined_count -= queue.mined_count;
         self.ready_count -= queue.count_ready_entries();
@@ -295,9 +299,9 @@ impl PendingSet {
         self.mined_count += queue.mined_count;
         self.ready_count += queue.count_ready_entries();
         if queue.get_last_entry().is_none() {
-            slot.swap_remove();
+            self.by_sender.remove_at(queue_index);
         } else if let Some(index) = &mut self.eviction_index {
-            index.insert_queue(sender, queue);
+            index.insert_queue(*sender, queue);
         }
         Some(result)
     }
@@ -311,18 +315,22 @@ impl PendingSet {
         if let Some(effect) = get_effect(&body.action) {
             self.by_effect.insert(effect, entry);
         } else {
-            self.update_queue((body.sender, Some(account)), |queue| queue.insert_entry(entry));
+            self.update_queue((transaction.get_sender(), Some(account)), |queue| {
+                queue.insert_entry(entry)
+            });
         }
         if let Some(index) = self.by_recipient.get_mut() {
             index.insert_transaction(&transaction);
         }
         self.byte_count += compute_cost(&transaction);
         self.pairing_count += usize::from(body.action.needs_pairing());
-        self.by_hash.insert(transaction, ());
+        self.by_hash.insert(&transaction, ());
         self.peak_count = self.peak_count.max(self.count_transactions());
         if self.is_full() && self.eviction_index.is_none() {
             let index = self.eviction_index.insert(EvictionIndex::default());
-            self.by_sender.iter().for_each(|(sender, queue)| index.insert_queue(*sender, queue));
+            for (sender, queue) in self.by_sender.get_entries() {
+                index.insert_queue(**sender, queue);
+            }
         }
     }
 
@@ -331,9 +339,9 @@ impl PendingSet {
         let body = transaction.get_body();
         let entry = match get_effect(&body.action) {
             Some(effect) => self.by_effect.remove(&effect),
-            None => {
-                self.update_queue((body.sender, None), |queue| queue.remove_entry(body.nonce))?
-            }
+            None => self.update_queue((transaction.get_sender(), None), |queue| {
+                queue.remove_entry(body.nonce)
+            })?,
         }?;
         self.remove_from_indexes(&entry.transaction);
         Some(entry)
@@ -341,7 +349,7 @@ impl PendingSet {
 
     fn remove_from_indexes(&mut self, transaction: &Transaction) {
         let action = &transaction.get_body().action;
-        self.by_hash.remove(&transaction.get_hash());
+        self.by_hash.remove(transaction);
         self.byte_count -= compute_cost(transaction);
         self.pairing_count -= usize::from(action.needs_pairing());
         if let Some(index) = self.by_recipient.get_mut() {
@@ -354,20 +362,23 @@ impl PendingSet {
     pub fn refresh_accounts(
         &mut self,
         ledger: &Ledger,
-        addresses: &[Address],
+        addresses: &[HashedAddress],
         removed: &mut Vec<Transaction>,
     ) -> StoreResult<()> {
-        let start = removed.len();
-        for address in addresses {
-            let refresh_account = |queue: &mut SenderQueue| {
-                let account = ledger.get_account(address, StateView::Latest);
-                account.map(|account| queue.set_account(account, removed))
-            };
-            self.update_queue((*address, None), refresh_account).transpose()?;
-        }
-        for chunk in removed[start..].chunks(PREFETCH_COUNT) {
-            self.prefetch_short_ids(chunk.iter().map(Transaction::get_short_id));
-            chunk.iter().for_each(|transaction| self.remove_from_indexes(transaction));
+        for chunk in addresses.chunks(PREFETCH_COUNT) {
+            self.prefetch_queues(chunk.iter().copied());
+            let senders =
+                Vec::from_iter(chunk.iter().copied().filter(|it| self.get_queue(it).is_some()));
+            ledger.prefetch_accounts(&senders);
+            let start = removed.len();
+            for sender in senders {
+                let account = State::get_account(ledger, &sender)?;
+                self.update_queue((sender, None), |queue| queue.set_account(account, removed));
+            }
+            for chunk in removed[start..].chunks(PREFETCH_COUNT) {
+                self.by_hash.prefetch_slots(chunk);
+                chunk.iter().for_each(|transaction| self.remove_from_indexes(transaction));
+            }
         }
         Ok(())
     }

@@ -16,7 +16,10 @@ use super::{
 };
 use crate::{
     Transaction,
+    key_hash::HashedAddress,
     ledger::{Account, Ledger, StateView, execution::Executor},
+    probe_table::PREFETCH_COUNT,
+    transaction::prefetch_transactions,
 };
 
 /// Pivot blocks after which a blocked transaction may be dropped for lack of capacity: one hour.
@@ -146,8 +149,12 @@ impl Pool {
 
     /// As [`Self::recover_transactions`], for the body of a stored block.
     pub fn recover_body(&mut self, ledger: &Ledger, body: &[Transaction]) -> StoreResult<()> {
-        let others =
-            Vec::from_iter(body.iter().filter(|it| !self.pending.mark_queued(it)).cloned());
+        let mut others = Vec::new();
+        for chunk in body.chunks(PREFETCH_COUNT) {
+            prefetch_transactions(chunk);
+            self.pending.prefetch_queues(chunk.iter().map(Transaction::get_sender));
+            others.extend(chunk.iter().filter(|it| !self.pending.mark_queued(it)).cloned());
+        }
         self.recover_transactions(ledger, &others)?;
         others.iter().for_each(|transaction| self.pending.mark_mined(transaction));
         Ok(())
@@ -160,7 +167,7 @@ impl Pool {
         transactions: &[Transaction],
     ) -> StoreResult<()> {
         let mut batch = Batch::default();
-        for transaction in transactions {
+        for transaction in iter_with_mining_blocks(ledger, transactions) {
             let waiting = self.start_waiting(transaction);
             if self.offer_transaction(ledger, &waiting, &mut batch)? == Recovery::LacksCapacity {
                 self.push_overflow(&waiting)?;
@@ -186,19 +193,20 @@ impl Pool {
         }
         // Rule L14. Signers that hold this one expect a block to have room for it (rule I1).
         let needs_pairing = |it: &Transaction| it.get_body().action.needs_pairing();
-        if let Some(other) = self.pending.get_conflicting(body).filter(|it| needs_pairing(it))
+        if let Some(other) =
+            self.pending.get_conflicting(transaction).filter(|it| needs_pairing(it))
             && !needs_pairing(transaction)
         {
             let other = other.clone();
             self.pending.remove(&other);
             record_displacement(&other, batch);
         }
-        let sender = Sender::load(&self.pending, ledger, &body.sender, None)?;
+        let sender = Sender::load(&self.pending, ledger, &transaction.get_sender(), None)?;
         let is_obsolete = match body.action.uses_nonce() {
             true => body.nonce < sender.account.nonce,
             false => !ledger.can_take_effect(transaction)?,
         };
-        if is_obsolete || self.pending.get_conflicting(body).is_some() {
+        if is_obsolete || self.pending.get_conflicting(transaction).is_some() {
             if !ledger.has_taken_effect(&hash)? {
                 record_displacement(transaction, batch);
             }
@@ -241,7 +249,7 @@ impl Pool {
     pub fn remove_inapplicable_transactions(
         &mut self,
         ledger: &Ledger,
-        addresses: Option<&[Address]>,
+        addresses: Option<&[HashedAddress]>,
     ) -> StoreResult<()> {
         let mut removed = Vec::new();
         for entry in self.pending.iter_nonceless() {
@@ -256,9 +264,9 @@ impl Pool {
             if addresses.is_none() { self.pending.list_senders() } else { Vec::new() };
         self.pending.refresh_accounts(ledger, addresses.unwrap_or(&all_senders), &mut removed)?;
         let mut batch = Batch::default();
-        for transaction in removed {
+        for transaction in iter_with_mining_blocks(ledger, &removed) {
             if !ledger.has_taken_effect(&transaction.get_hash())? {
-                record_displacement(&transaction, &mut batch);
+                record_displacement(transaction, &mut batch);
             }
         }
         self.write_batch(batch)
@@ -323,7 +331,7 @@ impl Pool {
         let (mut executor, mut evicted) = (Executor::new(ledger), Vec::new());
         for entry in self.pending.iter_sorted_entries() {
             let body = entry.transaction.get_body();
-            if !executor.apply(body)? {
+            if !executor.apply(&entry.transaction)? {
                 let waiting = entry.to_waiting();
                 let is_expired = is_expired(&waiting, self.tip_height);
                 if is_expired || (has_reached_pairing_limit && body.action.needs_pairing()) {
@@ -355,28 +363,37 @@ impl Pool {
     /// Deletes final, failed and expired transactions from the front of the client queue.
     pub fn prune_client_queue(&mut self, ledger: &Ledger) -> StoreResult<()> {
         let select_action = |waiting: &WaitingTransaction| {
-            let (hash, body) = (waiting.transaction.get_hash(), waiting.transaction.get_body());
+            let (sender, body) = (waiting.transaction.get_sender(), waiting.transaction.get_body());
             // A row leaves the overflow table for memory, which a restart does not keep.
-            let is_needed = self.pending.contains(&hash)
+            let is_needed = self.pending.contains(&waiting.transaction)
                 || self.overflow_table.contains_transaction(&waiting.transaction)?
                 || (body.action.uses_nonce()
-                    && body.nonce >= ledger.get_account(&body.sender, StateView::Final)?.nonce
+                    && body.nonce
+                        >= ledger.get_state(StateView::Final).get_account(&sender)?.nonce
                     && !is_expired(waiting, self.tip_height));
             Ok(if is_needed { PruneAction::MoveToBack } else { PruneAction::Delete })
         };
         self.client_queue.prune_entries(|entries| {
-            ledger.prefetch_accounts(&Vec::from_iter(
-                entries.iter().map(|it| it.transaction.get_body().sender),
-            ));
+            let transactions = Vec::from_iter(entries.iter().map(|it| it.transaction.clone()));
             // Later rows arrived later, so few of them are final.
-            for waiting in entries {
-                if ledger.get_mining_block(&waiting.transaction.get_hash())?.is_some() {
+            for transaction in iter_with_mining_blocks(ledger, &transactions) {
+                if ledger.get_mining_block(&transaction.get_hash())?.is_some() {
                     return Ok(None);
                 }
             }
+            let senders = Vec::from_iter(transactions.iter().map(Transaction::get_sender));
+            ledger.get_state(StateView::Final).prefetch_accounts(&senders);
             entries.iter().map(select_action).collect::<StoreResult<_>>().map(Some)
         })
     }
+}
+
+/// Yields `transactions`, and loads the mining blocks of the next ones into the CPU's cache.
+fn iter_with_mining_blocks<'a>(
+    ledger: &'a Ledger,
+    transactions: &'a [Transaction],
+) -> impl Iterator<Item = &'a Transaction> {
+    transactions.chunks(PREFETCH_COUNT).inspect(|it| ledger.prefetch_mining_blocks(it)).flatten()
 }
 
 fn is_expired(waiting: &WaitingTransaction, tip_height: u64) -> bool {

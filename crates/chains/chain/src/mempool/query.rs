@@ -7,6 +7,7 @@ use super::{Mempool, TransactionState, sender_queue::Entry};
 use crate::{
     Transaction,
     dag::Dag,
+    key_hash::KeyHash,
     ledger::{FinalPosition, Ledger, StateView},
 };
 
@@ -16,7 +17,7 @@ impl Mempool {
     /// a new transaction replaces it.
     pub fn get_next_nonce(&self, ledger: &Ledger, address: &Address) -> StoreResult<u64> {
         let nonce = ledger.get_account(address, StateView::Latest)?.nonce;
-        let queue = self.pool.get_pending().get_queue(address);
+        let queue = self.pool.get_pending().get_queue(&(*address).into());
         if let Some(Entry { transaction, .. }) = queue.and_then(|queue| queue.get_entry(nonce))
             && !transaction.get_body().action.is_transfer()
             && !ledger.can_take_effect(transaction)?
@@ -39,11 +40,21 @@ impl Mempool {
         self.find_transaction(dag, short_id).is_some()
     }
 
+    /// Loads what [`Self::find_by_short_id`] reads for `short_ids` into the CPU's cache. A few hundred
+    /// stay there.
+    pub fn prefetch_short_ids(&self, dag: &Dag, short_ids: impl Iterator<Item = u64>) {
+        for hash in Vec::from_iter(short_ids.map(KeyHash::from_short_id)) {
+            self.pool.get_pending().get_transactions().prefetch_short_id(hash);
+            dag.get_recent_transactions().prefetch_short_id(hash);
+        }
+    }
+
     fn find_transaction<'a>(&'a self, dag: &'a Dag, short_id: u64) -> Option<&'a Transaction> {
-        let pending = self.pool.get_pending().find_by_short_id(short_id);
+        let hash = KeyHash::from_short_id(short_id);
+        let pending = self.pool.get_pending().get_transactions().find_by_short_id(short_id, hash);
         pending
-            .or_else(|| dag.find_recent_transaction(short_id))
-            .or_else(|| self.submissions.verifying.find_by_short_id(short_id))
+            .or_else(|| dag.get_recent_transactions().find_by_short_id(short_id, hash))
+            .or_else(|| self.submissions.verifying.find_by_short_id(short_id, hash))
     }
 
     /// Rule L17.
@@ -59,7 +70,7 @@ impl Mempool {
         if let Some(block_hash) = ledger.get_mining_block(hash)? {
             return Ok(Some(TransactionState::Mined { block_hash }));
         }
-        if self.pool.get_pending().contains(hash) {
+        if self.pool.get_pending().get_transactions().find_by_hash(hash).is_some() {
             return Ok(Some(TransactionState::Pending));
         }
         let Some((sender, nonce)) = self.pool.load_displacement(hash)? else { return Ok(None) };

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, collections::BinaryHeap};
 
-use pawl_certificate::{Address, PublicKey};
+use pawl_certificate::PublicKey;
 use pawl_store::StoreResult;
 
 use super::{
@@ -11,9 +11,10 @@ use super::{
     sharding::ShardFilter,
 };
 use crate::{
-    Parameters, Transaction, TransactionBody,
+    Parameters, Transaction,
     dag::{BlockTemplate, Dag},
     has_small_order,
+    key_hash::HashedAddress,
     ledger::{
         Account, Ledger, Stake,
         epoch_quota::load_quota,
@@ -36,7 +37,7 @@ pub(super) struct SenderState<'a> {
 }
 
 impl State for SenderState<'_> {
-    fn get_account(&self, address: &Address) -> StoreResult<Account> {
+    fn get_account(&self, address: &HashedAddress) -> StoreResult<Account> {
         let queued = || self.pending.get_queue(address).map(|queue| queue.account);
         Ok(self.merged.accounts.get(address).copied().or_else(queued).unwrap_or_default())
     }
@@ -62,7 +63,7 @@ impl State for SenderState<'_> {
 struct Head<'a> {
     /// Ends with the sequence number, so the order of the hash table decides nothing.
     order: (u64, u64, u64),
-    sender: &'a Address,
+    sender: &'a HashedAddress,
     queue: &'a SenderQueue,
     entry: &'a Entry,
 }
@@ -103,13 +104,13 @@ impl BodyBuilder<'_> {
         self.transactions.len() >= self.quota || self.free_bytes < MIN_TRANSACTION_BYTES
     }
 
-    /// Returns whether `body` takes effect after the selected transactions, and applies it if so.
-    fn apply_transaction(&mut self, body: &TransactionBody) -> StoreResult<bool> {
+    /// Returns whether `transaction` takes effect after the selected transactions, and applies it if so.
+    fn apply_transaction(&mut self, transaction: &Transaction) -> StoreResult<bool> {
         for earlier in &self.transactions[self.applied_count..] {
-            let is_applied = self.executor.apply(earlier.get_body())?;
+            let is_applied = self.executor.apply(earlier)?;
             debug_assert!(is_applied, "a certain transfer takes effect");
         }
-        let is_applied = self.executor.apply(body)?;
+        let is_applied = self.executor.apply(transaction)?;
         self.applied_count = self.transactions.len() + usize::from(is_applied);
         Ok(is_applied)
     }
@@ -126,7 +127,7 @@ impl BodyBuilder<'_> {
         let is_added = !self.is_full()
             && transaction.get_byte_count() <= self.free_bytes
             && pairing_count <= MAX_BLOCK_PAIRING_TRANSACTIONS
-            && (is_certain || self.apply_transaction(body)?);
+            && (is_certain || self.apply_transaction(transaction)?);
         if is_added {
             self.free_bytes -= transaction.get_byte_count();
             self.pairing_count = pairing_count;
@@ -155,7 +156,7 @@ pub(super) fn select_transactions<'a>(
     let mut executor = Executor::new(ledger);
     for block_hash in &merged_blocks {
         for transaction in ledger.iter_prefetched(&load_body(dag, block_hash)?).take(quota) {
-            executor.apply(transaction.get_body())?;
+            executor.apply(transaction)?;
         }
     }
     let state = SenderState { ledger, pending, merged: executor.into_changes() };
@@ -173,7 +174,7 @@ pub(super) fn select_transactions<'a>(
 
     let body_capacity = body.free_bytes / MIN_TRANSACTION_BYTES;
     let is_limited = filter.max_count < pending.count_ready_transactions().min(body_capacity);
-    let create_head = |sender: &'a Address, queue: &'a SenderQueue, nonce| {
+    let create_head = |sender: &'a HashedAddress, queue: &'a SenderQueue, nonce| {
         let entry = queue.get_entry(nonce).filter(|it| filter.has_min_age(it.sequence))?;
         let order = if is_limited {
             // A sender without a backlog goes first. Concurrent blocks draw different senders.
@@ -184,9 +185,10 @@ pub(super) fn select_transactions<'a>(
         };
         Some(Head { order: (order.0, order.1, entry.sequence), sender, queue, entry })
     };
-    let get_merged_nonce = |sender: &Address| state.merged.accounts.get(sender).map(|it| it.nonce);
+    let get_merged_nonce =
+        |sender: &HashedAddress| state.merged.accounts.get(sender).map(|it| it.nonce);
     // Most heads are never taken, so the referenced blocks are consulted only for those that are.
-    let create_first_head = |(sender, queue): (&'a Address, &'a SenderQueue)| {
+    let create_first_head = |(sender, queue): (&'a HashedAddress, &'a SenderQueue)| {
         let is_next = queue.next_nonce > queue.account.nonce;
         let nonce = if is_next { queue.account.nonce } else { get_merged_nonce(sender)? };
         create_head(sender, queue, nonce)

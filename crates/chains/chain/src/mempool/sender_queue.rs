@@ -120,7 +120,7 @@ impl SenderQueue {
             true => account.balance,
             false => entry.transaction.get_body().action.get_debit(),
         };
-        let is_equivalent = entry.transaction.get_hash() == mined.get_hash()
+        let is_equivalent = entry.transaction.is_same(mined)
             || body.action.is_transfer() && body.action.get_debit() <= max_debit;
         let is_new = is_equivalent && !std::mem::replace(&mut entry.is_mined, true);
         self.mined_count += usize::from(is_new);

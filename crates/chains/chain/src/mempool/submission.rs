@@ -1,7 +1,7 @@
 //! A batch of transactions from a client or a peer, on its way through three steps: the checks that
 //! read state, the signatures, and the insertion. The second step can run on any thread.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
 use pawl_store::{Batch, StoreResult};
 
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Transaction, TransactionBody, TransactionError,
-    ledger::{Account, Ledger},
+    ledger::{Account, Ledger, execution::State},
     probe_table::PREFETCH_COUNT,
     transaction::prefetch_transactions,
     transaction_map::TransactionMap,
@@ -103,14 +103,16 @@ impl SubmissionTracker {
         let is_client = origin == Origin::Client;
         let mut checker = BatchChecker::default();
         let (mut slots, mut batch) = (Vec::with_capacity(transactions.len()), Batch::default());
-        let (mut first_indexes, mut check_count) = (HashMap::new(), 0);
+        let (mut first_indexes, mut check_count) = (TransactionMap::default(), 0);
         for (index, transaction) in transactions.iter().enumerate() {
-            prefetch_senders(pool, ledger, transactions, index);
-            let hash = transaction.get_hash();
+            prefetch_senders(pool, Some(ledger), transactions, index);
             // A client needs the verdict on a transaction that is being verified; a peer does not.
-            if is_client && *first_indexes.entry(hash).or_insert(index) < index {
-                slots.push(Slot::Repeated(first_indexes[&hash]));
-                continue;
+            if is_client {
+                if let Some(first_index) = first_indexes.get(transaction) {
+                    slots.push(Slot::Repeated(*first_index));
+                    continue;
+                }
+                first_indexes.insert(transaction, index);
             }
             let mut check_load = |body: &TransactionBody| match body.action.uses_nonce() {
                 false => Ok(Ok(())),
@@ -119,8 +121,8 @@ impl SubmissionTracker {
                 }
                 _ => check_load(body),
             };
-            let decision = if pool.get_pending().contains(&hash)
-                || (!is_client && self.verifying.contains(&hash))
+            let decision = if pool.get_pending().contains(transaction)
+                || (!is_client && self.verifying.contains(transaction))
             {
                 Decision::Known
             } else if let Err(retry_after) = check_load(transaction.get_body())? {
@@ -134,7 +136,7 @@ impl SubmissionTracker {
             };
             slots.push(match decision {
                 Decision::Admit(placement) => {
-                    self.verifying.insert(transaction.clone(), ());
+                    self.verifying.insert(transaction, ());
                     checker.accepted.push((transaction.clone(), placement.account));
                     Slot::Unverified
                 }
@@ -172,10 +174,8 @@ impl SubmissionTracker {
                 Slot::Unverified => {
                     let (index, transaction) =
                         transactions.next().expect("each such slot has a transaction");
-                    if !is_current {
-                        prefetch_senders(pool, ledger, &unverified, index);
-                    }
-                    self.verifying.remove(&transaction.get_hash());
+                    prefetch_senders(pool, (!is_current).then_some(ledger), &unverified, index);
+                    self.verifying.remove(transaction);
                     match verdicts.next() {
                         Some(Ok(())) => {
                             let account = is_current.then(|| accounts[index]);
@@ -202,12 +202,19 @@ impl SubmissionTracker {
 }
 
 /// If `index` starts a chunk of `transactions`, loads what their admission reads into the CPU's cache.
-fn prefetch_senders(pool: &Pool, ledger: &Ledger, transactions: &[Transaction], index: usize) {
+fn prefetch_senders(
+    pool: &Pool,
+    ledger: Option<&Ledger>,
+    transactions: &[Transaction],
+    index: usize,
+) {
     if index.is_multiple_of(PREFETCH_COUNT) {
         let chunk = &transactions[index..transactions.len().min(index + PREFETCH_COUNT)];
         prefetch_transactions(chunk);
-        pool.get_pending().prefetch_short_ids(chunk.iter().map(Transaction::get_short_id));
-        ledger.prefetch_accounts(&Vec::from_iter(chunk.iter().map(|it| it.get_body().sender)));
+        let senders = chunk.iter().map(Transaction::get_sender);
+        pool.get_pending().get_transactions().prefetch_slots(chunk);
+        pool.get_pending().prefetch_queues(senders.clone());
+        ledger.inspect(|ledger| ledger.prefetch_accounts(&Vec::from_iter(senders)));
     }
 }
 
@@ -238,7 +245,7 @@ impl BatchChecker {
         let mut decision = check(Projection::default())?;
         if matches!(decision, Decision::Refuse(_)) && !self.accepted.is_empty() {
             for (earlier, account) in &self.accepted[self.projected_count..] {
-                self.projections.add_transaction(pending, earlier.get_body(), *account);
+                self.projections.add_transaction(pending, earlier, *account);
             }
             self.projected_count = self.accepted.len();
             decision = check(self.projections.get_projection(&body.sender))?;

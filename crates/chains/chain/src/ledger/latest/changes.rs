@@ -1,8 +1,10 @@
 //! What has happened to the latest state since the mempool last followed it.
 
-use pawl_certificate::{Address, Hash};
+use pawl_certificate::Hash;
 
-/// 16 MiB, or 2.6 s at 100,000 transfers a second.
+use crate::key_hash::HashedAddress;
+
+/// 18 MiB, or 2.6 s at 100,000 transfers a second.
 const MAX_ADDRESSES: usize = 1 << 19;
 
 /// Totals over executed blocks.
@@ -18,7 +20,7 @@ pub(crate) struct ExecutionCounts {
 pub(crate) struct LatestChanges {
     pub has_new_checkpoint: bool,
     /// May repeat an address.
-    addresses: Vec<Address>,
+    addresses: Vec<HashedAddress>,
     /// Newest first.
     pub undone_blocks: Vec<Hash>,
     /// The transactions that had taken effect in `undone_blocks`.
@@ -29,12 +31,12 @@ pub(crate) struct LatestChanges {
 }
 
 impl LatestChanges {
-    pub fn add_addresses(&mut self, addresses: impl Iterator<Item = Address>) {
+    pub fn add_addresses(&mut self, addresses: impl Iterator<Item = HashedAddress>) {
         self.addresses.extend(addresses.take(MAX_ADDRESSES - self.addresses.len()));
     }
 
     /// Returns the accounts that may have changed, or `None` if any may have.
-    pub fn get_addresses(&self) -> Option<&[Address]> {
+    pub fn get_addresses(&self) -> Option<&[HashedAddress]> {
         (self.addresses.len() < MAX_ADDRESSES).then_some(&self.addresses)
     }
 }

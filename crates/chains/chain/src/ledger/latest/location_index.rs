@@ -1,6 +1,9 @@
-//! Finds a 32-byte key among the records of the memory layer, in slots of 12 bytes.
+//! Finds a key among the records of the memory layer, in slots of 12 bytes.
 
-use crate::probe_table::{KeyHash, KeyHasher, PREFETCH_COUNT, ProbeTable};
+use crate::{
+    key_hash::KeyHash,
+    probe_table::{PREFETCH_COUNT, ProbeTable},
+};
 
 /// Each grows by itself, so that no step moves millions of entries.
 const SHARD_COUNT: usize = 256;
@@ -15,14 +18,12 @@ pub(super) struct Location {
 
 /// The records hold the full keys, so the caller confirms each candidate with `is_match`.
 pub(super) struct LocationIndex {
-    hasher: KeyHasher,
     shards: Box<[ProbeTable<Location>; SHARD_COUNT]>,
 }
 
 impl Default for LocationIndex {
     fn default() -> Self {
-        let shards = Box::new(std::array::from_fn(|_| ProbeTable::default()));
-        Self { hasher: KeyHasher::default(), shards }
+        Self { shards: Box::new(std::array::from_fn(|_| ProbeTable::default())) }
     }
 }
 
@@ -31,47 +32,42 @@ impl LocationIndex {
         &self.shards[hash.get_shard_index(SHARD_COUNT)]
     }
 
-    pub fn find(&self, key: &[u8; 32], is_match: impl Fn(Location) -> bool) -> Option<Location> {
-        let hash = self.hasher.hash_key(key);
+    #[inline]
+    pub fn find(&self, hash: KeyHash, is_match: impl Fn(Location) -> bool) -> Option<Location> {
         self.get_shard(hash).iter_candidates(hash).copied().find(|it| is_match(*it))
     }
 
-    /// Returns the location that the key of `hash` probably has.
-    pub fn find_candidate(&self, hash: KeyHash) -> Option<Location> {
-        self.get_shard(hash).iter_candidates(hash).next().copied()
+    /// Loads the slots of `hashes` into the CPU's cache, and returns the locations that they probably have.
+    pub fn prefetch_locations(
+        &self,
+        hashes: impl Iterator<Item = KeyHash> + Clone,
+    ) -> Vec<Location> {
+        hashes.clone().for_each(|hash| self.get_shard(hash).prefetch_slot(hash));
+        hashes.filter_map(|hash| self.find(hash, |_| true)).collect()
     }
 
-    /// Loads the slots of `keys` into the CPU's cache, and returns their hashes.
-    pub fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a [u8; 32]>) -> Vec<KeyHash> {
-        let hashes = Vec::from_iter(keys.map(|key| self.hasher.hash_key(key)));
-        hashes.iter().for_each(|hash| self.get_shard(*hash).prefetch_slot(*hash));
-        hashes
-    }
-
-    /// Calls `update` for each of the `keys` of the record at `position`, with its shard, its hash and
-    /// its location in that record.
-    pub fn update_keys<'a>(
+    /// Calls `update` for each of the `hashes` of the keys of the record at `position`, with its shard
+    /// and its location in that record.
+    pub fn update_keys(
         &mut self,
         position: u64,
-        mut keys: impl ExactSizeIterator<Item = &'a [u8; 32]>,
+        mut hashes: impl ExactSizeIterator<Item = KeyHash>,
         mut update: impl FnMut(&mut ProbeTable<Location>, KeyHash, Location),
     ) {
         let mut location = Location { position: position as u32, index: 0 };
-        while keys.len() > 0 {
-            for hash in self.prefetch_keys(keys.by_ref().take(PREFETCH_COUNT)) {
+        while hashes.len() > 0 {
+            let chunk = Vec::from_iter(hashes.by_ref().take(PREFETCH_COUNT));
+            chunk.iter().for_each(|hash| self.get_shard(*hash).prefetch_slot(*hash));
+            for hash in chunk {
                 update(&mut self.shards[hash.get_shard_index(SHARD_COUNT)], hash, location);
                 location.index += 1;
             }
         }
     }
 
-    /// Removes those of the `keys` of the record at `position` that it locates there.
-    pub fn remove_keys<'a>(
-        &mut self,
-        position: u64,
-        keys: impl ExactSizeIterator<Item = &'a [u8; 32]>,
-    ) {
-        self.update_keys(position, keys, |shard, hash, location| {
+    /// Removes those keys of the record at `position` that it locates there.
+    pub fn remove_keys(&mut self, position: u64, hashes: impl ExactSizeIterator<Item = KeyHash>) {
+        self.update_keys(position, hashes, |shard, hash, location| {
             shard.remove(hash, |other| *other == location);
             shard.shrink_table(0);
         });

@@ -5,19 +5,24 @@ use std::{
     hint::black_box,
 };
 
-use pawl_certificate::{Address, Hash};
+use pawl_certificate::Hash;
 
 use super::{
     BlockEffects,
     location_index::{Location, LocationIndex},
     stake_overlay::{PreviousStakes, StakeOverlay},
 };
-use crate::ledger::Account;
+use crate::{
+    Transaction,
+    key_hash::{HashedAddress, KeyHash},
+    ledger::Account,
+    transaction_map::get_short_id,
+};
 
 /// Estimates of memory, with the indexes.
 const RECORD_BYTES: usize = 300;
 const TRANSACTION_BYTES: usize = 56;
-const ACCOUNT_BYTES: usize = 84;
+const ACCOUNT_BYTES: usize = 92;
 const STAKE_BYTES: usize = 600;
 
 struct Record {
@@ -36,12 +41,16 @@ fn estimate_bytes(effects: &BlockEffects) -> usize {
         + STAKE_BYTES * effects.stakes.len()
 }
 
-fn iter_account_keys(effects: &BlockEffects) -> impl ExactSizeIterator<Item = &[u8; 32]> {
-    effects.accounts.iter().map(|(address, _)| &address.0)
+fn iter_account_keys(effects: &BlockEffects) -> impl ExactSizeIterator<Item = KeyHash> {
+    effects.accounts.iter().map(|(address, _)| address.hash)
 }
 
-fn iter_transaction_keys(effects: &BlockEffects) -> impl ExactSizeIterator<Item = &[u8; 32]> {
-    effects.transaction_hashes.iter().map(|hash| &hash.0)
+fn get_transaction_key(hash: &Hash) -> KeyHash {
+    KeyHash::from_short_id(get_short_id(hash))
+}
+
+fn iter_transaction_keys(effects: &BlockEffects) -> impl ExactSizeIterator<Item = KeyHash> {
+    effects.transaction_hashes.iter().map(get_transaction_key)
 }
 
 /// Records with consecutive positions.
@@ -65,8 +74,12 @@ impl RecordQueue {
         &self.get_record(location).expect("an index locates only queued records").effects
     }
 
-    fn get_account(&self, location: Location) -> &(Address, Account) {
+    fn get_account(&self, location: Location) -> &(HashedAddress, Account) {
         &self.get_effects(location).accounts[location.index as usize]
+    }
+
+    fn get_transaction_hash(&self, location: Location) -> &Hash {
+        &self.get_effects(location).transaction_hashes[location.index as usize]
     }
 }
 
@@ -108,35 +121,40 @@ impl MemoryLayer {
         self.blocks.get(hash).copied()
     }
 
-    fn find_account(&self, address: &Address) -> Option<Location> {
-        self.accounts.find(&address.0, |location| self.queue.get_account(location).0 == *address)
+    fn find_account(&self, address: &HashedAddress) -> Option<Location> {
+        self.accounts.find(address.hash, |location| self.queue.get_account(location).0 == *address)
     }
 
-    pub fn get_account(&self, address: &Address) -> Option<Account> {
+    pub fn get_account(&self, address: &HashedAddress) -> Option<Account> {
         self.find_account(address).map(|location| self.queue.get_account(location).1)
     }
 
     /// Loads what [`Self::get_account`] reads into the CPU's cache.
-    pub fn prefetch_accounts(&self, addresses: &[Address]) {
-        let hashes = self.accounts.prefetch_keys(addresses.iter().map(|address| &address.0));
-        let locations = hashes.into_iter().filter_map(|hash| self.accounts.find_candidate(hash));
-        for location in Vec::from_iter(locations) {
+    pub fn prefetch_accounts(&self, addresses: &[HashedAddress]) {
+        for location in self.accounts.prefetch_locations(addresses.iter().map(|it| it.hash)) {
             let (address, account) = self.queue.get_account(location);
-            black_box((address.0[0], account.nonce));
+            black_box((address.hash, account.nonce));
+        }
+    }
+
+    /// Loads what [`Self::get_mining_block`] reads into the CPU's cache.
+    pub fn prefetch_mining_blocks(&self, transactions: &[Transaction]) {
+        let hashes = transactions.iter().map(Transaction::get_short_id_hash);
+        for location in self.transactions.prefetch_locations(hashes) {
+            black_box(self.queue.get_transaction_hash(location).0[0]);
         }
     }
 
     pub fn get_mining_block(&self, hash: &Hash) -> Option<Hash> {
-        let location = self.transactions.find(&hash.0, |location| {
-            self.queue.get_effects(location).transaction_hashes[location.index as usize] == *hash
-        });
+        let is_match = |location| self.queue.get_transaction_hash(location) == hash;
+        let location = self.transactions.find(get_transaction_key(hash), is_match);
         location.map(|location| self.queue.get_effects(location).block_hash)
     }
 
     /// Yields the blocks that changed an account, each with its value of it, newest first.
     pub fn iter_versions(
         &self,
-        address: &Address,
+        address: &HashedAddress,
     ) -> impl Iterator<Item = (&BlockEffects, Account)> {
         let mut next = self.find_account(address);
         std::iter::from_fn(move || {
@@ -166,7 +184,7 @@ impl MemoryLayer {
         let effects = &self.queue.records[offset].effects;
         let keys = iter_transaction_keys(effects);
         self.transactions.update_keys(position, keys, |shard, hash, location| {
-            shard.insert(hash, |_| false, location);
+            shard.add_value(hash, location);
         });
         let mut previous_accounts = Vec::with_capacity(effects.accounts.len());
         self.accounts.update_keys(position, iter_account_keys(effects), |shard, hash, location| {

@@ -15,12 +15,12 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use changes::{ExecutionCounts, LatestChanges};
-use pawl_certificate::{Address, BlockId, Hash, PublicKey};
+use pawl_certificate::{BlockId, Hash, PublicKey};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
 use self::{effects_log::EffectsLog, memory_layer::MemoryLayer, stored_layer::StoredLayer};
 use super::{Account, Stake, load_body};
-use crate::{Transaction, dag::Dag};
+use crate::{Transaction, dag::Dag, key_hash::HashedAddress};
 
 /// Blocks that are not in the log may use one part in this many of the memory limit: 4 MiB by default.
 const UNLOGGED_MEMORY_DIVISOR: usize = 320;
@@ -36,7 +36,7 @@ pub(super) struct BlockEffects {
     /// The transactions that took effect, in the order of the body.
     pub transaction_hashes: Vec<Hash>,
     /// The new value of each changed account.
-    pub accounts: Vec<(Address, Account)>,
+    pub accounts: Vec<(HashedAddress, Account)>,
     pub stakes: Vec<Stake>,
 }
 
@@ -67,7 +67,7 @@ impl BlockEffects {
         })
     }
 
-    pub fn iter_addresses(&self) -> impl Iterator<Item = Address> {
+    pub fn iter_addresses(&self) -> impl Iterator<Item = HashedAddress> {
         self.accounts.iter().map(|(address, _)| *address)
     }
 }
@@ -93,15 +93,19 @@ impl LatestState {
         Ok(Self { stored: StoredLayer::open(store)?, memory, log, memory_limit })
     }
 
-    pub fn get_account(&self, address: &Address) -> StoreResult<Option<Account>> {
+    pub fn get_account(&self, address: &HashedAddress) -> StoreResult<Option<Account>> {
         match self.memory.get_account(address) {
             None => self.stored.get_account(address),
             account => Ok(account),
         }
     }
 
-    pub fn prefetch_accounts(&self, addresses: &[Address]) {
+    pub fn prefetch_accounts(&self, addresses: &[HashedAddress]) {
         self.memory.prefetch_accounts(addresses);
+    }
+
+    pub fn prefetch_mining_blocks(&self, transactions: &[Transaction]) {
+        self.memory.prefetch_mining_blocks(transactions);
     }
 
     pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
@@ -115,7 +119,11 @@ impl LatestState {
     }
 
     /// As [`Self::get_account`], after the epoch at a `height` for which [`Self::has_state_at`] holds.
-    pub fn get_account_at(&self, address: &Address, height: u64) -> StoreResult<Option<Account>> {
+    pub fn get_account_at(
+        &self,
+        address: &HashedAddress,
+        height: u64,
+    ) -> StoreResult<Option<Account>> {
         match self.memory.iter_versions(address).find(|(block, _)| block.pivot.height <= height) {
             Some((_, account)) => Ok(Some(account)),
             None => self.stored.get_account(address),
@@ -175,7 +183,7 @@ impl LatestState {
     }
 
     /// Returns up to `limit` blocks that changed an account, newest first.
-    pub fn list_blocks_of(&self, address: &Address, limit: usize) -> StoreResult<Vec<Hash>> {
+    pub fn list_blocks_of(&self, address: &HashedAddress, limit: usize) -> StoreResult<Vec<Hash>> {
         let versions = self.memory.iter_versions(address).take(limit);
         let mut blocks = Vec::from_iter(versions.map(|(block, _)| block.block_hash));
         blocks.extend(self.stored.list_blocks_of(address, limit - blocks.len())?);

@@ -96,7 +96,7 @@ impl StoredLayer {
         {
             blocks.push(record.effects.block_hash);
             transaction_count += record.effects.transaction_hashes.len();
-            let index = record.effects.accounts.iter().position(|(other, _)| other == address);
+            let index = record.effects.accounts.iter().position(|(other, _)| **other == *address);
             version = index.and_then(|index| record.previous_accounts.swap_remove(index));
         }
         Ok(blocks)

@@ -1,0 +1,82 @@
+//! The hash by which tables find a key. A transaction carries those of its keys, so each is computed once.
+
+use std::{
+    fmt,
+    hash::{BuildHasher, RandomState},
+    io,
+    num::NonZeroU32,
+    ops::Deref,
+    sync::LazyLock,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::Address;
+use siphasher::sip::SipHasher13;
+
+/// Its key is random, because peers choose the addresses and the transactions.
+static HASHER: LazyLock<SipHasher13> = LazyLock::new(|| {
+    let source = RandomState::new();
+    SipHasher13::new_with_keys(source.hash_one(0), source.hash_one(1))
+});
+
+/// It differs between processes and is secret, so it decides no order and is never written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct KeyHash(pub NonZeroU32);
+
+impl KeyHash {
+    #[inline]
+    fn new<const LENGTH: usize>(key: &[u8; LENGTH]) -> Self {
+        Self(NonZeroU32::new(HASHER.hash(key) as u32).unwrap_or(NonZeroU32::MIN))
+    }
+
+    #[inline]
+    pub fn from_short_id(short_id: u64) -> Self {
+        Self::new(&short_id.to_le_bytes())
+    }
+
+    /// Takes the low bits. The high bits select the slot within that shard.
+    pub fn get_shard_index(self, shard_count: usize) -> usize {
+        self.0.get() as usize % shard_count
+    }
+}
+
+impl fmt::Debug for KeyHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("KeyHash")
+    }
+}
+
+/// An address with its [`KeyHash`]. It is encoded as the address alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct HashedAddress {
+    pub hash: KeyHash,
+    pub address: Address,
+}
+
+impl From<Address> for HashedAddress {
+    #[inline]
+    fn from(address: Address) -> Self {
+        Self { hash: KeyHash::new(&address.0), address }
+    }
+}
+
+impl Deref for HashedAddress {
+    type Target = Address;
+
+    fn deref(&self) -> &Address {
+        &self.address
+    }
+}
+
+impl BorshSerialize for HashedAddress {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.address.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for HashedAddress {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Address::deserialize_reader(reader).map(Self::from)
+    }
+}
