@@ -107,8 +107,8 @@ impl Batch {
     pub fn put(&mut self, table: Table, key: &[u8], value: &(impl BorshSerialize + ?Sized)) {
         // `borsh::to_vec` would reserve 1 KiB for each value, and up to twice a large one.
         let byte_count = borsh::object_length(value).expect("counting bytes cannot fail");
-        let mut bytes = Bytes::with_capacity(byte_count);
-        value.serialize(&mut bytes).expect("writing to a vector cannot fail");
+        let mut bytes = Bytes::from_elem(0, byte_count);
+        value.serialize(&mut &mut bytes[..]).expect("the bytes were counted");
         self.writes.push(Write { table, key: Bytes::from_slice(key), value: Some(bytes) });
     }
 

@@ -245,14 +245,14 @@ mod tests {
             store.wait_for_compaction();
         };
         (0..3).for_each(write_row);
-        let runs = store.writer.shared.get_version().runs.clone();
+        let runs = store.queue.writer.shared.get_version().runs.clone();
         let temporary_path = directory.path().join("chain.manifest.tmp");
         fs::create_dir(&temporary_path).unwrap();
         write_row(3);
         fs::remove_dir(&temporary_path).unwrap();
 
         let manifest = fs::read(directory.path().join("chain.manifest")).unwrap();
-        store.writer.compactor.merge_runs(&runs[..2], &runs[2..]).unwrap();
+        store.queue.writer.compactor.merge_runs(&runs[..2], &runs[2..]).unwrap();
         assert_eq!(fs::read(directory.path().join("chain.manifest")).unwrap(), manifest);
         drop(store);
         let store = DiskStore::open(directory.path()).unwrap();

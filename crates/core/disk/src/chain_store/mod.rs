@@ -1,8 +1,9 @@
 //! The chain store: an append-only log, indexed by a memtable and by immutable sorted runs.
 //!
 //! A batch is one record of the log, and a sync is one `fdatasync`. Large values, such as bodies and
-//! receipts, stay in the log file that received them. Threads exist only while a memtable is flushed
-//! or runs are merged. `journal/chain-store.md` has the alternatives and their measurements.
+//! receipts, stay in the log file that received them. Threads exist only while a large batch is
+//! written, a memtable is flushed or runs are merged.
+//! `journal/chain-store.md` has the alternatives and their measurements.
 
 mod backup;
 mod block;
@@ -19,6 +20,7 @@ mod row;
 mod run;
 mod run_writer;
 mod version;
+mod write_queue;
 mod writer;
 
 use std::{ops::RangeInclusive, path::Path, sync::Arc, time::Instant};
@@ -37,6 +39,7 @@ use self::{
     recovery::{create_files, recover_store},
     run::BlockSource,
     version::VersionReader,
+    write_queue::WriteQueue,
     writer::Writer,
 };
 use crate::data_directory::{Content, DataDirectory};
@@ -51,9 +54,10 @@ pub(crate) fn is_store_file(name: &str) -> bool {
 /// A [`Store`] in a data directory that it locks.
 ///
 /// It returns what was written or an error, whatever happened to its files. After the first error
-/// every call fails, also on snapshots. A killed process loses no batch.
+/// every call fails, also on snapshots. A killed process loses only the batches that are queued,
+/// from one of 256 KiB on.
 pub struct DiskStore {
-    writer: Arc<Writer>,
+    queue: Arc<WriteQueue>,
     _data_directory: Arc<DataDirectory>,
 }
 
@@ -113,16 +117,20 @@ impl DiskStore {
         let now = Instant::now();
         let limit = MemoryLimit::new(memtable_bytes, now);
         let store = recover_store(BlockSource::new(directory, limit.get_cache_bytes(now)))?;
-        Ok(Self { writer: Writer::start(store, limit)?, _data_directory: data_directory })
+        Ok(Self {
+            queue: WriteQueue::new(Writer::start(store, limit)?),
+            _data_directory: data_directory,
+        })
     }
 
     /// Waits for the flushes and merges that earlier writes have started.
     pub fn wait_for_compaction(&self) {
-        self.writer.join_threads();
+        self.queue.wait_for_writes(None);
+        self.queue.writer.join_threads();
     }
 
     fn create_reader(&self) -> VersionReader {
-        let shared = self.writer.shared.clone();
+        let shared = self.queue.writer.shared.clone();
         let version = shared.get_version();
         VersionReader { visible_bytes: version.active.count_bytes(), version, shared }
     }
@@ -130,34 +138,42 @@ impl DiskStore {
 
 impl Drop for DiskStore {
     fn drop(&mut self) {
-        self.writer.close_files();
+        self.queue.wait_for_writes(None);
+        self.queue.writer.close_files();
     }
 }
 
 impl StoreReader for DiskStore {
     fn get(&self, table: Table, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        self.create_reader().get(table, key)
+        match self.queue.find_value(table, key) {
+            Some(value) => self.queue.writer.shared.run_operation(|| Ok(value)),
+            None => self.create_reader().get(table, key),
+        }
     }
 
     fn scan(&self, table: Table, start: &[u8], limit: usize) -> StoreResult<Vec<Entry>> {
-        self.create_snapshot().scan(table, start, limit)
+        self.queue.wait_for_writes(Some(table));
+        self.create_reader().scan(table, start, limit)
     }
 
     fn contains_prefix(&self, table: Table, prefix: &[u8]) -> StoreResult<bool> {
-        self.create_snapshot().contains_prefix(table, prefix)
+        self.queue.wait_for_writes(Some(table));
+        self.create_reader().contains_prefix(table, prefix)
     }
 }
 
 impl Store for DiskStore {
     fn write(&self, batch: Batch) -> StoreResult<()> {
-        self.writer.write_batch(&batch)
+        self.queue.write_batch(batch)
     }
 
     fn sync(&self) -> StoreResult<()> {
-        self.writer.sync_log()
+        self.queue.wait_for_writes(None);
+        self.queue.writer.sync_log()
     }
 
     fn create_snapshot(&self) -> Snapshot {
+        self.queue.wait_for_writes(None);
         Arc::new(self.create_reader())
     }
 }

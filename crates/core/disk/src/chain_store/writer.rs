@@ -34,6 +34,13 @@ struct AppendState {
     threads: Vec<JoinHandle<()>>,
 }
 
+impl AppendState {
+    fn add_thread(&mut self, thread: JoinHandle<()>) {
+        self.threads.retain(|thread| !thread.is_finished());
+        self.threads.push(thread);
+    }
+}
+
 pub(super) struct Writer {
     pub shared: Arc<SharedState>,
     pub compactor: Compactor,
@@ -122,8 +129,7 @@ impl Writer {
             writer.flush_ended.notify_all();
             let _ = shared.run_operation(|| compactor.compact_runs());
         });
-        state.threads.retain(|thread| !thread.is_finished());
-        state.threads.push(thread.map_err(|error| StoreError::io("the store's thread", error))?);
+        state.add_thread(thread.map_err(|error| StoreError::io("the store's thread", error))?);
         state.is_flushing = true;
         Ok(())
     }
@@ -146,6 +152,11 @@ impl Writer {
             }
             Ok(())
         })
+    }
+
+    /// Makes [`Self::join_threads`] wait for `thread` too.
+    pub fn add_thread(&self, thread: JoinHandle<()>) {
+        self.state.lock().add_thread(thread);
     }
 
     pub fn join_threads(&self) {

@@ -39,6 +39,39 @@ fn reads_and_snapshots_match_the_memory_store() {
     }
 }
 
+/// A large batch is written by another thread, and the small ones queue behind it.
+#[test]
+fn reads_see_queued_batches_in_order() {
+    let (directory, mut workload) = (tempdir().unwrap(), Workload::new(0, 40));
+    for round in 0..12_u32 {
+        let (store, mut batch) =
+            (open_store(directory.path(), 64 << 20).unwrap(), Batch::default());
+        workload.compare_rows(&store, &workload.reference, "reopened").unwrap();
+        for index in 0..20_000_u32 {
+            batch.put(Table::Receipts, &index.to_be_bytes(), &[round; 8]);
+        }
+        store.write(batch).unwrap();
+        workload.write_batches(&store, 20);
+        let last_key = 19_999_u32.to_be_bytes();
+        match round % 4 {
+            0 => workload.compare_rows(&store, &workload.reference, "queued").unwrap(),
+            1 => workload
+                .compare_rows(&*store.create_snapshot(), &workload.reference, "snapshot")
+                .unwrap(),
+            2 => assert_eq!(
+                <dyn Store>::load(&store, Table::Receipts, &last_key),
+                Ok(Some([round; 8]))
+            ),
+            _ => {
+                store.sync().unwrap();
+                let copy = copy_directory(directory.path());
+                let copied_store = DiskStore::open(copy.path()).unwrap();
+                workload.compare_rows(&copied_store, &workload.reference, "synced").unwrap();
+            }
+        }
+    }
+}
+
 #[test]
 fn run_with_three_index_levels_returns_every_row() {
     const ROW_COUNT: u32 = 20_000;
