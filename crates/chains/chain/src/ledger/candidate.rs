@@ -39,7 +39,7 @@ impl Candidate {
     }
 
     /// Returns the result of [`Self::execute_blocks`] from the effects that the same blocks have had
-    /// on the same state. It reads no account, and no body in which nothing took effect.
+    /// on the same state. It reads no account, and usually no body.
     pub fn merge_effects<'a>(
         dag: &Dag,
         blocks: impl Iterator<Item = &'a BlockEffects>,
@@ -56,8 +56,10 @@ impl Candidate {
                 candidate.changes.accounts.insert(address, account);
             }
             candidate.changes.stakes.extend(stakes.iter().map(|it| (it.public_key, it.clone())));
-            effects
-                .visit_transactions(dag, |transaction| candidate.add_transaction(transaction))?;
+            match &effects.transfers {
+                Some(transfers) => candidate.receipts.extend(transfers.iter_receipts(effects)),
+                None => effects.visit_transactions(dag, |it| candidate.add_transaction(it))?,
+            }
         }
         Ok(candidate)
     }

@@ -30,7 +30,7 @@ use self::{
     epoch_quota::load_quota,
     execution::{Changes, Executor, State},
     final_state::{FinalState, TermEffects},
-    latest::{BlockEffects, LatestState},
+    latest::{BlockEffects, LatestState, TransferList},
 };
 use crate::{
     Genesis, Parameters, Transaction, dag::Dag, key_hash::HashedAddress,
@@ -224,16 +224,16 @@ impl Ledger {
     ) -> StoreResult<()> {
         let body = load_body(dag, &block_hash)?;
         let mut executor = Executor::with_changes(self, Changes::with_capacity(2 * body.len()));
-        let (mut transaction_hashes, mut skipped_hashes) =
-            (Vec::with_capacity(body.len()), Vec::new());
+        let (mut effective, mut skipped) = (Vec::with_capacity(body.len()), Vec::new());
         for (index, transaction) in self.iter_prefetched(&body).enumerate() {
             match index < quota && executor.apply(transaction)? {
-                true => transaction_hashes.push(transaction.get_hash()),
-                false => skipped_hashes.push(transaction.get_hash()),
+                true => effective.push(transaction),
+                false => skipped.push(transaction.clone()),
             }
         }
-        transaction_hashes.shrink_to_fit();
         let changes = executor.into_changes();
+        let transaction_hashes = effective.iter().map(|it| it.get_hash()).collect();
+        let transfers = TransferList::new(&effective, &changes);
         let mut accounts = changes.accounts.into_entries();
         accounts.shrink_to_fit();
         let stakes = changes.stakes.into_values().collect();
@@ -245,12 +245,13 @@ impl Ledger {
             transaction_hashes,
             accounts,
             stakes,
+            transfers,
         };
         self.changes.add_addresses(effects.iter_addresses());
         self.changes.counts.effective_count += effects.transaction_hashes.len() as u64;
         self.latest_state.push_block(effects);
-        for hash in skipped_hashes {
-            if !self.has_taken_effect(&hash)? {
+        for transaction in self.latest_state.iter_with_mining_blocks(&skipped) {
+            if !self.has_taken_effect(&transaction.get_hash())? {
                 self.changes.blocks_with_skips.push(block_hash);
                 break;
             }
@@ -259,9 +260,12 @@ impl Ledger {
         Ok(())
     }
 
-    /// Loads what [`Self::get_mining_block`] reads for `transactions` into the CPU's cache.
-    pub(crate) fn prefetch_mining_blocks(&self, transactions: &[Transaction]) {
-        self.latest_state.prefetch_mining_blocks(transactions);
+    /// Yields `transactions`, and loads the mining blocks of the next ones into the CPU's cache.
+    pub(crate) fn iter_with_mining_blocks<'a>(
+        &'a self,
+        transactions: &'a [Transaction],
+    ) -> impl Iterator<Item = &'a Transaction> {
+        self.latest_state.iter_with_mining_blocks(transactions)
     }
 
     /// Yields `transactions`, and loads the accounts of the next ones into the CPU's cache.

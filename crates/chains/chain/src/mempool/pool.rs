@@ -167,7 +167,7 @@ impl Pool {
         transactions: &[Transaction],
     ) -> StoreResult<()> {
         let mut batch = Batch::default();
-        for transaction in iter_with_mining_blocks(ledger, transactions) {
+        for transaction in ledger.iter_with_mining_blocks(transactions) {
             let waiting = self.start_waiting(transaction);
             if self.offer_transaction(ledger, &waiting, &mut batch)? == Recovery::LacksCapacity {
                 self.push_overflow(&waiting)?;
@@ -264,7 +264,7 @@ impl Pool {
             if addresses.is_none() { self.pending.list_senders() } else { Vec::new() };
         self.pending.refresh_accounts(ledger, addresses.unwrap_or(&all_senders), &mut removed)?;
         let mut batch = Batch::default();
-        for transaction in iter_with_mining_blocks(ledger, &removed) {
+        for transaction in ledger.iter_with_mining_blocks(&removed) {
             if !ledger.has_taken_effect(&transaction.get_hash())? {
                 record_displacement(transaction, &mut batch);
             }
@@ -376,7 +376,7 @@ impl Pool {
         self.client_queue.prune_entries(|entries| {
             let transactions = Vec::from_iter(entries.iter().map(|it| it.transaction.clone()));
             // Later rows arrived later, so few of them are final.
-            for transaction in iter_with_mining_blocks(ledger, &transactions) {
+            for transaction in ledger.iter_with_mining_blocks(&transactions) {
                 if ledger.get_mining_block(&transaction.get_hash())?.is_some() {
                     return Ok(None);
                 }
@@ -386,14 +386,6 @@ impl Pool {
             entries.iter().map(select_action).collect::<StoreResult<_>>().map(Some)
         })
     }
-}
-
-/// Yields `transactions`, and loads the mining blocks of the next ones into the CPU's cache.
-fn iter_with_mining_blocks<'a>(
-    ledger: &'a Ledger,
-    transactions: &'a [Transaction],
-) -> impl Iterator<Item = &'a Transaction> {
-    transactions.chunks(PREFETCH_COUNT).inspect(|it| ledger.prefetch_mining_blocks(it)).flatten()
 }
 
 fn is_expired(waiting: &WaitingTransaction, tip_height: u64) -> bool {

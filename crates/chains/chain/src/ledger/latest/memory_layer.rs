@@ -39,6 +39,7 @@ fn estimate_bytes(effects: &BlockEffects) -> usize {
         + TRANSACTION_BYTES * effects.transaction_hashes.len()
         + ACCOUNT_BYTES * effects.accounts.len()
         + STAKE_BYTES * effects.stakes.len()
+        + effects.transfers.as_ref().map_or(0, |transfers| transfers.count_bytes())
 }
 
 fn iter_account_keys(effects: &BlockEffects) -> impl ExactSizeIterator<Item = KeyHash> {

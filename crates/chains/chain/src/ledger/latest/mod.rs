@@ -10,6 +10,7 @@ mod location_index;
 mod memory_layer;
 mod stake_overlay;
 mod stored_layer;
+mod transfer_list;
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,10 +18,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use changes::{ExecutionCounts, LatestChanges};
 use pawl_certificate::{BlockId, Hash, PublicKey};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
+pub(super) use transfer_list::TransferList;
 
 use self::{effects_log::EffectsLog, memory_layer::MemoryLayer, stored_layer::StoredLayer};
 use super::{Account, Stake, load_body};
-use crate::{Transaction, dag::Dag, key_hash::HashedAddress};
+use crate::{Transaction, dag::Dag, key_hash::HashedAddress, probe_table::PREFETCH_COUNT};
 
 /// Blocks that are not in the log may use one part in this many of the memory limit: 4 MiB by default.
 const UNLOGGED_MEMORY_DIVISOR: usize = 320;
@@ -38,6 +40,9 @@ pub(super) struct BlockEffects {
     /// The new value of each changed account.
     pub accounts: Vec<(HashedAddress, Account)>,
     pub stakes: Vec<Stake>,
+    /// `None` if a stake transaction took effect, and after a restart.
+    #[borsh(skip)]
+    pub transfers: Option<TransferList>,
 }
 
 impl BlockEffects {
@@ -104,8 +109,12 @@ impl LatestState {
         self.memory.prefetch_accounts(addresses);
     }
 
-    pub fn prefetch_mining_blocks(&self, transactions: &[Transaction]) {
-        self.memory.prefetch_mining_blocks(transactions);
+    pub fn iter_with_mining_blocks<'a>(
+        &'a self,
+        transactions: &'a [Transaction],
+    ) -> impl Iterator<Item = &'a Transaction> {
+        let chunks = transactions.chunks(PREFETCH_COUNT);
+        chunks.inspect(|chunk| self.memory.prefetch_mining_blocks(chunk)).flatten()
     }
 
     pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
