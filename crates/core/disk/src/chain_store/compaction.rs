@@ -264,7 +264,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store =
             DiskStore::open_with_memtable_bytes(directory.path(), 1 << 14..=1 << 14).unwrap();
-        let shared = &store.writer.shared;
+        let shared = &store.queue.writer.shared;
         for round in 0..20_u32 {
             let mut batch = Batch::default();
             (0..1000_u32)
