@@ -171,7 +171,7 @@ mod tests {
             let address = Address(hash_value("", &second).0);
             cache.insert_account(address, Account::default());
             assert!(cache.poll_loader(Duration::from_secs(second), || unreachable!()).is_none());
-            assert!(cache.get_account(&address).is_some());
+            assert!(cache.get_account(&address.into()).is_some());
             assert!(cache.current.capacity() + cache.previous.capacity() < 1000, "at {second} s");
         }
     }
