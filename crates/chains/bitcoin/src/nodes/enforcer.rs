@@ -326,9 +326,8 @@ impl Enforcer {
             };
             tree.iter_blocks(0).filter(|block| !is_active(block)).map(|block| block.hash).collect()
         });
-        // Between two batches, the node's tip can be a stale sibling of a pivot block.
-        let is_restoring =
-            is_tip && !unrestored.is_empty() && common.height < tree.get_tip().height;
+        // Between two batches, the node's tip can be a stale sibling of a pivot block, or a new one.
+        let is_restoring = !unrestored.is_empty() && common.height < tree.get_tip().height;
         if common.height >= tree.get_checkpoint().height && !is_restoring {
             tree.set_tip(common);
         }
