@@ -1,7 +1,8 @@
 //! Blocks from untrusted sources that wait for the enforcing node, in one queue per source.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
+use indexmap::IndexMap;
 use pawl_certificate::Hash;
 
 use crate::{RawBlock, Source, mirror::BlockTree};
@@ -15,7 +16,8 @@ struct Candidate {
 /// The callers bound each queue, by [`Self::count_blocks`].
 #[derive(Default)]
 pub(crate) struct Candidates {
-    queues: BTreeMap<Source, VecDeque<Candidate>>,
+    /// In the order of their turns, so that new links cannot starve an older one.
+    queues: IndexMap<Source, VecDeque<Candidate>>,
     last_source: Option<Source>,
     /// The blocks of the last [`Self::take_chain`], until [`Self::finish_chain`].
     submitted_hashes: Vec<Hash>,
@@ -45,7 +47,7 @@ impl Candidates {
     }
 
     pub fn remove_source(&mut self, source: Source) {
-        self.queues.remove(&source);
+        self.queues.shift_remove(&source);
     }
 
     /// Drops the blocks of `source`, one of whose blocks the node has rejected.
@@ -62,16 +64,16 @@ impl Candidates {
     /// Once there are none, drops the blocks whose parents have not come.
     pub fn take_chain(&mut self, tree: &BlockTree) -> Option<(Source, Vec<RawBlock>)> {
         let is_admitted = |it: &Candidate| tree.find_parent(&it.parent_hash).is_some();
-        for queue in self.queues.values_mut() {
+        self.queues.retain(|_, queue| {
             queue.retain(|candidate| tree.find_block(&candidate.hash).is_none());
-        }
-        let ready = self.queues.iter().filter(|(_, queue)| queue.iter().any(is_admitted));
-        let sources = ready.map(|(source, _)| *source);
-        let Some(source) = sources.min_by_key(|it| (Some(*it) <= self.last_source, *it)) else {
+            !queue.is_empty()
+        });
+        let Some(index) = self.queues.values().position(|queue| queue.iter().any(is_admitted))
+        else {
             self.queues.clear();
             return None;
         };
-        let queue = self.queues.get_mut(&source)?;
+        let (source, mut queue) = self.queues.shift_remove_index(index)?;
         let first_index = queue.iter().position(is_admitted)?;
         let mut blocks = Vec::new();
         self.submitted_hashes.clear();
@@ -81,6 +83,7 @@ impl Candidates {
             self.submitted_hashes.push(candidate.hash);
             blocks.push(queue.remove(first_index)?.block);
         }
+        self.queues.insert(source, queue);
         self.last_source = Some(source);
         Some((source, blocks))
     }

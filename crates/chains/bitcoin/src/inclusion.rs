@@ -13,21 +13,26 @@ use crate::{
     BitcoinBackend, BlockTransaction, convert_hash,
     mirror::{BlockRecord, Mirror, Validity},
     nodes::Enforcer,
+    transactions::Displaced,
 };
 
 /// The transactions of an honest miner's block, if each has at most 900 virtual bytes.
 const MIN_BLOCK_CAPACITY: usize = 1000;
 
-/// Returns the first outpoint that `transaction` spends, so that each transaction counts once.
+/// Identifies `transaction` by what no miner can alter: its hash without input scripts.
+///
+/// An outpoint would not do. Its age would pass to the next transaction that spends it, although a
+/// conflict in another input has removed the earlier one.
 pub(crate) fn get_resource(transaction: &BlockTransaction) -> Option<Resource> {
-    let outpoint = transaction.body.input.first()?.previous_output;
-    (!outpoint.is_null() && !transaction.is_integration)
-        .then(|| Resource { owner: convert_hash(outpoint.txid).0, index: outpoint.vout.into() })
+    let BlockTransaction { hash, body, is_integration } = transaction;
+    let has_scripts = body.input.iter().any(|input| !input.script_sig.is_empty());
+    let hash = if has_scripts { convert_hash(body.compute_ntxid()) } else { *hash };
+    (!body.is_coinbase() && !is_integration).then_some(Resource { owner: hash.0, index: 0 })
 }
 
 struct InclusionView<'a> {
     mirror: &'a Mirror,
-    displaced: &'a [(Hash, Resource)],
+    displaced: &'a Displaced,
     enforcer: RefCell<&'a mut Enforcer>,
 }
 
@@ -69,12 +74,13 @@ impl InclusionChain for InclusionView<'_> {
 
     fn find_exclusion(&self) -> StoreResult<Exclusion> {
         let mut resources = Vec::new();
-        for (hash, resource) in self.displaced {
+        for (hash, resource) in &self.displaced.transactions {
             if self.mirror.find_mining_block(hash)?.is_none() {
                 resources.push(*resource);
             }
         }
-        Ok(Exclusion { resources, cost: self.displaced.len() })
+        let (cost, is_truncated) = (self.displaced.transactions.len(), self.displaced.is_truncated);
+        Ok(Exclusion { resources, cost, is_truncated })
     }
 
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>> {

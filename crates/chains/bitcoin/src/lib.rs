@@ -40,7 +40,7 @@ pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};
 type Context = pawl_gadget::Context<BitcoinMessage>;
 
 /// Where a block or a transaction came from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Source {
     Node(NodeRole),
     Peer(pawl_peers::ConnectionId),

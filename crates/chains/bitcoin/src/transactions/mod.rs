@@ -13,13 +13,14 @@ use std::{
 };
 
 pub(crate) use displaced::DisplacedTransactions;
+use indexmap::IndexMap;
 use outbound::OutboundQueues;
 use pawl_certificate::Hash;
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 use queue::{Queued, TransactionQueue};
 use recent_set::RecentSet;
-pub(crate) use template::TemplateTracker;
+pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
     Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source, mirror::Mirror,
@@ -39,10 +40,8 @@ pub(crate) struct TransactionRelay {
     accepted: RecentSet,
     /// What each node has announced, and has yet to be read from it.
     announced: BTreeMap<NodeRole, VecDeque<Hash>>,
-    /// What waits for the enforcing node.
-    inbound: BTreeMap<Source, TransactionQueue>,
-    /// The source whose queue was the last to be sent to the enforcing node.
-    last_source: Source,
+    /// What waits for the enforcing node, in the order of the sources' turns.
+    inbound: IndexMap<Source, TransactionQueue>,
     /// Until this time, transactions from peers wait to share a request.
     validate_at: Option<Duration>,
     /// The digests of the outstanding batch, with the sources that have them.
@@ -63,8 +62,7 @@ impl TransactionRelay {
             batch_delay,
             accepted: RecentSet::default(),
             announced: BTreeMap::new(),
-            inbound: BTreeMap::new(),
-            last_source: OWN_NODE,
+            inbound: IndexMap::new(),
             validate_at: None,
             holders: BTreeMap::new(),
             is_read_next: false,
@@ -89,7 +87,7 @@ impl TransactionRelay {
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
-        self.inbound.remove(&Source::Peer(connection));
+        self.inbound.shift_remove(&Source::Peer(connection));
         self.for_peers.remove_queue(connection);
     }
 
@@ -276,10 +274,9 @@ impl TransactionRelay {
         }
         let mut batch = TransactionQueue::default();
         while !batch.has_full_batch()
-            && let Some(source) =
-                self.inbound.keys().copied().min_by_key(|it| (*it <= self.last_source, *it))
+            && let Some((source, mut queue)) = self.inbound.shift_remove_index(0)
         {
-            let (mut queue, mut cost) = (self.inbound.remove(&source)?, Duration::ZERO);
+            let mut cost = Duration::ZERO;
             for entry in queue.take_batch() {
                 if source != OWN_NODE && self.accepted.contains(&entry.digest) {
                     continue;
@@ -294,7 +291,6 @@ impl TransactionRelay {
                 }
             }
             self.inbound.extend((!queue.is_empty()).then_some((source, queue)));
-            self.last_source = source;
             source.charge_quota(context, Quota::Transactions, cost);
         }
         if batch.is_empty() {

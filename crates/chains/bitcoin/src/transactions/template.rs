@@ -21,8 +21,18 @@ const BLOCK_BYTES: usize = 900_000;
 struct Entry {
     /// The number of earlier parents whose templates had the transaction.
     miss_count: u32,
-    /// Whether a stored block has had it, so that every miner has it. That block may have died since.
-    was_mined: bool,
+    /// The first stored block that had it, so that every miner has it. That block may have died since.
+    block_hash: Option<Hash>,
+    /// Whether another block has had it too.
+    was_mined_again: bool,
+}
+
+/// The candidates for rule B15's excluded transactions.
+#[derive(Default)]
+pub(crate) struct Displaced {
+    pub transactions: Vec<(Hash, Resource)>,
+    /// Whether the template is large enough to have left out some.
+    pub is_truncated: bool,
 }
 
 #[derive(Default)]
@@ -30,8 +40,7 @@ pub(crate) struct TemplateTracker {
     poll_at: Duration,
     parent_hash: Hash,
     entries: BTreeMap<Hash, Entry>,
-    /// The transactions in the best half of a block that were mined, and what each consumes.
-    displaced: Vec<(Hash, Resource)>,
+    displaced: Displaced,
     /// The number of reorgs so far, at the newest request, and at the request of the newest template.
     reorg_count: u64,
     requested_reorg_count: u64,
@@ -72,18 +81,23 @@ impl TemplateTracker {
         let has_new_parent = mem::replace(&mut self.parent_hash, parent_hash) != parent_hash;
         let (old_entries, mut stale, mut byte_count) =
             (mem::take(&mut self.entries), Vec::new(), 0);
-        self.displaced.clear();
+        self.displaced.transactions.clear();
         for raw in transactions {
             let Ok(transaction) = BlockTransaction::decode(&mut &raw.0[..]) else { continue };
             let (hash, old_entry) = (transaction.hash, old_entries.get(&transaction.hash));
             let mut entry = old_entry.copied().unwrap_or_default();
             entry.miss_count += u32::from(has_new_parent && old_entry.is_some());
             byte_count += transaction.body.vsize();
-            if byte_count <= BLOCK_BYTES / 2 {
-                entry.was_mined =
-                    entry.was_mined || !mirror.list_containing_blocks(&hash)?.is_empty();
-                let resource = get_resource(&transaction).filter(|_| entry.was_mined);
-                self.displaced.extend(resource.map(|resource| (hash, resource)));
+            if !entry.was_mined_again {
+                for block in mirror.list_containing_blocks(&hash)? {
+                    entry.was_mined_again |=
+                        *entry.block_hash.get_or_insert(block.hash) != block.hash;
+                }
+            }
+            // Honest miners differ on the worse half, so one stale block proves nothing there.
+            let is_best_half = byte_count <= BLOCK_BYTES / 2;
+            if entry.was_mined_again || is_best_half && entry.block_hash.is_some() {
+                self.displaced.transactions.extend(get_resource(&transaction).map(|it| (hash, it)));
             }
             self.entries.insert(hash, entry);
             if has_new_parent
@@ -93,6 +107,7 @@ impl TemplateTracker {
                 stale.push((hash, raw));
             }
         }
+        self.displaced.is_truncated = byte_count > BLOCK_BYTES / 2;
         Ok(stale)
     }
 
@@ -100,9 +115,8 @@ impl TemplateTracker {
         self.entries.len()
     }
 
-    /// Returns the candidates for rule B15's excluded transactions. `None` until the template has been
-    /// read since the last reorg.
-    pub fn get_displaced(&self) -> Option<&[(Hash, Resource)]> {
+    /// Returns `None` until the template has been read since the last reorg.
+    pub fn get_displaced(&self) -> Option<&Displaced> {
         (self.read_reorg_count == Some(self.reorg_count)).then_some(&self.displaced)
     }
 }

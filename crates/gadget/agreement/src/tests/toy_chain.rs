@@ -164,7 +164,10 @@ impl InclusionChain for CensoredChain {
     }
 
     fn find_exclusion(&self) -> StoreResult<Exclusion> {
-        Ok(Exclusion { resources: vec![Resource { owner: [0; 32], index: 0 }], cost: 0 })
+        Ok(Exclusion {
+            resources: vec![Resource { owner: [0; 32], index: 0 }],
+            ..Exclusion::default()
+        })
     }
 
     fn list_pivot_resources(&self, _: u64) -> StoreResult<Vec<Resource>> {

@@ -7,7 +7,8 @@ use pawl_store::StoreResult;
 
 use crate::pivot_time::PivotChain;
 
-/// What a transaction consumes, and a conflicting one consumes too: a sender and a nonce, or an outpoint.
+/// What a transaction consumes, and a conflicting one consumes too: a sender and a nonce. A chain
+/// whose conflicts are not transitive identifies the transaction itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Resource {
     pub owner: [u8; 32],
@@ -40,6 +41,8 @@ pub struct Exclusion {
     pub resources: Vec<Resource>,
     /// The number of transactions that were visited to compute this result.
     pub cost: usize,
+    /// Whether better transactions may have taken the room of others, which can still take effect.
+    pub is_truncated: bool,
 }
 
 /// A chain that brings its transactions up to date on demand.

@@ -199,10 +199,11 @@ impl Tracker {
                 break;
             }
         }
-        let Exclusion { resources: excluded, cost } = chain.find_exclusion()?;
+        let Exclusion { resources: excluded, cost, is_truncated } = chain.find_exclusion()?;
         let work_count = self.entries.len() + read_count + cost;
         // An entry that a complete update misses cannot take effect, and starts again if it returns.
-        let is_complete = read_count < MAX_READ_RESOURCES && excluded.len() < capacity / 2;
+        let is_complete =
+            !is_truncated && read_count < MAX_READ_RESOURCES && excluded.len() < capacity / 2;
         for resource in excluded {
             self.insert_entry(resource, now, Duration::ZERO).position = Position::Excluded(now);
         }

@@ -85,8 +85,7 @@ fn stale_block_whose_transactions_share_an_input_starts_no_defense() {
 }
 
 #[test]
-#[ignore = "fails: a resource keeps its age when another transaction takes its place"]
-fn open_defect_stale_block_and_conflicting_spends_start_no_defense() {
+fn stale_block_and_conflicting_spends_start_no_defense() {
     assert!(!starts_defense(true));
 }
 
@@ -161,7 +160,6 @@ fn deposit_behind_400_kilobytes_of_a_censor_becomes_final() {
 }
 
 #[test]
-#[ignore = "fails: a displaced transaction beyond 450,000 bytes of the template is not tracked"]
-fn open_defect_deposit_behind_460_kilobytes_of_a_censor_becomes_final() {
+fn deposit_behind_460_kilobytes_of_a_censor_becomes_final() {
     assert!(measure_deposit_wait(92_000).is_some());
 }
