@@ -95,12 +95,22 @@ pub async fn execute_request(
             NodeResponse::Blocks(get_raw_items(client, "getblock", hashes, RawBlock).await?)
         }
         NodeRequest::SubmitBlocks(blocks) => {
-            let parameters = blocks.iter().map(|block| [const_hex::encode(&block.0)]);
-            let (results, tip) = client
-                .call_batch_with_query::<_, TipInfo>("submitblock", parameters, Some(TIP_METHOD))
-                .await?;
-            let results = results.into_iter().map(convert_submit_result).collect();
-            NodeResponse::Submitted { results, tip: tip.expect("the batch has a query").into() }
+            let calls = blocks.iter().map(create_submission).chain([(TIP_METHOD, json!([]))]);
+            let calls = Vec::from_iter(calls);
+            let mut replies = client.call_methods(calls).await?;
+            let results = blocks.iter().map(|_| replies.take_result().map(convert_submit_result));
+            let results = results.collect::<Result<_, _>>()?;
+            NodeResponse::Submitted { results, tip: replies.take_result::<TipInfo>()??.into() }
+        }
+        NodeRequest::ImportBlock(block) => {
+            let read = ("getblock", json!([NodeHash(block.compute_hash().unwrap_or_default()), 0]));
+            let calls = vec![create_submission(&block), (TIP_METHOD, json!([])), read];
+            let mut replies = client.call_methods(calls).await?;
+            NodeResponse::Imported {
+                result: convert_submit_result(replies.take_result()?),
+                tip: replies.take_result::<TipInfo>()??.into(),
+                block: replies.take_result::<HexBytes>()?.ok().map(|it| RawBlock(it.into())),
+            }
         }
         NodeRequest::InvalidateBlock(hash) => mark_block(client, "invalidateblock", hash).await?,
         NodeRequest::ReconsiderBlock(hash) => mark_block(client, "reconsiderblock", hash).await?,
@@ -150,6 +160,10 @@ async fn get_raw_items<T>(
     let parameters = hashes.into_iter().map(|hash| (NodeHash(hash), 0));
     let results = client.call_batch::<HexBytes>(method, parameters).await?;
     Ok(results.into_iter().map(|result| Some(create_item(result.ok()?.into()))).collect())
+}
+
+fn create_submission(block: &RawBlock) -> (&'static str, serde_json::Value) {
+    ("submitblock", json!([const_hex::encode(&block.0)]))
 }
 
 fn convert_submit_result(result: Result<Option<String>, CallError>) -> SubmitResult {

@@ -1,6 +1,7 @@
 //! A client for the JSON-RPC 1.0 server of a Bitcoin-family node.
 
 use std::{
+    collections::VecDeque,
     error::Error,
     fmt,
     path::PathBuf,
@@ -18,10 +19,7 @@ use hyper_util::{
 };
 use pawl_text_file::open_text_file;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
-use serde::{
-    Deserialize, Serialize,
-    de::{DeserializeOwned, IgnoredAny},
-};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use url::{Position, Url};
 
@@ -66,9 +64,8 @@ struct Call<'a, P> {
 }
 
 #[derive(Deserialize)]
-struct Reply<'a> {
-    #[serde(borrow)]
-    result: Option<&'a RawValue>,
+struct Reply {
+    result: Option<Box<RawValue>>,
     error: Option<ReplyError>,
 }
 
@@ -76,6 +73,23 @@ struct Reply<'a> {
 struct ReplyError {
     code: i32,
     message: String,
+}
+
+/// The replies to a batch, each with its method.
+pub(crate) struct BatchReplies<'a> {
+    client: &'a RpcClient,
+    replies: VecDeque<(&'a str, Reply)>,
+}
+
+impl BatchReplies<'_> {
+    /// Decodes the next reply. The inner error is the node's refusal of that call alone.
+    pub fn take_result<T: DeserializeOwned>(&mut self) -> Result<Result<T, CallError>, CallError> {
+        let (method, reply) = self.replies.pop_front().expect("each call has a reply");
+        match self.client.decode_reply(method, reply) {
+            Err(error) if !matches!(error, CallError::Refused { .. }) => Err(error),
+            result => Ok(result),
+        }
+    }
 }
 
 /// Clones share their connections. `Display` and `Debug` show only the host and port.
@@ -158,35 +172,31 @@ impl RpcClient {
         method: &str,
         parameters: impl IntoIterator<Item = impl Serialize>,
     ) -> Result<Vec<Result<T, CallError>>, CallError> {
-        Ok(self.call_batch_with_query::<T, IgnoredAny>(method, parameters, None).await?.0)
+        let calls = Vec::from_iter(parameters.into_iter().map(|it| (method, it)));
+        let mut replies = self.call_methods(calls).await?;
+        (0..replies.replies.len()).map(|_| replies.take_result()).collect()
     }
 
-    /// As [`Self::call_batch`], and then calls `query` without parameters in the same request.
-    pub(crate) async fn call_batch_with_query<T: DeserializeOwned, Q: DeserializeOwned>(
-        &self,
-        method: &str,
-        parameters: impl IntoIterator<Item = impl Serialize>,
-        query: Option<&str>,
-    ) -> Result<(Vec<Result<T, CallError>>, Option<Q>), CallError> {
-        let calls = parameters.into_iter().map(|params| (method, Some(params)));
-        let calls = calls.chain(query.map(|query| (query, None))).enumerate();
+    /// Makes each of `calls`, a method and its parameters, in order and in one request.
+    pub(crate) async fn call_methods<'a>(
+        &'a self,
+        calls: Vec<(&'a str, impl Serialize)>,
+    ) -> Result<BatchReplies<'a>, CallError> {
+        let calls = calls.into_iter().enumerate();
         let calls = Vec::from_iter(calls.map(|(id, (method, params))| Call { method, params, id }));
-        if calls.is_empty() {
-            return Ok((Vec::new(), None));
+        let mut replies: Vec<Reply> = Vec::new();
+        if let Some(Call { method, .. }) = calls.first() {
+            let (status, body) = self.post_request(&calls).await?;
+            replies = self.parse_body(status, &body)?;
+            if replies.len() != calls.len() {
+                let (actual, expected) = (replies.len(), calls.len());
+                let reason =
+                    format!("{self} gave {actual} replies to {expected} calls of {method}");
+                return Err(CallError::Unavailable(reason));
+            }
         }
-        let (status, body) = self.post_request(&calls).await?;
-        let mut replies: Vec<Reply> = self.parse_body(status, &body)?;
-        if replies.len() != calls.len() {
-            let (actual, expected) = (replies.len(), calls.len());
-            let reason = format!("{self} gave {actual} replies to {expected} calls of {method}");
-            return Err(CallError::Unavailable(reason));
-        }
-        let answer = query.and_then(|query| Some(self.decode_reply(query, replies.pop()?)));
-        let results = replies.into_iter().map(|reply| match self.decode_reply(method, reply) {
-            Err(error) if !matches!(error, CallError::Refused { .. }) => Err(error),
-            result => Ok(result),
-        });
-        Ok((results.collect::<Result<_, _>>()?, answer.transpose()?))
+        let replies = calls.iter().map(|call| call.method).zip(replies).collect();
+        Ok(BatchReplies { client: self, replies })
     }
 
     fn read_credentials(&self) -> Result<Vec<u8>, CallError> {
@@ -221,10 +231,11 @@ impl RpcClient {
     async fn post_request(&self, body: &impl Serialize) -> Result<(StatusCode, Bytes), CallError> {
         let body = Bytes::from(serde_json::to_vec(body).expect("parameters have a JSON form"));
         let lock_cache = || self.cached_credentials.lock().expect("no holder panics");
-        let cached_credentials = lock_cache().take();
+        let cached_credentials = lock_cache().clone();
         let mut credentials = cached_credentials.map_or_else(|| self.read_credentials(), Ok)?;
         loop {
-            let response = self.send_request(body.clone(), &credentials).await?;
+            let result = self.send_request(body.clone(), &credentials).await;
+            let response = result.inspect_err(|_| *lock_cache() = None)?;
             if response.0 != StatusCode::UNAUTHORIZED {
                 *lock_cache() = Some(credentials);
                 return Ok(response);
@@ -296,13 +307,12 @@ impl RpcClient {
             Some(ReplyError { code, message }) => {
                 Err(CallError::Refused { method: method.into(), code, message })
             }
-            None => {
-                serde_json::from_str(reply.result.map_or("null", RawValue::get)).map_err(|error| {
+            None => serde_json::from_str(reply.result.as_deref().map_or("null", RawValue::get))
+                .map_err(|error| {
                     CallError::Misconfigured(format!(
                         "{self} gave an unexpected result for {method}: {error}"
                     ))
-                })
-            }
+                }),
         }
     }
 }

@@ -50,6 +50,8 @@ pub enum NodeRequest {
     GetBlocks(Vec<Hash>),
     /// `submitblock` for each, then the tip. Answered by [`NodeResponse::Submitted`].
     SubmitBlocks(Vec<RawBlock>),
+    /// `submitblock`, the tip and `getblock` in one request. Answered by [`NodeResponse::Imported`].
+    ImportBlock(RawBlock),
     /// `invalidateblock`, then the tip. An unknown block is no error. Answered by [`NodeResponse::Tip`].
     InvalidateBlock(Hash),
     /// `reconsiderblock`, then the tip. An unknown block is no error. Answered by [`NodeResponse::Tip`].
@@ -78,6 +80,12 @@ pub enum NodeResponse {
     Submitted {
         results: Vec<SubmitResult>,
         tip: BlockId,
+    },
+    Imported {
+        result: SubmitResult,
+        tip: BlockId,
+        /// The node's copy, as in [`Self::Blocks`].
+        block: Option<RawBlock>,
     },
     Branches(Vec<Branch>),
     /// One entry per hash: `None` if the transaction is not in the mempool.

@@ -117,6 +117,20 @@ impl Checker<'_> {
         let builder = self.start_block(*tip);
         let (id, block, result) = self.mine_block(builder, b"trailing bytes");
         assert_eq!(result, SubmitResult::Stored);
+        let padded = RawBlock([&block.0[..], b"other bytes"].concat().into());
+        assert_eq!(
+            (self.execute)(NodeRequest::ImportBlock(padded)),
+            NodeResponse::Imported {
+                result: SubmitResult::Stored,
+                tip: id,
+                block: Some(block.clone())
+            }
+        );
+        let truncated = (self.execute)(NodeRequest::ImportBlock(RawBlock([0; 10].into())));
+        assert!(matches!(
+            truncated,
+            NodeResponse::Imported { result: SubmitResult::Rejected(_), block: None, .. }
+        ));
         let blocks = (self.execute)(NodeRequest::GetBlocks(vec![UNKNOWN_HASH, id.hash]));
         assert_eq!(
             blocks,

@@ -195,6 +195,12 @@ impl ModelNode {
                 let results = blocks.iter().map(|block| self.submit_block(block)).collect();
                 NodeResponse::Submitted { results, tip: self.get_tip() }
             }
+            NodeRequest::ImportBlock(block) => {
+                let result = self.submit_block(&block);
+                let stored = block.compute_hash().and_then(|hash| self.index.blocks.get(&hash));
+                let block = stored.map(|it| it.raw.clone());
+                NodeResponse::Imported { result, tip: self.get_tip(), block }
+            }
             NodeRequest::InvalidateBlock(hash) => {
                 self.invalidate_block(hash);
                 NodeResponse::Tip(self.get_tip())

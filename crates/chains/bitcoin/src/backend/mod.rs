@@ -215,6 +215,7 @@ impl ChainBackend for BitcoinBackend {
 
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
         self.mirror.tree.advance_clock(now);
+        self.is_slice_due |= self.transactions.get_batch_time().is_some_and(|time| time <= now);
         Ok(())
     }
 

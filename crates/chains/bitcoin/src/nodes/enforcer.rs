@@ -149,6 +149,12 @@ impl Enforcer {
             (NodeRequest::SubmitBlocks(blocks), NodeResponse::Submitted { results, .. }) => {
                 self.handle_results(step, &blocks, &results, has_moved)?;
             }
+            (NodeRequest::ImportBlock(submitted), NodeResponse::Imported { result, block, .. }) => {
+                self.handle_results(step, &[submitted], &[result], has_moved)?;
+                if let Some(&(hash, _)) = self.state.imports.front() {
+                    self.import_blocks(step, &[hash], vec![block])?;
+                }
+            }
             (NodeRequest::GetBlocks(hashes), NodeResponse::Blocks(blocks)) => {
                 self.import_blocks(step, &hashes, blocks)?;
             }
@@ -312,7 +318,11 @@ impl Enforcer {
         }
         Ok(step.candidates.take_chain(&step.mirror.tree).map(|(source, blocks)| {
             self.state.submission = Some(Submission::Candidates(source));
-            NodeRequest::SubmitBlocks(blocks)
+            // The copies of several blocks may not fit one response.
+            match <[RawBlock; 1]>::try_from(blocks) {
+                Ok([block]) => NodeRequest::ImportBlock(block),
+                Err(blocks) => NodeRequest::SubmitBlocks(blocks),
+            }
         }))
     }
 

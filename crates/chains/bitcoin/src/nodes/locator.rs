@@ -56,9 +56,12 @@ impl Locator {
     pub fn add_response(&mut self, request: &NodeRequest, response: &NodeResponse) -> bool {
         let old_tip = self.tip;
         match (request, response) {
-            (_, NodeResponse::Tip(tip) | NodeResponse::Submitted { tip, .. })
-                if old_tip != Some(*tip) =>
-            {
+            (
+                _,
+                NodeResponse::Tip(tip)
+                | NodeResponse::Submitted { tip, .. }
+                | NodeResponse::Imported { tip, .. },
+            ) if old_tip != Some(*tip) => {
                 (self.tip, self.samples) = (Some(*tip), [(tip.height, tip.hash)].into());
             }
             (NodeRequest::GetHeaders(heights), NodeResponse::Headers(headers)) => {

@@ -73,7 +73,13 @@ impl TransactionRelay {
         }
     }
 
+    /// A batch that is due waits up to a quarter of its delay for another input, which saves a wakeup.
     pub fn get_deadline(&self) -> Option<Duration> {
+        self.get_batch_time().map(|time| time + self.batch_delay / 4)
+    }
+
+    /// Returns from when the waiting transactions may go to the enforcing node.
+    pub fn get_batch_time(&self) -> Option<Duration> {
         self.validate_at.filter(|_| !self.inbound.is_empty())
     }
 
