@@ -18,6 +18,8 @@ use crate::{
 
 /// The transactions of an honest miner's block, if each has at most 900 virtual bytes.
 const MIN_BLOCK_CAPACITY: usize = 1000;
+/// Bounds the search for blocks to probe below one parent.
+const MAX_SEARCHED_BLOCKS: usize = 4096;
 
 /// Identifies `transaction` by what no miner can alter: its hash without input scripts.
 ///
@@ -58,6 +60,19 @@ impl InclusionView<'_> {
         children
     }
 
+    /// Probes the blocks with transactions among `roots` and their descendants, the newest first. A probe
+    /// also validates its block's ancestors, so empty blocks hide none.
+    fn probe_branches<'a>(&'a self, roots: impl Iterator<Item = &'a (Hash, &'a BlockRecord)>) {
+        let (mut blocks, mut index) = (Vec::from_iter(roots.copied()), 0);
+        while let Some((hash, _)) = blocks.get(index).filter(|_| index < MAX_SEARCHED_BLOCKS) {
+            blocks.extend(self.list_child_records(hash));
+            index += 1;
+        }
+        blocks.retain(|(_, record)| record.summary.has_transactions);
+        blocks.sort_by_key(|(_, record)| record.arrival_index);
+        blocks.iter().for_each(|(hash, _)| self.enforcer.borrow_mut().request_probe(*hash));
+    }
+
     fn list_resources(&self, hash: &Hash) -> StoreResult<Vec<Resource>> {
         Ok(self.mirror.load_transactions(hash)?.iter().filter_map(get_resource).collect())
     }
@@ -87,14 +102,10 @@ impl InclusionChain for InclusionView<'_> {
         self.list_resources(&self.mirror.tree.get_timed_block(height)?.0.hash)
     }
 
-    /// A child that the node has not connected is left out, and probed if it has transactions.
+    /// A child that the node has not connected is left out until a probe has validated it.
     fn list_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>> {
         let (tree, mut children) = (&self.mirror.tree, self.list_child_records(parent));
-        for (hash, record) in children.iter().rev() {
-            if record.validity == Validity::Unknown && record.summary.has_transactions {
-                self.enforcer.borrow_mut().request_probe(*hash);
-            }
-        }
+        self.probe_branches(children.iter().filter(|it| it.1.validity == Validity::Unknown));
         children.retain(|(_, record)| record.validity == Validity::Valid);
         let blocks = children.into_iter().take(limit).map(|(hash, record)| ChildBlock {
             hash,
