@@ -1,7 +1,8 @@
 //! Settings of glibc's allocator.
 
 const MMAP_THRESHOLD_BYTES: i32 = 256 << 10;
-const TRIM_THRESHOLD_BYTES: i32 = 1 << 20;
+/// Each thread's arena can keep this much, which `malloc_trim` does not return.
+const TRIM_THRESHOLD_BYTES: i32 = 128 << 10;
 
 /// Makes freed large allocations return to the operating system. By default glibc raises both
 /// thresholds as such allocations are freed, so that the genesis and old memtables stay resident.

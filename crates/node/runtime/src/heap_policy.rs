@@ -2,6 +2,9 @@
 //!
 //! Otherwise each buffer of a large block or checkpoint is mapped, faulted in and unmapped, and most
 //! lookups in the ledger's tables miss the TLB. `journal/engine-cost.md` has the gain.
+//!
+//! A node that is not busy returns its free pages. Otherwise each thread's arena stays at its own
+//! peak, and their sum rises for hours (`journal/node-memory.md`).
 
 use std::{fs, mem, time::Duration};
 
@@ -24,8 +27,7 @@ enum HeapAction {
 pub(crate) struct HeapPolicy {
     window_started_at: Duration,
     transaction_count: usize,
-    /// Is set from the first busy window until the resident memory is below `MIN_RESIDENT_BYTES`.
-    release_at: Option<Duration>,
+    released_or_busy_at: Duration,
 }
 
 impl HeapPolicy {
@@ -48,14 +50,13 @@ impl HeapPolicy {
             return None;
         }
         self.window_started_at = now;
-        let is_large = || read_bytes() >= MIN_RESIDENT_BYTES;
-        if mem::take(&mut self.transaction_count) >= MIN_TRANSACTION_COUNT && is_large() {
-            self.release_at = Some(now + RETENTION);
-            return Some(HeapAction::Retain);
+        let is_busy = mem::take(&mut self.transaction_count) >= MIN_TRANSACTION_COUNT
+            && read_bytes() >= MIN_RESIDENT_BYTES;
+        if !is_busy && now < self.released_or_busy_at + RETENTION {
+            return None;
         }
-        self.release_at.take_if(|time| now >= *time)?;
-        self.release_at = is_large().then_some(now + RETENTION);
-        Some(HeapAction::Release)
+        self.released_or_busy_at = now;
+        Some(if is_busy { HeapAction::Retain } else { HeapAction::Release })
     }
 }
 
@@ -119,20 +120,19 @@ mod tests {
     }
 
     #[test]
-    fn small_or_quiet_node_keeps_the_defaults() {
-        let policy = &mut HeapPolicy::default();
-        assert_eq!(finish_window(policy, RETENTION, 1 << 20, || 32 << 20), None);
-        assert_eq!(finish_window(policy, 2 * RETENTION, 250, || unreachable!()), None);
+    fn small_or_quiet_node_releases_memory_periodically() {
+        let (policy, release) = (&mut HeapPolicy::default(), Some(HeapAction::Release));
+        assert_eq!(finish_window(policy, RETENTION, 1 << 20, || 32 << 20), release);
+        assert_eq!(finish_window(policy, RETENTION + WINDOW, 250, || unreachable!()), None);
+        assert_eq!(finish_window(policy, 2 * RETENTION, 250, || unreachable!()), release);
         assert!(read_resident_bytes() > 0);
     }
 
     #[test]
-    fn memory_is_released_after_the_load_until_the_node_is_small() {
+    fn memory_is_released_after_the_load() {
         let (policy, large): (_, fn() -> usize) = (&mut HeapPolicy::default(), || 1 << 30);
         assert_eq!(finish_window(policy, WINDOW, 1 << 20, large), Some(HeapAction::Retain));
         assert_eq!(finish_window(policy, RETENTION, 0, large), None);
         assert_eq!(finish_window(policy, 2 * RETENTION, 0, large), Some(HeapAction::Release));
-        assert_eq!(finish_window(policy, 3 * RETENTION, 0, || 0), Some(HeapAction::Release));
-        assert_eq!(finish_window(policy, 4 * RETENTION, 0, || unreachable!()), None);
     }
 }
