@@ -38,5 +38,5 @@ pub use line_writer::{EXIT_FLUSH_TIMEOUT, LineWriter, STANDARD_ERROR};
 pub use logging::{format_state, initialize_logging};
 pub use remote_signer::run_signer;
 pub use start_context::StartContext;
-pub use startup::{run_node, run_wrapped_node};
+pub use startup::{EngineWrapper, run_node, run_wrapped_node};
 pub use timestamp::parse_timestamp;

@@ -48,19 +48,25 @@ pub fn run_node(config_path: &Path) -> Result<()> {
     if config.work_chain.is_some() {
         return run_event_loop(config, async |it| start_bitcoin_node(config_path, it, None).await);
     }
-    run_event_loop(config, async |config| {
-        start_builtin_node(config_path, config, false, |engine, _| Ok(Box::new(engine))).await
-    })
+    run_builtin_node(config_path, config, None)
 }
 
+/// It is boxed so that all callers share one copy of the event loop's code.
+pub type EngineWrapper<'a> =
+    Box<dyn FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>> + 'a>;
+
 /// As [`run_node`], but the event loop drives what `wrap_engine` returns.
-pub fn run_wrapped_node(
+pub fn run_wrapped_node(config_path: &Path, wrap_engine: EngineWrapper<'_>) -> Result<()> {
+    run_builtin_node(config_path, NodeConfig::load(config_path)?, Some(wrap_engine))
+}
+
+fn run_builtin_node(
     config_path: &Path,
-    wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
+    config: NodeConfig,
+    wrap_engine: Option<EngineWrapper<'_>>,
 ) -> Result<()> {
-    let config = NodeConfig::load(config_path)?;
     run_event_loop(config, async |config| {
-        start_builtin_node(config_path, config, true, wrap_engine).await
+        start_builtin_node(config_path, config, wrap_engine).await
     })
 }
 
@@ -79,16 +85,15 @@ pub(crate) fn run_event_loop<C: HostedChain>(
     }))
 }
 
-/// Unless it `needs_accounts`, `wrap_engine` may get a genesis without them.
 async fn start_builtin_node(
     config_path: &Path,
     mut config: NodeConfig,
-    needs_accounts: bool,
-    wrap_engine: impl FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>>,
+    wrap_engine: Option<EngineWrapper<'_>>,
 ) -> Result<EventLoop<Box<dyn Protocol>>> {
     let signals = Signals::install()?;
     let existing_store = DiskStore::open_existing(&config.data_directory)?;
-    let summary_store = existing_store.as_ref().filter(|_| !needs_accounts);
+    // A wrapper needs the genesis with its accounts, which the stored summary lacks.
+    let summary_store = existing_store.as_ref().filter(|_| wrap_engine.is_none());
     let mut summary = GenesisSummary::load(&config.genesis_file, summary_store.map(|it| it as _))?;
     let (genesis, chain_id) = (&summary.genesis, summary.chain_id);
     remove_halted_approvals(&mut config, genesis);
@@ -119,7 +124,10 @@ async fn start_builtin_node(
         public_key: node.get_public_key(),
         now: node.clock_origin.elapsed(),
     };
-    let protocol = wrap_engine(engine, context)?;
+    let protocol = match wrap_engine {
+        Some(wrap_engine) => wrap_engine(engine, context)?,
+        None => Box::new(engine),
+    };
     summary.save(&*node.resources.store)?;
     node.into_event_loop(&summary.genesis.name, protocol, rpc)
 }

@@ -39,9 +39,12 @@ pub fn run_scenario_node(network_directory: &Path, node_index: usize) -> Result<
         drop(plan);
         return run_monitored_node(&config_path, Some(Box::new(monitor)));
     }
-    run_wrapped_node(&config_path, move |mut engine, context| {
-        // Mining starts with the scenario's clock.
-        engine.set_hash_rate(context.now, 0.0);
-        Ok(Box::new(wrapper::ScenarioNode::new(engine, &context, &plan, node_index, recorder)?))
-    })
+    run_wrapped_node(
+        &config_path,
+        Box::new(move |mut engine, context| {
+            // Mining starts with the scenario's clock.
+            engine.set_hash_rate(context.now, 0.0);
+            Ok(Box::new(wrapper::ScenarioNode::new(engine, &context, &plan, node_index, recorder)?))
+        }),
+    )
 }
