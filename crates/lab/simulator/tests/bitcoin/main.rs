@@ -5,6 +5,7 @@ mod defense;
 mod exclusion;
 mod faults;
 mod peers;
+mod side_branches;
 mod stake;
 
 use std::time::Duration;
