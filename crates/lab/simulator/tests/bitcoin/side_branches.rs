@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bitcoin::Transaction;
 use pawl_bitcoin::{BitcoinMessage, NodeRole, RawTransaction, convert_hash};
 use pawl_bitcoin_model::create_payment;
 use pawl_sim::bitcoin::{BitcoinAction, BitcoinSimulation};
@@ -11,12 +12,23 @@ use crate::{create_config, get_status, seconds};
 /// Machines 0 to 3 sign. This one is the only honest miner.
 const MINER: usize = 4;
 
+/// What the censor puts below the honest blocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Root {
+    WithTransaction,
+    Empty,
+    /// An empty one. One height lower, a side block with a transaction follows this many empty side blocks.
+    AboveDecoy {
+        sibling_count: usize,
+    },
+}
+
 /// Returns the time in which a deposit becomes final, within 900 s, at the default delay of 180 s.
 ///
 /// The honest miner finds a block every 1.6 s, and the censor gives the signers one of that height first.
-/// Every 32 s the censor also gives the miner a block, which is empty if `is_root_empty`, and the signers a
-/// sibling of it. That takes 52% of the hash power.
-fn measure_deposit_wait(is_root_empty: bool) -> Option<Duration> {
+/// Every 96 s the censor also moves the miner to a new side branch, which starts with `root`. That takes at
+/// most 54% of the hash power.
+fn measure_deposit_wait(root: Root) -> Option<Duration> {
     let mut config = create_config(seconds(180), 1);
     config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
     config.base.traffic.deposits_per_second = 0.0;
@@ -32,21 +44,35 @@ fn measure_deposit_wait(is_root_empty: bool) -> Option<Duration> {
         let hashes = (1..=last_height).map(|height| node.get_active_hash(height).unwrap());
         hashes.flat_map(|it| simulation.list_transactions(&it)).any(|it| it.hash == deposit_hash)
     };
-    let message = BitcoinMessage::Transactions(vec![RawTransaction::encode(&deposit)]);
-    simulation.apply_action(BitcoinAction::SendMessage { machine: MINER, message });
+    let send_transaction = |simulation: &mut BitcoinSimulation, transaction: &Transaction| {
+        let message = BitcoinMessage::Transactions(vec![RawTransaction::encode(transaction)]);
+        simulation.apply_action(BitcoinAction::SendMessage { machine: MINER, message });
+    };
+    send_transaction(&mut simulation, &deposit);
     for block_index in 0..560 {
-        let node = simulation.get_node(0, NodeRole::Enforcing);
+        let node = simulation.get_node(MINER, NodeRole::Enforcing);
         if !node.is_candidate(&parent.hash) {
             parent = node.get_tip();
         }
-        if block_index % 20 == 0 {
-            let payment = create_payment((funding_hash, 1 + block_index), Vec::new());
-            simulation.submit_block(
-                MINER,
-                parent,
-                Vec::from_iter((!is_root_empty).then_some(payment)),
-            );
-            parent = simulation.push_block(parent, true);
+        let payment = create_payment((funding_hash, 1 + block_index), Vec::new());
+        // The first requirement kills the first branch, which forks before the deposit is late.
+        if block_index == 0 || block_index % 60 == 4 {
+            // These two become eligible together, so the decoy is live for as long as the honest branch.
+            let fork = simulation.push_block(parent, true);
+            let tip = simulation.push_block(fork, true);
+            simulation.run_for(Duration::from_millis(200));
+            if let Root::AboveDecoy { sibling_count } = root {
+                (0..sibling_count).for_each(|_| _ = simulation.push_block(parent, true));
+                simulation.run_for(Duration::from_millis(200));
+                simulation.push_transactions(parent, vec![payment.clone()], true);
+                simulation.run_for(Duration::from_millis(200));
+            }
+            let transactions = Vec::from_iter((root == Root::WithTransaction).then_some(payment));
+            let first = simulation.submit_block(MINER, fork, transactions);
+            simulation.submit_block(MINER, first, Vec::new());
+            parent = simulation.push_block(tip, true);
+        } else if let Root::AboveDecoy { .. } = root {
+            send_transaction(&mut simulation, &payment);
         }
         simulation.run_for(Duration::from_millis(1400));
         let node = simulation.get_node(MINER, NodeRole::Enforcing);
@@ -66,11 +92,22 @@ fn measure_deposit_wait(is_root_empty: bool) -> Option<Duration> {
 
 #[test]
 fn honest_blocks_above_an_unconnected_block_are_probed() {
-    assert!(measure_deposit_wait(false).is_some());
+    assert!(measure_deposit_wait(Root::WithTransaction).is_some());
 }
 
 #[test]
-#[ignore = "fails: an empty side block is not probed, and hides its descendants"]
-fn open_defect_honest_blocks_above_an_unconnected_empty_block_are_probed() {
-    assert!(measure_deposit_wait(true).is_some());
+fn honest_blocks_above_an_unconnected_empty_block_are_probed() {
+    assert!(measure_deposit_wait(Root::Empty).is_some());
+}
+
+#[test]
+fn honest_blocks_above_a_decoy_are_probed() {
+    assert!(measure_deposit_wait(Root::AboveDecoy { sibling_count: 3 }).is_some());
+}
+
+/// A probe invalidates at most four competing blocks.
+#[test]
+#[ignore = "fails: a block whose probe has no result returns to the front of the queue"]
+fn open_defect_honest_blocks_above_a_decoy_with_five_competitors_are_probed() {
+    assert!(measure_deposit_wait(Root::AboveDecoy { sibling_count: 4 }).is_some());
 }
