@@ -13,6 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::Address;
 use siphasher::sip::SipHasher13;
 
+use crate::Transaction;
+
 /// Its key is random, because peers choose the addresses and the transactions.
 static HASHER: LazyLock<SipHasher13> = LazyLock::new(|| {
     let source = RandomState::new();
@@ -43,6 +45,26 @@ impl KeyHash {
 impl fmt::Debug for KeyHash {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("KeyHash")
+    }
+}
+
+/// A short id with the hash by which tables find it.
+#[derive(Clone, Copy)]
+pub struct HashedShortId {
+    pub(crate) hash: KeyHash,
+    pub(crate) value: u64,
+}
+
+impl From<u64> for HashedShortId {
+    #[inline]
+    fn from(value: u64) -> Self {
+        Self { hash: KeyHash::from_short_id(value), value }
+    }
+}
+
+impl From<&Transaction> for HashedShortId {
+    fn from(transaction: &Transaction) -> Self {
+        Self { hash: transaction.get_short_id_hash(), value: transaction.get_short_id() }
     }
 }
 

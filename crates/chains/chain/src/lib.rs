@@ -13,6 +13,7 @@ pub mod ledger;
 pub mod mempool;
 mod probe_table;
 mod recovery;
+mod short_id_map;
 mod small_order;
 mod transaction;
 mod transaction_map;
@@ -22,7 +23,9 @@ pub use block::{
     Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, has_valid_work, solve_work,
 };
 pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisStake};
+pub use key_hash::HashedShortId;
 pub use pawl_certificate::Parameters;
 pub use recovery::{InactiveStake, InactiveStatus, Recovery};
+pub use short_id_map::ShortIdMap;
 pub use small_order::has_small_order;
 pub use transaction::{AccountKey, Action, Transaction, TransactionBody, TransactionError};

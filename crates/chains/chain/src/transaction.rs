@@ -188,7 +188,7 @@ impl Transaction {
 }
 
 /// Loads what execution reads of `transactions` into the CPU's cache, with overlapping waits.
-pub(crate) fn prefetch_transactions(transactions: &[Transaction]) {
+pub(crate) fn prefetch_transactions<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) {
     for Transaction(signed) in transactions {
         let SignedBody { hash, byte_count, body, .. } = &**signed;
         std::hint::black_box((hash.0[0], *byte_count, body.nonce, body.action.is_transfer()));

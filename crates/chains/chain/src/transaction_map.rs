@@ -4,7 +4,7 @@ use pawl_certificate::Hash;
 
 use crate::{
     Transaction,
-    key_hash::KeyHash,
+    key_hash::{HashedShortId, KeyHash},
     probe_table::{PREFETCH_COUNT, ProbeTable},
     transaction::prefetch_transactions,
 };
@@ -51,8 +51,8 @@ impl<V> TransactionMap<V> {
         transactions.iter().for_each(|it| self.entries.prefetch_slot(it.get_short_id_hash()));
     }
 
-    pub fn prefetch_short_id(&self, hash: KeyHash) {
-        self.entries.prefetch_slot(hash);
+    pub fn prefetch_short_ids(&self, short_ids: &[HashedShortId]) {
+        short_ids.iter().for_each(|short_id| self.entries.prefetch_slot(short_id.hash));
     }
 
     pub fn get(&self, transaction: &Transaction) -> Option<&V> {
@@ -70,10 +70,9 @@ impl<V> TransactionMap<V> {
     }
 
     /// Returns the transaction with the smallest hash that starts with `short_id`, big-endian.
-    /// `hash` is that of `short_id`.
-    pub fn find_by_short_id(&self, short_id: u64, hash: KeyHash) -> Option<&Transaction> {
-        let candidates = self.entries.iter_candidates(hash);
-        let matches = candidates.filter(|entry| entry.short_id == short_id);
+    pub fn find_by_short_id(&self, short_id: HashedShortId) -> Option<&Transaction> {
+        let candidates = self.entries.iter_candidates(short_id.hash);
+        let matches = candidates.filter(|entry| entry.short_id == short_id.value);
         // A single match is returned without a read of its hash.
         let transactions = matches.map(|entry| &entry.transaction);
         transactions.min_by(|left, right| left.get_hash().cmp(&right.get_hash()))

@@ -1,10 +1,12 @@
 //! The transactions that have been requested, so that gossip and block sync request each once.
 
-use std::{collections::HashMap, mem, time::Duration};
+use std::{mem, time::Duration};
+
+use pawl_chain::{HashedShortId, ShortIdMap, Transaction};
 
 /// An entry is kept for one or two generations.
 const GENERATION_TIME: Duration = Duration::from_secs(2);
-/// 8.5 MiB per generation. Beyond it, a transaction may be requested from several peers.
+/// 21 MiB per generation. Beyond it, a transaction may be requested from several peers.
 const MAX_GENERATION_ENTRIES: usize = 7 << 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -16,11 +18,10 @@ pub(crate) enum RequestState {
 }
 
 /// The time of each request in microseconds, by short id. `RECEIVED` replaces it.
-type Generation = HashMap<u64, u64>;
+type Generation = ShortIdMap<u64>;
 
 const RECEIVED: u64 = u64::MAX;
 
-/// No behavior depends on the order of the hash tables.
 #[derive(Default)]
 pub(crate) struct RequestTracker {
     current: Generation,
@@ -29,48 +30,70 @@ pub(crate) struct RequestTracker {
 }
 
 impl RequestTracker {
-    pub fn record_request(&mut self, now: Duration, short_id: u64) {
-        if self.current.len() < MAX_GENERATION_ENTRIES {
-            self.current.insert(short_id, now.as_micros() as u64);
+    pub fn record_request(&mut self, now: Duration, short_id: impl Into<HashedShortId>) {
+        if self.current.count_values() < MAX_GENERATION_ENTRIES {
+            self.current.insert(short_id.into(), now.as_micros() as u64);
         }
     }
 
-    fn find_entry(&mut self, short_id: u64) -> Option<&mut u64> {
-        self.current.get_mut(&short_id).or_else(|| self.previous.get_mut(&short_id))
+    fn find_entry(&self, short_id: HashedShortId) -> Option<u64> {
+        self.current.get(short_id).or_else(|| self.previous.get(short_id)).copied()
     }
 
-    pub fn record_delivery(&mut self, short_id: u64) {
-        if let Some(entry) = self.find_entry(short_id) {
-            *entry = RECEIVED;
+    /// Loads the entries of `short_ids` into the CPU's cache. A few hundred stay there.
+    pub fn prefetch_entries(&self, short_ids: &[HashedShortId]) {
+        self.current.prefetch_slots(short_ids);
+        self.previous.prefetch_slots(short_ids);
+    }
+
+    pub fn record_deliveries(&mut self, transactions: &[Transaction]) {
+        let short_ids = Vec::from_iter(transactions.iter().map(HashedShortId::from));
+        self.current.prefetch_slots(&short_ids);
+        for short_id in short_ids {
+            let mut generations = [&mut self.current, &mut self.previous].into_iter();
+            if let Some(generation) = generations.find(|it| it.get(short_id).is_some()) {
+                generation.insert(short_id, RECEIVED);
+            }
         }
     }
 
     /// Lets another peer be asked at once, unless the transaction has arrived.
     pub fn cancel_request(&mut self, short_id: u64) {
-        if self.find_entry(short_id).is_some_and(|entry| *entry != RECEIVED) {
-            self.current.remove(&short_id);
-            self.previous.remove(&short_id);
+        let short_id = short_id.into();
+        if self.find_entry(short_id).is_some_and(|entry| entry != RECEIVED) {
+            self.current.remove(short_id);
+            self.previous.remove(short_id);
         }
     }
 
     /// A request counts as outstanding while it is younger than `timeout`.
-    pub fn get_state(&self, now: Duration, short_id: u64, timeout: Duration) -> RequestState {
-        match self.current.get(&short_id).or_else(|| self.previous.get(&short_id)) {
-            Some(&RECEIVED) => RequestState::Received,
-            Some(&time_us) if now < Duration::from_micros(time_us) + timeout => {
+    pub fn get_state(
+        &self,
+        now: Duration,
+        short_id: impl Into<HashedShortId>,
+        timeout: Duration,
+    ) -> RequestState {
+        match self.find_entry(short_id.into()) {
+            Some(RECEIVED) => RequestState::Received,
+            Some(time_us) if now < Duration::from_micros(time_us) + timeout => {
                 RequestState::Outstanding
             }
             _ => RequestState::Unrequested,
         }
     }
 
-    pub fn is_outstanding(&self, now: Duration, short_id: u64, timeout: Duration) -> bool {
+    pub fn is_outstanding(
+        &self,
+        now: Duration,
+        short_id: impl Into<HashedShortId>,
+        timeout: Duration,
+    ) -> bool {
         self.get_state(now, short_id, timeout) == RequestState::Outstanding
     }
 
     pub fn remove_expired(&mut self, now: Duration) {
         if now >= self.generation_started_at + GENERATION_TIME {
-            let next = Generation::with_capacity(self.current.len());
+            let next = Generation::with_capacity(self.current.count_values());
             self.previous = mem::replace(&mut self.current, next);
             self.generation_started_at = now;
         }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use pawl_chain::Transaction;
+use pawl_chain::{HashedShortId, Transaction};
 use pawl_peers::{ConnectionId, Quota};
 
 use crate::{
@@ -28,6 +28,8 @@ const MAX_PIPELINED_REQUESTS: usize = 16;
 const MAX_OUTSTANDING_TRANSACTIONS: usize = 40 * MAX_MESSAGE_TRANSACTIONS;
 /// An id that another peer owes is looked up again after this long.
 const RECHECK_DELAY: Duration = Duration::from_millis(500);
+/// The ids whose lookups wait for memory together.
+const LOOKUP_CHUNK_LENGTH: usize = 128;
 
 #[derive(Default)]
 struct PeerState {
@@ -58,11 +60,26 @@ impl PeerState {
     fn select_ids(&mut self, now: Duration, mirror: &mut Mirror) -> (Vec<u64>, u32) {
         let Mirror { dag, mempool, requests, .. } = mirror;
         let (mut selected_ids, mut lookup_count) = (Vec::new(), 0);
+        let mut hashed_ids = Vec::new();
         while selected_ids.len() < MAX_MESSAGE_TRANSACTIONS
             && let Some(short_id) = self.announced_ids.pop_front()
         {
+            let offset = lookup_count as usize % LOOKUP_CHUNK_LENGTH;
+            if offset == 0 {
+                let next_ids = [&short_id].into_iter().chain(&self.announced_ids).copied();
+                hashed_ids = next_ids.take(LOOKUP_CHUNK_LENGTH).map(HashedShortId::from).collect();
+                requests.prefetch_entries(&hashed_ids);
+                let is_unrequested = |it: &HashedShortId| {
+                    requests.get_state(now, *it, GOSSIP_HEDGE_DELAY) == RequestState::Unrequested
+                };
+                mempool.prefetch_short_ids(
+                    dag,
+                    &Vec::from_iter(hashed_ids.iter().copied().filter(is_unrequested)),
+                );
+            }
+            let hashed_id = hashed_ids[offset];
             lookup_count += 1;
-            match requests.get_state(now, short_id, GOSSIP_HEDGE_DELAY) {
+            match requests.get_state(now, hashed_id, GOSSIP_HEDGE_DELAY) {
                 RequestState::Received => {}
                 RequestState::Outstanding => {
                     if self.deferred_ids.is_empty() {
@@ -70,9 +87,9 @@ impl PeerState {
                     }
                     self.deferred_ids.push(short_id);
                 }
-                RequestState::Unrequested if mempool.has_short_id(dag, short_id) => {}
+                RequestState::Unrequested if mempool.has_short_id(dag, hashed_id) => {}
                 RequestState::Unrequested => {
-                    requests.record_request(now, short_id);
+                    requests.record_request(now, hashed_id);
                     selected_ids.push(short_id);
                 }
             }
@@ -138,7 +155,7 @@ impl TransactionFetcher {
         transactions: &[Transaction],
     ) {
         let Some(peer) = self.peers.get_mut(&connection) else { return };
-        transactions.iter().for_each(|it| mirror.requests.record_delivery(it.get_short_id()));
+        mirror.requests.record_deliveries(transactions);
         let requested_ids = peer.requests.pop_front().unwrap_or_default();
         if transactions.len() < requested_ids.len() {
             requested_ids.iter().for_each(|short_id| mirror.requests.cancel_request(*short_id));

@@ -142,8 +142,7 @@ impl TransactionPipeline {
             }
             DagMessage::GetTransactions(short_ids) => {
                 if context.peers.charge_quota(now, connection, Quota::Requests, Duration::ZERO) {
-                    let find_transaction = |id| mirror.mempool.find_by_short_id(&mirror.dag, id);
-                    let found = short_ids.into_iter().filter_map(find_transaction);
+                    let found = mirror.mempool.iter_by_short_ids(&mirror.dag, &short_ids).flatten();
                     let response = DagMessage::RequestedTransactions(found.collect());
                     cost += estimate_response_cost(count_bytes(&response));
                     context.peers.charge_quota(now, connection, Quota::Requests, cost);

@@ -226,8 +226,8 @@ fn send_transactions(
 /// Returns the transactions of the first `pushed_count` of `short_ids`, and announces the others.
 fn create_messages(mirror: &Mirror, short_ids: &[u64], pushed_count: usize) -> Vec<DagMessage> {
     let (pushed_ids, announced_ids) = short_ids.split_at(pushed_count);
-    let find_transaction = |short_id: &u64| mirror.mempool.find_by_short_id(&mirror.dag, *short_id);
-    let pushed = Vec::from_iter(pushed_ids.iter().filter_map(find_transaction));
+    let pushed =
+        Vec::from_iter(mirror.mempool.iter_by_short_ids(&mirror.dag, pushed_ids).flatten());
     let pushed = pushed.chunks(MAX_MESSAGE_TRANSACTIONS).map(<[_]>::to_vec);
     let announced = announced_ids.chunks(MAX_MESSAGE_TRANSACTIONS).map(<[_]>::to_vec);
     pushed.map(DagMessage::Transactions).chain(announced.map(DagMessage::TransactionIds)).collect()

@@ -274,7 +274,7 @@ impl Ledger {
         transactions: &'a [Transaction],
     ) -> impl Iterator<Item = &'a Transaction> {
         let prefetch_chunk = |chunk: &&[Transaction]| {
-            prefetch_transactions(chunk);
+            prefetch_transactions(*chunk);
             let mut addresses = Vec::with_capacity(2 * chunk.len());
             for transaction in *chunk {
                 addresses.push(transaction.get_sender());

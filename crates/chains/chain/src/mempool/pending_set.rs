@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Action, Transaction,
     address_map::AddressMap,
-    key_hash::{HashedAddress, KeyHash},
+    key_hash::HashedAddress,
     ledger::{Account, Ledger, execution::State},
     probe_table::PREFETCH_COUNT,
     transaction_map::TransactionMap,
@@ -142,8 +142,7 @@ impl PendingSet {
     /// Yields the pending transfers to `recipient`. If short ids collide, one may be another transaction.
     pub fn iter_transfers_to(&self, recipient: &Address) -> impl Iterator<Item = &Transaction> {
         self.load_recipient_index().iter_short_ids(recipient).map(|short_id| {
-            let transaction =
-                self.by_hash.find_by_short_id(short_id, KeyHash::from_short_id(short_id));
+            let transaction = self.by_hash.find_by_short_id(short_id.into());
             transaction.expect("by_recipient lists only pending transfers")
         })
     }

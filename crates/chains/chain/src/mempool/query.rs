@@ -5,10 +5,10 @@ use pawl_store::StoreResult;
 
 use super::{Mempool, TransactionState, sender_queue::Entry};
 use crate::{
-    Transaction,
+    HashedShortId, Transaction,
     dag::Dag,
-    key_hash::KeyHash,
     ledger::{FinalPosition, Ledger, StateView},
+    transaction::prefetch_transactions,
 };
 
 impl Mempool {
@@ -32,29 +32,47 @@ impl Mempool {
     /// Returns a transaction whose hash starts with `short_id`, big-endian, and that is pending, in
     /// a recent block, or being verified.
     pub fn find_by_short_id(&self, dag: &Dag, short_id: u64) -> Option<Transaction> {
-        self.find_transaction(dag, short_id).cloned()
+        self.find_transaction(dag, short_id.into()).cloned()
     }
 
     /// Returns whether [`Self::find_by_short_id`] finds a transaction.
-    pub fn has_short_id(&self, dag: &Dag, short_id: u64) -> bool {
+    pub fn has_short_id(&self, dag: &Dag, short_id: HashedShortId) -> bool {
         self.find_transaction(dag, short_id).is_some()
     }
 
-    /// Loads what [`Self::find_by_short_id`] reads for `short_ids` into the CPU's cache. A few hundred
-    /// stay there.
-    pub fn prefetch_short_ids(&self, dag: &Dag, short_ids: impl Iterator<Item = u64>) {
-        for hash in Vec::from_iter(short_ids.map(KeyHash::from_short_id)) {
-            self.pool.get_pending().get_transactions().prefetch_short_id(hash);
-            dag.get_recent_transactions().prefetch_short_id(hash);
-        }
+    /// Yields the result of [`Self::find_by_short_id`] for each of `short_ids`, with overlapping waits
+    /// for memory.
+    pub fn iter_by_short_ids<'a>(
+        &'a self,
+        dag: &'a Dag,
+        short_ids: &'a [u64],
+    ) -> impl Iterator<Item = Option<Transaction>> {
+        let find_chunk = move |chunk: &[u64]| {
+            let chunk = Vec::from_iter(chunk.iter().copied().map(HashedShortId::from));
+            self.prefetch_short_ids(dag, &chunk);
+            let found = Vec::from_iter(chunk.into_iter().map(|it| self.find_transaction(dag, it)));
+            prefetch_transactions(found.iter().copied().flatten());
+            found
+        };
+        // The chunks are short, because a caller may stop at the first `None`.
+        short_ids.chunks(64).flat_map(find_chunk).map(|found| found.cloned())
     }
 
-    fn find_transaction<'a>(&'a self, dag: &'a Dag, short_id: u64) -> Option<&'a Transaction> {
-        let hash = KeyHash::from_short_id(short_id);
-        let pending = self.pool.get_pending().get_transactions().find_by_short_id(short_id, hash);
+    /// Loads what [`Self::has_short_id`] reads into the CPU's cache. A few hundred ids stay there.
+    pub fn prefetch_short_ids(&self, dag: &Dag, short_ids: &[HashedShortId]) {
+        self.pool.get_pending().get_transactions().prefetch_short_ids(short_ids);
+        dag.get_recent_transactions().prefetch_short_ids(short_ids);
+    }
+
+    fn find_transaction<'a>(
+        &'a self,
+        dag: &'a Dag,
+        short_id: HashedShortId,
+    ) -> Option<&'a Transaction> {
+        let pending = self.pool.get_pending().get_transactions().find_by_short_id(short_id);
         pending
-            .or_else(|| dag.get_recent_transactions().find_by_short_id(short_id, hash))
-            .or_else(|| self.submissions.verifying.find_by_short_id(short_id, hash))
+            .or_else(|| dag.get_recent_transactions().find_by_short_id(short_id))
+            .or_else(|| self.submissions.verifying.find_by_short_id(short_id))
     }
 
     /// Rule L17.

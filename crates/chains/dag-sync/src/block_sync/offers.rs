@@ -99,15 +99,18 @@ impl Offer {
                 return Ok(Err(MissingPart::Past));
             }
         }
-        let find_transaction =
-            |short_id: &u64| mirror.mempool.find_by_short_id(&mirror.dag, *short_id);
+        let find_prefix = |short_ids| {
+            Vec::from_iter(
+                mirror.mempool.iter_by_short_ids(&mirror.dag, short_ids).map_while(|it| it),
+            )
+        };
         let (resolved_ids, other_ids) = announcement.short_ids.split_at(self.resolved_count);
-        let last_transactions = Vec::from_iter(other_ids.iter().map_while(find_transaction));
+        let last_transactions = find_prefix(other_ids);
         self.resolved_count += last_transactions.len();
         if last_transactions.len() < other_ids.len() {
             return Ok(Err(MissingPart::Transactions));
         }
-        let mut transactions = Vec::from_iter(resolved_ids.iter().map_while(find_transaction));
+        let mut transactions = find_prefix(resolved_ids);
         if transactions.len() < resolved_ids.len() {
             // The mempool has dropped a transaction since an earlier pass.
             self.resolved_count = transactions.len();

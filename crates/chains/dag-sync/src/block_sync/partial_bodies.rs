@@ -44,7 +44,9 @@ impl PartialBodies {
 
     /// Takes the transactions that this node holds. Returns whether the bodies are complete.
     pub fn fill_from_mempool(&mut self, mirror: &Mirror) -> bool {
-        self.fill_slots(|short_id| mirror.mempool.find_by_short_id(&mirror.dag, short_id));
+        let short_ids = Vec::from_iter(self.missing.iter().map(|(_, short_id)| *short_id));
+        let mut found = mirror.mempool.iter_by_short_ids(&mirror.dag, &short_ids);
+        self.fill_slots(|_| found.next().flatten());
         self.missing.is_empty()
     }
 
