@@ -60,6 +60,7 @@ pub struct Chain {
     pub difficulty: u64,
     pub max_epoch_blocks: u32,
     pub max_block_transaction_bytes: u32,
+    pub max_checkpoint_transactions: u32,
     pub seat_count: u32,
     pub cohort_count: u32,
     pub term_length: u64,
@@ -82,6 +83,7 @@ impl Default for Chain {
             difficulty: defaults.difficulty,
             max_epoch_blocks: defaults.max_epoch_blocks,
             max_block_transaction_bytes: defaults.limits.max_block_transaction_bytes,
+            max_checkpoint_transactions: defaults.limits.max_checkpoint_transactions,
             seat_count: defaults.seat_count,
             cohort_count: defaults.cohort_count,
             term_length: defaults.term_length,
@@ -108,6 +110,7 @@ impl Chain {
             evidence_terms: self.evidence_terms,
             limits: pawl_certificate::SizeLimits {
                 max_block_transaction_bytes: self.max_block_transaction_bytes,
+                max_checkpoint_transactions: self.max_checkpoint_transactions,
                 ..Parameters::DEFAULT.limits
             },
             stake: pawl_certificate::StakeParameters {
