@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Bytes, Store, StoreError, StoreResult, Table, Write, decode_value};
 
-use crate::Transaction;
+use crate::{Transaction, TransactionBody};
 
 const TABLE: Table = Table::ClientTransactions;
 const INDEX_TABLE: Table = Table::ClientTransactionIndex;
@@ -23,6 +23,21 @@ pub(super) struct WaitingTransaction {
     pub transaction: Transaction,
     /// The pivot height at which it began to wait.
     pub arrival_height: u64,
+}
+
+/// The encoding of a [`WaitingTransaction`], which decodes without hashing.
+#[derive(BorshDeserialize)]
+pub(super) struct StoredEntry {
+    pub body: TransactionBody,
+    signature: [u8; 64],
+    arrival_height: u64,
+}
+
+impl StoredEntry {
+    fn into_waiting(self) -> WaitingTransaction {
+        let Self { body, signature, arrival_height } = self;
+        WaitingTransaction { transaction: Transaction::new(body, signature), arrival_height }
+    }
 }
 
 /// What pruning does with an entry at the front.
@@ -104,13 +119,13 @@ impl ClientQueue {
         Ok(self.range.start < self.indexed_end && self.store.get(INDEX_TABLE, &hash.0)?.is_some())
     }
 
-    fn load_row(&self, sequence: u64) -> StoreResult<Vec<WaitingTransaction>> {
+    fn load_row(&self, sequence: u64) -> StoreResult<Vec<StoredEntry>> {
         let key = sequence.to_be_bytes();
         let row = self.store.get(TABLE, &key)?;
         let row = row.ok_or_else(|| StoreError::corrupt_row(TABLE, &key, "it is missing"))?;
         let (mut bytes, mut entries) = (&row[..], Vec::new());
         while !bytes.is_empty() {
-            let entry = WaitingTransaction::deserialize(&mut bytes);
+            let entry = StoredEntry::deserialize(&mut bytes);
             entries.push(entry.map_err(|error| StoreError::corrupt_row(TABLE, &key, error))?);
         }
         Ok(entries)
@@ -126,13 +141,15 @@ impl ClientQueue {
             entry_count += entries.len();
             rows.push(entries);
         }
-        Ok(rows.into_iter().rev().flatten().collect())
+        Ok(rows.into_iter().rev().flatten().map(StoredEntry::into_waiting).collect())
     }
 
     /// Applies `select_actions` to the rows at the front, once all have been reloaded. It returns one
-    /// action for each entry, or `None` to stop before that row.
+    /// action for each entry, or `None` to stop before that row. A row that `is_settled` is deleted
+    /// without hashing its transactions.
     pub fn prune_entries(
         &mut self,
+        is_settled: impl Fn(&[StoredEntry]) -> StoreResult<bool>,
         select_actions: impl Fn(&[WaitingTransaction]) -> StoreResult<Option<Vec<PruneAction>>>,
     ) -> StoreResult<()> {
         if self.range.start < self.reload_end {
@@ -142,9 +159,14 @@ impl ClientQueue {
         while self.range.start < end
             && entry_count < MAX_PRUNED_ENTRIES
             && self.range.end - end < MAX_ROTATED_ROWS
-            && let entries = self.load_row(self.range.start)?
-            && let Some(actions) = select_actions(&entries)?
         {
+            let mut row = self.load_row(self.range.start)?;
+            let row_length = row.len();
+            if self.range.start >= self.indexed_end && is_settled(&row)? {
+                row.clear();
+            }
+            let entries = Vec::from_iter(row.into_iter().map(StoredEntry::into_waiting));
+            let Some(actions) = select_actions(&entries)? else { break };
             for (entry, action) in entries.iter().zip(actions) {
                 let hash = entry.transaction.get_hash();
                 let is_indexed = self.is_indexed(&hash)?;
@@ -160,7 +182,7 @@ impl ClientQueue {
             self.finish_row(&mut batch);
             batch.delete(TABLE, &self.range.start.to_be_bytes());
             self.range.start += 1;
-            entry_count += entries.len();
+            entry_count += row_length;
         }
         super::write_batch(&*self.store, batch)
     }

@@ -9,7 +9,7 @@ use pawl_store::{Batch, Store, StoreResult, Table};
 use super::{
     Admission, AdmissionResult, Origin,
     admission::{Decision, Projection, Sender, check_admission},
-    client_queue::{ClientQueue, PruneAction, WaitingTransaction},
+    client_queue::{ClientQueue, PruneAction, StoredEntry, WaitingTransaction},
     eviction::Priority,
     overflow_table::{Cursor, OverflowTable},
     pending_set::PendingSet,
@@ -362,27 +362,36 @@ impl Pool {
 
     /// Deletes final, failed and expired transactions from the front of the client queue.
     pub fn prune_client_queue(&mut self, ledger: &Ledger) -> StoreResult<()> {
+        let final_state = ledger.get_state(StateView::Final);
         let select_action = |waiting: &WaitingTransaction| {
             let (sender, body) = (waiting.transaction.get_sender(), waiting.transaction.get_body());
             // A row leaves the overflow table for memory, which a restart does not keep.
             let is_needed = self.pending.contains(&waiting.transaction)
                 || self.overflow_table.contains_transaction(&waiting.transaction)?
                 || (body.action.uses_nonce()
-                    && body.nonce
-                        >= ledger.get_state(StateView::Final).get_account(&sender)?.nonce
+                    && body.nonce >= final_state.get_account(&sender)?.nonce
                     && !is_expired(waiting, self.tip_height));
             Ok(if is_needed { PruneAction::MoveToBack } else { PruneAction::Delete })
         };
-        self.client_queue.prune_entries(|entries| {
-            let transactions = Vec::from_iter(entries.iter().map(|it| it.transaction.clone()));
+        // The final state has used the nonce of every entry.
+        let is_settled = |entries: &[StoredEntry]| {
+            let senders = Vec::from_iter(entries.iter().map(|it| it.body.sender.into()));
+            final_state.prefetch_accounts(&senders);
+            for (StoredEntry { body, .. }, sender) in entries.iter().zip(&senders) {
+                if !body.action.uses_nonce() || body.nonce >= final_state.get_account(sender)?.nonce
+                {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        self.client_queue.prune_entries(is_settled, |entries| {
             // Later rows arrived later, so few of them are final.
-            for transaction in ledger.iter_with_mining_blocks(&transactions) {
-                if ledger.get_mining_block(&transaction.get_hash())?.is_some() {
+            for waiting in entries {
+                if ledger.get_mining_block(&waiting.transaction.get_hash())?.is_some() {
                     return Ok(None);
                 }
             }
-            let senders = Vec::from_iter(transactions.iter().map(Transaction::get_sender));
-            ledger.get_state(StateView::Final).prefetch_accounts(&senders);
             entries.iter().map(select_action).collect::<StoreResult<_>>().map(Some)
         })
     }
