@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Hash, Header, merkle};
 
-use crate::Transaction;
+use crate::{Transaction, fork_join::map_chunks};
 
 /// The greatest `max_block_transaction_bytes` of any chain, which bounds messages.
 pub const MAX_BLOCK_TRANSACTION_BYTES: usize = 2 << 20;
@@ -15,7 +15,10 @@ pub struct Block {
 }
 
 pub fn compute_transactions_root(transactions: &[Transaction]) -> Hash {
-    merkle::compute_root(transactions.iter().map(Transaction::get_hash).collect())
+    let compute_root =
+        |it: &[Transaction]| merkle::compute_root(it.iter().map(Transaction::get_hash).collect());
+    // A chunk whose length is a power of 2 is a subtree.
+    merkle::compute_root(map_chunks(transactions, 512, compute_root))
 }
 
 /// Returns whether `block_hash` meets `difficulty`, the expected number of hashes per block.

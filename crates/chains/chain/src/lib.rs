@@ -5,6 +5,7 @@
 mod address_map;
 mod block;
 pub mod dag;
+mod fork_join;
 mod genesis;
 mod genesis_encoding;
 pub mod inclusion;
@@ -22,6 +23,7 @@ pub mod verifier;
 pub use block::{
     Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, has_valid_work, solve_work,
 };
+pub use fork_join::enable_fork_join;
 pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisStake};
 pub use key_hash::HashedShortId;
 pub use pawl_certificate::Parameters;

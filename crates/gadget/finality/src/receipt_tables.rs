@@ -12,7 +12,7 @@ use pawl_certificate::{
 use pawl_store::{Batch, StoreError, StoreReader, StoreResult, Table};
 
 /// A power of 2. A chunk has about 110 kB.
-const CHUNK_LENGTH: usize = 1024;
+pub const CHUNK_LENGTH: usize = 1024;
 
 /// Where a transaction took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +24,7 @@ pub struct FinalPosition {
 
 /// The Merkle root of each chunk of a checkpoint's receipts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChunkRoots(Vec<Hash>);
+pub struct ChunkRoots(pub Vec<Hash>);
 
 impl ChunkRoots {
     pub fn new(receipts: &[Receipt]) -> Self {

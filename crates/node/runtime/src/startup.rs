@@ -2,8 +2,10 @@
 
 use std::{
     io,
+    num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
+    thread::available_parallelism,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -76,6 +78,7 @@ pub(crate) fn run_event_loop<C: HostedChain>(
 ) -> Result<()> {
     #[cfg(target_env = "gnu")]
     crate::allocator::set_allocator_thresholds();
+    pawl_chain::enable_fork_join(available_parallelism().map_or(1, NonZero::get));
     initialize_logging(&config.log);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The loop yields by elapsed time. Tokio's budget would interrupt a broadcast after 128 writes.

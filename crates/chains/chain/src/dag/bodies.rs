@@ -17,7 +17,7 @@ use super::{
     recent_bodies::{Location, RECENT_BODY_BYTES, RecentBodies},
     record::Index,
 };
-use crate::{Transaction, TransactionBody, transaction_map::TransactionMap};
+use crate::{Transaction, TransactionBody, fork_join::join_calls, transaction_map::TransactionMap};
 
 /// A body uses another block's segment only if it repeats at least one part in this many of it.
 /// That bounds what is read for a body to as many times its transactions.
@@ -82,14 +82,17 @@ impl BodyStore {
             entries.push(shared_entry.unwrap_or((segments.len() as u16, own_segment.len() as u16)));
             own_segment.extend(shared_entry.is_none().then_some(transaction));
         }
-        if !own_segment.is_empty() {
-            batch.put(Table::Bodies, &index.to_be_bytes(), &own_segment);
-        }
+        let add_segment = || {
+            if !own_segment.is_empty() {
+                batch.put(Table::Bodies, &index.to_be_bytes(), &own_segment);
+            }
+        };
+        let add_recent = || self.recent.insert_body(now, index, transactions, &own_segment);
+        join_calls(own_segment.len(), add_recent, add_segment);
         if !segments.is_empty() {
             segments.extend((!own_segment.is_empty()).then_some(index));
             batch.put(Table::BodyLayouts, &index.to_be_bytes(), &Layout { segments, entries });
         }
-        self.recent.insert_body(now, index, transactions, &own_segment);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The effects of a possible next checkpoint. Rules L6 and L7.
 
-use pawl_certificate::{Hash, Receipt};
-use pawl_finality::receipt_tables::ChunkRoots;
+use pawl_certificate::{Hash, Receipt, compute_receipts_root};
+use pawl_finality::receipt_tables::{CHUNK_LENGTH, ChunkRoots};
 use pawl_store::StoreResult;
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
     latest::BlockEffects,
     load_body, load_epoch, require_stored,
 };
-use crate::{Action, Transaction, dag::Dag};
+use crate::{Action, Transaction, dag::Dag, fork_join::map_chunks};
 
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Candidate {
@@ -52,7 +52,7 @@ impl Candidate {
         };
         for effects @ BlockEffects { accounts, stakes, .. } in blocks {
             candidate.block_count += 1;
-            for &(address, account) in accounts {
+            for &(address, account) in accounts.iter() {
                 candidate.changes.accounts.insert(address, account);
             }
             candidate.changes.stakes.extend(stakes.iter().map(|it| (it.public_key, it.clone())));
@@ -80,7 +80,8 @@ impl Candidate {
     }
 
     pub fn compute_summary(&mut self) -> ExecutionSummary {
-        self.chunk_roots = ChunkRoots::new(&self.receipts);
+        self.chunk_roots =
+            ChunkRoots(map_chunks(&self.receipts, CHUNK_LENGTH, compute_receipts_root));
         ExecutionSummary {
             block_count: self.block_count,
             receipt_count: self.receipts.len() as u32,

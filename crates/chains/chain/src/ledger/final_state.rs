@@ -17,7 +17,7 @@ use super::{
     execution::{Changes, State},
     schema::Metadata,
 };
-use crate::{Genesis, Parameters, key_hash::HashedAddress};
+use crate::{Genesis, Parameters, fork_join::join_calls, key_hash::HashedAddress};
 
 /// Key of the version and the parameters, once they differ from those of the genesis.
 const PARAMETERS_KEY: &[u8] = b"ledger/v2/parameters";
@@ -106,13 +106,16 @@ impl FinalState {
             None => TermEffects::default(),
         };
         let accounts = changes.accounts.into_entries();
-        batch.writes.reserve(accounts.len() + receipts.len());
-        accounts.iter().for_each(|(address, it)| batch.put(Table::Accounts, &address.0, it));
-        self.account_cache.get_mut().update_accounts(&accounts);
-        for hash in stake_transaction_hashes {
-            index_transaction(checkpoint_height, &hash, batch);
-        }
-        write_receipts(checkpoint_height, &receipts, &chunk_roots, batch);
+        batch.writes.reserve(accounts.len() + 2 * receipts.len());
+        let add_rows = || {
+            accounts.iter().for_each(|(address, it)| batch.put(Table::Accounts, &address.0, it));
+            for hash in stake_transaction_hashes {
+                index_transaction(checkpoint_height, &hash, batch);
+            }
+            write_receipts(checkpoint_height, &receipts, &chunk_roots, batch);
+        };
+        let cache = self.account_cache.get_mut();
+        join_calls(receipts.len(), || cache.update_accounts(&accounts), add_rows);
         self.metadata.checkpoint_height = checkpoint_height;
         self.metadata.add_to_batch(batch);
         Ok(term_effects)

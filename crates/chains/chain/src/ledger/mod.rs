@@ -33,7 +33,7 @@ use self::{
     latest::{BlockEffects, LatestState, TransferList},
 };
 use crate::{
-    Genesis, Parameters, Transaction, dag::Dag, key_hash::HashedAddress,
+    Genesis, Parameters, Transaction, dag::Dag, fork_join::join_calls, key_hash::HashedAddress,
     probe_table::PREFETCH_COUNT, transaction::prefetch_transactions,
 };
 
@@ -175,11 +175,21 @@ impl Ledger {
                 Ok(dag.get_ancestor(pivot, block.height)? == Some(block.hash))
             })?;
         }
+        if handoff.is_none() {
+            let mut prune_batch = Batch::default();
+            let (applied, pruned) = join_calls(
+                candidate.receipts.len(),
+                || final_state.apply_checkpoint(checkpoint_height, candidate, None, batch),
+                || latest_state.prune_epochs(pivot_height, &mut prune_batch),
+            );
+            batch.writes.append(&mut prune_batch.writes);
+            return applied.and(pruned).map(|()| None);
+        }
         let TermEffects { has_suspension, has_release, stake_table } =
             final_state.apply_checkpoint(checkpoint_height, candidate, handoff, batch)?;
         // A release can alter what any later transaction does. The rest of a term change alters
         // only stake transactions.
-        let has_stake_changes = handoff.is_some() && latest_state.iter_stakes().next().is_some();
+        let has_stake_changes = latest_state.iter_stakes().next().is_some();
         if has_release || has_suspension || has_stake_changes {
             let end_height = match has_release {
                 true => pivot_height + 1,
@@ -191,9 +201,14 @@ impl Ledger {
         Ok(stake_table)
     }
 
-    /// Brings the latest state in line with the pivot chain, and returns what has changed since the
-    /// last call. O(1) if nothing has.
-    pub(crate) fn update_latest(&mut self, dag: &Dag) -> StoreResult<Option<LatestChanges>> {
+    /// Brings the latest state in line with the pivot chain. `follow_accounts` gets the new values of
+    /// the accounts of each executed block, on any thread. Returns what else has changed since the last
+    /// call. O(1) if nothing has.
+    pub(crate) fn update_latest(
+        &mut self,
+        dag: &Dag,
+        mut follow_accounts: impl FnMut(&[(HashedAddress, Account)]) + Send,
+    ) -> StoreResult<Option<LatestChanges>> {
         let tip = dag.get_tip();
         if self.tip.replace(tip) == Some(tip) && !self.changes.has_new_checkpoint {
             return Ok(None);
@@ -207,21 +222,29 @@ impl Ledger {
             let epoch = load_epoch(dag, &hash)?;
             let quota = load_quota(dag, &epoch, 0)?;
             for block_hash in epoch {
-                self.execute_latest_block(dag, BlockId { height, hash }, block_hash, quota)?;
-                self.latest_state.spill_blocks(dag, overdue_time)?;
+                let (effects, skipped) =
+                    self.execute_latest_block(dag, BlockId { height, hash }, block_hash, quota)?;
+                let (transaction_count, accounts) =
+                    (effects.transaction_hashes.len(), effects.accounts.clone());
+                let push_block = || {
+                    self.push_latest_block(effects, &skipped)?;
+                    self.latest_state.spill_blocks(dag, overdue_time)
+                };
+                join_calls(transaction_count, push_block, || follow_accounts(&accounts)).0?;
             }
         }
         Ok(Some(mem::take(&mut self.changes)))
     }
 
-    /// Executes the first `quota` transactions of the next block of the ledger order.
+    /// Executes the first `quota` transactions of the next block of the ledger order, without changing the
+    /// latest state. Also returns the skipped ones.
     fn execute_latest_block(
-        &mut self,
+        &self,
         dag: &Dag,
         pivot: BlockId,
         block_hash: Hash,
         quota: usize,
-    ) -> StoreResult<()> {
+    ) -> StoreResult<(BlockEffects, Vec<Transaction>)> {
         let body = load_body(dag, &block_hash)?;
         let mut executor = Executor::with_changes(self, Changes::with_capacity(2 * body.len()));
         let (mut effective, mut skipped) = (Vec::with_capacity(body.len()), Vec::new());
@@ -234,8 +257,7 @@ impl Ledger {
         let changes = executor.into_changes();
         let transaction_hashes = effective.iter().map(|it| it.get_hash()).collect();
         let transfers = TransferList::new(&effective, &changes);
-        let mut accounts = changes.accounts.into_entries();
-        accounts.shrink_to_fit();
+        let accounts = changes.accounts.into_entries().into();
         let stakes = changes.stakes.into_values().collect();
         let has_only_transfers = body.iter().all(|it| it.get_body().action.is_transfer());
         let effects = BlockEffects {
@@ -247,10 +269,18 @@ impl Ledger {
             stakes,
             transfers,
         };
-        self.changes.add_addresses(effects.iter_addresses());
+        Ok((effects, skipped))
+    }
+
+    fn push_latest_block(
+        &mut self,
+        effects: BlockEffects,
+        skipped: &[Transaction],
+    ) -> StoreResult<()> {
+        let block_hash = effects.block_hash;
         self.changes.counts.effective_count += effects.transaction_hashes.len() as u64;
         self.latest_state.push_block(effects);
-        for transaction in self.latest_state.iter_with_mining_blocks(&skipped) {
+        for transaction in self.latest_state.iter_with_mining_blocks(skipped) {
             if !self.has_taken_effect(&transaction.get_hash())? {
                 self.changes.blocks_with_skips.push(block_hash);
                 break;

@@ -146,8 +146,11 @@ impl Mempool {
         transaction_limit: usize,
     ) -> StoreResult<()> {
         self.sharding.advance_time(dag.get_time(), self.pool.get_pending().get_next_sequence());
-        if let Some(changes) = ledger.update_latest(dag)? {
-            self.apply_changes(dag, ledger, &changes)?;
+        let mut removed = Vec::new();
+        if let Some(changes) =
+            ledger.update_latest(dag, |it| self.pool.set_accounts(it, &mut removed))?
+        {
+            self.apply_changes(dag, ledger, &changes, removed)?;
         }
         if let Some(queue) = &mut self.recovery_queue {
             let mut transaction_count = 0;
@@ -178,6 +181,7 @@ impl Mempool {
         dag: &Dag,
         ledger: &Ledger,
         changes: &LatestChanges,
+        removed: Vec<Transaction>,
     ) -> StoreResult<()> {
         self.sharding.record_execution(
             dag.get_time(),
@@ -188,7 +192,7 @@ impl Mempool {
         let queue = self.recovery_queue.get_or_insert_default();
         queue.has_new_checkpoint |= changes.has_new_checkpoint;
         queue.is_expiry_due |= self.pool.set_tip_height(dag.get_tip().height);
-        self.pool.remove_inapplicable_transactions(ledger, changes.get_addresses())?;
+        self.pool.remove_inapplicable_transactions(ledger, changes.get_addresses(), removed)?;
         let mut blocks = Vec::new();
         for hash in changes.undone_blocks.iter().rev() {
             if !ledger.is_latest_block(hash)? {

@@ -356,8 +356,27 @@ impl PendingSet {
         }
     }
 
-    /// Reads from the latest state those of `addresses` that have a queue, and moves the transactions
-    /// whose nonces they have used to `removed`.
+    /// Records the `accounts` of the latest state, and moves the transactions whose nonces they have
+    /// used to `removed`.
+    pub fn set_accounts(
+        &mut self,
+        accounts: &[(HashedAddress, Account)],
+        removed: &mut Vec<Transaction>,
+    ) {
+        let start = removed.len();
+        for chunk in accounts.chunks(PREFETCH_COUNT) {
+            self.prefetch_queues(chunk.iter().map(|(address, _)| *address));
+            for &(address, account) in chunk {
+                self.update_queue((address, None), |queue| queue.set_account(account, removed));
+            }
+        }
+        for chunk in removed[start..].chunks(PREFETCH_COUNT) {
+            self.by_hash.prefetch_slots(chunk);
+            chunk.iter().for_each(|transaction| self.remove_from_indexes(transaction));
+        }
+    }
+
+    /// As [`Self::set_accounts`], for those of `addresses` that have a queue.
     pub fn refresh_accounts(
         &mut self,
         ledger: &Ledger,
@@ -369,15 +388,9 @@ impl PendingSet {
             let senders =
                 Vec::from_iter(chunk.iter().copied().filter(|it| self.get_queue(it).is_some()));
             ledger.prefetch_accounts(&senders);
-            let start = removed.len();
-            for sender in senders {
-                let account = State::get_account(ledger, &sender)?;
-                self.update_queue((sender, None), |queue| queue.set_account(account, removed));
-            }
-            for chunk in removed[start..].chunks(PREFETCH_COUNT) {
-                self.by_hash.prefetch_slots(chunk);
-                chunk.iter().for_each(|transaction| self.remove_from_indexes(transaction));
-            }
+            let read_account = |sender| Ok((sender, State::get_account(ledger, &sender)?));
+            let accounts: StoreResult<Vec<_>> = senders.into_iter().map(read_account).collect();
+            self.set_accounts(&accounts?, removed);
         }
         Ok(())
     }

@@ -244,20 +244,30 @@ impl Pool {
         self.overflow_table.insert(waiting, batch)
     }
 
+    /// As [`PendingSet::set_accounts`].
+    pub fn set_accounts(
+        &mut self,
+        accounts: &[(HashedAddress, Account)],
+        removed: &mut Vec<Transaction>,
+    ) {
+        self.pending.set_accounts(accounts, removed);
+    }
+
     /// Removes what has taken effect or lost its nonce or its purpose, after a change of the accounts
-    /// `addresses`, or of any. Inclusion alone removes nothing.
+    /// `addresses`, or of any. Inclusion alone removes nothing. `removed` is from [`Self::set_accounts`].
     pub fn remove_inapplicable_transactions(
         &mut self,
         ledger: &Ledger,
         addresses: Option<&[HashedAddress]>,
+        mut removed: Vec<Transaction>,
     ) -> StoreResult<()> {
-        let mut removed = Vec::new();
+        let start = removed.len();
         for entry in self.pending.iter_nonceless() {
             if !ledger.can_take_effect(&entry.transaction)? {
                 removed.push(entry.transaction.clone());
             }
         }
-        for transaction in &removed {
+        for transaction in &removed[start..] {
             self.pending.remove(transaction);
         }
         let all_senders =

@@ -19,7 +19,7 @@ pub(crate) struct ExecutionCounts {
 #[derive(Default)]
 pub(crate) struct LatestChanges {
     pub has_new_checkpoint: bool,
-    /// May repeat an address.
+    /// Those that a checkpoint or an undone block has changed. May repeat an address.
     addresses: Vec<HashedAddress>,
     /// Newest first.
     pub undone_blocks: Vec<Hash>,

@@ -38,7 +38,7 @@ pub(super) struct BlockEffects {
     /// The transactions that took effect, in the order of the body.
     pub transaction_hashes: Vec<Hash>,
     /// The new value of each changed account.
-    pub accounts: Vec<(HashedAddress, Account)>,
+    pub accounts: Arc<[(HashedAddress, Account)]>,
     pub stakes: Vec<Stake>,
     /// `None` if a stake transaction took effect, and after a restart.
     #[borsh(skip)]

@@ -106,7 +106,7 @@ impl StoredLayer {
     pub fn push_back(&mut self, effects: BlockEffects, mut batch: Batch) -> StoreResult<()> {
         let position = self.positions.end;
         let mut previous_accounts = Vec::with_capacity(effects.accounts.len());
-        for &(address, value) in &effects.accounts {
+        for &(address, value) in effects.accounts.iter() {
             previous_accounts.push(self.load_version(&address)?);
             batch.put(Table::LatestAccounts, &address.0, &Versioned { position, value });
         }
@@ -148,7 +148,7 @@ impl StoredLayer {
             && effects.pivot.height <= pivot_height
         {
             let position = self.positions.start;
-            for (address, _) in &effects.accounts {
+            for (address, _) in effects.accounts.iter() {
                 if self.load_version(address)?.is_some_and(|it| it.position == position) {
                     batch.delete(Table::LatestAccounts, &address.0);
                 }
