@@ -388,9 +388,12 @@ impl ChainBackend for DagBackend {
     ) -> StoreResult<FinalizationEffects> {
         let (Mirror { dag, ledger, .. }, height, pivot) =
             (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
-        // The mempool must see the new final state before it admits a transaction.
-        self.transactions.invalidate_latest();
         let stake_table = ledger.finalize(dag, height, pivot, handoff.as_ref(), batch)?;
+        // The mempool must see a changed latest state before it admits a transaction. Each further
+        // update would execute more blocks that a reorg among siblings then undoes.
+        if handoff.is_some() || ledger.has_unreported_changes() {
+            self.transactions.invalidate_latest();
+        }
         let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
         Ok(FinalizationEffects { stake_table, reorg_depth })
     }
