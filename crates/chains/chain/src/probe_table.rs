@@ -12,6 +12,7 @@ pub(crate) const PREFETCH_COUNT: usize = 256;
 
 /// Linear probing. It stores no key: the caller confirms a value with `is_match`. It has no iterator,
 /// so no behavior depends on the hasher's key.
+#[derive(Clone)]
 pub(crate) struct ProbeTable<T> {
     /// At most three quarters are occupied.
     slots: Vec<Option<(NonZeroU32, T)>>,

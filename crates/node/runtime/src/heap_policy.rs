@@ -25,6 +25,8 @@ enum HeapAction {
 
 #[derive(Default)]
 pub(crate) struct HeapPolicy {
+    /// The end of the heap, while the node is busy.
+    advised_end: Option<usize>,
     window_started_at: Duration,
     transaction_count: usize,
     released_or_busy_at: Duration,
@@ -40,13 +42,19 @@ impl HeapPolicy {
     }
 
     pub fn update_allocator(&mut self, now: Duration) {
-        if let Some(action) = self.select_action(now, read_resident_bytes) {
+        // Pages that are touched before they have the advice stay small.
+        let has_grown = self.advised_end.is_some_and(|end| end < read_heap_end());
+        let action = self.select_action(now, read_resident_bytes);
+        if let Some(action) = action.or(has_grown.then_some(HeapAction::Retain)) {
+            self.advised_end = (action == HeapAction::Retain).then(read_heap_end);
             apply_action(action);
         }
     }
 
     fn select_action(&mut self, now: Duration, read_bytes: fn() -> usize) -> Option<HeapAction> {
-        if now < self.window_started_at + WINDOW {
+        let is_starting =
+            self.advised_end.is_none() && self.transaction_count >= MIN_TRANSACTION_COUNT;
+        if now < self.window_started_at + WINDOW && !is_starting {
             return None;
         }
         self.window_started_at = now;
@@ -65,6 +73,12 @@ fn read_resident_bytes() -> usize {
     let text = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let line = text.lines().find_map(|line| line.strip_prefix("VmRSS:"));
     line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0) << 10
+}
+
+#[allow(unsafe_code)]
+fn read_heap_end() -> usize {
+    // SAFETY: an increment of 0 changes nothing.
+    unsafe { libc::sbrk(0) as usize }
 }
 
 #[cfg(not(target_env = "gnu"))]

@@ -163,7 +163,8 @@ impl LoadedAccounts {
         if Arc::ptr_eq(&owner, &self.owner)
             && let Shard::Loading(updates) = &self.shards[index]
         {
-            self.shards[index] = table.map_or(Shard::Absent, |mut table| {
+            // The copy is in this thread's heap, which a busy node keeps in huge pages.
+            self.shards[index] = table.as_ref().cloned().map_or(Shard::Absent, |mut table| {
                 for &entry in updates {
                     insert_account(&mut table, entry);
                 }
