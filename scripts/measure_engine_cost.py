@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Prints the CPU time of each node's engine thread, and of all its threads, per transfer.
+"""Prints for each node, per transfer: the time for which its event loop is busy, which includes the
+waits for forked threads; the CPU time of that thread; and the CPU time of all threads.
 
 Usage: measure_engine_cost.py PAWL OUTPUT_DIRECTORY [ARGUMENT...]
 
@@ -14,6 +15,7 @@ import sys
 import time
 import tomllib
 from pathlib import Path
+from urllib.request import urlopen
 
 SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "engine-cost.toml"
 STARTUP_SECONDS = 14
@@ -27,11 +29,13 @@ def find_nodes(runner_id):
     return dict(sorted((read_index(it), it) for it in process_ids))
 
 
-def read_cpu_seconds(process_id):
-    """Returns the time of the main thread and that of the process."""
+def read_times(process_id, rpc_url):
+    """Returns the busy time of the event loop, and the CPU times of its thread and of the process."""
+    metrics = urlopen(rpc_url.rstrip("/") + "/metrics").read().decode()
+    busy_s = float(metrics.split("pawl_input_duration_seconds_sum ")[1].split()[0])
     engine_ns = int(Path(f"/proc/{process_id}/schedstat").read_text().split()[0])
     fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
-    return engine_ns / 1e9, (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return busy_s, engine_ns / 1e9, (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def main():
@@ -44,20 +48,23 @@ def main():
     runner = subprocess.Popen([*command, *arguments], stdout=subprocess.DEVNULL)
     time.sleep(started_at + start_s - time.time())
     nodes = find_nodes(runner.pid)
-    first_times = {index: read_cpu_seconds(it) for index, it in nodes.items()}
+    manifest = json.loads((Path(output_directory) / "network" / "manifest.json").read_text())
+    get_url = lambda index: manifest["nodes"][int(index)]["rpc_url"]
+    read_nodes = lambda: {index: read_times(it, get_url(index)) for index, it in nodes.items()}
+    first_times = read_nodes()
     if index := os.environ.get("PERF_NODE"):
         output = ["-o", f"{output_directory}/perf.data", "sleep", str(end_s - start_s)]
         subprocess.Popen(["perf", "record", "-q", "-g", "-F", "1999", "-p", nodes[index], *output])
     time.sleep(started_at + end_s - time.time())
-    last_times = {index: read_cpu_seconds(it) for index, it in nodes.items()}
+    last_times = read_nodes()
     runner.wait()
     report = json.loads((Path(output_directory) / "report.json").read_text())
     rate = report["windows"]["steady"]["final_transfers_per_s"]
-    print(f"{rate:.0f} final/s, passed {report['passed']}; µs per transfer, engine/all:", end="")
+    print(f"{rate:.0f} final/s, passed {report['passed']}; µs per transfer, busy/engine/all:", end="")
     for index in nodes:
         times = zip(first_times[index], last_times[index])
-        engine_us, total_us = (1e6 * (b - a) / (rate * (end_s - start_s)) for a, b in times)
-        print(f"  node {index} {engine_us:.1f}/{total_us:.1f}", end="")
+        costs_us = (1e6 * (last - first) / (rate * (end_s - start_s)) for first, last in times)
+        print(f"  node {index}", "/".join(f"{cost:.1f}" for cost in costs_us), end="")
     print()
 
 
