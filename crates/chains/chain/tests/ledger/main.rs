@@ -5,6 +5,7 @@ mod duplicates;
 mod epoch_quota;
 mod fairness;
 mod final_state;
+mod fork_join;
 mod formats;
 mod inclusion;
 mod mempool;
