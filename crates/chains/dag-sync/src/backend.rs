@@ -23,7 +23,7 @@ use crate::{
     Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
     SubmissionResults, admission::Source, block_sync::BlockSync, inbox::Inbox,
     load_monitor::LoadSample, miner::Miner, peer_error::PeerError, serve::answer_request,
-    transaction_pipeline::TransactionPipeline, transaction_relay::TransactionRelay,
+    transaction_pipeline::TransactionPipeline,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -412,8 +412,8 @@ impl ChainBackend for DagBackend {
             ChainInput::PeerTip { connection, tip } => {
                 self.block_sync.handle_tip(context, &self.mirror, connection, tip)?;
             }
-            ChainInput::LinkDialed(connection) => {
-                TransactionRelay::send_pending(context, &mut self.mirror, connection);
+            ChainInput::RelayStarted(connection) => {
+                self.transactions.relay.send_pending(context, &mut self.mirror, connection);
             }
             ChainInput::LinkClosed(connection) => {
                 self.inbox.remove_peer(connection);

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Bound,
     time::Duration,
 };
 
@@ -35,8 +34,8 @@ pub(crate) struct Inbox {
     /// No queue is empty.
     queues: BTreeMap<ConnectionId, PeerQueue>,
     byte_count: usize,
-    /// The peer that was served last.
-    cursor: Option<ConnectionId>,
+    /// The keys of `queues`, in the order of their turns. A new link thus overtakes none.
+    turns: VecDeque<ConnectionId>,
 }
 
 impl Inbox {
@@ -44,10 +43,10 @@ impl Inbox {
     pub fn push_message(&mut self, now: Duration, connection: ConnectionId, message: DagMessage) {
         let is_response = matches!(message, DagMessage::Response { .. });
         let byte_count = if is_response { 0 } else { ENTRY_BYTES + count_bytes(&message) };
-        let queue = self
-            .queues
-            .entry(connection)
-            .or_insert(PeerQueue { waiting_since: now, ..PeerQueue::default() });
+        let queue = self.queues.entry(connection).or_insert_with(|| {
+            self.turns.push_back(connection);
+            PeerQueue { waiting_since: now, ..PeerQueue::default() }
+        });
         // An announcement must follow the transactions that it names. Nothing else waits for them.
         let is_gossip =
             |it: &DagMessage| matches!(it, DagMessage::Announce(_) | DagMessage::Transactions(_));
@@ -71,9 +70,7 @@ impl Inbox {
         &self,
         is_ready: impl Fn(ConnectionId, &DagMessage) -> bool,
     ) -> Option<ConnectionId> {
-        let start = self.cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let mut queues = self.queues.range((start, Bound::Unbounded)).chain(&self.queues);
-        queues.find(|(id, queue)| is_ready(**id, &queue.messages[0].message)).map(|(id, _)| *id)
+        self.turns.iter().copied().find(|id| is_ready(*id, &self.queues[id].messages[0].message))
     }
 
     /// Removes the first message of the peer that [`Self::find_ready_peer`] returns.
@@ -83,7 +80,8 @@ impl Inbox {
         is_ready: impl Fn(ConnectionId, &DagMessage) -> bool,
     ) -> Option<(ConnectionId, DagMessage)> {
         let connection = self.find_ready_peer(is_ready)?;
-        self.cursor = Some(connection);
+        self.remove_turn(connection);
+        self.turns.push_back(connection);
         self.queues.get_mut(&connection)?.waiting_since = now;
         Some((connection, self.remove_message(connection, VecDeque::pop_front)?))
     }
@@ -99,6 +97,11 @@ impl Inbox {
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.byte_count -= self.queues.remove(&connection).map_or(0, |queue| queue.byte_count);
+        self.remove_turn(connection);
+    }
+
+    fn remove_turn(&mut self, connection: ConnectionId) {
+        self.turns.iter().position(|id| *id == connection).map(|index| self.turns.remove(index));
     }
 
     fn remove_message(
@@ -111,7 +114,7 @@ impl Inbox {
         queue.byte_count -= byte_count;
         self.byte_count -= byte_count;
         if queue.messages.is_empty() {
-            self.queues.remove(&connection);
+            self.remove_peer(connection);
         }
         Some(message)
     }
@@ -142,6 +145,20 @@ mod tests {
             std::iter::from_fn(|| Some(inbox.pop_message(Duration::ZERO, |_, _| true)?.0.0));
         assert_eq!(Vec::from_iter(senders)[..3], [1, 2, 1]);
         assert_eq!(inbox.byte_count, 0);
+    }
+
+    #[test]
+    fn new_links_do_not_overtake_a_waiting_one() {
+        let mut inbox = Inbox::default();
+        for id in [2, 3, 1, 4] {
+            inbox.push_message(Duration::ZERO, ConnectionId(id), create_request(0, 0));
+            if id == 2 {
+                inbox.pop_message(Duration::ZERO, |_, _| true);
+            }
+        }
+        let senders =
+            std::iter::from_fn(|| Some(inbox.pop_message(Duration::ZERO, |_, _| true)?.0.0));
+        assert_eq!(Vec::from_iter(senders), [3, 1, 4]);
     }
 
     #[test]

@@ -14,6 +14,8 @@ pub(crate) enum PeerError {
     Transaction(TransactionError),
     #[error("invalid block: {0}")]
     Body(TransactionError),
+    #[error("invalid block: block {0} has failed an earlier verification")]
+    KnownInvalid(Hash),
     #[error("the body of block {0} does not match its header")]
     BodyMismatch(Hash),
     #[error("a response has {0} headers")]

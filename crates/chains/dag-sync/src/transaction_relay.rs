@@ -2,7 +2,8 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
+    mem,
     time::Duration,
 };
 
@@ -11,7 +12,7 @@ use pawl_peers::{ConnectionId, Peer};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror,
+    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, message::TRANSACTION_COST,
     transaction_fetcher::MAX_ANNOUNCED_IDS,
 };
 
@@ -68,6 +69,8 @@ pub(crate) struct TransactionRelay {
     /// From this time on, a client's transaction is sent at once.
     first_hop_at: Duration,
     rebroadcast_at: Duration,
+    /// The links for which [`Self::send_pending`] is repeated at the next tick.
+    unserved_links: BTreeSet<ConnectionId>,
 }
 
 impl TransactionRelay {
@@ -80,6 +83,7 @@ impl TransactionRelay {
             batch_deadline: None,
             first_hop_at: Duration::ZERO,
             rebroadcast_at: Duration::ZERO,
+            unserved_links: BTreeSet::new(),
         }
     }
 
@@ -188,14 +192,31 @@ impl TransactionRelay {
         }
     }
 
-    /// Sends the pending transactions, which clients may have submitted while the node had no link.
-    pub fn send_pending(context: &mut Context, mirror: &mut Mirror, connection: ConnectionId) {
+    /// Sends the pending transactions on a new relay link, once it is within its quota (rule S9). Clients
+    /// may have submitted them while this node had no link, and the peer may get no other relay slot.
+    pub fn send_pending(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        connection: ConnectionId,
+    ) {
+        let Some(is_own) = context.peers.get(connection).map(|it| it.own_subscription.relay) else {
+            return;
+        };
+        if !context.peers.charge_peer(context.now, connection, Duration::ZERO) {
+            self.unserved_links.insert(connection);
+            return;
+        }
         let pending = mirror.mempool.collect_pending_transactions(MAX_ANNOUNCED_IDS);
-        send_transactions(context, mirror, connection, &pending);
+        context.peers.charge_peer(context.now, connection, TRANSACTION_COST * pending.len() as u32);
+        send_transactions(context, mirror, connection, &pending, is_own);
     }
 
     /// The peer requests what it lacks at its own pace, so a backlog leaves as fast as new transactions.
     pub fn rebroadcast_stale(&mut self, context: &mut Context, mirror: &mut Mirror) {
+        for connection in mem::take(&mut self.unserved_links) {
+            self.send_pending(context, mirror, connection);
+        }
         if context.now < self.rebroadcast_at {
             return;
         }
@@ -204,7 +225,7 @@ impl TransactionRelay {
         if !stale.is_empty()
             && let Some(connection) = context.peers.choose_peer(&mut self.rng, Peer::carries_blocks)
         {
-            send_transactions(context, mirror, connection, &stale);
+            send_transactions(context, mirror, connection, &stale, true);
         }
     }
 }
@@ -214,9 +235,10 @@ fn send_transactions(
     mirror: &Mirror,
     connection: ConnectionId,
     transactions: &[Transaction],
+    may_push: bool,
 ) {
     let short_ids = Vec::from_iter(transactions.iter().map(Transaction::get_short_id));
-    let is_pushed = mirror.transaction_rate.allows_push(short_ids.len());
+    let is_pushed = may_push && mirror.transaction_rate.allows_push(short_ids.len());
     for message in create_messages(mirror, &short_ids, if is_pushed { short_ids.len() } else { 0 })
     {
         context.peers.send(connection, message);

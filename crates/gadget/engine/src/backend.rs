@@ -127,8 +127,8 @@ pub enum ChainInput<M> {
         connection: ConnectionId,
         tip: BlockId,
     },
-    /// A relay link that this node dialed is ready.
-    LinkDialed(ConnectionId),
+    /// One end of the link has subscribed to blocks and transactions.
+    RelayStarted(ConnectionId),
     LinkClosed(ConnectionId),
     /// [`Context::checkpoints`] has changed. The backend fetches the blocks that certificates name.
     CheckpointsChanged,

@@ -589,8 +589,8 @@ impl<B: ChainBackend> Gadget<B> {
         let Self { context, backend, certificate_sync: sync, signing, finalizer, .. } = self;
         while let Some(change) = context.peers.poll_change() {
             match (change, &mut *signing) {
-                (LinkChange::Dialed(connection), _) => {
-                    backend.handle_input(context, ChainInput::LinkDialed(connection))?;
+                (LinkChange::RelayStarted(connection), _) => {
+                    backend.handle_input(context, ChainInput::RelayStarted(connection))?;
                 }
                 (LinkChange::Closed(connection), _) => {
                     sync.remove_peer(connection);

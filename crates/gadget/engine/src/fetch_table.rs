@@ -1,12 +1,13 @@
-//! Outstanding requests, at most one per peer: ids, retransmission, timeouts and hedging (rule S7).
+//! Outstanding requests, at most one per peer: ids, retransmission, timeouts and deferral (rule S7).
 //!
-//! A fetch from an untrusted link defers none from a trusted link, so no number of unstaked peers can
-//! delay one.
+//! A link may be deferred by other links' fetches, which avoids duplicate downloads, until it is
+//! *overdue*. Only verified data that the link would have delivered itself postpones that time. Every
+//! wait for another link must end at [`FetchTable::get_overdue_time`].
 
 use std::{collections::BTreeMap, time::Duration};
 
 use borsh::BorshSerialize;
-use pawl_peers::{ConnectionId, Peer};
+use pawl_peers::{ConnectionId, LinkMessage};
 use tracing::debug;
 
 use crate::{Context, Message, RequestId};
@@ -15,18 +16,18 @@ use crate::{Context, Message, RequestId};
 pub const RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
 /// A second peer is asked for the same kind of data once the first has been silent this long.
 pub const HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// Other peers' fetches, which rest on unverified claims, defer a link's offers for at most this long.
-/// A shorter time would duplicate the bodies that a congested network is still delivering.
-pub const MAX_DEFERRAL: Duration = Duration::from_secs(10);
-/// A fetch that keeps making progress defers others of its kind for at most this long.
-const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(2);
+/// A link that has waited this long is overdue, unless [`FetchTable::postpone_link`] applies.
+pub const MAX_DEFERRAL: Duration = Duration::from_secs(2);
+/// The bounds on what one full response of other links postpones a link by.
+const MIN_POSTPONEMENT: Duration = HEDGE_DELAY;
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(10);
+/// Assumed for a link that has not delivered data yet.
+const INITIAL_RESPONSE_TIME: Duration = Duration::from_millis(500);
 /// Exceeds a round trip at the message delay of 30 s that promise P6 allows.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(65);
 const MAX_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
 /// How long a peer is not asked after a fetch from it failed.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
-/// One selection in this many ignores trust, so that slow members cannot take every turn.
-const OPEN_TURN_INTERVAL: u64 = 4;
 
 /// A sequence of requests to one peer. `T` is the requester's own state.
 pub struct Fetch<T, M> {
@@ -34,19 +35,30 @@ pub struct Fetch<T, M> {
     pub started_at: Duration,
     /// When the newest request was first sent.
     pub requested_at: Duration,
-    /// [`Peer::is_trusted`] at the start.
+    /// [`pawl_peers::Peer::is_trusted`] at the start.
     pub is_trusted: bool,
     id: RequestId,
-    /// The request and the time of its next transmission, until a response arrives.
-    retransmission: Option<(Message<M>, Duration)>,
+    /// Until a response arrives.
+    retransmission: Option<Retransmission<M>>,
+}
+
+struct Retransmission<M> {
+    request: Message<M>,
+    due_at: Duration,
+    /// A large response holds up its link's later frames, and a second copy would feed the congestion
+    /// that delays it. So its request is repeated only once a frame has arrived after this time.
+    min_received_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct PeerHistory {
-    last_started_at: Duration,
+    last_started_at: Option<Duration>,
     is_trusted: bool,
     /// No fetch starts before this time, after a failed one.
     retry_at: Duration,
+    /// How long the link's last response with data took.
+    response_time: Option<Duration>,
+    postponed_until: Duration,
 }
 
 /// The fetches of one requester, and the deadline of its next scheduling pass.
@@ -54,19 +66,12 @@ pub struct FetchTable<T, M> {
     fetches: BTreeMap<ConnectionId, Fetch<T, M>>,
     histories: BTreeMap<ConnectionId, PeerHistory>,
     next_id: RequestId,
-    selection_count: u64,
     deadline: Option<Duration>,
 }
 
 impl<T, M> Default for FetchTable<T, M> {
     fn default() -> Self {
-        Self {
-            fetches: BTreeMap::new(),
-            histories: BTreeMap::new(),
-            next_id: 0,
-            selection_count: 0,
-            deadline: None,
-        }
+        Self { fetches: BTreeMap::new(), histories: BTreeMap::new(), next_id: 0, deadline: None }
     }
 }
 
@@ -106,10 +111,11 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
     pub fn start_fetch(&mut self, context: &Context<M>, connection: ConnectionId) {
         let history = self.histories.entry(connection).or_default();
         (history.last_started_at, history.is_trusted) =
-            (context.now, context.peers.is_trusted(connection));
+            (Some(context.now), context.peers.is_trusted(connection));
     }
 
-    /// Sends the next request of the fetch from `connection`, which replaces any outstanding one.
+    /// Sends the next request of the fetch from `connection`, which replaces any outstanding one. A
+    /// `retransmit_delay` above [`RETRANSMIT_DELAY`] marks the response as large.
     pub fn send_request(
         &mut self,
         context: &mut Context<M>,
@@ -121,7 +127,10 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         let (request, retransmit_at) =
             (create_request(self.next_id), context.now + retransmit_delay);
         context.peers.send(connection, request.clone());
-        self.insert_fetch(context.now, connection, state, Some((request, retransmit_at)));
+        let min_received_at =
+            (retransmit_delay > RETRANSMIT_DELAY).then(|| context.now + retransmit_delay / 2);
+        let retransmission = Retransmission { request, due_at: retransmit_at, min_received_at };
+        self.insert_fetch(context.now, connection, state, Some(retransmission));
         self.schedule_pass(retransmit_at);
     }
 
@@ -140,13 +149,13 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         now: Duration,
         connection: ConnectionId,
         state: T,
-        retransmission: Option<(Message<M>, Duration)>,
+        retransmission: Option<Retransmission<M>>,
     ) -> RequestId {
         let id = self.next_id;
         self.next_id = id.wrapping_add(1);
         let history = self.histories.get(&connection);
         let (started_at, is_trusted) =
-            history.map_or((now, false), |it| (it.last_started_at, it.is_trusted));
+            history.map_or((now, false), |it| (it.last_started_at.unwrap_or(now), it.is_trusted));
         let fetch = Fetch { state, started_at, requested_at: now, is_trusted, id, retransmission };
         self.fetches.insert(connection, fetch);
         id
@@ -158,20 +167,60 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         fetch.is_some_and(|fetch| fetch.retransmission.take().is_some())
     }
 
+    /// Returns the state of the fetch from `connection` if its newest id is `id`.
+    pub fn get_state_mut(&mut self, connection: ConnectionId, id: RequestId) -> Option<&mut T> {
+        self.fetches.get_mut(&connection).filter(|it| it.id == id).map(|fetch| &mut fetch.state)
+    }
+
     /// Removes the fetch from `connection` if its newest id is `id`.
-    pub fn take_fetch(&mut self, connection: ConnectionId, id: RequestId) -> Option<T> {
-        self.fetches.get(&connection).filter(|fetch| fetch.id == id)?;
-        self.schedule_pass(Duration::ZERO);
+    pub fn take_state(&mut self, connection: ConnectionId, id: RequestId) -> Option<T> {
+        self.get_state_mut(connection, id)?;
         self.fetches.remove(&connection).map(|fetch| fetch.state)
+    }
+
+    /// As [`Self::take_state`], and makes a pass due.
+    pub fn take_fetch(&mut self, connection: ConnectionId, id: RequestId) -> Option<T> {
+        self.take_state(connection, id).inspect(|_| self.schedule_pass(Duration::ZERO))
     }
 
     pub fn cancel_fetches(&mut self, mut is_cancelled: impl FnMut(ConnectionId, &T) -> bool) {
         self.fetches.retain(|connection, fetch| !is_cancelled(*connection, &fetch.state));
     }
 
-    /// Gives `connection`, which has delivered a full page, the next turn too.
-    pub fn keep_turn(&mut self, connection: ConnectionId) {
-        self.histories.entry(connection).and_modify(|it| it.last_started_at = Duration::ZERO);
+    /// Measures the response to request `id`, which has data. Must precede [`Self::take_fetch`].
+    pub fn record_response_time(&mut self, now: Duration, connection: ConnectionId, id: RequestId) {
+        if let Some(fetch) = self.fetches.get(&connection).filter(|fetch| fetch.id == id) {
+            self.histories.entry(connection).or_default().response_time =
+                Some(now - fetch.requested_at);
+        }
+    }
+
+    /// Records that other links have delivered `response_count` full responses of verified data for
+    /// which the open link `connection` waits. Each postpones it by twice its own response time.
+    pub fn postpone_link(&mut self, now: Duration, connection: ConnectionId, response_count: f64) {
+        let history = self.histories.entry(connection).or_default();
+        let response_time = history.response_time.unwrap_or(INITIAL_RESPONSE_TIME);
+        let delay = (2 * response_time).clamp(MIN_POSTPONEMENT, MAX_POSTPONEMENT);
+        let time = history.postponed_until.max(now) + delay.mul_f64(response_count);
+        history.postponed_until = time.min(now + delay.max(MAX_DEFERRAL));
+    }
+
+    /// Calls [`Self::postpone_link`] for every link but `source`, whose data all of them wait for.
+    pub fn postpone_other_links(
+        &mut self,
+        context: &Context<M>,
+        source: ConnectionId,
+        response_count: f64,
+    ) {
+        for (connection, _) in context.peers.iter().filter(|(id, _)| *id != source) {
+            self.postpone_link(context.now, connection, response_count);
+        }
+    }
+
+    /// Returns from when no other link defers `connection`, which has waited since `waiting_since`.
+    pub fn get_overdue_time(&self, connection: ConnectionId, waiting_since: Duration) -> Duration {
+        let postponed_until = self.histories.get(&connection).map(|it| it.postponed_until);
+        postponed_until.unwrap_or_default().max(waiting_since + MAX_DEFERRAL)
     }
 
     pub fn record_failure(&mut self, now: Duration, connection: ConnectionId) {
@@ -198,15 +247,25 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         }
         let deadlines = self.fetches.iter_mut().map(|(connection, fetch)| {
             let timeout_at = fetch.requested_at + REQUEST_TIMEOUT;
-            let Some((request, retransmit_at)) = &mut fetch.retransmission else {
+            let Some(Retransmission { request, due_at, min_received_at }) =
+                &mut fetch.retransmission
+            else {
                 return timeout_at;
             };
-            if now >= *retransmit_at {
-                let delay = (now - fetch.requested_at).min(MAX_RETRANSMIT_DELAY);
-                *retransmit_at = timeout_at.min(now + delay);
-                context.peers.send(*connection, request.clone());
+            if now >= *due_at {
+                let mut delay = (now - fetch.requested_at).min(MAX_RETRANSMIT_DELAY);
+                if context.peers.get(*connection).map(|peer| peer.last_received_at)
+                    >= *min_received_at
+                {
+                    context.peers.send(*connection, request.clone());
+                    *min_received_at = min_received_at.map(|_| now + delay / 2);
+                } else {
+                    context.peers.send(*connection, LinkMessage::Ping);
+                    delay = RETRANSMIT_DELAY;
+                }
+                *due_at = timeout_at.min(now + delay);
             }
-            *retransmit_at
+            *due_at
         });
         if let Some(deadline) = deadlines.min() {
             self.schedule_pass(deadline);
@@ -214,22 +273,16 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         expired
     }
 
-    /// Returns whether a fetch for which `is_competing` holds is too recent to be hedged by a link whose
-    /// [`Peer::is_trusted`] is `is_trusted`. If so, a pass is scheduled for the time at which that ends.
-    pub fn defers_hedge(
-        &mut self,
-        now: Duration,
-        is_trusted: bool,
-        is_competing: impl Fn(&T) -> bool,
-    ) -> bool {
+    /// Returns until when the fetches for which `is_competing` holds defer a link that is not overdue.
+    /// A fetch from an untrusted link defers none from a link that `is_trusted`.
+    pub fn find_hedge_time(&self, is_trusted: bool, is_competing: impl Fn(&T) -> bool) -> Duration {
         let competing = self
             .fetches
             .values()
             .filter(|fetch| fetch.is_trusted >= is_trusted && is_competing(&fetch.state));
-        let hedge_times = competing.map(|fetch| {
-            (fetch.requested_at + HEDGE_DELAY).min(fetch.started_at + MAX_EXCLUSIVE_TIME)
-        });
-        hedge_times.max().is_some_and(|hedge_at| !self.has_reached(now, hedge_at))
+        let hedge_times = competing
+            .map(|fetch| (fetch.requested_at + HEDGE_DELAY).min(fetch.started_at + MAX_DEFERRAL));
+        hedge_times.max().unwrap_or_default()
     }
 
     /// Returns whether `now` is at least `time`, and otherwise schedules a pass for `time`.
@@ -240,53 +293,70 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         now >= time
     }
 
-    /// Returns whether `connection` can be asked now.
-    pub fn is_available(&mut self, now: Duration, connection: ConnectionId) -> bool {
-        let retry_at = self.histories.get(&connection).map_or(now, |history| history.retry_at);
-        !self.fetches.contains_key(&connection) && self.has_reached(now, retry_at)
+    /// Returns the end of the delay after the last failed fetch from `connection`.
+    pub fn get_retry_time(&self, connection: ConnectionId) -> Duration {
+        self.histories.get(&connection).map_or(Duration::ZERO, |history| history.retry_at)
     }
 
-    /// Returns a key that sorts trusted links first, and then those that have waited longest.
+    /// Returns whether `connection` can be asked now.
+    pub fn is_available(&mut self, now: Duration, connection: ConnectionId) -> bool {
+        !self.fetches.contains_key(&connection)
+            && self.has_reached(now, self.get_retry_time(connection))
+    }
+
+    /// Returns a key that sorts trusted links first, and then those that have waited longest since
+    /// their last fetch. A new link has waited since it opened.
     pub fn get_turn_order(
         &self,
         context: &Context<M>,
         connection: ConnectionId,
     ) -> (bool, Duration) {
-        (!context.peers.is_trusted(connection), self.get_wait_start(context, connection))
-    }
-
-    /// Returns since when `connection` has waited for a turn. A new link is thus the last.
-    fn get_wait_start(&self, context: &Context<M>, connection: ConnectionId) -> Duration {
         let opened_at = context.peers.get(connection).map_or(context.now, |peer| peer.opened_at);
-        self.histories.get(&connection).map_or(opened_at, |history| history.last_started_at)
+        let started_at = self.histories.get(&connection).and_then(|it| it.last_started_at);
+        (!context.peers.is_trusted(connection), started_at.unwrap_or(opened_at))
     }
 
-    /// Returns the peer that has waited longest, trusted ones first, of those that are available, satisfy
-    /// `is_candidate`, and are not deferred by a fetch for which `is_competing` holds.
-    pub fn select_peer(
+    /// Returns whether `connection` is overdue for data that any link may have, and that this node has
+    /// lacked since `missing_since`. Otherwise schedules a pass for that time.
+    pub fn is_overdue(
         &mut self,
         context: &Context<M>,
-        is_competing: impl Fn(&T) -> bool,
-        is_candidate: impl Fn(&Peer) -> bool,
-    ) -> Option<ConnectionId> {
+        connection: ConnectionId,
+        missing_since: Duration,
+    ) -> bool {
+        let opened_at = context.peers.get(connection).map_or(context.now, |peer| peer.opened_at);
+        let overdue_at = self.get_overdue_time(connection, missing_since.max(opened_at));
+        self.has_reached(context.now, overdue_at)
+    }
+
+    /// Returns the available links of `candidates` to ask for data that this node has lacked since
+    /// `missing_since`: all that are overdue, and the first other one in turn unless it is deferred by
+    /// these or by `hedge_times`, which is indexed by [`pawl_peers::Peer::is_trusted`].
+    pub fn select_peers(
+        &mut self,
+        context: &Context<M>,
+        candidates: impl Iterator<Item = ConnectionId>,
+        missing_since: Duration,
+        hedge_times: [Duration; 2],
+    ) -> Vec<ConnectionId> {
         let now = context.now;
-        if self.defers_hedge(now, true, &is_competing) {
-            return None;
+        let available = Vec::from_iter(candidates.filter(|id| self.is_available(now, *id)));
+        let (mut selected, waiting): (Vec<_>, Vec<_>) =
+            available.into_iter().partition(|id| self.is_overdue(context, *id, missing_since));
+        if let Some(next) = waiting.into_iter().min_by_key(|id| self.get_turn_order(context, *id)) {
+            let is_trusted = context.peers.is_trusted(next);
+            if selected.iter().all(|id| is_trusted && !context.peers.is_trusted(*id))
+                && self.has_reached(now, hedge_times[usize::from(is_trusted)])
+            {
+                self.schedule_pass(now + HEDGE_DELAY);
+                selected.push(next);
+            }
         }
-        let needs_trust = self.defers_hedge(now, false, is_competing);
-        let candidates = context.peers.iter().filter(|(connection, peer)| {
-            (peer.is_trusted || !needs_trust)
-                && is_candidate(peer)
-                && self.is_available(now, *connection)
-        });
-        let candidates = Vec::from_iter(candidates.map(|(id, peer)| (id, peer.is_trusted)));
-        let prefers_trusted = !(self.selection_count + 1).is_multiple_of(OPEN_TURN_INTERVAL);
-        let (connection, is_trusted) = candidates.into_iter().min_by_key(|&(id, is_trusted)| {
-            (prefers_trusted && !is_trusted, self.get_wait_start(context, id))
-        })?;
-        self.selection_count += 1;
-        // A trusted link can follow an untrusted one at once.
-        self.schedule_pass(if is_trusted { now + HEDGE_DELAY } else { now });
-        Some(connection)
+        selected
+    }
+
+    /// Returns [`Self::find_hedge_time`] for an untrusted and a trusted link.
+    pub fn find_hedge_times(&self, is_competing: impl Fn(&T) -> bool) -> [Duration; 2] {
+        [false, true].map(|is_trusted| self.find_hedge_time(is_trusted, &is_competing))
     }
 }

@@ -1,7 +1,5 @@
 //! Decides whether a connection becomes a link, and which link yields to it (rules S1 and S12).
 
-use std::cmp::Reverse;
-
 use pawl_certificate::Hash;
 use rand::{Rng, seq::IndexedRandom};
 
@@ -40,36 +38,22 @@ pub(crate) fn check_hello(
     }
 }
 
-/// Returns the links of which one must yield, if more than `limit` of `links` are untrusted.
-///
-/// Half of `limit` are exempt: the links with the most credit for new blocks and certificates, then
-/// the oldest.
-pub fn list_evictable_links<'a>(
-    links: impl Iterator<Item = (ConnectionId, &'a Peer)>,
-    limit: usize,
-) -> Vec<ConnectionId> {
-    let untrusted = links.filter(|(_, peer)| !peer.is_trusted);
-    let mut ranks = Vec::from_iter(
-        untrusted
-            .map(|(connection, peer)| (Reverse(peer.credited_until), peer.opened_at, connection)),
-    );
-    if ranks.len() <= limit {
-        return Vec::new();
-    }
-    ranks.select_nth_unstable(limit / 2);
-    ranks[limit / 2..].iter().map(|&(.., connection)| connection).collect()
-}
-
-/// Returns the link to evict if more than `limit` untrusted links satisfy `is_counted`. The choice is
-/// random, so no peer can keep a slot by holding it.
+/// Returns the link to evict if more than `limit` untrusted links satisfy `is_counted`. The oldest
+/// `limit / 2` are exempt from new links, and the choice among the others is random, so that old links
+/// cannot hold every slot.
 pub(crate) fn select_eviction<M: WireMessage>(
     peers: &Peers<M>,
     limit: usize,
     is_counted: impl Fn(&Peer) -> bool,
     rng: &mut impl Rng,
 ) -> Option<ConnectionId> {
-    let links = peers.iter().filter(|(_, peer)| is_counted(peer));
-    list_evictable_links(links, limit).choose(rng).copied()
+    let links = peers.iter().filter(|(_, peer)| !peer.is_trusted && is_counted(peer));
+    let mut links = Vec::from_iter(links.map(|(connection, peer)| (peer.opened_at, connection)));
+    if links.len() <= limit {
+        return None;
+    }
+    links.select_nth_unstable(limit / 2);
+    links[limit / 2..].choose(rng).map(|(_, connection)| *connection)
 }
 
 /// Closes the link that one to `peer` supersedes. Returns false if an existing link supersedes it.

@@ -24,7 +24,6 @@ mod scope;
 mod topology;
 
 pub use address_record::{AddressRecord, RecordVersion, SignedAddressRecord};
-pub use admission::list_evictable_links;
 pub use frame::{MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, decode_frame, decode_list, encode_frame};
 pub use interface::*;
 pub use lease::LEASE_DURATION;

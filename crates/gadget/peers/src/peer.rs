@@ -29,6 +29,9 @@ pub struct Peer {
     pub own_subscription: Subscription,
     /// The part of the peer's subscription that this node serves.
     pub remote_subscription: Subscription,
+    /// This node's certified height at the peer's last status, which the next should have reached. A new
+    /// subscription to `finality` raises it to the maximum, since the peer has missed the announcements.
+    pub expected_height: u64,
     /// Until this time the peer refuses to relay for this node, and this node for the peer.
     pub(crate) relay_refused_until: Duration,
     pub(crate) evicted_until: Duration,
@@ -38,8 +41,6 @@ pub struct Peer {
     pub status_height: u64,
     pub(crate) address_digest: u64,
     pub opened_at: Duration,
-    /// Each valid block or certificate that the peer is the first to deliver postpones this time.
-    pub(crate) credited_until: Duration,
     pub last_received_at: Duration,
     pub(crate) status_sent_at: Duration,
     pub(crate) is_status_scheduled: bool,
@@ -66,13 +67,13 @@ impl Peer {
             unverified_record: hello.address_record.clone().map(Box::new),
             own_subscription: Subscription::default(),
             remote_subscription: Subscription::default(),
+            expected_height: 0,
             relay_refused_until: Duration::ZERO,
             evicted_until: Duration::ZERO,
             certified_height: hello.status.checkpoint_height,
             status_height: hello.status.checkpoint_height,
             address_digest: hello.status.address_digest,
             opened_at: now,
-            credited_until: Duration::ZERO,
             last_received_at: now,
             status_sent_at: now,
             is_status_scheduled: false,

@@ -15,14 +15,10 @@ use crate::{
     quota::Quotas, refusals::Refusals,
 };
 
-/// Credit accumulates, so a small miner cannot outrank a large one by spreading blocks over links.
-const DELIVERY_CREDIT: Duration = Duration::from_secs(60);
-const MAX_DELIVERY_CREDIT: Duration = Duration::from_secs(3600);
-
 /// A change that other parts of the engine must hear of.
 pub enum LinkChange {
-    /// This node has subscribed to blocks and transactions on a link.
-    Dialed(ConnectionId),
+    /// This node or its peer has subscribed to blocks and transactions on a link.
+    RelayStarted(ConnectionId),
     Closed(ConnectionId),
     Reachability {
         signer: PublicKey,
@@ -111,14 +107,6 @@ impl<M: WireMessage> Peers<M> {
         self.refusals.iter()
     }
 
-    /// Records that `connection` was the first to deliver a valid block or certificate (rule S12).
-    pub fn record_delivery(&mut self, now: Duration, connection: ConnectionId) {
-        if let Some(peer) = self.links.get_mut(&connection) {
-            let credited_until = peer.credited_until.max(now) + DELIVERY_CREDIT;
-            peer.credited_until = credited_until.min(now + MAX_DELIVERY_CREDIT);
-        }
-    }
-
     /// Returns the links to the node or nodes that hold `signer`, oldest first.
     pub fn get_signer_links(&self, signer: &PublicKey) -> &[ConnectionId] {
         self.signer_links.get(signer).map_or(&[], Vec::as_slice)
@@ -190,7 +178,7 @@ impl<M: WireMessage> Peers<M> {
     pub(crate) fn set_own_subscription(&mut self, connection: ConnectionId, value: Subscription) {
         let Some(peer) = self.links.get_mut(&connection) else { return };
         if !mem::replace(&mut peer.own_subscription, value).relay && value.relay {
-            self.changes.push_back(LinkChange::Dialed(connection));
+            self.changes.push_back(LinkChange::RelayStarted(connection));
         }
         self.update_relay(connection);
         self.leases.schedule_message(connection);
@@ -204,6 +192,12 @@ impl<M: WireMessage> Peers<M> {
     ) {
         let Some(peer) = self.links.get_mut(&connection) else { return };
         let previous = mem::replace(&mut peer.remote_subscription, value);
+        if value.relay && !previous.relay {
+            self.changes.push_back(LinkChange::RelayStarted(connection));
+        }
+        if value.finality && !previous.finality {
+            peer.expected_height = u64::MAX;
+        }
         self.update_relay(connection);
         self.leases.set_subscriber(connection, value.finality);
         if value.finality && !previous.finality {

@@ -320,7 +320,7 @@ impl ChainBackend for BitcoinBackend {
                 self.downloader.handle_tip(context, tree, connection, tip);
                 return Ok(());
             }
-            ChainInput::LinkDialed(_) => return Ok(()),
+            ChainInput::RelayStarted(_) => return Ok(()),
             ChainInput::LinkClosed(connection) => {
                 self.downloader.remove_peer(connection);
                 self.relay.remove_peer(connection);

@@ -6,12 +6,12 @@ use std::{
 };
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_gadget::{FetchTable, MAX_DEFERRAL, RETRANSMIT_DELAY, RequestId};
-use pawl_peers::{ConnectionId, Peer, Quota};
+use pawl_gadget::{FetchTable, RETRANSMIT_DELAY, RequestId};
+use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 
 use super::{
-    BitcoinMessage, MAX_BLOCKS, Request, Response,
+    BitcoinMessage, MAX_BLOCKS, MAX_HEADERS, Request, Response,
     message::{MAX_BLOCK_BYTES, MAX_PART_BYTES, MAX_PUSHED_BLOCK_BYTES},
 };
 use crate::{
@@ -28,8 +28,6 @@ const USUAL_FORK_DEPTH: u64 = 8;
 const STATUS_DELAY: Duration = Duration::from_millis(300);
 /// How long a peer is ignored after one of its offers has failed.
 const REFUSAL_DELAY: Duration = Duration::from_secs(3);
-/// A link that is neither trusted nor a relay link is ignored while this many peers have offers.
-const MAX_OFFERING_PEERS: usize = 8;
 /// Bounds the received parts of all incomplete blocks.
 const MAX_PARTIAL_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 
@@ -91,6 +89,8 @@ impl Task {
 pub(crate) struct Downloader {
     peers: BTreeMap<ConnectionId, PeerOffers>,
     fetches: FetchTable<Task, BitcoinMessage>,
+    /// Since when this node has had a [`Need`].
+    missing_since: Option<Duration>,
 }
 
 impl Downloader {
@@ -124,11 +124,7 @@ impl Downloader {
     }
 
     fn is_ignored(&self, context: &Context, connection: ConnectionId) -> bool {
-        let is_preferred = context.peers.is_trusted(connection)
-            || context.peers.get(connection).is_some_and(|peer| peer.is_relay);
-        let mut offering = self.peers.values().filter(|peer| !peer.offers.is_empty());
         self.peers.get(&connection).is_some_and(|peer| context.now < peer.blocks_ignored_until)
-            || !is_preferred && offering.nth(MAX_OFFERING_PEERS - 1).is_some()
     }
 
     /// Returns the offer, unless it is a repetition.
@@ -178,7 +174,10 @@ impl Downloader {
     /// Asks `connection`, or else the next relay peer in turn, for the block `hash` and its past.
     pub fn fetch_block(&mut self, context: &Context, hash: Hash, connection: Option<ConnectionId>) {
         let connection = connection.filter(|connection| context.peers.get(*connection).is_some());
-        let other = self.fetches.select_peer(context, |_| false, Peer::carries_blocks);
+        let links = context.peers.iter().filter(|(_, peer)| peer.carries_blocks());
+        let idle_links = links.map(|(id, _)| id).filter(|id| self.fetches.get(*id).is_none());
+        // Links that have refused or ignored it thus come last, trusted or not.
+        let other = idle_links.min_by_key(|id| self.fetches.get_turn_order(context, *id).1);
         for (connection, delay) in [(connection, Duration::ZERO), (other, STATUS_DELAY)] {
             connection.map(|it| self.add_offer(context.now + delay, it, hash, None));
         }
@@ -241,7 +240,12 @@ impl Downloader {
                 self.add_offer_headers(step, connection, tip, first_height, &headers)
             }
             (Task::CertifiedHeaders { tip }, Response::Headers(headers)) => {
-                step.certified.add_headers(step.mirror, tip, &headers)?
+                let is_useful = step.certified.add_headers(step.mirror, tip, &headers)?;
+                let response_count = headers.len() as f64 / MAX_HEADERS as f64;
+                if is_useful && tip.is_none() {
+                    self.fetches.postpone_other_links(step.context, connection, response_count);
+                }
+                is_useful
             }
             (Task::Bodies { hashes, .. }, Response::Blocks(blocks)) => {
                 add_bodies(step, source, &hashes, blocks, is_certified)
@@ -269,7 +273,8 @@ impl Downloader {
     }
 
     /// Cancels the fetches that exceed [`MAX_PARTIAL_BYTES`]: those from untrusted links first, and among
-    /// equals those that have been silent longest. So holding a part keeps no other block out.
+    /// equals those that have been silent longest. So holding a part keeps no other block out. Their
+    /// offers stay queued.
     fn limit_partial_blocks(&mut self, now: Duration) {
         let partial = self.fetches.iter().filter_map(|(connection, fetch)| match &fetch.state {
             Task::Bodies { received, .. } if !received.is_empty() => {
@@ -282,7 +287,7 @@ impl Downloader {
             byte_count += length;
             if byte_count > MAX_PARTIAL_BYTES {
                 self.fetches.cancel_fetches(|other, _| other == connection);
-                self.refuse_offers(now, connection);
+                self.fetches.record_failure(now, connection);
             }
         }
     }
@@ -360,20 +365,27 @@ impl Downloader {
     }
 
     fn fetch_certified(&mut self, Step { context, mirror, certified, .. }: &mut Step) {
-        let Some((need, checkpoint_height)) = certified.get_need(context, mirror) else { return };
-        let connection = self.fetches.select_peer(context, Task::is_certified, |it| {
-            it.certified_height >= checkpoint_height
-        });
-        let Some(connection) = connection else { return };
-        self.fetches.start_fetch(context, connection);
-        match need {
-            Need::Bodies(hashes) => {
-                self.request_bodies(context, connection, hashes, true, Vec::new())
-            }
-            Need::Headers { tip, heights } => {
-                let (first_height, count) = (heights.start, heights.count() as u16);
-                let request = Request::Headers { tip, first_height, count };
-                self.send_request(context, connection, Task::CertifiedHeaders { tip }, request);
+        let Some((need, checkpoint_height)) = certified.get_need(context, mirror) else {
+            self.missing_since = None;
+            return;
+        };
+        let missing_since = *self.missing_since.get_or_insert(context.now);
+        let hedge_times = self.fetches.find_hedge_times(Task::is_certified);
+        let holders =
+            context.peers.iter().filter(|(_, it)| it.certified_height >= checkpoint_height);
+        for connection in
+            self.fetches.select_peers(context, holders.map(|it| it.0), missing_since, hedge_times)
+        {
+            self.fetches.start_fetch(context, connection);
+            match need.clone() {
+                Need::Bodies(hashes) => {
+                    self.request_bodies(context, connection, hashes, true, Vec::new())
+                }
+                Need::Headers { tip, heights } => {
+                    let (first_height, count) = (heights.start, heights.count() as u16);
+                    let request = Request::Headers { tip, first_height, count };
+                    self.send_request(context, connection, Task::CertifiedHeaders { tip }, request);
+                }
             }
         }
     }
@@ -393,11 +405,14 @@ impl Downloader {
         if candidates.count_blocks(Source::Peer(connection)) > 0
             || !self.fetches.has_reached(now, offer.ready_at)
             || !self.fetches.is_available(now, connection)
-            || (now < offer.ready_at + MAX_DEFERRAL
-                && self.fetches.defers_hedge(now, context.peers.is_trusted(connection), |task| {
-                    task.get_subject() == Some(subject)
-                }))
         {
+            return;
+        }
+        let is_competing = |task: &Task| task.get_subject() == Some(subject);
+        let hedge_at =
+            self.fetches.find_hedge_time(context.peers.is_trusted(connection), is_competing);
+        let overdue_at = self.fetches.get_overdue_time(connection, offer.ready_at);
+        if !self.fetches.has_reached(now, hedge_at.min(overdue_at)) {
             return;
         }
         if !offer.has_waited && candidates.contains_block(&subject) {

@@ -239,9 +239,6 @@ impl Enforcer {
             };
             if let Some((id, transaction_count)) = step.mirror.insert_block(&block)? {
                 step.context.emit_event(Event::BlockReceived { hash: *hash, transaction_count });
-                if let Source::Peer(connection) = source {
-                    step.context.peers.record_delivery(step.context.now, connection);
-                }
                 imported.push((id, block, source));
             }
         }

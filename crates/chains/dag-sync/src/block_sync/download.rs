@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, Header};
 use pawl_chain::Block;
 use pawl_gadget::{FetchTable, RETRANSMIT_DELAY};
 use pawl_store::StoreResult;
@@ -11,7 +11,7 @@ use super::{
     headers::{CheckedHeaders, create_locator},
     partial_bodies::PartialBodies,
 };
-use crate::{Announcement, DagMessage, Mirror, Request};
+use crate::{DagMessage, Mirror, Request};
 
 /// A response with bodies is large, and is far more often late than lost.
 const BODIES_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
@@ -40,6 +40,8 @@ pub(super) enum Target {
 pub(super) enum Stage {
     /// Headers that end above this height.
     Headers { above_height: u64 },
+    /// Another link's delivery of the first missing body, or the time at which this one is overdue.
+    Deferral(CheckedHeaders),
     Bodies {
         headers: CheckedHeaders,
         hashes: Vec<Hash>,
@@ -47,23 +49,24 @@ pub(super) enum Stage {
         partial: Option<PartialBodies>,
     },
     /// The missing transactions of an announced block.
-    Transactions { announcement: Arc<Announcement>, partial: PartialBodies },
+    Transactions { header: Arc<Header>, partial: PartialBodies },
     /// The verdict on the body of the first block, or on its `awaited_hashes`.
     Verification(ReceivedBlocks),
 }
 
 pub(super) struct ReceivedBlocks {
     /// They match their headers, and are in topological order.
-    pub blocks: VecDeque<(Hash, Block)>,
+    pub blocks: VecDeque<(Hash, Arc<Block>)>,
     /// The headers that remain after them. `None` for an announced block.
     pub headers: Option<CheckedHeaders>,
-    /// The transactions of the first block that are being verified for another source.
-    pub awaited_hashes: Vec<Hash>,
+    /// The transactions of the first block whose verification for another source has not ended. `None`
+    /// until the block waits for such.
+    pub awaited_hashes: Option<Vec<Hash>>,
 }
 
 impl ReceivedBlocks {
-    pub fn from_announced(hash: Hash, block: Block) -> Self {
-        Self { blocks: [(hash, block)].into(), headers: None, awaited_hashes: Vec::new() }
+    pub fn from_announced(hash: Hash, block: Arc<Block>) -> Self {
+        Self { blocks: [(hash, block)].into(), headers: None, awaited_hashes: None }
     }
 }
 
@@ -106,20 +109,25 @@ impl Stage {
         match self {
             Self::Bodies { partial, .. } => partial.as_mut(),
             Self::Transactions { partial, .. } => Some(partial),
-            Self::Headers { .. } | Self::Verification(_) => None,
+            Self::Headers { .. } | Self::Deferral(_) | Self::Verification(_) => None,
         }
+    }
+
+    pub fn has_partial_bodies(&self) -> bool {
+        matches!(self, Self::Transactions { .. } | Self::Bodies { partial: Some(_), .. })
     }
 
     /// Returns the stored blocks that must not be discarded while the download is in this stage.
     pub fn get_dependencies(&self) -> &[Hash] {
         match self {
             Self::Headers { .. } => &[],
-            Self::Bodies { headers, .. }
+            Self::Deferral(headers)
+            | Self::Bodies { headers, .. }
             | Self::Verification(ReceivedBlocks { headers: Some(headers), .. }) => {
                 &headers.dependencies
             }
             Self::Verification(received) => &received.blocks[0].1.header.references,
-            Self::Transactions { announcement, .. } => &announcement.header.references,
+            Self::Transactions { header, .. } => &header.references,
         }
     }
 

@@ -1,47 +1,41 @@
 //! Runs downloads: sends their requests, checks the responses and stores the blocks.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_chain::{
-    Block, TransactionError,
+    Block,
     dag::{BlockError, BlockStatus},
     verifier::VerifiedBody,
 };
-use pawl_gadget::{Event, HEDGE_DELAY, Priority, RequestId, Verification};
-use pawl_peers::{ConnectionId, Peer};
+use pawl_gadget::{Event, RequestId};
+use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
 use tracing::debug;
 
 use super::{
     download::{Download, DownloadTable, ReceivedBlocks, Stage, Target},
-    headers::CheckedHeaders,
+    headers::{CheckedHeaders, compute_response_share},
     offers::OfferTable,
-    response::{Progress, check_rebuilt_bodies, check_response, has_body},
+    response::{Progress, check_rebuilt_bodies, check_response, has_body, receive_bodies},
+    shared_table::SharedTables,
+    verifications::{BodyVerdict, PendingBlock, Verifications},
+    wakeups::Wakeups,
 };
 use crate::{Context, DagMessage, MAX_BODIES, Mirror, Request, Response, peer_error::PeerError};
 
-/// A body is requested from one more peer after this long per peer that already owes it, so that
-/// duplicates cannot outpace a congested network (rule S7).
-const BODIES_HEDGE_DELAY: Duration = Duration::from_millis(1500);
-const MAX_BODIES_HEDGE_DELAY: Duration = Duration::from_secs(6);
-
-pub(crate) struct BodyVerdict {
-    connection: ConnectionId,
-    id: RequestId,
-    /// The transactions that the mempool regards as being verified.
-    tracked_hashes: Arc<[Hash]>,
-    result: Result<VerifiedBody, TransactionError>,
-}
+/// Upper bound on the untrusted links with partial bodies, which no header authenticates yet. A
+/// further link is asked for whole bodies.
+const MAX_UNTRUSTED_PARTIAL_BODIES: usize = 40;
 
 #[derive(Default)]
 pub(super) struct Downloader {
     pub downloads: DownloadTable,
-    /// The downloads that wait for transactions which are requested or verified for another source.
+    pub verifications: Verifications,
+    pub shared: SharedTables,
+    pub wakeups: Wakeups,
+    /// The downloads without an outstanding request.
     suspended_ids: BTreeMap<ConnectionId, RequestId>,
-    /// No download of headers starts before this time, unless bodies arrive first. It is indexed by
-    /// whether the link is trusted and the offer distant: only a download of that kind defers such a one.
-    resume_times: [[Duration; 2]; 2],
     /// While this node is behind: the checkpoint height of the first download that could have ended that.
     pub fetched_height: Option<u64>,
 }
@@ -75,7 +69,6 @@ impl Downloader {
         stage: Stage,
     ) -> StoreResult<()> {
         self.downloads.start_fetch(context, source.0);
-        offers.record_turn(context.now, source.0, source.1);
         self.apply_progress(context, mirror, offers, source, Progress::Partial(stage))
     }
 
@@ -84,45 +77,64 @@ impl Downloader {
         self.suspended_ids.insert(connection, id);
     }
 
-    pub fn has_suspended_downloads(&self) -> bool {
-        !self.suspended_ids.is_empty()
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        self.downloads.remove_peer(connection);
+        self.suspended_ids.remove(&connection);
+        self.wakeups.remove_peer(connection);
     }
 
-    /// Continues the suspended downloads that have nothing left to wait for.
-    pub fn resume_downloads(
+    /// Returns whether `connection` may complete bodies from short ids.
+    pub fn admits_partial_bodies(&self, context: &Context, connection: ConnectionId) -> bool {
+        let fetches = self.downloads.iter().map(|(_, fetch)| fetch);
+        let mut partial =
+            fetches.filter(|it| !it.is_trusted && it.state.stage.has_partial_bodies());
+        context.peers.is_trusted(connection)
+            || partial.nth(MAX_UNTRUSTED_PARTIAL_BODIES - 1).is_none()
+    }
+
+    /// Continues the download from `connection`, if it is suspended and has nothing left to wait for.
+    pub fn resume_download(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
         offers: &mut OfferTable,
+        connection: ConnectionId,
     ) -> StoreResult<()> {
-        for (connection, id) in mem::take(&mut self.suspended_ids) {
-            let is_waiting = match self.downloads.get(connection).map(|it| &it.state.stage) {
-                Some(Stage::Verification(received)) => {
-                    received.awaited_hashes.iter().rev().any(|it| mirror.mempool.is_verifying(it))
-                }
-                Some(
-                    Stage::Transactions { partial, .. }
-                    | Stage::Bodies { partial: Some(partial), .. },
-                ) => {
-                    let hedge_at = partial.hedge_at;
-                    partial.is_waiting(context.now, mirror)
-                        && !self.downloads.has_reached(context.now, hedge_at)
-                }
-                _ => false,
-            };
-            if is_waiting {
-                self.suspended_ids.insert(connection, id);
-            } else if let Some(Download { target, stage }) =
-                self.downloads.take_fetch(connection, id)
-            {
-                let progress = match stage {
-                    Stage::Verification(received) => Progress::Received(received),
-                    stage => Progress::Partial(stage),
-                };
-                self.apply_progress(context, mirror, offers, (connection, target), progress)?;
+        let Some(&id) = self.suspended_ids.get(&connection) else { return Ok(()) };
+        let waits_for_transactions = match self
+            .downloads
+            .get_state_mut(connection, id)
+            .map(|it| &mut it.stage)
+        {
+            Some(Stage::Verification(ReceivedBlocks { awaited_hashes: Some(hashes), .. })) => {
+                // Each is awaited once, so a peer that repeats a transaction cannot prolong the wait.
+                hashes.retain(|hash| mirror.mempool.is_verifying(hash));
+                !hashes.is_empty()
             }
+            Some(
+                Stage::Transactions { partial, .. } | Stage::Bodies { partial: Some(partial), .. },
+            ) => {
+                partial.is_waiting(context.now, mirror)
+                    && !self.wakeups.has_reached(context.now, connection, partial.hedge_at)
+            }
+            _ => false,
+        };
+        if waits_for_transactions {
+            self.wakeups.wait_for_transactions(connection);
+            return Ok(());
         }
-        Ok(())
+        self.suspended_ids.remove(&connection);
+        let Some(Download { target, stage }) = self.downloads.take_state(connection, id) else {
+            return Ok(());
+        };
+        let progress = match stage {
+            Stage::Verification(received) => Progress::Received(received),
+            Stage::Deferral(headers) => {
+                receive_bodies(mirror, &mut self.shared, headers, Vec::new(), false)?
+            }
+            stage => Progress::Partial(stage),
+        };
+        self.apply_progress(context, mirror, offers, (connection, target), progress)
     }
 
     fn send_request(
@@ -146,26 +158,6 @@ impl Downloader {
         );
     }
 
-    /// Returns whether the last headers led only to bodies that another peer still owes.
-    pub fn is_deferred(&mut self, now: Duration, is_trusted: bool, is_distant: bool) -> bool {
-        let resume_at = self.resume_times[usize::from(is_trusted)][usize::from(is_distant)];
-        !self.downloads.has_reached(now, resume_at)
-    }
-
-    /// As [`DownloadTable::select_peer`], for a download of headers near the tip.
-    pub fn select_peer(
-        &mut self,
-        context: &Context,
-        is_competing: impl Fn(&Download) -> bool,
-        is_candidate: impl Fn(&Peer) -> bool,
-    ) -> Option<ConnectionId> {
-        let is_deferred =
-            [false, true].map(|is_trusted| self.is_deferred(context.now, is_trusted, false));
-        self.downloads.select_peer(context, is_competing, |peer| {
-            !is_deferred[usize::from(peer.is_trusted)] && is_candidate(peer)
-        })
-    }
-
     pub fn handle_response(
         &mut self,
         context: &mut Context,
@@ -174,13 +166,32 @@ impl Downloader {
         (connection, id): (ConnectionId, RequestId),
         response: Response,
     ) -> StoreResult<()> {
+        if matches!(response, Response::Bodies(_) | Response::BlockTransactions(_)) {
+            self.downloads.record_response_time(context.now, connection, id);
+        }
         let Some(Download { target, stage }) = self.downloads.take_fetch(connection, id) else {
             return Ok(());
         };
-        if matches!((&stage, &response), (Stage::Bodies { .. }, Response::Bodies(_))) {
-            self.resume_times = Default::default();
-        }
-        let progress = check_response(context.now, mirror, target, stage, response)?;
+        self.wakeups.wake_link(connection, Duration::ZERO);
+        // Links that were asked for short ids at one time may exceed the limit together.
+        let (stage, response) = match (stage, response) {
+            (Stage::Bodies { headers, partial: None, .. }, Response::ShortIds(_))
+                if !self.admits_partial_bodies(context, connection) =>
+            {
+                let progress =
+                    receive_bodies(mirror, &mut self.shared, headers, Vec::new(), false)?;
+                return self.apply_progress(
+                    context,
+                    mirror,
+                    offers,
+                    (connection, target),
+                    progress,
+                );
+            }
+            other => other,
+        };
+        let progress =
+            check_response(context.now, mirror, &mut self.shared, target, stage, response)?;
         self.apply_progress(context, mirror, offers, (connection, target), progress)
     }
 
@@ -193,36 +204,45 @@ impl Downloader {
         (connection, target): (ConnectionId, Target),
         block: Block,
     ) -> StoreResult<()> {
+        let block = self.shared.blocks.share_value(target.get_hash(), block);
         let progress = Progress::Received(ReceivedBlocks::from_announced(target.get_hash(), block));
         self.apply_progress(context, mirror, offers, (connection, target), progress)
     }
 
+    /// Stores a valid block, also if its link has closed, and continues that link before the others.
     pub fn handle_verdict(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
         offers: &mut OfferTable,
-        BodyVerdict { connection, id, tracked_hashes, result }: BodyVerdict,
+        BodyVerdict { hash, result }: BodyVerdict,
     ) -> StoreResult<()> {
-        mirror.mempool.untrack_verification(&tracked_hashes);
-        let Some(Download { target, stage: Stage::Verification(received) }) =
-            self.downloads.take_fetch(connection, id)
-        else {
+        let PendingBlock { block, source, .. } =
+            self.verifications.finish_verification(mirror, &hash);
+        self.wakeups.wake_all_links();
+        let failure = match result {
+            Ok(_) if mirror.has_block(&hash)? => None,
+            Ok(body) => {
+                self.store_block(context, mirror, offers, source, (hash, &block), Some(body))?
+            }
+            Err(error) => {
+                self.verifications.record_verdict(hash, false);
+                Some(Progress::Invalid(PeerError::Body(error)))
+            }
+        };
+        if let Some(Progress::Invalid(error)) = failure {
+            error.close_link(context, source.0);
             return Ok(());
-        };
-        let source = (connection, target);
-        let progress = match result {
-            Ok(body) => self.store_blocks(context, mirror, offers, source, received, Some(body))?,
-            Err(error) => Progress::Invalid(PeerError::Body(error)),
-        };
-        self.apply_progress(context, mirror, offers, source, progress)
-    }
-
-    /// Returns whether this node holds the body of `hash`, and only a verification delays its storage.
-    pub fn is_verifying(&self, hash: &Hash) -> bool {
-        self.downloads.iter().any(|(_, fetch)| {
-            matches!(&fetch.state.stage, Stage::Verification(it) if it.blocks.iter().any(|it| it.0 == *hash))
-        })
+        }
+        let id = self.suspended_ids.get(&source.0).filter(|_| failure.is_none());
+        if let Some(Download { stage: Stage::Verification(received), .. }) =
+            id.and_then(|id| self.downloads.get_state_mut(source.0, *id))
+            // The link's own block does not postpone it.
+            && received.blocks.pop_front_if(|(first_hash, _)| *first_hash == hash).is_some()
+        {
+            received.awaited_hashes = None;
+        }
+        self.resume_download(context, mirror, offers, source.0)
     }
 
     fn apply_progress(
@@ -234,24 +254,22 @@ impl Downloader {
         progress: Progress,
     ) -> StoreResult<()> {
         match (progress, target) {
+            // The link has closed in this turn.
+            _ if context.peers.get(connection).is_none() => {}
             (Progress::Received(received), _) => {
-                let progress =
-                    self.store_blocks(context, mirror, offers, source, received, None)?;
+                let progress = self.store_blocks(context, mirror, offers, source, received)?;
                 return self.apply_progress(context, mirror, offers, source, progress);
             }
             (Progress::Partial(mut stage), _) => {
                 let partial = stage.get_partial_bodies().expect("the stage has partial bodies");
                 if partial.fill_from_mempool(mirror) {
-                    if matches!(stage, Stage::Bodies { .. }) {
-                        self.resume_times = Default::default();
-                    }
-                    self.downloads.schedule_pass(Duration::ZERO);
-                    let progress = check_rebuilt_bodies(mirror, target, stage)?;
+                    let progress = check_rebuilt_bodies(mirror, &mut self.shared, target, stage)?;
                     return self.apply_progress(context, mirror, offers, source, progress);
                 } else if let Some(request) = partial.create_request(context.now, mirror) {
                     self.send_request(context, connection, target, (stage, request));
                 } else {
-                    self.downloads.schedule_pass(partial.hedge_at);
+                    self.wakeups.wake_link(connection, partial.hedge_at);
+                    self.wakeups.wait_for_transactions(connection);
                     self.suspend_download(context.now, connection, Download { target, stage });
                 }
             }
@@ -260,31 +278,20 @@ impl Downloader {
                 offers.mark_unverified(connection, &target.get_hash());
             }
             (Progress::Unverified(mut received, body), _) => {
-                // A block waits once, so a peer that repeats a forged transaction cannot stall it.
-                if mem::take(&mut received.awaited_hashes).is_empty() {
-                    received.awaited_hashes = mirror.mempool.list_verifying(&body);
+                if let Some(body) = body {
+                    let hashes = received
+                        .awaited_hashes
+                        .get_or_insert_with(|| mirror.mempool.list_verifying(&body));
+                    if hashes.is_empty() {
+                        let block = received.blocks[0].clone();
+                        self.verifications.start_verification(context, mirror, source, block, body);
+                        self.wakeups.wake_transaction_links();
+                    } else {
+                        self.wakeups.wait_for_transactions(connection);
+                    }
                 }
-                let is_waiting = !received.awaited_hashes.is_empty();
                 let download = Download { target, stage: Stage::Verification(received) };
-                if is_waiting {
-                    self.suspend_download(context.now, connection, download);
-                    return Ok(());
-                }
-                let id = self.downloads.suspend_fetch(context.now, connection, download);
-                let tracked_hashes = Arc::<[_]>::from(mirror.mempool.track_verification(&body));
-                for part in body.split_into_parts() {
-                    let (cost, verifier) = (part.estimate_cost(), mirror.verifier.clone());
-                    let tracked_hashes = tracked_hashes.clone();
-                    let verify_part = move || {
-                        let result = verifier.verify_part(part)?;
-                        Some(BodyVerdict { connection, id, tracked_hashes, result })
-                    };
-                    context.start_verification(Verification::new(
-                        Priority::Chain,
-                        cost,
-                        verify_part,
-                    ));
-                }
+                self.suspend_download(context.now, connection, download);
             }
             (Progress::Continue(request), _) => {
                 self.send_request(context, connection, target, request)
@@ -296,12 +303,9 @@ impl Downloader {
             (Progress::NoCommonAncestor, Target::Offered(tip)) => {
                 offers.refuse_chain(context, mirror, connection, tip)
             }
-            (Progress::Deferred, _) => {
-                let is_trusted = context.peers.is_trusted(connection);
-                for times in &mut self.resume_times[..=usize::from(is_trusted)] {
-                    times[..=usize::from(target.is_distant(mirror))]
-                        .fill(context.now + HEDGE_DELAY);
-                }
+            (Progress::Deferred(headers), _) => {
+                let download = Download { target, stage: Stage::Deferral(headers) };
+                self.suspend_download(context.now, connection, download);
             }
             (Progress::Failed | Progress::Dead | Progress::NoCommonAncestor, _) => {
                 debug!(connection = connection.0, ?target, "a download failed");
@@ -315,101 +319,129 @@ impl Downloader {
         Ok(())
     }
 
-    /// Stores the blocks up to the first that needs a verification, and announces the target unless it
-    /// is certified. `first_body` is the verified body of the first block.
+    /// Stores the blocks up to the first that needs a verification.
     fn store_blocks(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
         offers: &mut OfferTable,
-        (connection, target): (ConnectionId, Target),
+        source: (ConnectionId, Target),
         mut received: ReceivedBlocks,
-        mut first_body: Option<VerifiedBody>,
     ) -> StoreResult<Progress> {
         // Rule S6. A quorum has verified the past of a certified block.
-        let is_certified = matches!(target, Target::Certified(_));
-        let mut has_new_body = false;
-        while let Some((hash, block)) = received.blocks.pop_front() {
-            let mut body = first_body.take();
-            if mirror.has_block(&hash)? {
-                continue;
-            }
-            if body.is_none() && !is_certified {
-                let Mirror { dag, ledger, mempool, verifier, .. } = mirror;
-                let result = match mempool.prepare_body(dag, ledger, block.transactions.clone()) {
-                    Ok(known) if known.estimate_cost().is_zero() => verifier.verify_body(known),
-                    Ok(unverified) => {
-                        received.blocks.push_front((hash, block));
-                        return Ok(Progress::Unverified(received, unverified));
+        let is_certified = matches!(source.1, Target::Certified(_));
+        let mut response_count = 0.0;
+        while let Some((hash, block)) = received.blocks.front() {
+            let is_stored = match &mut received.headers {
+                Some(headers) => headers.skip_stored_block(mirror, hash)?,
+                None => mirror.has_block(hash)?,
+            };
+            if !is_stored {
+                let body = match self.verifications.get_verdict(hash) {
+                    _ if is_certified => None,
+                    Some(true) => None,
+                    Some(false) => return Ok(Progress::Invalid(PeerError::KnownInvalid(*hash))),
+                    None if self.verifications.is_pending(hash) => {
+                        return Ok(Progress::Unverified(received, None));
                     }
-                    Err(error) => Err(error),
+                    None => {
+                        let Mirror { dag, ledger, mempool, verifier, .. } = mirror;
+                        let result =
+                            match mempool.prepare_body(dag, ledger, block.transactions.clone()) {
+                                Ok(known) if known.estimate_cost().is_zero() => {
+                                    verifier.verify_body(known)
+                                }
+                                Ok(unverified) => {
+                                    return Ok(Progress::Unverified(received, Some(unverified)));
+                                }
+                                Err(error) => Err(error),
+                            };
+                        match result {
+                            Ok(body) => Some(body),
+                            Err(error) => return Ok(Progress::Invalid(PeerError::Body(error))),
+                        }
+                    }
                 };
-                match result {
-                    Ok(verified) => body = Some(verified),
-                    Err(error) => return Ok(Progress::Invalid(PeerError::Body(error))),
+                if let Some(failure) =
+                    self.store_block(context, mirror, offers, source, (*hash, block), body)?
+                {
+                    return Ok(failure);
                 }
+                response_count += compute_response_share(block.transactions.len());
             }
-            received.awaited_hashes.clear();
-            has_new_body |= !block.transactions.is_empty();
-            let event = Event::BlockReceived { hash, transaction_count: block.transactions.len() };
-            match mirror.store_block(context, &block, event)? {
-                Ok(BlockStatus::Live) if !is_certified && hash == target.get_hash() => {
-                    context.peers.record_delivery(context.now, connection);
-                    offers.announce_block(context, Some(connection), &hash, &block);
-                }
-                // A peer that claims a lower height would keep its turn with short downloads.
-                Ok(BlockStatus::Live) if hash == target.get_hash() => {
-                    let height = context.checkpoints.get_certified_height();
-                    if context.peers.get(connection).is_some_and(|it| it.certified_height >= height)
-                    {
-                        self.downloads.keep_turn(connection);
-                    }
-                }
-                Ok(BlockStatus::Dead) if matches!(target, Target::Offered(_)) => {
-                    offers.charge_dead_block(context.now, connection);
-                }
-                Ok(_) => {}
-                Err(BlockError::MissingDependency(_) | BlockError::Undecided) => {
-                    return Ok(Progress::Failed);
-                }
-                Err(error) => return Ok(Progress::Invalid(error.into())),
-            }
-            if let Some(body) = body {
-                mirror.mempool.observe_body(&mirror.ledger, &body)?;
-            }
+            received.blocks.pop_front();
+            received.awaited_hashes = None;
+        }
+        if is_certified && response_count > 0.0 {
+            self.downloads.postpone_other_links(context, source.0, response_count);
         }
         match received.headers {
-            Some(headers) => self.continue_download(
-                context,
-                mirror,
-                offers,
-                (connection, target),
-                headers,
-                has_new_body,
-            ),
+            Some(headers) => self.continue_download(context, mirror, source, headers),
             None => Ok(Progress::Complete),
         }
     }
 
-    /// Asks for the bodies of the missing `headers` or, if there are none, for the next headers. A peer
-    /// whose last response `has_new_body` waits for no other.
-    fn continue_download(
-        &self,
-        context: &Context,
-        mirror: &Mirror,
+    /// Stores a block whose body is valid, and announces it if it is the target and not certified.
+    /// Returns how a refusal ends the download.
+    fn store_block(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
         offers: &mut OfferTable,
         (connection, target): (ConnectionId, Target),
-        headers: CheckedHeaders,
-        has_new_body: bool,
+        (hash, block): (Hash, &Block),
+        body: Option<VerifiedBody>,
+    ) -> StoreResult<Option<Progress>> {
+        let event = Event::BlockReceived { hash, transaction_count: block.transactions.len() };
+        let result = mirror.store_block(context, block, event)?;
+        if result != Ok(BlockStatus::Live) && body.is_some() && !block.transactions.is_empty() {
+            self.verifications.record_verdict(hash, !matches!(result, Err(BlockError::Invalid(_))));
+        }
+        match (result, target) {
+            (Ok(BlockStatus::Live), Target::Offered(_) | Target::Needed(_))
+                if hash == target.get_hash() =>
+            {
+                offers.announce_block(context, Some(connection), &hash, block);
+            }
+            (Ok(BlockStatus::Dead), Target::Offered(_))
+                if context.peers.get(connection).is_some() =>
+            {
+                offers.charge_dead_block(context.now, connection);
+            }
+            (Ok(_), _) => {}
+            (Err(BlockError::MissingDependency(_) | BlockError::Undecided), _) => {
+                return Ok(Some(Progress::Failed));
+            }
+            (Err(error), _) => return Ok(Some(Progress::Invalid(error.into()))),
+        }
+        self.wakeups.wake_all_links();
+        body.map_or(Ok(()), |body| mirror.mempool.observe_body(&mirror.ledger, &body))?;
+        Ok(None)
+    }
+
+    /// Asks for the bodies of the missing `headers` or, if there are none, for the next headers.
+    fn continue_download(
+        &mut self,
+        context: &Context,
+        mirror: &Mirror,
+        (connection, target): (ConnectionId, Target),
+        mut headers: CheckedHeaders,
     ) -> StoreResult<Progress> {
+        let (now, is_certified) = (context.now, matches!(target, Target::Certified(_)));
+        // Certified blocks have postponed every link when they were stored.
+        let skipped_response_count = mem::take(&mut headers.skipped_response_count);
+        if !is_certified {
+            self.downloads.postpone_link(now, connection, skipped_response_count);
+        }
         if mirror.has_block(&target.get_hash())? {
             return Ok(Progress::Complete);
         }
         // Rule S6. The offer or need stays queued until the certified blocks are stored.
-        if !matches!(target, Target::Certified(_))
+        if !is_certified
             && context.checkpoints.is_behind()
             && !context.checkpoints.is_halted()
             && !self.is_trailing(context)
+            && !has_certified_block(context, &headers)?
         {
             return Ok(Progress::Complete);
         }
@@ -417,19 +449,19 @@ impl Downloader {
             let request = Stage::request_epochs(mirror, target.get_hash(), Some(headers.last))?;
             return Ok(Progress::Continue(request));
         };
-        let is_trusted = context.peers.is_trusted(connection);
-        // A verification may store nothing: an earlier body can be invalid, or its link can close.
-        if (self.is_verifying(first_hash)
-            || self.is_body_awaited(context.now, is_trusted, first_hash))
-            && !has_new_body
-            && !offers.is_overdue(context.now, connection)
+        let requested_at = self.find_request_time(context, connection, first_hash);
+        let overdue_at = requested_at
+            .map(|it| self.downloads.get_overdue_time(connection, it.min(headers.received_at)));
+        if self.verifications.is_pending(first_hash)
+            || overdue_at.is_some_and(|time| !self.wakeups.has_reached(now, connection, time))
         {
-            return Ok(Progress::Deferred);
+            return Ok(Progress::Deferred(headers));
         }
-        offers.record_turn(context.now, connection, target);
         let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
         let hashes = Vec::from_iter(with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash));
-        let request = if mirror.transaction_rate.was_recently_high() && !headers.has_wrong_short_ids
+        let request = if mirror.transaction_rate.was_recently_high()
+            && !headers.has_wrong_short_ids
+            && self.admits_partial_bodies(context, connection)
         {
             Request::ShortIds { hashes: hashes.clone() }
         } else {
@@ -438,16 +470,31 @@ impl Downloader {
         Ok(Progress::Continue((Stage::Bodies { headers, hashes, partial: None }, request)))
     }
 
-    /// Returns whether the outstanding requests for the body of `hash` are recent enough to wait for.
-    /// A trusted link waits only for trusted ones.
-    fn is_body_awaited(&self, now: Duration, is_trusted: bool, hash: &Hash) -> bool {
-        let fetches = self.downloads.iter().map(|(_, fetch)| fetch);
-        let mut fetches = fetches.filter(|fetch| fetch.is_trusted >= is_trusted).filter(
-            |fetch| matches!(&fetch.state.stage, Stage::Bodies { hashes, .. } if hashes.contains(hash)),
-        );
-        let delay =
-            (BODIES_HEDGE_DELAY * fetches.clone().count() as u32).min(MAX_BODIES_HEDGE_DELAY);
-        // The second bound ends the wait for a peer that sends one body at a time.
-        fetches.any(|fetch| now < (fetch.requested_at + delay).min(fetch.started_at + 2 * delay))
+    /// Returns when another link than `connection` was last asked for the body of `hash`, or now if one
+    /// has delivered it. A response may end after its first body, so no later one is owed. A trusted link waits only for the requests to trusted ones.
+    fn find_request_time(
+        &self,
+        context: &Context,
+        connection: ConnectionId,
+        hash: &Hash,
+    ) -> Option<Duration> {
+        if self.shared.blocks.contains(hash) {
+            return Some(context.now);
+        }
+        let is_trusted = context.peers.is_trusted(connection);
+        let fetches = self.downloads.iter().map(|(_, fetch)| fetch).filter(|fetch| {
+            fetch.is_trusted >= is_trusted
+                && matches!(&fetch.state.stage, Stage::Bodies { hashes, .. }
+                    if hashes.first() == Some(hash))
+        });
+        fetches.map(|fetch| fetch.requested_at).max()
     }
+}
+
+/// Returns whether the missing `headers` include the pivot block of the next checkpoint to execute.
+fn has_certified_block(context: &Context, headers: &CheckedHeaders) -> StoreResult<bool> {
+    let checkpoints = &context.checkpoints;
+    let next =
+        checkpoints.get_certificates().get_certificate(checkpoints.get_executed().height + 1)?;
+    Ok(next.is_some_and(|next| headers.missing.iter().any(|it| it.0 == next.checkpoint.pivot_hash)))
 }

@@ -1,11 +1,16 @@
 //! Builds locators and checks the headers that answer them, before any body is requested (rule S5).
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use pawl_certificate::{BlockId, Hash, Header};
 use pawl_chain::dag::{Dag, check_header};
 use pawl_store::StoreResult;
 
+use super::shared_table::SharedTable;
 use crate::{Mirror, peer_error::PeerError};
 
 /// Returns `hint`, then pivot blocks at doubling distances from the tip, then the checkpoint.
@@ -28,11 +33,34 @@ pub(super) struct CheckedHeaders {
     /// Whether the parent chain of `last` passes through the checkpoint.
     pub is_live: bool,
     /// The blocks that are not stored, in topological order.
-    pub missing: VecDeque<(Hash, Header)>,
+    pub missing: VecDeque<(Hash, Arc<Header>)>,
     /// The stored blocks that `missing` depends on.
     pub dependencies: Vec<Hash>,
     /// Whether short ids have resolved to another body than the header's.
     pub has_wrong_short_ids: bool,
+    /// When the headers arrived. Their bodies have waited since.
+    pub received_at: Duration,
+    /// How many full responses the blocks would fill that other links have stored meanwhile, and that
+    /// have not postponed this one yet (rule S7).
+    pub skipped_response_count: f64,
+}
+
+/// A full response has about this many transactions, or this many small blocks.
+const RESPONSE_TRANSACTION_COUNT: f64 = 4096.0;
+const RESPONSE_BLOCK_COUNT: f64 = 512.0;
+
+/// Returns the part of a full response that a block with `transaction_count` transactions fills.
+pub(super) fn compute_response_share(transaction_count: usize) -> f64 {
+    1.0 / RESPONSE_BLOCK_COUNT + transaction_count as f64 / RESPONSE_TRANSACTION_COUNT
+}
+
+impl CheckedHeaders {
+    /// Returns whether the block `hash`, which was missing, is stored now. If so, counts it as skipped.
+    pub fn skip_stored_block(&mut self, mirror: &Mirror, hash: &Hash) -> StoreResult<bool> {
+        let Some(summary) = mirror.dag.get_summary(hash)? else { return Ok(false) };
+        self.skipped_response_count += compute_response_share(summary.transaction_count as usize);
+        Ok(true)
+    }
 }
 
 pub(super) enum HeadersError {
@@ -42,8 +70,10 @@ pub(super) enum HeadersError {
 }
 
 pub(super) fn check_headers(
+    now: Duration,
     headers: Vec<Header>,
     mirror: &Mirror,
+    shared_headers: &mut SharedTable<Header>,
 ) -> StoreResult<Result<CheckedHeaders, HeadersError>> {
     let refuse = |error| Ok(Err(HeadersError::Invalid(error)));
     if !(1..=mirror.get_max_header_count()).contains(&headers.len()) {
@@ -80,13 +110,22 @@ pub(super) fn check_headers(
             None => mirror.is_extendable(&header.parent_hash)? == Some(true),
         };
         liveness.insert(hash, is_live);
-        missing.push_back((hash, header));
+        missing.push_back((hash, shared_headers.share_value(hash, header)));
     }
     dependencies.sort();
     dependencies.dedup();
+    dependencies.shrink_to_fit();
     let is_live = match liveness.get(&last.hash) {
         Some(is_live) => *is_live,
         None => mirror.is_extendable(&last.hash)? == Some(true),
     };
-    Ok(Ok(CheckedHeaders { last, is_live, missing, dependencies, has_wrong_short_ids: false }))
+    Ok(Ok(CheckedHeaders {
+        last,
+        is_live,
+        missing,
+        dependencies,
+        has_wrong_short_ids: false,
+        received_at: now,
+        skipped_response_count: 0.0,
+    }))
 }

@@ -1,7 +1,7 @@
 //! Decides which blocks to ask which peer for (rules S5 to S7).
 //!
-//! Each peer has its own short queue of offers and at most one download in progress, so a slow or
-//! malicious peer delays only what nobody else offers.
+//! Each link has its own queue of offers and at most one download. No other link can remove an offer,
+//! cancel a download, or defer one once its link is overdue.
 
 mod download;
 mod downloader;
@@ -9,19 +9,23 @@ mod headers;
 mod offers;
 mod partial_bodies;
 mod response;
+mod shared_table;
+mod verifications;
+mod wakeups;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, sync::Arc, time::Duration};
 
 use download::{Download, OVERLAP_HEIGHT_RANGE, Stage, Target};
-use downloader::{BodyVerdict, Downloader};
-use offers::{MissingPart, OfferState, OfferTable};
+use downloader::Downloader;
+use offers::{MissingPart, Offer, OfferState, OfferTable};
 use partial_bodies::PartialBodies;
 use pawl_certificate::{BlockId, Hash};
 use pawl_chain::Block;
 use pawl_gadget::{HEDGE_DELAY, MAX_RESPONSE_CERTIFICATES, RequestId};
-use pawl_peers::{ConnectionId, Peer};
+use pawl_peers::ConnectionId;
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
+use verifications::BodyVerdict;
 
 use crate::{Announcement, Context, Mirror, Response};
 
@@ -35,6 +39,7 @@ struct NeededBlock {
     hash: Hash,
     /// The link to try first.
     connection: Option<ConnectionId>,
+    needed_since: Duration,
     expires_at: Duration,
 }
 
@@ -43,32 +48,31 @@ pub(crate) struct BlockSync {
     offers: OfferTable,
     downloader: Downloader,
     needed_blocks: VecDeque<NeededBlock>,
-    /// At most one per download.
+    /// Since when this node has held a certificate that it has not executed.
+    behind_since: Option<Duration>,
     verdicts: VecDeque<BodyVerdict>,
 }
 
 impl BlockSync {
     /// Returns when [`Self::run_pass`] has something to do.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.downloader.downloads.get_deadline()
+        let Downloader { downloads, wakeups, .. } = &self.downloader;
+        downloads.get_deadline().into_iter().chain(wakeups.get_deadline()).min()
     }
 
+    /// Makes a pass over all links due.
     pub fn schedule_pass(&mut self) {
-        self.downloader.downloads.schedule_pass(Duration::ZERO);
+        self.downloader.wakeups.wake_all_links();
     }
 
     /// Lets the open offers use the transactions that the mempool has just admitted.
     pub fn retry_offers(&mut self) {
-        if !self.offers.is_empty() || self.downloader.has_suspended_downloads() {
-            self.schedule_pass();
-        }
+        self.downloader.wakeups.wake_transaction_links();
     }
 
     /// Returns since when the oldest received body has waited for a verification.
     pub fn find_oldest_verification_time(&self) -> Option<Duration> {
-        let fetches = self.downloader.downloads.iter().map(|(_, fetch)| fetch);
-        let verifying = fetches.filter(|it| matches!(it.state.stage, Stage::Verification(_)));
-        verifying.map(|fetch| fetch.requested_at).min()
+        self.downloader.verifications.find_oldest_time()
     }
 
     /// Returns whether a download waits for headers, bodies or their verification.
@@ -83,13 +87,14 @@ impl BlockSync {
 
     /// Returns the blocks that downloads in progress depend on, which must not be discarded.
     pub fn list_pinned_blocks(&self) -> Vec<Hash> {
-        let downloads = self.downloader.downloads.iter();
-        downloads.flat_map(|(_, fetch)| fetch.state.stage.get_dependencies()).copied().collect()
+        let Downloader { downloads, verifications, .. } = &self.downloader;
+        let hashes = downloads.iter().flat_map(|(_, fetch)| fetch.state.stage.get_dependencies());
+        hashes.chain(verifications.iter_dependencies()).copied().collect()
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.offers.remove_peer(connection);
-        self.downloader.downloads.remove_peer(connection);
+        self.downloader.remove_peer(connection);
     }
 
     /// Fetches the live block `hash` and its past, from any peer and without a quota.
@@ -102,8 +107,13 @@ impl BlockSync {
         if self.needed_blocks.len() == MAX_NEEDED_BLOCKS {
             self.needed_blocks.pop_front();
         }
-        self.needed_blocks.push_back(NeededBlock { hash, connection, expires_at });
-        self.schedule_pass();
+        self.needed_blocks.push_back(NeededBlock {
+            hash,
+            connection,
+            needed_since: now,
+            expires_at,
+        });
+        self.downloader.downloads.schedule_pass(Duration::ZERO);
     }
 
     pub fn handle_tip(
@@ -113,10 +123,10 @@ impl BlockSync {
         connection: ConnectionId,
         tip: BlockId,
     ) -> StoreResult<()> {
-        if self.offers.add_tip(context, mirror, connection, tip)? || context.checkpoints.is_behind()
+        if self.offers.add_tip(context.now, mirror, connection, tip)?
+            || context.checkpoints.is_behind()
         {
-            self.limit_untrusted_peers(context);
-            self.schedule_pass();
+            self.downloader.wakeups.wake_link(connection, Duration::ZERO);
         }
         Ok(())
     }
@@ -128,9 +138,9 @@ impl BlockSync {
         connection: ConnectionId,
         announcement: Arc<Announcement>,
     ) -> StoreResult<()> {
-        if self.offers.add_announcement(context, mirror, connection, announcement)? {
-            self.limit_untrusted_peers(context);
-            self.schedule_pass();
+        let headers = &mut self.downloader.shared.headers;
+        if self.offers.add_announcement(context, mirror, headers, connection, announcement)? {
+            self.downloader.wakeups.wake_link(connection, Duration::ZERO);
         }
         Ok(())
     }
@@ -165,23 +175,29 @@ impl BlockSync {
     /// If a pass is due: stores the offered blocks that need no request, starts the downloads that
     /// are possible, and repeats or abandons late requests. Returns whether it was due.
     pub fn run_pass(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<bool> {
-        if !self.downloader.downloads.start_pass(context.now) {
+        let now = context.now;
+        if self.get_deadline().is_none_or(|deadline| deadline > now) {
             return Ok(false);
         }
+        let Self { offers, downloader, .. } = self;
         if let Some(verdict) = self.verdicts.pop_front() {
-            self.schedule_pass();
-            return self
-                .downloader
-                .handle_verdict(context, mirror, &mut self.offers, verdict)
-                .map(|()| true);
+            return downloader.handle_verdict(context, mirror, offers, verdict).map(|()| true);
         }
-        self.downloader.resume_downloads(context, mirror, &mut self.offers)?;
-        self.needed_blocks.retain(|block| block.expires_at > context.now);
-        for (connection, download) in self.downloader.downloads.check_timeouts(context) {
+        downloader.downloads.start_pass(now);
+        let busy_links = downloader.downloads.iter().map(|(id, _)| id).chain(offers.iter_links());
+        let mut due_links = Vec::from_iter(downloader.wakeups.take_due_links(now, busy_links));
+        for (connection, download) in downloader.downloads.check_timeouts(context) {
+            due_links.push(connection);
             if let Target::Offered(block) = download.target {
-                self.offers.remove_offer(connection, &block.hash);
+                offers.remove_offer(connection, &block.hash);
             }
         }
+        due_links.sort_by_cached_key(|id| downloader.downloads.get_turn_order(context, *id));
+        for connection in &due_links {
+            offers.limit_short_ids(*connection);
+            downloader.resume_download(context, mirror, offers, *connection)?;
+        }
+        self.needed_blocks.retain(|block| block.expires_at > now);
         let checkpoints = &context.checkpoints;
         if !checkpoints.is_halted() && !checkpoints.get_certificates().is_trusted() {
             return Ok(true);
@@ -189,19 +205,17 @@ impl BlockSync {
         let is_behind = !checkpoints.is_halted()
             && (checkpoints.is_behind() || checkpoints.is_below_trusted_checkpoint());
         if !is_behind {
-            self.downloader.fetched_height = None;
+            (self.downloader.fetched_height, self.behind_since) = (None, None);
         }
         // Rule S6.
         if !is_behind || self.downloader.is_trailing(context) {
             self.schedule_needed_blocks(context, mirror)?;
-            self.schedule_offers(context, mirror)?;
-            let mut fetches = self.downloader.downloads.iter().map(|(_, fetch)| fetch);
-            let is_offered = |download: &Download| matches!(download.target, Target::Offered(_));
-            if !is_behind || fetches.any(|it| it.is_trusted && is_offered(&it.state)) {
-                return Ok(true);
-            }
+            self.schedule_offers(context, mirror, &due_links)?;
         }
-        self.schedule_certified_blocks(context, mirror).map(|()| true)
+        if is_behind {
+            self.schedule_certified_blocks(context, mirror)?;
+        }
+        Ok(true)
     }
 
     /// Asks `connection` for the past of `target`, and schedules the pass that hedges the request.
@@ -223,31 +237,50 @@ impl BlockSync {
         context: &mut Context,
         mirror: &mut Mirror,
     ) -> StoreResult<()> {
-        let is_trailing = self.downloader.is_trailing(context);
-        let (certificates, downloads) =
-            (context.checkpoints.get_certificates(), &mut self.downloader.downloads);
+        let (now, is_trailing) = (context.now, self.downloader.is_trailing(context));
+        let behind_since = *self.behind_since.get_or_insert(now);
         let height = context.checkpoints.get_executed().height + 1;
-        let is_certified = |download: &Download| matches!(download.target, Target::Certified(_));
-        let next = certificates.get_certificate(height)?;
-        if next.map_or(Ok(true), |next| mirror.has_block(&next.checkpoint.pivot_hash))?
-            || downloads.defers_hedge(context.now, true, is_certified)
-        {
+        let next = context.checkpoints.get_certificates().get_certificate(height)?;
+        if next.map_or(Ok(true), |next| mirror.has_block(&next.checkpoint.pivot_hash))? {
             return Ok(());
         }
-        // Otherwise a peer could keep its link busy with uncertified blocks.
+        let downloads = &mut self.downloader.downloads;
+        let is_certified = |download: &Download| matches!(download.target, Target::Certified(_));
+        // A download that has its headers ends by itself, unless they include the certified block.
         downloads.cancel_fetches(|_, it| {
-            let is_cancelled =
-                !is_trailing && !is_certified(it) && !matches!(it.stage, Stage::Verification(_));
+            let is_cancelled = !is_trailing
+                && !is_certified(it)
+                && matches!(it.stage, Stage::Headers { .. } | Stage::Transactions { .. });
             if is_cancelled {
                 it.stage.cancel_request(mirror);
             }
             is_cancelled
         });
-        let downloader = &mut self.downloader;
-        let connection = downloader
-            .select_peer(context, is_certified, |peer| peer.certified_height >= height)
-            .or_else(|| downloader.select_peer(context, is_certified, |_| true));
-        let Some(connection) = connection else { return Ok(()) };
+        // The past of an offered block holds the certified ones.
+        let hedge_times = downloads.find_hedge_times(|it| !matches!(it.target, Target::Needed(_)));
+        let holders = context.peers.iter().filter(|(_, it)| it.certified_height >= height);
+        let mut connections =
+            downloads.select_peers(context, holders.map(|it| it.0), behind_since, hedge_times);
+        if connections.is_empty() {
+            // A link's claim may be out of date. It does not become overdue without one.
+            let others = context.peers.iter().filter(|(_, it)| it.certified_height < height);
+            connections = downloads.select_peers(context, others.map(|it| it.0), now, hedge_times);
+        }
+        for connection in connections {
+            self.download_certified_blocks(context, mirror, connection)?;
+        }
+        Ok(())
+    }
+
+    /// Asks `connection` for the blocks of as many unexecuted certificates as fit one response.
+    fn download_certified_blocks(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        connection: ConnectionId,
+    ) -> StoreResult<()> {
+        let certificates = context.checkpoints.get_certificates();
+        let height = context.checkpoints.get_executed().height + 1;
         let peer_height = context.peers.get(connection).map_or(0, |peer| peer.certified_height);
         let limit =
             (peer_height.saturating_sub(height) + 1).min(2 * MAX_RESPONSE_CERTIFICATES as u64);
@@ -275,71 +308,159 @@ impl BlockSync {
         mirror: &Mirror,
     ) -> StoreResult<()> {
         for index in 0..self.needed_blocks.len() {
-            let hash = self.needed_blocks[index].hash;
-            let (now, downloader) = (context.now, &mut self.downloader);
-            let is_competing = |download: &Download| download.target.get_hash() == hash;
-            if mirror.has_block(&hash)?
-                || downloader.is_verifying(&hash)
-                || downloader.is_deferred(now, true, false)
-                || downloader.downloads.defers_hedge(now, true, is_competing)
-            {
+            let NeededBlock { hash, needed_since, .. } = self.needed_blocks[index];
+            if mirror.has_block(&hash)? || self.downloader.verifications.is_pending(&hash) {
                 continue;
             }
-            let preferred = self.needed_blocks[index].connection.take().filter(|connection| {
-                context.peers.get(*connection).is_some()
-                    && downloader.downloads.is_available(now, *connection)
-            });
-            if let Some(connection) = preferred
-                .or_else(|| downloader.select_peer(context, is_competing, Peer::carries_blocks))
+            // Any proposer can name blocks that do not exist, so a link's overdue offers go first.
+            let links =
+                context.peers.iter().filter(|(id, _)| !self.has_overdue_offers(context.now, *id));
+            let preferred = self.needed_blocks[index].connection;
+            let links = Vec::from_iter(
+                links
+                    .filter(|(id, it)| it.carries_blocks() || Some(*id) == preferred)
+                    .map(|it| it.0),
+            );
+            let downloads = &mut self.downloader.downloads;
+            let hedge_times = downloads.find_hedge_times(|it| it.target.get_hash() == hash);
+            let preferred =
+                self.needed_blocks[index].connection.take_if(|_| hedge_times[1] <= context.now);
+            let connections = match preferred
+                .filter(|id| links.contains(id) && downloads.is_available(context.now, *id))
             {
+                Some(connection) => vec![connection],
+                None => {
+                    downloads.select_peers(context, links.into_iter(), needed_since, hedge_times)
+                }
+            };
+            for connection in connections {
                 self.download_past(context, mirror, connection, Target::Needed(hash))?;
             }
         }
         Ok(())
     }
 
-    fn schedule_offers(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<()> {
-        let Self { offers, downloader, .. } = self;
-        let (mut all_offers, mut open_offers) = (offers.list_offers(), Vec::new());
-        all_offers.sort_by_cached_key(|(id, _)| downloader.downloads.get_turn_order(context, *id));
-        for (connection, hash) in all_offers {
-            let is_blocked = downloader.downloads.get(connection).is_some()
-                && offers.get_offer(connection, &hash).is_some_and(|it| it.is_unverified);
-            if is_blocked || downloader.is_verifying(&hash) {
-                continue;
-            }
-            match offers.settle_offer(context, mirror, connection, &hash)? {
-                // The next pass lists a further offer in its place.
-                OfferState::Settled if offers.has_offers(connection) => {
-                    downloader.downloads.schedule_pass(Duration::ZERO);
+    /// Returns from when no other link defers the offers of `connection`.
+    fn get_overdue_time(&self, connection: ConnectionId) -> Option<Duration> {
+        let waiting_since = self.offers.get_waiting_time(connection)?;
+        Some(self.downloader.downloads.get_overdue_time(connection, waiting_since))
+    }
+
+    fn has_overdue_offers(&self, now: Duration, connection: ConnectionId) -> bool {
+        self.get_overdue_time(connection).is_some_and(|time| now >= time)
+    }
+
+    fn schedule_offers(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        due_links: &[ConnectionId],
+    ) -> StoreResult<()> {
+        let mut open_offers = Vec::new();
+        for &connection in due_links {
+            let first_index = open_offers.len();
+            for hash in self.offers.list_offers(connection) {
+                let arrival_index = mirror.dag.get_next_arrival_index();
+                if let Some(part) = self.examine_offer(context, mirror, connection, hash)? {
+                    open_offers.push((connection, hash, part));
+                } else if mirror.dag.get_next_arrival_index() != arrival_index {
+                    // The block may settle more offers, so requests wait for a pass that stores none.
+                    return Ok(());
                 }
-                OfferState::Settled => {}
-                OfferState::Missing(part) => open_offers.push((connection, hash, part)),
-                OfferState::Rebuilt(block) => {
-                    let target = Target::Offered(BlockId { height: block.header.height, hash });
-                    let source = (connection, target);
-                    downloader.import_rebuilt_block(context, mirror, offers, source, block)?;
-                    if mirror.has_block(&hash)? {
-                        // It may settle more offers, so requests wait for a pass that stores no block.
-                        self.schedule_pass();
-                        return Ok(());
-                    }
-                }
             }
+            // The newest offer that lacks its past goes first, and the oldest that lacks transactions.
+            let link_offers = &mut open_offers[first_index..];
+            link_offers.sort_by_key(|(.., part)| *part == MissingPart::Past);
+            let index = link_offers.partition_point(|(.., part)| *part != MissingPart::Past);
+            link_offers[index..].reverse();
         }
-        // A distant offer goes first, because it would preempt any other. Rebuilding a block costs one
-        // round trip, so it is next; then the newest offer, whose past usually holds the peer's others.
-        let (rebuildable, mut others): (Vec<_>, Vec<_>) =
-            open_offers.into_iter().partition(|(_, _, part)| *part == MissingPart::Transactions);
-        others.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::reverse);
-        let distant = Vec::from_iter(others.extract_if(.., |(connection, hash, _)| {
-            let offer = offers.get_offer(*connection, hash);
-            offer.is_some_and(|offer| Target::Offered(offer.block).is_distant(mirror))
-        }));
-        for (connection, hash, part) in distant.into_iter().chain(rebuildable).chain(others) {
+        // A link that lags asks for its highest offer, whose past usually holds the others. Otherwise
+        // rebuilding a block costs one round trip, so it goes before the newest offer.
+        open_offers.sort_by_cached_key(|(connection, hash, part)| {
+            let block = self.offers.get_offer(*connection, hash).map(|offer| offer.block);
+            let is_lagging = |block: &BlockId| {
+                Target::Offered(*block).is_distant(mirror)
+                    || self.has_overdue_offers(context.now, *connection)
+            };
+            (Reverse(block.filter(is_lagging).map(|it| it.height)), *part == MissingPart::Past)
+        });
+        for (connection, hash, part) in open_offers {
             self.download_offer(context, mirror, connection, hash, part)?;
         }
         Ok(())
+    }
+
+    /// Settles or stores the offered block `hash` if that needs no request. Otherwise returns what it lacks.
+    fn examine_offer(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        connection: ConnectionId,
+        hash: Hash,
+    ) -> StoreResult<Option<MissingPart>> {
+        let Self { offers, downloader, .. } = self;
+        let is_blocked = downloader.downloads.get(connection).is_some()
+            && offers.get_offer(connection, &hash).is_some_and(|it| it.is_unverified);
+        if is_blocked || downloader.verifications.is_pending(&hash) {
+            return Ok(None);
+        }
+        match offers.settle_offer(context, mirror, connection, &hash)? {
+            // The next pass lists a further offer in its place.
+            OfferState::Settled if offers.has_offers(connection) => {
+                downloader.wakeups.wake_link(connection, Duration::ZERO);
+            }
+            OfferState::Settled => {}
+            OfferState::Missing(part) => {
+                if part == MissingPart::Transactions {
+                    downloader.wakeups.wait_for_transactions(connection);
+                }
+                return Ok(Some(part));
+            }
+            OfferState::Rebuilt(block) => {
+                let target = Target::Offered(BlockId { height: block.header.height, hash });
+                downloader.import_rebuilt_block(
+                    context,
+                    mirror,
+                    offers,
+                    (connection, target),
+                    block,
+                )?;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns until when other downloads defer `offer`, which lacks `part`, unless its link is overdue.
+    fn find_hedge_time(
+        &self,
+        mirror: &Mirror,
+        is_trusted: bool,
+        offer: &Offer,
+        part: MissingPart,
+    ) -> Duration {
+        let is_related = |hash: &Hash| {
+            *hash == offer.block.hash
+                || offer
+                    .header
+                    .as_ref()
+                    .is_some_and(|it| it.iter_dependencies().any(|it| it == hash))
+        };
+        let dependencies = offer.header.iter().flat_map(|header| header.iter_dependencies());
+        if dependencies
+            .chain([&offer.block.hash])
+            .any(|it| self.downloader.shared.blocks.contains(it))
+        {
+            return Duration::MAX;
+        }
+        self.downloader.downloads.find_hedge_time(is_trusted, |other| {
+            let other_height = match other.target {
+                Target::Offered(other) => other.height,
+                _ => mirror.dag.get_tip().height,
+            };
+            let may_bring_past = !matches!(other.stage, Stage::Transactions { .. })
+                && other_height.abs_diff(offer.block.height) <= OVERLAP_HEIGHT_RANGE;
+            (part == MissingPart::Past && may_bring_past) || is_related(&other.target.get_hash())
+        })
     }
 
     fn download_offer(
@@ -351,74 +472,46 @@ impl BlockSync {
         part: MissingPart,
     ) -> StoreResult<()> {
         let Some(offer) = self.offers.get_offer(connection, &hash) else { return Ok(()) };
-        let (now, block, downloads) = (context.now, offer.block, &mut self.downloader.downloads);
-        let (target, announcement) = (Target::Offered(block), offer.announcement.clone());
-        let is_distant = target.is_distant(mirror);
+        let (now, target, downloads) =
+            (context.now, Target::Offered(offer.block), &self.downloader.downloads);
         // Its offer stays queued, so replacing such a download loses at most one small response.
-        let is_preemptible = downloads.get(connection).is_some_and(|fetch| {
-            matches!(fetch.state.target, Target::Offered(_))
-                && !fetch.state.target.is_distant(mirror)
-                && matches!(fetch.state.stage, Stage::Headers { .. } | Stage::Transactions { .. })
-        });
+        let is_preemptible = |download: &Download| {
+            target.is_distant(mirror)
+                && matches!(download.target, Target::Offered(_))
+                && !download.target.is_distant(mirror)
+                && !matches!(download.stage, Stage::Bodies { .. } | Stage::Verification(_))
+        };
         if context.peers.get(connection).is_none()
-            || !(downloads.is_available(now, connection) || (is_distant && is_preemptible))
-            || !downloads.has_reached(now, self.offers.get_fetchable_time(connection, offer))
+            || downloads.get(connection).is_some_and(|fetch| !is_preemptible(&fetch.state))
         {
             return Ok(());
         }
-        let header = announcement.as_ref().map(|announcement| &announcement.header);
-        let is_overlapping = |other: &Download| {
-            let (other_hash, other_height) = match other.target {
-                Target::Offered(other) => (other.hash, other.height),
-                other => (other.get_hash(), mirror.dag.get_tip().height),
-            };
-            let may_bring_past = !matches!(other.stage, Stage::Transactions { .. })
-                && other_height.abs_diff(block.height) <= OVERLAP_HEIGHT_RANGE;
-            (part == MissingPart::Past && may_bring_past)
-                || other_hash == hash
-                || header.is_some_and(|it| it.iter_dependencies().any(|hash| *hash == other_hash))
-        };
-        let mut hashes = header.into_iter().flat_map(|it| it.iter_dependencies());
-        let is_trusted = context.peers.is_trusted(connection);
-        let is_deferred = downloads.defers_hedge(now, is_trusted, is_overlapping)
-            || hashes.any(|hash| self.downloader.is_verifying(hash))
-            || (part == MissingPart::Past
-                && self.downloader.is_deferred(now, is_trusted, is_distant));
-        if is_deferred && !self.offers.is_overdue(now, connection) {
+        let hedge_at =
+            self.find_hedge_time(mirror, context.peers.is_trusted(connection), offer, part);
+        let start_at = hedge_at
+            .min(self.get_overdue_time(connection).unwrap_or_default())
+            .max(downloads.get_retry_time(connection))
+            .max(self.offers.get_fetchable_time(connection, offer));
+        if !self.downloader.wakeups.has_reached(now, connection, start_at) {
             return Ok(());
         }
         if let Some(preempted) = self.downloader.downloads.get(connection) {
             preempted.state.stage.cancel_request(mirror);
         }
-        let parent = header.map(|it| BlockId { height: block.height - 1, hash: it.parent_hash });
-        if let (MissingPart::Transactions, Some(announcement)) = (part, announcement.clone()) {
-            let partial = PartialBodies::new(now, [(hash, &announcement.short_ids)]);
-            let stage = Stage::Transactions { announcement, partial };
-            return self.downloader.start_rebuild(
-                context,
-                mirror,
-                &mut self.offers,
-                (connection, target),
-                stage,
-            );
+        if let (MissingPart::Transactions, Some(header), Some(short_ids)) =
+            (part, &offer.header, &offer.short_ids)
+            && self.downloader.admits_partial_bodies(context, connection)
+        {
+            let partial = PartialBodies::new(now, [(hash, short_ids)]);
+            let (source, stage) =
+                ((connection, target), Stage::Transactions { header: header.clone(), partial });
+            return self.downloader.start_rebuild(context, mirror, &mut self.offers, source, stage);
         }
+        let parent =
+            offer.header.as_ref().map(|it| BlockId { height: it.height - 1, hash: it.parent_hash });
         let has_parent = parent.map_or(Ok(false), |it| mirror.has_block(&it.hash))?;
         let request = Stage::request_epochs(mirror, hash, parent.filter(|_| has_parent))?;
         self.downloader.start_download(context, connection, target, request);
         Ok(())
-    }
-
-    /// Bounds the untrusted links that hold an offer or its download, whose headers can take 2.4 MiB.
-    fn limit_untrusted_peers(&mut self, context: &Context) {
-        let is_cancellable = |download: &Download| {
-            matches!(download.target, Target::Offered(_))
-                && !matches!(download.stage, Stage::Verification(_))
-        };
-        let downloads = &mut self.downloader.downloads;
-        let downloading = downloads.iter().filter(|(_, it)| is_cancellable(&it.state));
-        if let Some(evicted) = self.offers.evict_untrusted_peer(context, downloading.map(|it| it.0))
-        {
-            downloads.cancel_fetches(|connection, it| connection == evicted && is_cancellable(it));
-        }
     }
 }

@@ -7,16 +7,16 @@ use std::{
     time::Duration,
 };
 
-use pawl_certificate::{BlockId, Hash, hash_value};
+use pawl_certificate::{BlockId, Hash, Header};
 use pawl_chain::{
     Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, dag::check_header,
 };
-use pawl_gadget::{Event, MAX_DEFERRAL};
-use pawl_peers::{ConnectionId, list_evictable_links};
+use pawl_gadget::Event;
+use pawl_peers::ConnectionId;
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
 
-use super::download::{OVERLAP_HEIGHT_RANGE, Target};
+use super::shared_table::SharedTable;
 use crate::{Announcement, Context, DagMessage, Mirror, peer_error::PeerError};
 
 /// Per peer. An offer that is dropped is found again in the past of a later one. Those that arrive
@@ -30,29 +30,23 @@ const MAX_REPORTED_FORKS: usize = 16;
 pub(super) const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
 /// Upper bound on the short ids of one peer's offers: 1.3 MiB.
 const MAX_QUEUED_SHORT_IDS: usize = 8 * MAX_SHORT_IDS;
+/// 32 MiB of short ids, divided equally among the peers with offers. An offer without its short ids is
+/// fetched like a tip.
+const MAX_TOTAL_SHORT_IDS: usize = 4 << 20;
 /// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
 const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
-/// While this many peers have open offers, an untrusted link's tip is ignored, and that of a member
-/// without a subscription counts only in that link's turn.
-const MAX_OFFERING_PEERS: usize = 8;
-/// Upper bound on the untrusted links with open offers, all of which each pass compares.
-const MAX_UNTRUSTED_OFFERING_PEERS: usize = 40;
-const EVICTION_DRAW_INTERVAL: Duration = Duration::from_secs(8);
-/// Each turn lasts one second. The count is prime, so periodic `Status` messages meet every turn.
-const SIGNER_TIP_TURN_COUNT: u64 = 17;
 /// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
 const DEAD_BLOCK_DELAY: Duration = Duration::from_millis(5);
 
-#[derive(Clone)]
 pub(super) struct Offer {
     pub block: BlockId,
     /// `None` if the block was only named in a `Status`.
-    pub announcement: Option<Arc<Announcement>>,
+    pub header: Option<Arc<Header>>,
+    /// `None` if they are unknown or dropped, or have resolved to another body than the header's.
+    pub short_ids: Option<Vec<u64>>,
     fetchable_at: Duration,
     /// How many leading short ids the mempool has resolved, so that no pass repeats that search.
     resolved_count: usize,
-    /// Whether the short ids resolved to another body than the header's. No pass hashes it again.
-    has_wrong_body: bool,
     /// Whether the rebuilt body needs a verification. No pass rebuilds it while its peer is busy.
     pub is_unverified: bool,
 }
@@ -74,27 +68,24 @@ pub(super) enum MissingPart {
 }
 
 impl Offer {
-    fn new(
-        block: BlockId,
-        announcement: Option<Arc<Announcement>>,
-        fetchable_at: Duration,
-    ) -> Self {
+    /// Returns the offer of a tip.
+    fn new(block: BlockId, fetchable_at: Duration) -> Self {
         Self {
             block,
-            announcement,
+            header: None,
+            short_ids: None,
             fetchable_at,
             resolved_count: 0,
-            has_wrong_body: false,
             is_unverified: false,
         }
     }
 
     /// Rule S4.
     fn rebuild_block(&mut self, mirror: &Mirror) -> StoreResult<Result<Block, MissingPart>> {
-        let Some(announcement) = self.announcement.as_ref().filter(|_| !self.has_wrong_body) else {
+        let (Some(header), Some(short_ids)) = (&self.header, &self.short_ids) else {
             return Ok(Err(MissingPart::Past));
         };
-        for dependency in announcement.header.iter_dependencies() {
+        for dependency in header.iter_dependencies() {
             if !mirror.has_block(dependency)? {
                 return Ok(Err(MissingPart::Past));
             }
@@ -104,7 +95,7 @@ impl Offer {
                 mirror.mempool.iter_by_short_ids(&mirror.dag, short_ids).map_while(|it| it),
             )
         };
-        let (resolved_ids, other_ids) = announcement.short_ids.split_at(self.resolved_count);
+        let (resolved_ids, other_ids) = short_ids.split_at(self.resolved_count);
         let last_transactions = find_prefix(other_ids);
         self.resolved_count += last_transactions.len();
         if last_transactions.len() < other_ids.len() {
@@ -118,13 +109,11 @@ impl Offer {
         }
         transactions.extend(last_transactions);
         // If a short id matched another transaction, the body is fetched whole.
-        let header = announcement.header.clone();
-        self.has_wrong_body = compute_transactions_root(&transactions) != header.transactions_root;
-        Ok(if self.has_wrong_body {
-            Err(MissingPart::Past)
-        } else {
-            Ok(Block { header, transactions })
-        })
+        if compute_transactions_root(&transactions) != header.transactions_root {
+            self.short_ids = None;
+            return Ok(Err(MissingPart::Past));
+        }
+        Ok(Ok(Block { header: Header::clone(header), transactions }))
     }
 }
 
@@ -135,8 +124,6 @@ struct OfferHistory {
     refused_blocks: VecDeque<Hash>,
     /// No offer is fetched before this time, after the peer made this node fetch dead blocks.
     fetchable_at: Duration,
-    /// Since when the peer has had no turn. `None` once this node has stored all of its offers.
-    waiting_since: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -152,24 +139,37 @@ impl OfferTable {
         &self.refused_forks
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
-    }
-
     /// Returns whether `connection` has offers that the next pass would list.
     pub fn has_offers(&self, connection: ConnectionId) -> bool {
         self.queues.contains_key(&connection)
     }
 
-    /// Returns up to `MAX_LISTED_OFFERS` offers of each peer, oldest first.
-    pub fn list_offers(&self) -> Vec<(ConnectionId, Hash)> {
-        let offers = self.queues.iter().flat_map(|(id, queue)| {
-            let oldest = queue.iter().take(MAX_LISTED_OFFERS / 2);
-            let skipped_count = queue.len().saturating_sub(MAX_LISTED_OFFERS);
-            let newest = queue.iter().skip(MAX_LISTED_OFFERS / 2 + skipped_count);
-            oldest.chain(newest).map(|offer| (*id, offer.block.hash))
-        });
-        offers.collect()
+    pub fn iter_links(&self) -> impl Iterator<Item = ConnectionId> {
+        self.queues.keys().copied()
+    }
+
+    /// Returns up to `MAX_LISTED_OFFERS` offers of `connection`, oldest first.
+    pub fn list_offers(&self, connection: ConnectionId) -> Vec<Hash> {
+        let Some(queue) = self.queues.get(&connection) else { return Vec::new() };
+        let oldest = queue.iter().take(MAX_LISTED_OFFERS / 2);
+        let skipped_count = queue.len().saturating_sub(MAX_LISTED_OFFERS);
+        let newest = queue.iter().skip(MAX_LISTED_OFFERS / 2 + skipped_count);
+        oldest.chain(newest).map(|offer| offer.block.hash).collect()
+    }
+
+    /// Returns since when the oldest open offer of `connection` has waited.
+    pub fn get_waiting_time(&self, connection: ConnectionId) -> Option<Duration> {
+        Some(self.queues.get(&connection)?.front()?.fetchable_at)
+    }
+
+    /// Drops the short ids of the oldest offers of `connection` that exceed its share.
+    pub fn limit_short_ids(&mut self, connection: ConnectionId) {
+        let limit = MAX_QUEUED_SHORT_IDS.min(MAX_TOTAL_SHORT_IDS / self.queues.len().max(1));
+        let mut count = 0;
+        for offer in self.queues.get_mut(&connection).into_iter().flatten().rev() {
+            count += offer.short_ids.as_ref().map_or(0, Vec::len);
+            offer.short_ids.take_if(|ids| count > limit && !ids.is_empty());
+        }
     }
 
     pub fn get_offer(&self, connection: ConnectionId, hash: &Hash) -> Option<&Offer> {
@@ -199,69 +199,31 @@ impl OfferTable {
         self.histories.remove(&connection);
     }
 
-    /// If too many untrusted links have open offers or are `downloading`, removes and returns one (rule
-    /// S12). The choice is redrawn only every `EVICTION_DRAW_INTERVAL`, so the rate of
-    /// announcements has no effect.
-    pub fn evict_untrusted_peer(
-        &mut self,
-        context: &Context,
-        downloading: impl Iterator<Item = ConnectionId>,
-    ) -> Option<ConnectionId> {
-        let connections =
-            downloading.filter(|id| !self.has_offers(*id)).chain(self.queues.keys().copied());
-        let links = connections.filter_map(|id| Some((id, context.peers.get(id)?)));
-        let draw_index = context.now.as_secs() / EVICTION_DRAW_INTERVAL.as_secs();
-        let connection = list_evictable_links(links, MAX_UNTRUSTED_OFFERING_PEERS)
-            .into_iter()
-            .max_by_key(|id| hash_value("pawl/offer-eviction", &(draw_index, id.0)))?;
-        self.queues.remove(&connection);
-        Some(connection)
-    }
-
-    /// Returns whether the offers of `connection` have waited so long that no other fetch defers them.
-    pub fn is_overdue(&self, now: Duration, connection: ConnectionId) -> bool {
-        let waiting_since = self.histories.get(&connection).and_then(|it| it.waiting_since);
-        waiting_since.is_some_and(|since| now >= since + MAX_DEFERRAL)
-    }
-
-    /// Records that `connection` is asked for bodies or transactions. A `target` far below another of its
-    /// offers restarts only an overdue wait, or an attacker's leaves could defer that offer forever.
-    pub fn record_turn(&mut self, now: Duration, connection: ConnectionId, target: Target) {
-        let mut offers = self.queues.get(&connection).into_iter().flatten();
-        let has_higher_offer = matches!(target, Target::Offered(block)
-            if offers.any(|it| it.block.height.saturating_sub(block.height) > OVERLAP_HEIGHT_RANGE));
-        if (!has_higher_offer || self.is_overdue(now, connection))
-            && let Some(history) = self.histories.get_mut(&connection)
-        {
-            history.waiting_since = history.waiting_since.map(|_| now);
-        }
-    }
-
     /// Takes the tip from a peer's `Status`. Returns whether it is a new offer.
     pub fn add_tip(
         &mut self,
-        context: &Context,
+        now: Duration,
         mirror: &Mirror,
         connection: ConnectionId,
         tip: BlockId,
     ) -> StoreResult<bool> {
-        // Rule S4. A signer that lags would otherwise hold an offer of every member, and compare them
-        // all in each pass. The turns keep members with false tips from excluding the others.
-        let is_turn =
-            connection.0 % SIGNER_TIP_TURN_COUNT == context.now.as_secs() % SIGNER_TIP_TURN_COUNT;
-        let is_accepted = self.queues.len() < MAX_OFFERING_PEERS
-            || context
-                .peers
-                .get(connection)
-                .is_some_and(|it| it.is_trusted && (it.carries_blocks() || is_turn));
-        if !is_accepted || self.get_offer(connection, &tip.hash).is_some() {
+        if self.get_offer(connection, &tip.hash).is_some()
+            || !self.is_new(mirror, connection, &tip.hash)?
+        {
             return Ok(false);
         }
-        // A peer has one tip.
-        let mut queue = self.queues.get(&connection).into_iter().flatten();
-        let previous = queue.find(|it| it.announcement.is_none()).map(|it| it.block.hash);
-        previous.inspect(|hash| self.remove_offer(connection, hash));
-        self.add_offer(mirror, connection, Offer::new(tip, None, context.now + STATUS_OFFER_DELAY))
+        // A peer has one tip, which keeps the time and the position of the open one that it replaces.
+        let mut queue = self.queues.get_mut(&connection).into_iter().flatten();
+        match queue.find(|offer| offer.header.is_none()) {
+            Some(previous) if !mirror.has_block(&previous.block.hash)? => previous.block = tip,
+            previous => {
+                previous
+                    .map(|it| it.block.hash)
+                    .inspect(|hash| self.remove_offer(connection, hash));
+                self.add_offer(connection, Offer::new(tip, now + STATUS_OFFER_DELAY));
+            }
+        }
+        Ok(true)
     }
 
     /// Returns whether `announcement` is a new offer. Closes the link if it is invalid.
@@ -269,6 +231,7 @@ impl OfferTable {
         &mut self,
         context: &mut Context,
         mirror: &Mirror,
+        shared_headers: &mut SharedTable<Header>,
         connection: ConnectionId,
         announcement: Arc<Announcement>,
     ) -> StoreResult<bool> {
@@ -277,39 +240,36 @@ impl OfferTable {
         let error = match check_header(header, &block.hash, mirror.parameters.difficulty) {
             Err(error) => error.into(),
             Ok(()) if short_id_count > MAX_SHORT_IDS => PeerError::ShortIdCount(short_id_count),
+            Ok(()) if !self.is_new(mirror, connection, &block.hash)? => return Ok(false),
             Ok(()) => {
-                let offer = Offer::new(block, Some(announcement), context.now);
-                return self.add_offer(mirror, connection, offer);
+                let Announcement { header, short_ids } = Arc::unwrap_or_clone(announcement);
+                let header = Some(shared_headers.share_value(block.hash, header));
+                let offer =
+                    Offer { header, short_ids: Some(short_ids), ..Offer::new(block, context.now) };
+                self.add_offer(connection, offer);
+                return Ok(true);
             }
         };
         error.close_link(context, connection);
         Ok(false)
     }
 
-    fn add_offer(
-        &mut self,
-        mirror: &Mirror,
-        connection: ConnectionId,
-        offer: Offer,
-    ) -> StoreResult<bool> {
-        if mirror.has_block(&offer.block.hash)? || self.is_refused(connection, &offer.block.hash) {
-            return Ok(false);
-        }
-        self.histories
-            .entry(connection)
-            .or_default()
-            .waiting_since
-            .get_or_insert(offer.fetchable_at);
+    fn is_new(&self, mirror: &Mirror, connection: ConnectionId, hash: &Hash) -> StoreResult<bool> {
+        Ok(!mirror.has_block(hash)? && !self.is_refused(connection, hash))
+    }
+
+    fn add_offer(&mut self, connection: ConnectionId, offer: Offer) {
         let queue = self.queues.entry(connection).or_default();
-        queue.retain(|other| other.block.hash != offer.block.hash);
-        queue.push_back(offer);
-        let count_ids = |it: &Offer| it.announcement.as_ref().map_or(0, |it| it.short_ids.len());
-        while queue.len() > MAX_OFFERS
-            || queue.iter().map(count_ids).sum::<usize>() > MAX_QUEUED_SHORT_IDS
-        {
+        match queue.iter_mut().find(|other| other.block.hash == offer.block.hash) {
+            Some(other) => {
+                *other = Offer { fetchable_at: other.fetchable_at.min(offer.fetchable_at), ..offer }
+            }
+            None => queue.push_back(offer),
+        }
+        if queue.len() > MAX_OFFERS {
             queue.pop_front();
         }
-        Ok(true)
+        self.limit_short_ids(connection);
     }
 
     fn is_refused(&self, connection: ConnectionId, hash: &Hash) -> bool {
@@ -327,12 +287,9 @@ impl OfferTable {
         let Some(offer) = self.get_offer(connection, hash) else { return Ok(OfferState::Settled) };
         if mirror.has_block(hash)? {
             self.remove_offer(connection, hash);
-            if !self.has_offers(connection) {
-                self.histories.entry(connection).or_default().waiting_since = None;
-            }
             return Ok(OfferState::Settled);
         }
-        let has_dead_parent = match offer.announcement.as_ref().map(|it| &it.header.parent_hash) {
+        let has_dead_parent = match offer.header.as_ref().map(|it| &it.parent_hash) {
             Some(parent) => {
                 self.is_refused(connection, parent) || mirror.is_extendable(parent)? == Some(false)
             }
@@ -386,8 +343,8 @@ impl OfferTable {
         tip: BlockId,
     ) {
         let find_parent = |block: &BlockId| {
-            let announcement = self.get_offer(connection, &block.hash)?.announcement.as_ref()?;
-            self.get_offer(connection, &announcement.header.parent_hash).map(|offer| offer.block)
+            let header = self.get_offer(connection, &block.hash)?.header.as_ref()?;
+            self.get_offer(connection, &header.parent_hash).map(|offer| offer.block)
         };
         // The tip is last, so that it stays the newest of the refused blocks.
         for block in Vec::from_iter(iter::successors(Some(tip), find_parent)).into_iter().rev() {

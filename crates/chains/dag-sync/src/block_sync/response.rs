@@ -1,6 +1,6 @@
 //! Checks a response against the stage of its download.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pawl_certificate::Header;
 use pawl_chain::{Block, Transaction, compute_transactions_root, verifier::UnverifiedBody};
@@ -11,6 +11,7 @@ use super::{
     headers::{CheckedHeaders, HeadersError, check_headers},
     offers::MAX_SHORT_IDS,
     partial_bodies::PartialBodies,
+    shared_table::SharedTables,
 };
 use crate::{Mirror, Request, Response, peer_error::PeerError};
 
@@ -20,15 +21,15 @@ pub(super) enum Progress {
     /// The stage has partial bodies, and no outstanding request.
     Partial(Stage),
     Received(ReceivedBlocks),
-    /// The body of the first block has signatures that this node has not verified.
-    Unverified(ReceivedBlocks, UnverifiedBody),
+    /// The first block is being verified, or else has this body, whose signatures are not all verified.
+    Unverified(ReceivedBlocks, Option<UnverifiedBody>),
     Complete,
     /// The offered block does not descend from the checkpoint.
     Dead,
     /// Neither do the peer's offers on its parent chain.
     NoCommonAncestor,
-    /// Another peer has recently been asked for the same bodies.
-    Deferred,
+    /// Another link is delivering the first missing body.
+    Deferred(CheckedHeaders),
     /// The peer could not deliver, which can happen to an honest one.
     Failed,
     Invalid(PeerError),
@@ -37,17 +38,18 @@ pub(super) enum Progress {
 pub(super) fn check_response(
     now: Duration,
     mirror: &Mirror,
+    shared: &mut SharedTables,
     target: Target,
     stage: Stage,
     response: Response,
 ) -> StoreResult<Progress> {
     Ok(match (stage, response) {
         (Stage::Headers { above_height }, Response::Headers(headers)) => {
-            receive_headers(mirror, target, above_height, headers)?
+            receive_headers(now, mirror, shared, target, above_height, headers)?
         }
         (Stage::Headers { .. }, Response::NoCommonAncestor) => Progress::NoCommonAncestor,
         (Stage::Bodies { headers, .. }, Response::Bodies(bodies)) if !bodies.is_empty() => {
-            receive_bodies(mirror, headers, bodies, false)?
+            receive_bodies(mirror, shared, headers, bodies, false)?
         }
         (Stage::Bodies { headers, hashes, partial: None }, Response::ShortIds(bodies))
             if !bodies.is_empty() && !headers.has_wrong_short_ids =>
@@ -75,20 +77,21 @@ pub(super) fn check_response(
 /// another transaction, the body is fetched whole.
 pub(super) fn check_rebuilt_bodies(
     mirror: &Mirror,
+    shared: &mut SharedTables,
     target: Target,
     stage: Stage,
 ) -> StoreResult<Progress> {
     match stage {
         Stage::Bodies { headers, partial: Some(partial), .. } => {
-            receive_bodies(mirror, headers, partial.into_bodies(), true)
+            receive_bodies(mirror, shared, headers, partial.into_bodies(), true)
         }
-        Stage::Transactions { announcement, partial } => {
-            let (hash, header) = (target.get_hash(), announcement.header.clone());
+        Stage::Transactions { header, partial } => {
+            let (hash, header) = (target.get_hash(), Arc::unwrap_or_clone(header));
             let transactions = partial.into_bodies().swap_remove(0);
             Ok(if compute_transactions_root(&transactions) == header.transactions_root {
                 Progress::Received(ReceivedBlocks::from_announced(
                     hash,
-                    Block { header, transactions },
+                    shared.blocks.share_value(hash, Block { header, transactions }),
                 ))
             } else {
                 Progress::Continue(Stage::request_epochs(mirror, hash, None)?)
@@ -103,12 +106,14 @@ pub(super) fn has_body(header: &Header) -> bool {
 }
 
 fn receive_headers(
+    now: Duration,
     mirror: &Mirror,
+    shared: &mut SharedTables,
     target: Target,
     above_height: u64,
     headers: Vec<Header>,
 ) -> StoreResult<Progress> {
-    let headers = match check_headers(headers, mirror)? {
+    let headers = match check_headers(now, headers, mirror, &mut shared.headers)? {
         Ok(headers) => headers,
         Err(HeadersError::Invalid(error)) => return Ok(Progress::Invalid(error)),
         Err(HeadersError::Incomplete) => return Ok(Progress::Failed),
@@ -122,15 +127,16 @@ fn receive_headers(
         _ => headers.is_live && headers.last.height > above_height,
     };
     if is_acceptable {
-        receive_bodies(mirror, headers, Vec::new(), false)
+        receive_bodies(mirror, shared, headers, Vec::new(), false)
     } else {
         Ok(Progress::Failed)
     }
 }
 
 /// Completes the missing blocks in order, for as long as their bodies are empty or in `bodies`.
-fn receive_bodies(
+pub(super) fn receive_bodies(
     mirror: &Mirror,
+    shared: &mut SharedTables,
     mut headers: CheckedHeaders,
     bodies: Vec<Vec<Transaction>>,
     is_rebuilt: bool,
@@ -138,7 +144,7 @@ fn receive_bodies(
     let (mut bodies, mut blocks) = (bodies.into_iter(), VecDeque::new());
     while let Some((hash, header)) = headers.missing.pop_front() {
         let body = if has_body(&header) { bodies.next() } else { Some(Vec::new()) };
-        if !mirror.has_block(&hash)? {
+        if !headers.skip_stored_block(mirror, &hash)? {
             let Some(transactions) = body else {
                 headers.missing.push_front((hash, header));
                 break;
@@ -151,13 +157,10 @@ fn receive_bodies(
                 headers.missing.push_front((hash, header));
                 break;
             }
-            blocks.push_back((hash, Block { header, transactions }));
+            let block = Block { header: Arc::unwrap_or_clone(header), transactions };
+            blocks.push_back((hash, shared.blocks.share_value(hash, block)));
         }
         headers.dependencies.push(hash);
     }
-    Ok(Progress::Received(ReceivedBlocks {
-        blocks,
-        headers: Some(headers),
-        awaited_hashes: Vec::new(),
-    }))
+    Ok(Progress::Received(ReceivedBlocks { blocks, headers: Some(headers), awaited_hashes: None }))
 }

@@ -38,7 +38,8 @@ pub(super) struct Import {
     pub last_checkpoint: (u64, Hash),
     /// Its outcome. Only `Appended` and `Known` continue the import.
     pub outcome: Outcome,
-    pub has_appended: bool,
+    /// By how many heights it has extended the chain.
+    pub appended_count: u64,
     /// The height of the last certificate that was appended or known.
     pub accepted_height: Option<u64>,
 }
@@ -57,7 +58,7 @@ impl Import {
             committees: committees.into(),
             last_checkpoint: (0, Hash::ZERO),
             outcome: Outcome::Known,
-            has_appended: false,
+            appended_count: 0,
             accepted_height: None,
         }
     }
@@ -65,7 +66,6 @@ impl Import {
     fn record_outcome(&mut self, outcome: Outcome) {
         match outcome {
             Outcome::Appended | Outcome::Known => {
-                self.has_appended |= outcome == Outcome::Appended;
                 self.accepted_height = Some(self.last_checkpoint.0);
             }
             _ => self.certificates.clear(),
@@ -158,6 +158,7 @@ impl ImportQueue {
     ) -> StoreResult<()> {
         let mut import = self.verifying.take().expect("a verdict answers the outstanding job");
         let chain = &mut context.checkpoints.certificates;
+        let previous_height = chain.get_newest().height;
         import.record_outcome(match verdict {
             CertificateVerdict::Single(Ok(certificate)) => chain.add_verified(*certificate)?,
             CertificateVerdict::Batch(Ok(batch)) => chain.append_batch(batch)?,
@@ -165,6 +166,7 @@ impl ImportQueue {
                 Outcome::Invalid(error)
             }
         });
+        import.appended_count += chain.get_newest().height - previous_height;
         self.waiting.push_front(import);
         Ok(())
     }

@@ -4,14 +4,18 @@ mod dispute;
 mod import;
 mod serve;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use borsh::BorshSerialize;
 use dispute::{SearchRange, find_disputed_height, is_foreign_committee};
 pub(crate) use import::CertificateVerdict;
 use import::{Import, ImportKind, ImportQueue};
 use pawl_certificate::{Certificate, VerifiedCertificate};
-use pawl_finality::certificate_chain::Outcome;
+use pawl_finality::{certificate_chain::Outcome, trusted_history::TrustedHistory};
 use pawl_peers::{ConnectionId, PeerStatus, Quota};
 use pawl_store::StoreResult;
 use tracing::debug;
@@ -43,6 +47,8 @@ pub(crate) struct CertificateSync<M> {
     disputed_heights: BTreeMap<ConnectionId, u64>,
     /// An upper bound on the certified heights that peers claim.
     claimed_height: u64,
+    /// Since when this node has had a use for certificates that a peer claims to hold.
+    missing_since: Option<Duration>,
 }
 
 impl<M: BorshSerialize + Clone> CertificateSync<M> {
@@ -52,6 +58,7 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             imports: ImportQueue::default(),
             disputed_heights: BTreeMap::new(),
             claimed_height: 0,
+            missing_since: None,
         }
     }
 
@@ -175,6 +182,9 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         id: RequestId,
         CertificatePage { mut certificates, committees }: CertificatePage,
     ) -> StoreResult<()> {
+        if !certificates.is_empty() {
+            self.fetches.record_response_time(context.now, connection, id);
+        }
         let Some((purpose, expected)) = self.fetches.take_fetch(connection, id) else {
             return Ok(());
         };
@@ -284,19 +294,28 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
                 (Purpose::Ancestors { last_height }, height, last_height)
             }
             None if self.claimed_height < next_height
-                || context.checkpoints.count_unexecuted() >= MAX_CERTIFICATE_LEAD
-                || self.imports.iter().any(|import| import.kind == ImportKind::Fetched) =>
+                || context.checkpoints.count_unexecuted() >= MAX_CERTIFICATE_LEAD =>
             {
+                self.missing_since = None;
                 return;
             }
             None => (Purpose::Successors, next_height, next_height),
         };
         self.claimed_height =
             context.peers.iter().map(|(_, peer)| peer.certified_height).max().unwrap_or(0);
-        let is_competing = |(it, _): &(Purpose, u64)| !matches!(it, Purpose::Probe(_));
-        if let Some(connection) = self
-            .fetches
-            .select_peer(context, is_competing, |peer| peer.certified_height >= required_height)
+        let missing_since = *self.missing_since.get_or_insert(context.now);
+        let responses = self.imports.iter().filter(|import| import.kind == ImportKind::Fetched);
+        let importing_links = BTreeSet::from_iter(responses.filter_map(|it| it.connection));
+        let hedge_times = match importing_links.is_empty() {
+            true => self.fetches.find_hedge_times(|(it, _)| !matches!(it, Purpose::Probe(_))),
+            // The end of an import schedules a pass.
+            false => [Duration::MAX; 2],
+        };
+        let candidates = context.peers.iter().filter(|(connection, peer)| {
+            peer.certified_height >= required_height && !importing_links.contains(connection)
+        });
+        let candidates = candidates.map(|(connection, _)| connection);
+        for connection in self.fetches.select_peers(context, candidates, missing_since, hedge_times)
         {
             self.fetches.start_fetch(context, connection);
             self.send_request(context, connection, purpose, height);
@@ -314,6 +333,10 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         let Some(history) = context.checkpoints.certificates.get_trusted_history_mut() else {
             return Ok(());
         };
+        let count_missing = |it: &TrustedHistory| {
+            it.get_missing_heights().map_or(0, |(first, last)| last - first + 1)
+        };
+        let missing_count = count_missing(history);
         let heights = certificates.iter().map(|certificate| certificate.checkpoint.height);
         if !heights.is_sorted_by(|left, right| left.checked_add(1) == Some(*right)) {
             context
@@ -326,8 +349,22 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             // Committee records have filled the response before it reached `last_height`.
             let height = find_first_ancestor(heights, certificates.len());
             self.send_request(context, connection, Purpose::Ancestors { last_height }, height);
+        } else {
+            let added_count = missing_count - count_missing(history);
+            self.record_progress(context, connection, added_count);
         }
         Ok(())
+    }
+
+    /// Records that `source` has delivered `certificate_count` new certificates.
+    fn record_progress(
+        &mut self,
+        context: &Context<M>,
+        source: ConnectionId,
+        certificate_count: u64,
+    ) {
+        let response_count = certificate_count as f64 / MAX_RESPONSE_CERTIFICATES as f64;
+        self.fetches.postpone_other_links(context, source, response_count);
     }
 
     fn finish_import(&mut self, context: &mut Context<M>, import: Import) -> StoreResult<()> {
@@ -338,7 +375,7 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             self.schedule_pass();
         }
         let chain = &context.checkpoints.certificates;
-        if import.has_appended
+        if import.appended_count > 0
             && let Some(newest) = chain.get_certificate(chain.get_newest().height)?
         {
             let (height, message) =
@@ -357,8 +394,8 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
         connection: ConnectionId,
         import: &Import,
     ) {
-        if import.has_appended {
-            context.peers.record_delivery(context.now, connection);
+        if import.kind == ImportKind::Fetched {
+            self.record_progress(context, connection, import.appended_count);
         }
         let (height, checkpoint_hash) = import.last_checkpoint;
         let has_conflict = context.checkpoints.certificates.get_conflict().is_some();

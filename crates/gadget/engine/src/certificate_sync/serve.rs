@@ -1,6 +1,6 @@
 //! Answers a peer's request for certificates.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use borsh::BorshSerialize;
 use pawl_peers::ConnectionId;
@@ -12,15 +12,17 @@ use crate::{
 };
 
 /// Sends a peer that is behind the newest certificate that it can verify, which overrides a false lease
-/// (rule R4).
+/// (rule R4). A small lag counts only if no announcement in transit explains it.
 pub(super) fn prove_lag<M: BorshSerialize + Clone>(
     context: &mut Context<M>,
     connection: ConnectionId,
 ) -> StoreResult<()> {
-    let Some(peer) = context.peers.get(connection) else { return Ok(()) };
+    let Some(peer) = context.peers.get_mut(connection) else { return Ok(()) };
     let (chain, peer_height) = (&context.checkpoints.certificates, peer.certified_height);
     let newest_height = chain.get_newest().height;
-    if newest_height.saturating_sub(peer_height) > TOLERATED_LAG_HEIGHTS
+    let expected_height = mem::replace(&mut peer.expected_height, newest_height);
+    if peer_height
+        < expected_height.clamp(newest_height.saturating_sub(TOLERATED_LAG_HEIGHTS), newest_height)
         && let Some(certificate) =
             chain.get_certificate(newest_height.min(chain.find_term_end(peer_height + 1)))?
     {

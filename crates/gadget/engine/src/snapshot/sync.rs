@@ -1,6 +1,10 @@
 //! Downloads a snapshot. Rules N3 and N4.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use borsh::BorshSerialize;
 use pawl_certificate::{Certificate, Committee, CommitteeRecord, Hash, SignatureScheme};
@@ -27,7 +31,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_MANIFEST_COUNT: u32 = 4;
 /// A response is large, and is far more often late than lost.
 const RETRANSMIT_DELAY: Duration = Duration::from_secs(5);
-/// The number of peers that are asked at once. A request counts for `SLOT_TIMEOUT`.
+/// The number of peers that are asked at once, besides the overdue ones (rule S7). A request counts for `SLOT_TIMEOUT`.
 const MAX_PARALLEL_REQUESTS: usize = 8;
 const SLOT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -52,8 +56,12 @@ pub(crate) struct SnapshotSync<M> {
     manifest_count: u32,
     has_unused_chunks: bool,
     download: Option<Download>,
-    fetches: FetchTable<SnapshotRequest, M>,
-    is_verifying: bool,
+    /// With `trusted_committee` at the time of the request.
+    fetches: FetchTable<(SnapshotRequest, Option<Arc<Committee>>), M>,
+    /// The links whose page is being verified.
+    verifying_links: BTreeSet<ConnectionId>,
+    /// When the first request was sent.
+    started_at: Option<Duration>,
     /// `None` before the first request.
     progress_at: Option<Duration>,
 }
@@ -93,7 +101,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             has_unused_chunks: executed_height == 0,
             download: None,
             fetches: FetchTable::with_next_id(next_id),
-            is_verifying: false,
+            verifying_links: BTreeSet::new(),
+            started_at: None,
             progress_at: None,
         })
     }
@@ -162,14 +171,22 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         let mut peers =
             Vec::from_iter(context.peers.iter().map(|(id, peer)| (id, peer.certified_height)));
         peers.sort_by_key(|(connection, _)| self.fetches.get_turn_order(context, *connection));
+        let mut request_count =
+            self.fetches.iter().filter(|(_, it)| now < it.requested_at + SLOT_TIMEOUT).count();
+        let executed_height = context.checkpoints.get_executed().height;
         for (connection, peer_height) in peers {
-            let recent_fetches =
-                self.fetches.iter().filter(|(_, it)| now < it.requested_at + SLOT_TIMEOUT);
-            if recent_fetches.count() < MAX_PARALLEL_REQUESTS
-                && self.fetches.is_available(now, connection)
-                && let Some(request) =
-                    self.select_request(context.checkpoints.get_executed().height, peer_height)
+            if self.verifying_links.contains(&connection)
+                || !self.fetches.is_available(now, connection)
             {
+                continue;
+            }
+            let is_overdue =
+                self.started_at.is_some_and(|it| self.fetches.is_overdue(context, connection, it));
+            if (is_overdue || request_count < MAX_PARALLEL_REQUESTS)
+                && let Some(request) = self.select_request(executed_height, peer_height, is_overdue)
+            {
+                request_count += 1;
+                self.started_at.get_or_insert(now);
                 self.progress_at.get_or_insert(now);
                 self.fetches.start_fetch(context, connection);
                 let create_message = |id| {
@@ -178,7 +195,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 self.fetches.send_request(
                     context,
                     connection,
-                    request.clone(),
+                    (request.clone(), self.trusted_committee.clone()),
                     RETRANSMIT_DELAY,
                     create_message,
                 );
@@ -191,6 +208,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         &mut self,
         executed_height: u64,
         peer_height: u64,
+        is_overdue: bool,
     ) -> Option<SnapshotRequest> {
         let is_ahead = |height: u64, term_count| {
             peer_height >= height.saturating_add(self.term_length.saturating_mul(term_count))
@@ -206,7 +224,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 }
                 None => SnapshotRequest::Checkpoint { height: self.trusted_checkpoint?.height },
             })
-            .filter(|_| !self.is_verifying);
+            .filter(|_| is_overdue || self.verifying_links.is_empty());
         }
         let missing_hashes = &mut self
             .download
@@ -225,7 +243,12 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         id: RequestId,
         response: SnapshotResponse,
     ) -> StoreResult<()> {
-        let Some(request) = self.fetches.take_fetch(connection, id) else { return Ok(()) };
+        if matches!(response, SnapshotResponse::Chunks(_)) {
+            self.fetches.record_response_time(context.now, connection, id);
+        }
+        let Some((request, trusted)) = self.fetches.take_fetch(connection, id) else {
+            return Ok(());
+        };
         match (request, response) {
             (_, SnapshotResponse::Unavailable) => {
                 self.fetches.record_failure(context.now, connection)
@@ -233,8 +256,9 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             (SnapshotRequest::Checkpoint { .. }, SnapshotResponse::Checkpoint(checkpoint)) => {
                 self.receive_trusted_checkpoint(context, connection, *checkpoint)?;
             }
-            (SnapshotRequest::Manifest { trusted_term }, SnapshotResponse::Manifest(page)) => {
-                self.start_verification(context, connection, trusted_term, page);
+            (SnapshotRequest::Manifest { .. }, SnapshotResponse::Manifest(page)) => {
+                let trusted = trusted.expect("the request has named the committee's term");
+                self.start_verification(context, connection, trusted, page);
             }
             (SnapshotRequest::Chunks(hashes), SnapshotResponse::Chunks(chunks)) => {
                 self.receive_chunks(context, connection, &hashes, chunks)?;
@@ -292,14 +316,16 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         &mut self,
         context: &mut Context<M>,
         connection: ConnectionId,
-        trusted_term: u64,
+        trusted: Arc<Committee>,
         page: ManifestPage,
     ) {
-        let is_current =
-            |it: &Arc<Committee>| it.get_record().term == trusted_term && !self.is_verifying;
-        let Some(trusted) = self.trusted_committee.clone().filter(is_current) else { return };
+        if !self.verifying_links.is_empty()
+            && !self.started_at.is_some_and(|it| self.fetches.is_overdue(context, connection, it))
+        {
+            return;
+        }
         let (scheme, cost) = (self.scheme.clone(), PAIRING_COST * (page.handoffs.len() as u32 + 1));
-        self.is_verifying = true;
+        self.verifying_links.insert(connection);
         context.start_verification(Verification::new(Priority::Chain, cost, move || {
             let result = page.verify(&*scheme, trusted);
             PageVerdict(connection, page, result)
@@ -311,20 +337,24 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         context: &mut Context<M>,
         PageVerdict(connection, page, result): PageVerdict,
     ) -> StoreResult<()> {
-        self.is_verifying = false;
+        self.verifying_links.remove(&connection);
         self.schedule_pass();
-        match result {
-            Ok(committee) => self.trusted_committee = Some(committee),
+        let committee = match result {
+            Ok(committee) => committee,
             Err(error) => {
                 context.peers.disconnect(connection, format!("invalid snapshot manifest: {error}"));
                 return Ok(());
             }
+        };
+        let get_term = |it: &Arc<Committee>| it.get_record().term;
+        let is_newer = Some(get_term(&committee)) > self.trusted_committee.as_ref().map(get_term);
+        if is_newer {
+            self.trusted_committee = Some(committee);
+            self.store_history(&page.handoffs)?;
         }
-        self.store_history(&page.handoffs)?;
         if let Some(manifest) = page.manifest.filter(|it| it.get_height() > self.manifest_height) {
             self.start_download(manifest)?;
-            self.fetches.keep_turn(connection);
-        } else if page.handoffs.is_empty() {
+        } else if !is_newer {
             self.fetches.record_failure(context.now, connection);
             return Ok(());
         }
@@ -372,9 +402,9 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 context.persistence.request_sync();
             }
         }
-        if batch.writes.len() == hashes.len() {
-            self.fetches.keep_turn(connection);
-        }
+        let round_count =
+            batch.writes.len() as f64 / (MAX_PARALLEL_REQUESTS * MAX_REQUEST_CHUNKS) as f64;
+        self.fetches.postpone_other_links(context, connection, round_count);
         self.store.write(batch)
     }
 }

@@ -59,8 +59,7 @@ fn miner_is_fetched_beside_200_links_without_credit() {
 }
 
 #[test]
-#[ignore = "fails: forwarded blocks earn the credit that exempts a link from the eviction of offers"]
-fn open_defect_miner_is_fetched_beside_200_links_of_which_20_have_forwarded_its_blocks() {
+fn miner_is_fetched_beside_200_links_of_which_20_have_forwarded_its_blocks() {
     let stall = measure_stall_after_forwarding(true);
     assert!(stall < Duration::from_secs(60), "no checkpoint for {stall:?}");
 }
@@ -104,8 +103,7 @@ fn relay_node_forwards_the_blocks_of_a_miner_without_an_honest_member() {
 }
 
 #[test]
-#[ignore = "fails: a block from a trusted link is not sent to members, and 8 open offers disable tips"]
-fn open_defect_relay_node_forwards_the_blocks_that_a_malicious_member_delivers_first() {
+fn relay_node_forwards_the_blocks_that_a_malicious_member_delivers_first() {
     let stall = measure_stall_behind_relay_node(true);
     assert!(stall < Duration::from_secs(60), "no checkpoint for {stall:?}");
 }

@@ -142,7 +142,7 @@ fn measure_sync_beside_members(
 fn new_node_syncs_beside_99_silent_members() {
     let (sync_time, stale_time) = measure_sync_beside_members(99, 3600);
     assert!(
-        sync_time.is_some() && stale_time.is_zero(),
+        sync_time.is_some_and(|it| it < Duration::from_secs(15)) && stale_time.is_zero(),
         "{sync_time:?}, current for {stale_time:?}"
     );
 }

@@ -2,7 +2,7 @@
 
 use std::{mem, net::SocketAddr, time::Duration};
 
-use pawl_certificate::hash_value;
+use pawl_certificate::{BlockId, hash_value};
 use pawl_chain::Block;
 use pawl_engine::*;
 use pawl_gadget::{RESPONSE_TARGET_BYTES, count_bytes};
@@ -96,6 +96,18 @@ pub fn create_response(request: &Request, epoch: &[Block]) -> Response {
             create_body_response(request, blocks.map(|it| it.transactions.clone()).collect())
         }
     }
+}
+
+/// Returns the headers with which node `source_index` would answer `request`.
+pub fn load_headers(network: &Network, source_index: usize, request: &Request) -> Option<Response> {
+    let Request::Epochs { target, locator } = request else { return None };
+    let dag = network.engines[source_index].get_dag();
+    let is_ancestor = |it: &&BlockId| dag.get_ancestor(target, it.height).unwrap() == Some(it.hash);
+    let first_height = locator.iter().find(is_ancestor)?.height + 1;
+    let pivots = (first_height..).map_while(|height| dag.get_ancestor(target, height).unwrap());
+    let hashes = pivots.flat_map(|pivot| dag.get_epoch(&pivot).unwrap().unwrap());
+    let headers = hashes.take(2048).map(|hash| dag.get_summary(&hash).unwrap().unwrap().header);
+    Some(Response::Headers(headers.collect()))
 }
 
 /// Announces the last block of `epoch` on `link`, and answers requests until the node has stored it.

@@ -33,18 +33,6 @@ impl Load {
     }
 }
 
-/// Returns the headers with which node `source_index` would answer `request`.
-fn load_headers(network: &Network, source_index: usize, request: &Request) -> Option<Response> {
-    let Request::Epochs { target, locator } = request else { return None };
-    let dag = network.engines[source_index].get_dag();
-    let is_ancestor = |it: &&BlockId| dag.get_ancestor(target, it.height).unwrap() == Some(it.hash);
-    let first_height = locator.iter().find(is_ancestor)?.height + 1;
-    let pivots = (first_height..).map_while(|height| dag.get_ancestor(target, height).unwrap());
-    let hashes = pivots.flat_map(|pivot| dag.get_epoch(&pivot).unwrap().unwrap());
-    let headers = hashes.take(2048).map(|hash| dag.get_summary(&hash).unwrap().unwrap().header);
-    Some(Response::Headers(headers.collect()))
-}
-
 /// Returns the time in which a new node syncs 300 s of history at 300 transfers a second, within 600 s.
 ///
 /// Each of `member_count` members claims the greatest height and serves certificates. It sends genuine
@@ -123,7 +111,8 @@ fn new_node_syncs_under_load_beside_99_members_that_withhold_bodies() {
 ///
 /// The attacker gives the miner a block whose epoch has 30 dead blocks of 1.1 MB. Every 500 ms, one of
 /// `link_count` unstaked links offers a block with that epoch to the signer. It refuses the bodies after 6 s.
-fn measure_stall_after_large_epoch(link_count: usize) -> Duration {
+/// If `is_racing`, it instead delivers one response whenever the signer asks the miner for bodies.
+fn measure_stall_after_large_epoch(link_count: usize, is_racing: bool) -> Duration {
     let mut network = create_network();
     let mut peers = RawPeers::new(&mut network);
     let links = Vec::from_iter((0..link_count).map(|_| peers.open_link(&mut network, 0, None)));
@@ -137,7 +126,7 @@ fn measure_stall_after_large_epoch(link_count: usize) -> Duration {
     let references = [get_block_id(&epoch[29]).hash];
     epoch.push(create_block(network.engines[0].get_dag().get_tip(), &references, Vec::new()));
     let (mut height, mut executed_at, mut longest_stall) = (0, network.now, Duration::ZERO);
-    let mut refusals = VecDeque::new();
+    let (mut refusals, mut held_requests) = (VecDeque::new(), Vec::new());
     for step_index in 0..8000 {
         // The offer must stay live.
         epoch[30] = create_block(network.engines[0].get_dag().get_tip(), &references, Vec::new());
@@ -148,14 +137,25 @@ fn measure_stall_after_large_epoch(link_count: usize) -> Duration {
             links[step_index / 10 % link_count]
                 .send_message(&mut network, create_announcement(&epoch[30]));
         }
-        for (link, message) in collect_messages(&mut network, 0.05) {
+        let messages = collect_messages(&mut network, 0.05);
+        let is_signer_request =
+            |it: &(usize, Event)| matches!(it, (0, Event::BodiesRequested { .. }));
+        let mut miner_request_count = network.events.drain(..).filter(is_signer_request).count();
+        for (link, message) in messages {
             let Message::Chain(DagMessage::Request { id, request }) = message else { continue };
             if matches!(request, Request::Epochs { .. }) {
                 let response = create_response(&request, &epoch);
                 link.send_message(&mut network, DagMessage::Response { id, response });
+            } else if is_racing {
+                miner_request_count = miner_request_count.saturating_sub(1);
+                held_requests.push((link, id, request));
             } else {
                 refusals.push_back((step_index + 120, link, id));
             }
+        }
+        if let Some((link, id, request)) = held_requests.pop_if(|_| miner_request_count > 0) {
+            let response = create_response(&request, &epoch);
+            link.send_message(&mut network, DagMessage::Response { id, response });
         }
         while let Some((_, link, id)) = refusals.pop_front_if(|it| it.0 <= step_index) {
             link.send_message(
@@ -174,13 +174,19 @@ fn measure_stall_after_large_epoch(link_count: usize) -> Duration {
 
 #[test]
 fn large_epoch_does_not_stall_finality() {
-    let stall = measure_stall_after_large_epoch(0);
+    let stall = measure_stall_after_large_epoch(0, false);
     assert!(stall < Duration::from_secs(30), "no checkpoint for {stall:?}");
 }
 
 #[test]
 fn large_epoch_does_not_stall_finality_beside_links_that_withhold_bodies() {
-    let stall = measure_stall_after_large_epoch(20);
+    let stall = measure_stall_after_large_epoch(20, false);
+    assert!(stall < Duration::from_secs(30), "no checkpoint for {stall:?}");
+}
+
+#[test]
+fn large_epoch_does_not_stall_finality_beside_links_that_deliver_just_before_the_miner() {
+    let stall = measure_stall_after_large_epoch(20, true);
     assert!(stall < Duration::from_secs(30), "no checkpoint for {stall:?}");
 }
 

@@ -135,3 +135,50 @@ fn new_node_installs_a_snapshot_beside_99_members_that_refuse_slowly() {
     let time = measure_snapshot_sync_beside_members(99);
     assert!(time.is_some_and(|it| it < Duration::from_secs(60)), "installed after {time:?}");
 }
+
+/// Node 0 has certified one checkpoint, and gets no further block. A member claims a great height, so
+/// that the new node waits for a manifest, and gives it false leases.
+fn expect_no_stale_answer_while_waiting_for_a_manifest(drops_frames: bool) {
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(2);
+    network.genesis.stakes[0].amount.0 *= 99;
+    (network.genesis.parameters.term_length, network.link_delay) =
+        (3600, Duration::from_millis(50));
+    network.add_node(|config| config.hash_rate = 0.0);
+    let mut peers = RawPeers::new(&mut network);
+    let block = create_block(network.engines[0].get_dag().get_tip(), &[], Vec::new());
+    peers.open_link(&mut network, 0, None).send_message(&mut network, create_announcement(&block));
+    network.run_for(20.0);
+    assert_eq!(network.get_status(0).checkpoint_height, 1);
+    network.add_node(|config| config.retention = Some(Duration::from_secs(86_400)));
+    peers.hello.status.checkpoint_height = u64::MAX;
+    let link = peers.open_link(&mut network, 1, Some(1));
+    for step_index in 0..200 {
+        // The handshake ends after 100 ms, and the answer to the subscription would follow.
+        network.drops_frames = drops_frames && (1..5).contains(&step_index);
+        let lease = create_lease_message(network.now, 0);
+        link.send_message(&mut network, lease);
+        network.run_for(0.12);
+        let status = network.get_status(1);
+        assert!(
+            step_index < 40 || status.checkpoint_height == 1 || !status.is_current(),
+            "current at checkpoint 0 after {step_index} steps"
+        );
+        let certified_height = network.engines[1].get_certificates().get_newest().height;
+        assert!(
+            drops_frames || step_index < 5 || certified_height == 1,
+            "no certificate has followed the subscription"
+        );
+    }
+    assert_eq!(network.get_status(1).checkpoint_height, 1);
+}
+
+#[test]
+fn new_subscriber_that_is_one_checkpoint_behind_gets_the_certificate() {
+    expect_no_stale_answer_while_waiting_for_a_manifest(false);
+}
+
+#[test]
+fn node_that_waits_for_a_manifest_is_not_current_by_a_false_lease() {
+    expect_no_stale_answer_while_waiting_for_a_manifest(true);
+}
