@@ -5,9 +5,6 @@ SECTIONS {
   .text*
 )
 *-server.o(
-  .text.PAIRING_Aggregate_PK_in_G1*
-  .text.PAIRING_Commit*
-  .text.PAIRING_FinalVerify*
   .text.POINTonE1_dadd_affine*
   .text.POINTonE1_from_Jacobian*
   .text.POINTonE1s_accumulate*
@@ -29,60 +26,46 @@ SECTIONS {
   .text.POINTonE2_to_affine*
   .text.POINTonE2s_accumulate*
   .text.POINTonE2s_mult_w5.constprop.0*
-  .text.add_fp6*
-  .text.add_n_dbl_n*
+  .text.blst_fp12_frobenius_map*
+  .text.blst_fp12_inverse*
+  .text.blst_fp12_is_equal*
+  .text.blst_fp12_one*
+  .text.blst_fp_from_uint64*
   .text.blst_hash_to_g2*
   .text.blst_p1_affine_is_equal*
   .text.blst_p1_to_affine*
   .text.blst_p1s_add*
   .text.blst_p2_affine_compress*
   .text.blst_p2_affine_in_g2*
+  .text.blst_p2_affine_is_equal*
   .text.blst_p2_affine_is_inf*
   .text.blst_p2_deserialize*
   .text.blst_p2_to_affine*
   .text.blst_p2_uncompress*
   .text.blst_p2s_add*
-  .text.blst_pairing_chk_n_aggr_pk_in_g1*
-  .text.blst_pairing_commit*
-  .text.blst_pairing_finalverify*
-  .text.blst_pairing_init*
-  .text.blst_pairing_raw_aggregate*
-  .text.blst_pairing_sizeof*
   .text.blst_sign_pk2_in_g1*
-  .text.cyclotomic_sqr_fp12*
+  .text.blst_uint64_from_fp*
   .text.expand_message_xmd*
-  .text.final_exp*
   .text.flt_reciprocal_fp*
   .text.frobenius_map_fp12*
   .text.frobenius_map_fp6*
   .text.hash_to_field*
   .text.inverse_fp12*
-  .text.line_add*
-  .text.line_by_Px2*
-  .text.line_dbl*
   .text.map_to_g2*
   .text.map_to_isogenous_E2*
-  .text.miller_loop_n*
-  .text.mul_by_xy00z0_fp12*
-  .text.mul_by_xy0_fp6x2*
-  .text.mul_fp12*
   .text.mul_fp6x2*
   .text.neg_fp6*
   .text.psi*
-  .text.raise_to_z_div_by_2*
   .text.recip_sqrt_fp*
   .text.recip_sqrt_fp_3mod4*
   .text.reciprocal_fp*
   .text.reciprocal_fp2*
   .text.sha256_final*
   .text.sha256_update*
-  .text.sqr_fp12*
-  .text.sqr_fp4*
   .text.sqr_fp6*
   .text.sqrt_align_fp2*
   .text.sqrt_fp*
   .text.sqrt_fp2*
-  .text.start_dbl_n*
 )
 *-sqlite3.o(
   .text.allocateCursor*
@@ -163,9 +146,6 @@ SECTIONS {
 *.alloc.*(
   .text*
 )
-*.blst.*(
-  .text._ZN4blst7Pairing*
-)
 *.bytes.*(
   .text._ZN5bytes5bytes*
   .text._ZN5bytes9bytes_mut*
@@ -184,13 +164,8 @@ SECTIONS {
   .text._RNvNtNt*4core3str8converts9from_utf8*
   .text._RNvNtNt*4core5slice6memchr7memrchr*
   .text._RNvNvMsa_Nt*4core3fmtNtB7_9Formatter12pad_integral12write_prefix*
-  .text._RNvXNtNtNt*4core3fmt3num3imphNtB6_7Display3fmt*
-  .text._RNvXs1i_Nt*4core3fmtRNtNtNtB8_3net7ip_addr8Ipv4AddrNtB6_7Display3fmtB8_*
   .text._RNvXs2_NtNt*4core3str5lossyNtB5_10Utf8ChunksNtNtNtNtB9_4iter6traits8iterator8Iterator4next*
-  .text._RNvXs3_NtNtNt*4core3fmt3num3imptNtB9_7Display3fmt*
   .text._RNvXs6_NtNt*4core3fmt3numjNtB7_8LowerHex3fmt*
-  .text._RNvXs6_NtNt*4core3net11socket_addrNtB5_12SocketAddrV4NtNtB9_3fmt7Display3fmt*
-  .text._RNvXs6_NtNt*4core3net7ip_addrNtB5_8Ipv4AddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs7_Nt*4core3fmtNtB5_9ArgumentsNtB5_5Debug3fmt*
   .text._RNvXsd_NtNtNt*4core3fmt3num3impyNtB9_7Display3fmt*
 )
@@ -286,7 +261,7 @@ SECTIONS {
   .text._ZN4core3ptr78drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$u64$GT$$GT$*
   .text._ZN4core3ptr83drop_in_place$LT$core..option..Option$LT$pawl_signer..record..PreparedValue$GT$$GT$*
   .text._ZN4core5slice4sort6select*
-  .text._ZN4core5slice4sort6shared*
+  .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
   .text._ZN4core5slice4sort8unstable9quicksort9partition*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$*
@@ -299,7 +274,6 @@ SECTIONS {
   .text._ZN71_$LT$pawl_signer..record..GuardRecord$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN71_$LT$pawl_signer..request..GuardState$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN72_$LT$pawl_agreement..message..Proposal$u20$as$u20$core..clone..Clone$GT$*
-  .text._ZN74_$LT$pawl_agreement..requests..Purpose$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN81_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..cmp..PartialEq$GT$*
   .text.unlikely._ZN*
@@ -314,9 +288,7 @@ SECTIONS {
   .text._ZN16pawl_certificate10checkpoint10Checkpoint*
   .text._ZN16pawl_certificate10signer_set*
   .text._ZN16pawl_certificate11certificate*
-  .text._ZN16pawl_certificate3bls3Bls10parse_keys*
-  .text._ZN16pawl_certificate3bls3Bls15verify_in_suite*
-  .text._ZN16pawl_certificate3bls3Bls8sum_keys*
+  .text._ZN16pawl_certificate3bls*
   .text._ZN16pawl_certificate5bytes10hash_value17h*
   .text._ZN16pawl_certificate6header*
   .text._ZN16pawl_certificate6merkle*
@@ -324,7 +296,6 @@ SECTIONS {
   .text._ZN16pawl_certificate7receipt21compute_receipts_root*
   .text._ZN16pawl_certificate7receipt7Receipt*
   .text._ZN16pawl_certificate9committee9Committee*
-  .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$*
   .text._ZN4core4hash*
   .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -341,6 +312,7 @@ SECTIONS {
   .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN104_$LT$pawl_chain..inclusion..InclusionView$u20$as$u20$pawl_finality..inclusion..chain..InclusionChain$GT$*
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN10pawl_chain11address_map*
   .text._ZN10pawl_chain11probe_table*
   .text._ZN10pawl_chain11small_order*
   .text._ZN10pawl_chain11transaction*
@@ -351,37 +323,26 @@ SECTIONS {
   .text._ZN10pawl_chain6ledger12final_reader11FinalReader11get_account*
   .text._ZN10pawl_chain6ledger13load_block_id*
   .text._ZN10pawl_chain6ledger6Ledger12is_effective*
-  .text._ZN10pawl_chain6ledger6Ledger13update_latest*
-  .text._ZN10pawl_chain6ledger6Ledger16get_mining_block*
   .text._ZN10pawl_chain6ledger6Ledger17poll_shard_loader*
-  .text._ZN10pawl_chain6ledger6Ledger17prefetch_accounts*
   .text._ZN10pawl_chain6ledger6Ledger7execute*
   .text._ZN10pawl_chain6ledger6Ledger8finalize*
-  .text._ZN10pawl_chain6ledger6latest11LatestState*
+  .text._ZN10pawl_chain6ledger6latest11LatestState10find_block*
+  .text._ZN10pawl_chain6ledger6latest11LatestState11get_account*
+  .text._ZN10pawl_chain6ledger6latest11LatestState12iter_effects*
+  .text._ZN10pawl_chain6ledger6latest11LatestState12prune_epochs*
+  .text._ZN10pawl_chain6ledger6latest11LatestState12spill_blocks*
+  .text._ZN10pawl_chain6ledger6latest11LatestState16get_mining_block*
   .text._ZN10pawl_chain6ledger6latest11effects_log*
   .text._ZN10pawl_chain6ledger6latest12memory_layer*
   .text._ZN10pawl_chain6ledger6latest12stored_layer11StoredLayer12load_version*
   .text._ZN10pawl_chain6ledger6latest13stake_overlay*
-  .text._ZN10pawl_chain6ledger6latest14location_index*
-  .text._ZN10pawl_chain6ledger6schema*
-  .text._ZN10pawl_chain6ledger9candidate*
   .text._ZN10pawl_chain6ledger9execution*
-  .text._ZN10pawl_chain7mempool10submission*
-  .text._ZN10pawl_chain7mempool11pending_set*
-  .text._ZN10pawl_chain7mempool11rebroadcast*
-  .text._ZN10pawl_chain7mempool12client_queue*
-  .text._ZN10pawl_chain7mempool12sender_queue*
-  .text._ZN10pawl_chain7mempool14overflow_table*
-  .text._ZN10pawl_chain7mempool4pool*
-  .text._ZN10pawl_chain7mempool5query*
-  .text._ZN10pawl_chain7mempool7Mempool*
-  .text._ZN10pawl_chain7mempool8sharding*
-  .text._ZN10pawl_chain7mempool9admission*
-  .text._ZN10pawl_chain7mempool9selection*
+  .text._ZN10pawl_chain7mempool*
   .text._ZN10pawl_chain8verifier*
   .text._ZN10pawl_chain9inclusion*
   .text._ZN10pawl_store5Batch*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$*
+  .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN13pawl_finality*
   .text._ZN323_$LT$curve25519_dalek..backend..vector..scalar_mul..straus..spec_avx512ifma_avx512vl..Straus$u20$as$u20$$LT$curve25519_dalek..backend..vector..scalar_mul..straus..spec_avx512ifma_avx512vl..Straus$u20$as$u20$curve25519_dalek..traits..VartimeMultiscalarMul$GT$..optional_multiscalar_mul..__Impl_optional_multiscalar_mul__$GT$*
@@ -406,12 +367,11 @@ SECTIONS {
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc4sync*
   .text._ZN62_$LT$$LP$T0$C$T1$RP$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN62_$LT$smallvec..SmallVec$LT$A$GT$$u20$as$u20$std..io..Write$GT$*
   .text._ZN63_$LT$$LP$T0$C$T1$RP$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN83_$LT$pawl_chain..ledger..Ledger$u20$as$u20$pawl_chain..ledger..execution..State$GT$*
-  .text._ZN8indexmap*
   .text._ZN8smallvec*
+  .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$*
   .text._ZN9hashbrown*
   .text._ZN9siphasher*
   .text.unlikely._ZN13ed25519_zebra*
@@ -438,6 +398,7 @@ SECTIONS {
   .text._ZN4core3ops*
   .text._ZN4core3ptr108drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_dag_sync..block_sync..offers..Offer$GT$$GT$*
   .text._ZN4core3ptr132drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_chain..block..Block$RP$$GT$$GT$*
+  .text._ZN4core3ptr187drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$core..option..Option$LT$$LP$core..num..nonzero..NonZero$LT$u32$GT$$C$pawl_chain..transaction_map..Entry$LT$$LP$$RP$$GT$$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_dag_sync..inbox..PeerQueue$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
@@ -455,7 +416,6 @@ SECTIONS {
   .text._ZN77_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN89_$LT$pawl_dag_sync..backend..DagBackend$u20$as$u20$pawl_gadget..backend..ChainBackend$GT$*
   .text._ZN9hashbrown*
-  .text._ZN9siphasher*
   .text.unlikely._ZN*
 )
 *.pawl_disk.*(
@@ -482,6 +442,7 @@ SECTIONS {
   .text._ZN90_$LT$pawl_disk..chain_store..version..VersionReader$u20$as$u20$pawl_store..StoreReader$GT$*
   .text._ZN91_$LT$pawl_disk..guard_store..SqliteGuardStore$u20$as$u20$pawl_signer..guard..GuardStore$GT$*
   .text._ZN9hashbrown*
+  .text._ZN9pawl_disk11chain_store11write_queue*
   .text._ZN9pawl_disk11chain_store3log*
   .text._ZN9pawl_disk11chain_store3row*
   .text._ZN9pawl_disk11chain_store3run10find_value*
@@ -567,9 +528,10 @@ SECTIONS {
   .text._ZN4core3ptr84drop_in_place$LT$$u5b$pawl_certificate..certificate..Certificate$u3b$$u20$1$u5d$$GT$*
   .text._ZN4core4hash*
   .text._ZN51_$LT$u32$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN5alloc4sync*
-  .text._ZN62_$LT$smallvec..SmallVec$LT$A$GT$$u20$as$u20$std..io..Write$GT$*
   .text._ZN63_$LT$A$u20$as$u20$core..slice..cmp..SlicePartialEq$LT$B$GT$$GT$*
+  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN77_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN77_$LT$pawl_certificate..bytes..Hash$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
@@ -578,7 +540,6 @@ SECTIONS {
   .text._ZN87_$LT$pawl_certificate..signer_set..SignerSet$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN88_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN8indexmap*
-  .text._ZN8smallvec*
   .text._ZN90_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text.unlikely._ZN5alloc*
 )
@@ -614,6 +575,8 @@ SECTIONS {
   .text._RNvXsZ_Nt*5alloc6stringNtB5_6StringNtNt*4core3fmt5Write10write_char*
   .text._RNvXsZ_Nt*5alloc6stringNtB5_6StringNtNt*4core3fmt5Write9write_str*
   .text._RNvXsw_NtNtNt*3std2os2fd5ownedNtNtNtBb_2io5stdio6StderrNtB5_4AsFd5as_fd*
+  .text._ZN105_$LT$tokio..task..coop..unconstrained..Unconstrained$LT$F$GT$$u20$as$u20$core..future..future..Future$GT$*
+  .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN109_$LT$alloc..collections..vec_deque..iter..Iter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN10serde_core2de5impls*
   .text._ZN10serde_core2de9MapAccess10next_value17h*
@@ -625,9 +588,11 @@ SECTIONS {
   .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$8on_event*
   .text._ZN134_$LT$hyper..proto..h1..dispatch..Server$LT$S$C$hyper..body..incoming..Incoming$GT$$u20$as$u20$hyper..proto..h1..dispatch..Dispatch$GT$*
+  .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN16pawl_certificate10checkpoint*
   .text._ZN16pawl_certificate11certificate*
   .text._ZN16pawl_certificate7receipt*
+  .text._ZN16pawl_certificate7version*
   .text._ZN171_$LT$$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$..collect_str..Adapter$LT$W$C$F$GT$$u20$as$u20$core..fmt..Write$GT$*
   .text._ZN18tracing_subscriber*
   .text._ZN3std3sys9backtrace28__rust_begin_short_backtrace17h*
@@ -649,6 +614,9 @@ SECTIONS {
   .text._ZN4core3ptr200drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_certificate..certificate..Certificate$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr218drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr241drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_node..job_pool..JobPool..start_next_job..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
+  .text._ZN4core3ptr243drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr249drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$GT$$GT$*
+  .text._ZN4core3ptr272drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr289drop_in_place$LT$pawl_rpc..transport..caller..Caller..wait_for_result$LT$core..result..Result$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$C$pawl_api..error..RpcError$GT$$C$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr310drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$std..collections..hash..map..HashMap$LT$core..any..TypeId$C$alloc..boxed..Box$LT$dyn$u20$http..extensions..AnyClone$u2b$core..marker..Sync$u2b$core..marker..Send$GT$$C$core..hash..BuildHasherDefault$LT$http..extensions..IdHasher$GT$$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr331drop_in_place$LT$pawl_rpc..transport..caller..Caller..wait_for_result$LT$core..result..Result$LT$pawl_status..Status$C$pawl_api..error..RpcError$GT$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
@@ -656,6 +624,7 @@ SECTIONS {
   .text._ZN4core3ptr35drop_in_place$LT$http..uri..Uri$GT$*
   .text._ZN4core3ptr40drop_in_place$LT$pawl_status..Status$GT$*
   .text._ZN4core3ptr41drop_in_place$LT$http..request..Parts$GT$*
+  .text._ZN4core3ptr46drop_in_place$LT$pawl_gadget..event..Event$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$http..header..map..HeaderMap$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_api..feed..CheckpointPage$GT$*
   .text._ZN4core3ptr523drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetCheckpoints$C$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetCheckpoints$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
@@ -665,16 +634,19 @@ SECTIONS {
   .text._ZN4core3ptr537drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr547drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetConflict$C$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$C$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetConflict$C$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..history..get_conflict$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$hyper..proto..h1..encode..Encoder$GT$*
+  .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_rpc..transport..budget..Reservation$GT$*
   .text._ZN4core3ptr645drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..run_query$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr659drop_in_place$LT$tokio..runtime..task..core..Stage$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
+  .text._ZN4core3ptr661drop_in_place$LT$$LP$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$C$$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$u20$as$u20$pawl_node..hosted_chain..HostedChain$GT$..wait_for_driver_event..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_node..event_loop..wait_for_requests$LT$pawl_engine..engine..Engine$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_node..bootstrap..BootstrapResolver..wait_for_addresses..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$RP$$GT$*
   .text._ZN4core3ptr707drop_in_place$LT$pawl_rpc..transport..caller..Caller..run_job$LT$core..result..Result$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr709drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$core..option..Option$LT$tokio..runtime..Timer$GT$$GT$*
   .text._ZN4core3ptr713drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
   .text._ZN4core3ptr72drop_in_place$LT$$u5b$pawl_rpc..transport..dispatch..ParsedCall$u5d$$GT$*
   .text._ZN4core3ptr784drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetCertificate$C$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetCertificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
+  .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
   .text._ZN4core3ptr81drop_in_place$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$*
   .text._ZN4core3ptr81drop_in_place$LT$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr84drop_in_place$LT$http..header..map..Cold$LT$http..header..value..HeaderValue$GT$$GT$*
@@ -683,14 +655,29 @@ SECTIONS {
   .text._ZN4core3ptr91drop_in_place$LT$pawl_rpc..transport..http..handle_request..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr96drop_in_place$LT$$u5b$http..header..map..Bucket$LT$http..header..value..HeaderValue$GT$$u5d$$GT$*
   .text._ZN4core3ptr97drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$pawl_rpc..transport..scheduler..Permit$GT$$GT$*
+  .text._ZN4core3ptr99drop_in_place$LT$pawl_rpc..read_queue..ReadQueue..wait_until_ready..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4http*
   .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$*
+  .text._ZN51_$LT$u32$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN51_$LT$u64$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN52_$LT$bool$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN58_$LT$pawl_status..Status$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN5alloc4sync*
+  .text._ZN5borsh*
   .text._ZN5bytes*
-  .text._ZN5hyper5proto*
+  .text._ZN5hyper5proto2h12io*
+  .text._ZN5hyper5proto2h14conn21Conn$LT$I$C$B$C$T$GT$10write_head*
+  .text._ZN5hyper5proto2h14conn21Conn$LT$I$C$B$C$T$GT$12maybe_notify*
+  .text._ZN5hyper5proto2h14conn21Conn$LT$I$C$B$C$T$GT$14poll_read_body17h*
+  .text._ZN5hyper5proto2h14conn5State*
+  .text._ZN5hyper5proto2h16encode*
+  .text._ZN5hyper5proto2h18dispatch*
+  .text._ZN5tokio3net*
+  .text._ZN5tokio4sync4mpsc*
   .text._ZN5tokio4sync5watch*
+  .text._ZN5tokio4task*
   .text._ZN5tokio4util*
+  .text._ZN5tokio7runtime2io*
   .text._ZN5tokio7runtime4task3raw15try_read_output17h*
   .text._ZN5tokio7runtime4task3raw17drop_abort_handle17h*
   .text._ZN5tokio7runtime4task3raw21drop_join_handle_slow17h*
@@ -699,29 +686,67 @@ SECTIONS {
   .text._ZN5tokio7runtime4task3raw8schedule*
   .text._ZN5tokio7runtime4task4core17Core$LT$T$C$S$GT$9set_stage17h*
   .text._ZN5tokio7runtime4task7harness20Harness$LT$T$C$S$GT$8complete17h*
+  .text._ZN71_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN72_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN72_$LT$pawl_signer..vote..Quorum$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN73_$LT$pawl_signer..vote..Quorum$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN74_$LT$alloc..boxed..Box$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN75_$LT$pawl_signer..vote..Statement$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN76_$LT$pawl_certificate..bytes..Hash$u20$as$u20$serde_core..ser..Serialize$GT$*
+  .text._ZN76_$LT$pawl_signer..vote..Statement$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN76_$LT$tracing_subscriber..fmt..format..Writer$u20$as$u20$core..fmt..Write$GT$*
+  .text._ZN77_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN77_$LT$pawl_certificate..bytes..Hash$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN78_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN78_$LT$pawl_signer..key..BlsSecretKey$u20$as$u20$pawl_signer..key..SecretKey$GT$*
+  .text._ZN79_$LT$pawl_certificate..header..Header$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN79_$LT$pawl_peers..message..LinkMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN79_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN80_$LT$pawl_certificate..header..Header$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN80_$LT$pawl_peers..message..LinkMessage$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN80_$LT$serde_json..de..MapAccess$LT$R$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
+  .text._ZN81_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN81_$LT$pawl_agreement..message..SignVote$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN82_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN82_$LT$pawl_certificate..bytes..Signature$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN84_$LT$pawl_agreement..message..VoterMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN85_$LT$hyper..proto..h1..io..WriteBuf$LT$B$GT$$u20$as$u20$bytes..buf..buf_impl..Buf$GT$*
+  .text._ZN85_$LT$pawl_engine..engine..Engine$u20$as$u20$pawl_rpc..served_engine..ServedEngine$GT$*
+  .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN87_$LT$pawl_certificate..signer_set..SignerSet$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN88_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN89_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN8pawl_rpc10read_queue*
+  .text._ZN8pawl_rpc10submission*
   .text._ZN8pawl_rpc13engine_handle*
   .text._ZN8pawl_rpc9transport4http*
-  .text._ZN8pawl_rpc9transport6caller6Caller17serialize_message*
+  .text._ZN8pawl_rpc9transport6caller6Caller17serialize_message28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport7message16parse_parameters17h*
   .text._ZN8pawl_rpc9transport8dispatch*
+  .text._ZN8pawl_rpc9transport8listener*
   .text._ZN8pawl_rpc9transport8registry8Registry10add_method28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport8registry8Registry10add_method28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport9scheduler*
+  .text._ZN90_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN91_$LT$hyper..proto..h1..encode..EncodedBuf$LT$B$GT$$u20$as$u20$bytes..buf..buf_impl..Buf$GT$*
   .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$3end*
   .text._ZN96_$LT$tokio..runtime..task..join..JoinHandle$LT$T$GT$$u20$as$u20$core..future..future..Future$GT$*
   .text._ZN97_$LT$serde_path_to_error..de..TrackedSeed$LT$X$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$11deserialize17h*
+  .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$11finish_turn17h*
+  .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$13convert_event*
+  .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$14serve_requests*
+  .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$15wait_for_wakeup28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$19update_remote_guard*
+  .text._ZN9pawl_node10event_loop20wait_for_guard_reply*
+  .text._ZN9pawl_node11heap_policy*
   .text._ZN9pawl_node11line_writer*
   .text._ZN9pawl_node5timer*
   .text._ZN9pawl_node7logging*
   .text._ZN9pawl_node7metrics7Metrics12record_event*
   .text._ZN9pawl_node7suspend*
   .text._ZN9pawl_node8job_pool*
+  .text._ZN9pawl_node9bootstrap17BootstrapResolver18wait_for_addresses*
   .text.unlikely._ZN5alloc*
 )
 *.pawl_observer.*(
@@ -872,72 +897,34 @@ SECTIONS {
 )
 *.pawl_testnet.*(
   .text._RNvXs_NtNt*4core3str7patternNtB4_12CharSearcherNtB4_8Searcher10next_match*
-  .text._ZN105_$LT$tokio..task..coop..unconstrained..Unconstrained$LT$F$GT$$u20$as$u20$core..future..future..Future$GT$*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
   .text._ZN10serde_json3ser*
   .text._ZN12pawl_testnet4node6shaper*
-  .text._ZN12pawl_testnet4node7wrapper*
+  .text._ZN12pawl_testnet4node7wrapper12ScenarioNode12drain_shaper*
+  .text._ZN12pawl_testnet4node7wrapper12ScenarioNode13deliver_input*
+  .text._ZN12pawl_testnet4node7wrapper12ScenarioNode14find_next_tick*
+  .text._ZN12pawl_testnet4node7wrapper12ScenarioNode15collect_outputs*
+  .text._ZN12pawl_testnet4node7wrapper13measure_frame*
   .text._ZN12pawl_testnet4node8observer*
   .text._ZN12pawl_testnet8recorder*
-  .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
-  .text._ZN16pawl_certificate7version*
   .text._ZN171_$LT$$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$..collect_str..Adapter$LT$W$C$F$GT$$u20$as$u20$core..fmt..Write$GT$*
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$*
   .text._ZN4core3fmt*
-  .text._ZN4core3ptr243drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr249drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$GT$$GT$*
-  .text._ZN4core3ptr272drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr40drop_in_place$LT$pawl_status..Status$GT$*
-  .text._ZN4core3ptr46drop_in_place$LT$pawl_gadget..event..Event$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_history..event..Event$GT$*
-  .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
-  .text._ZN4core3ptr661drop_in_place$LT$$LP$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$C$$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$u20$as$u20$pawl_node..hosted_chain..HostedChain$GT$..wait_for_driver_event..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_node..event_loop..wait_for_requests$LT$pawl_engine..engine..Engine$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_node..bootstrap..BootstrapResolver..wait_for_addresses..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$RP$$GT$*
-  .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
-  .text._ZN4core3ptr99drop_in_place$LT$pawl_rpc..read_queue..ReadQueue..wait_until_ready..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..interface..Input$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core4hash*
-  .text._ZN51_$LT$u32$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN51_$LT$u64$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN52_$LT$bool$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
-  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
-  .text._ZN5tokio4sync*
-  .text._ZN5tokio4task*
-  .text._ZN5tokio7runtime2io*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right*
   .text._ZN70_$LT$pawl_history..event..Id$u20$as$u20$serde_core..ser..Serialize$GT$*
   .text._ZN71_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$*
-  .text._ZN72_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN72_$LT$pawl_signer..vote..Quorum$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN73_$LT$pawl_signer..vote..Quorum$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN74_$LT$alloc..boxed..Box$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN75_$LT$pawl_signer..vote..Statement$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN76_$LT$pawl_signer..vote..Statement$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN77_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN77_$LT$pawl_certificate..bytes..Hash$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN77_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$borsh..de..EnumExt$GT$*
-  .text._ZN78_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN79_$LT$pawl_certificate..header..Header$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN79_$LT$pawl_engine..engine..Engine$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
   .text._ZN79_$LT$pawl_peers..message..LinkMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN79_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN80_$LT$pawl_certificate..header..Header$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN81_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN81_$LT$pawl_agreement..message..SignVote$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN82_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN82_$LT$pawl_certificate..bytes..Signature$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN83_$LT$pawl_chain..transaction..Transaction$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN84_$LT$pawl_agreement..message..VoterMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN85_$LT$pawl_engine..engine..Engine$u20$as$u20$pawl_rpc..served_engine..ServedEngine$GT$*
-  .text._ZN85_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN87_$LT$pawl_certificate..signer_set..SignerSet$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN88_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$*
-  .text._ZN89_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN8pawl_rpc*
-  .text._ZN90_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN93_$LT$pawl_testnet..node..wrapper..ScenarioNode$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
-  .text._ZN9pawl_node10event_loop*
   .text.unlikely._ZN5alloc*
 )
 *.prometheus_client.*(
@@ -974,7 +961,6 @@ SECTIONS {
   .text._ZN6rustls4msgs8deframer*
   .text._ZN6rustls6vecbuf*
   .text._ZN77_$LT$rustls..enums..ProtocolVersion$u20$as$u20$rustls..msgs..codec..Codec$GT$*
-  .text.unlikely._ZN5alloc*
 )
 *.serde_json.*(
   .text._ZN10serde_json2de*
@@ -1019,6 +1005,7 @@ SECTIONS {
   .text.unlikely._RNvMs4_Nt*5alloc7raw_vecNtB5_11RawVecInner11finish_grow*3std*
 )
 *.tokio.*(
+  .text._R*
   .text._ZN4core3ptr129drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$alloc..sync..Arc$LT$tokio..runtime..io..scheduled_io..ScheduledIo$GT$$GT$$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$core..option..Option$LT$tokio..runtime..Timer$GT$$GT$*
   .text._ZN5alloc*
@@ -1092,37 +1079,7 @@ SECTIONS {
   .text*
 )
 *-server.o(
-  .text.POINTonE1_Deserialize_Z*
-  .text.POINTonE1_Uncompress_Z*
-  .text.POINTonE1_add*
-  .text.POINTonE1_dadd*
-  .text.POINTonE1_double*
-  .text.POINTonE1_gather_booth_w5*
-  .text.POINTonE1_in_G1*
-  .text.POINTonE1_is_equal*
-  .text.POINTonE1_mult_glv*
-  .text.POINTonE1_mult_w5*
-  .text.POINTonE1_precompute_w5*
-  .text.POINTonE1_sign*
-  .text.POINTonE1_times_minus_z*
-  .text.POINTonE1s_mult_w5.constprop.0*
-  .text.POINTonE2_mult_w5*
-  .text.blst_bendian_from_scalar*
-  .text.blst_final_exp*
-  .text.blst_fp12_is_equal*
-  .text.blst_fp12_mul*
-  .text.blst_fp12_one*
-  .text.blst_miller_loop_n*
-  .text.blst_p1_affine_compress*
-  .text.blst_p1_affine_in_g1*
-  .text.blst_p1_affine_is_inf*
-  .text.blst_p1_deserialize*
-  .text.blst_p2_affine_is_equal*
-  .text.blst_pairing_chk_n_mul_n_aggr_pk_in_g1*
-  .text.blst_scalar_from_bendian*
-  .text.blst_sk_check*
-  .text.blst_sk_to_pk2_in_g1*
-  .text.startup.__blst_cpuid*
+  .text*
 )
 *-sqlite3.o(
   .text.allocateBtreePage*
@@ -1505,9 +1462,14 @@ SECTIONS {
   .text._RNvNtNt*4core3num7flt2dec17digits_to_dec_str*
   .text._RNvNtNtNt*4core3num7dec2flt5parse12parse_number*
   .text._RNvNtNtNtNt*4core3num7flt2dec8strategy5grisu19format_shortest_opt*
+  .text._RNvXNtNtNt*4core3fmt3num3imphNtB6_7Display3fmt*
+  .text._RNvXs1i_Nt*4core3fmtRNtNtNtB8_3net7ip_addr8Ipv4AddrNtB6_7Display3fmtB8_*
   .text._RNvXs2_NtNt*4core3num7dec2fltdNtNtNtB9_3str6traits7FromStr8from_str*
+  .text._RNvXs3_NtNtNt*4core3fmt3num3imptNtB9_7Display3fmt*
   .text._RNvXs4_NtNt*4core3net11socket_addrNtB5_10SocketAddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs6_NtNt*4core3fmt5floatdNtB7_5Debug3fmt*
+  .text._RNvXs6_NtNt*4core3net11socket_addrNtB5_12SocketAddrV4NtNtB9_3fmt7Display3fmt*
+  .text._RNvXs6_NtNt*4core3net7ip_addrNtB5_8Ipv4AddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs8_NtNtNt*4core3fmt3num3impmNtB9_7Display3fmt*
   .text._RNvXs9_NtNtNt*4core3fmt3num3implNtB9_7Display3fmt*
   .text._RNvXsh_Nt*4core3fmteNtB5_5Debug3fmt*
@@ -1543,8 +1505,7 @@ SECTIONS {
   .text.unlikely._ZN*
 )
 *.parking_lot.*(
-  .text._ZN*
-  .text.unlikely._ZN*
+  .text*
 )
 *.parking_lot_core.*(
   .text*
@@ -1605,29 +1566,31 @@ SECTIONS {
 *.pawl_adversary.*(
   .text._R*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN14pawl_adversary*
-  .text._ZN4core3ptr53drop_in_place$LT$pawl_dag_sync..message..Response$GT$*
+  .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_adversary..miner..censor..Censor$GT$*
-  .text._ZN4core3ptr58drop_in_place$LT$pawl_gadget..message..CertificatePage$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_adversary..miner..payload..Payload$GT$*
   .text._ZN4core3ptr69drop_in_place$LT$pawl_adversary..miner..private_fork..PrivateFork$GT$*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
+  .text._ZN4core3ptr84drop_in_place$LT$alloc..vec..Vec$LT$pawl_certificate..checkpoint..Checkpoint$GT$$GT$*
   .text._ZN4core3ptr89drop_in_place$LT$alloc..vec..drain..Drain$LT$pawl_chain..transaction..Transaction$GT$$GT$*
   .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core3ptr93drop_in_place$LT$pawl_gadget..interface..Output$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core3ptr96drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..transaction..Transaction$GT$$GT$*
   .text._ZN4core4hash*
+  .text._ZN4core4iter*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
   .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN72_$LT$pawl_agreement..message..Proposal$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN77_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
-  .text._ZN87_$LT$T$u20$as$u20$alloc..slice..$LT$impl$u20$$u5b$T$u5d$$GT$..to_vec_in..ConvertVec$GT$*
   .text._ZN89_$LT$pawl_adversary..miner..MaliciousMiner$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
   .text._ZN91_$LT$pawl_adversary..signer..MaliciousSigner$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
   .text._ZN98_$LT$pawl_adversary..miner..private_fork..PrivateFork$u20$as$u20$pawl_adversary..miner..Attack$GT$*
@@ -1646,10 +1609,11 @@ SECTIONS {
   .text._ZN4core3ptr60drop_in_place$LT$pawl_agreement..instance..claims..Claim$GT$*
   .text._ZN4core3ptr67drop_in_place$LT$pawl_agreement..instance..restore..Restoration$GT$*
   .text._ZN4core3ptr77drop_in_place$LT$alloc..vec..Vec$LT$pawl_agreement..message..SignVote$GT$$GT$*
+  .text._ZN4core5slice4sort6shared*
   .text._ZN4core5slice4sort8unstable7ipnsort*
   .text._ZN4core5slice4sort8unstable9quicksort9quicksort17h*
   .text._ZN5alloc11collections9vec_deque*
-  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN74_$LT$pawl_agreement..requests..Purpose$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN77_$LT$pawl_agreement..interface..Misbehavior$u20$as$u20$core..fmt..Display$GT$*
   .text._ZN80_$LT$pawl_agreement..instance..claims..Claim$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN81_$LT$pawl_agreement..instance..caster..VoteId$u20$as$u20$core..cmp..PartialEq$GT$*
@@ -1657,7 +1621,6 @@ SECTIONS {
 *.pawl_certificate.*(
   .text._ZN16pawl_certificate10parameters10Parameters*
   .text._ZN16pawl_certificate15parameter_check*
-  .text._ZN16pawl_certificate3bls*
   .text._ZN16pawl_certificate5stake*
   .text._ZN3std*
   .text._ZN4core3ops*
@@ -1670,26 +1633,24 @@ SECTIONS {
   .text._ZN85_$LT$pawl_certificate..bls..Bls$u20$as$u20$pawl_certificate..bls..SignatureScheme$GT$*
 )
 *.pawl_chain.*(
-  .text._ZN100_$LT$pawl_chain..ledger..latest..location_index..LocationIndex$u20$as$u20$core..default..Default$GT$*
   .text._ZN100_$LT$pawl_chain..mempool..selection..SenderState$u20$as$u20$pawl_chain..ledger..execution..State$GT$*
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN10pawl_chain6ledger12final_reader11FinalReader11list_stakes*
   .text._ZN10pawl_chain6ledger6Ledger*
   .text._ZN10pawl_chain6ledger6latest*
+  .text._ZN10pawl_chain6ledger9candidate*
   .text._ZN10pawl_chain7genesis*
-  .text._ZN10pawl_chain7mempool15recipient_index*
-  .text._ZN10pawl_chain7mempool9exclusion*
   .text._ZN10pawl_store*
   .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN16pawl_certificate*
   .text._ZN335_$LT$curve25519_dalek..backend..vector..scalar_mul..pippenger..spec_avx512ifma_avx512vl..Pippenger$u20$as$u20$$LT$curve25519_dalek..backend..vector..scalar_mul..pippenger..spec_avx512ifma_avx512vl..Pippenger$u20$as$u20$curve25519_dalek..traits..VartimeMultiscalarMul$GT$..optional_multiscalar_mul..__Impl_optional_multiscalar_mul__$GT$*
+  .text._ZN3std*
   .text._ZN40_$LT$dyn$u20$pawl_store..StoreReader$GT$*
+  .text._ZN4core3ops*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
-  .text._ZN4core3ptr142drop_in_place$LT$alloc..vec..Vec$LT$alloc..vec..Vec$LT$$LP$pawl_chain..transaction..TransactionBody$C$$u5b$u8$u3b$$u20$64$u5d$$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_chain..ledger..candidate..Candidate$GT$*
   .text._ZN4core3ptr64drop_in_place$LT$pawl_certificate..stake..DoubleSignEvidence$GT$*
-  .text._ZN4core5slice4sort6shared5pivot*
-  .text._ZN4core5slice4sort6shared9smallsort*
+  .text._ZN4core5slice4sort6shared*
   .text._ZN4core5slice4sort8unstable7ipnsort*
   .text._ZN4core5slice4sort8unstable9quicksort9quicksort17h*
   .text._ZN51_$LT$u32$u20$as$u20$borsh..de..BorshDeserialize$GT$*
@@ -1700,6 +1661,7 @@ SECTIONS {
   .text._ZN72_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN74_$LT$pawl_finality..stake..Stake$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN75_$LT$pawl_finality..stake..Stake$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN77_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN77_$LT$pawl_certificate..bytes..Hash$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN77_$LT$pawl_chain..dag..record..Link$u20$as$u20$borsh..de..BorshDeserialize$GT$*
@@ -1710,7 +1672,6 @@ SECTIONS {
   .text._ZN82_$LT$pawl_certificate..bytes..Signature$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN85_$LT$pawl_certificate..defense..DefenseParameters$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN87_$LT$pawl_chain..dag..recent_bodies..RecentBodies$u20$as$u20$core..default..Default$GT$*
   .text._ZN88_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN96_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
 )
@@ -1727,11 +1688,9 @@ SECTIONS {
   .text._ZN11pawl_gadget*
   .text._ZN4core3ptr102drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_certificate..certificate..Certificate$GT$$GT$*
   .text._ZN4core3ptr140drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_certificate..header..Header$RP$$GT$$GT$*
-  .text._ZN4core3ptr187drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$core..option..Option$LT$$LP$core..num..nonzero..NonZero$LT$u32$GT$$C$pawl_chain..transaction_map..Entry$LT$$LP$$RP$$GT$$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_dag_sync..message..Request$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_dag_sync..message..Response$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_dag_sync..block_sync..download..Stage$GT$*
-  .text._ZN4core3ptr69drop_in_place$LT$alloc..vec..Vec$LT$alloc..vec..Vec$LT$u8$GT$$GT$$GT$*
   .text._ZN4core3ptr90drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..verifier..BodyPart$GT$$GT$*
   .text._ZN4core3ptr94drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..vec..Vec$LT$u64$GT$$GT$$GT$*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -1752,6 +1711,7 @@ SECTIONS {
   .text._ZN4core3ptr109drop_in_place$LT$alloc..vec..drain..Drain$LT$alloc..sync..Arc$LT$pawl_disk..chain_store..run..Run$GT$$GT$$GT$*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$std..thread..join_handle..JoinHandle$LT$$LP$$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr129drop_in_place$LT$lock_api..mutex..Mutex$LT$parking_lot..raw_mutex..RawMutex$C$pawl_disk..chain_store..compaction..Catalog$GT$$GT$*
+  .text._ZN4core3ptr133drop_in_place$LT$lock_api..mutex..Mutex$LT$parking_lot..raw_mutex..RawMutex$C$pawl_disk..chain_store..write_queue..QueueState$GT$$GT$*
   .text._ZN4core3ptr194drop_in_place$LT$alloc..vec..Vec$LT$lock_api..mutex..Mutex$LT$parking_lot..raw_mutex..RawMutex$C$alloc..collections..btree..set..BTreeSet$LT$alloc..boxed..Box$LT$$u5b$u8$u5d$$GT$$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr216drop_in_place$LT$alloc..collections..btree..dedup_sorted_iter..DedupSortedIter$LT$u8$C$pawl_disk..chain_store..run..Tree$C$alloc..vec..into_iter..IntoIter$LT$$LP$u8$C$pawl_disk..chain_store..run..Tree$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr356drop_in_place$LT$quick_cache..linked_slab..LinkedSlab$LT$quick_cache..shard..Entry$LT$$LP$u64$C$u64$RP$$C$alloc..sync..Arc$LT$pawl_disk..chain_store..block..Block$GT$$C$core..num..nonzero..NonZero$LT$u64$GT$$C$alloc..sync..Arc$LT$quick_cache..sync_placeholder..Placeholder$LT$alloc..sync..Arc$LT$pawl_disk..chain_store..block..Block$GT$$GT$$GT$$GT$$GT$$GT$*
@@ -1770,6 +1730,7 @@ SECTIONS {
   .text._ZN4core3ptr63drop_in_place$LT$pawl_disk..chain_store..manifest..Manifest$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_disk..chain_store..version..SharedState$GT$*
   .text._ZN4core3ptr68drop_in_place$LT$pawl_disk..chain_store..run_writer..TreeBuilder$GT$*
+  .text._ZN4core3ptr69drop_in_place$LT$pawl_disk..chain_store..write_queue..QueuedBatch$GT$*
   .text._ZN4core3ptr73drop_in_place$LT$std..thread..join_handle..JoinHandle$LT$$LP$$RP$$GT$$GT$*
   .text._ZN4core3ptr88drop_in_place$LT$alloc..vec..Vec$LT$pawl_disk..chain_store..memtable..TableIndex$GT$$GT$*
   .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$$LP$rusqlite..Connection$C$std..fs..File$RP$$GT$$GT$*
@@ -1777,6 +1738,8 @@ SECTIONS {
   .text._ZN4core4iter*
   .text._ZN4core5slice29_$LT$impl$u20$$u5b$T$u5d$$GT$*
   .text._ZN4core5slice4sort6shared*
+  .text._ZN4core5slice4sort6stable14driftsort_main*
+  .text._ZN4core5slice4sort6stable5drift4sort17h*
   .text._ZN4core5slice4sort8unstable*
   .text._ZN4rand*
   .text._ZN5alloc11collections5btree3fix*
@@ -1840,7 +1803,6 @@ SECTIONS {
   .text._ZN13pawl_finality17certificate_chain*
   .text._ZN13pawl_finality5stake*
   .text._ZN13pawl_finality8election*
-  .text._ZN13pawl_finality9inclusion6window*
   .text._ZN13pawl_finality9sortition*
   .text._ZN4core3ptr109drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$u64$GT$$GT$*
   .text._ZN4core3ptr207drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$hashbrown..alloc..inner..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
@@ -1851,7 +1813,6 @@ SECTIONS {
   .text._ZN4core5slice4sort8unstable7ipnsort*
   .text._ZN4core5slice4sort8unstable9quicksort9quicksort17h*
   .text._ZN51_$LT$u64$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN5borsh*
   .text._ZN72_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN83_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$core..clone..Clone$GT$*
@@ -1877,10 +1838,8 @@ SECTIONS {
   .text._ZN5alloc11collections9vec_deque*
   .text._ZN5alloc4sync*
   .text._ZN5borsh*
-  .text._ZN62_$LT$smallvec..SmallVec$LT$A$GT$$u20$as$u20$std..io..Write$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN83_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$core..clone..Clone$GT$*
-  .text._ZN8smallvec*
   .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN95_$LT$pawl_gadget..snapshot..archive..ArchivedSnapshot$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN96_$LT$pawl_gadget..snapshot..archive..ArchivedSnapshot$u20$as$u20$borsh..de..BorshDeserialize$GT$*
@@ -1922,6 +1881,7 @@ SECTIONS {
   .text._R*
   .text._ZN101_$LT$serde_json..iter..LineColIterator$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$*
+  .text._ZN10pawl_peers5frame*
   .text._ZN10serde_core2de9MapAccess*
   .text._ZN10serde_json2de12ParserNumber*
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$11parse_ident*
@@ -1931,11 +1891,14 @@ SECTIONS {
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$7end_seq*
   .text._ZN10serde_json4read*
   .text._ZN10tokio_util4sync18cancellation_token17CancellationToken19run_until_cancelled28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN10tokio_util4sync18cancellation_token17CancellationToken25run_until_cancelled_owned*
   .text._ZN110_$LT$pawl_node..bootstrap..BootstrapAddress$u20$as$u20$core..convert..TryFrom$LT$alloc..string..String$GT$$GT$*
   .text._ZN11pawl_status*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$12downcast_raw*
+  .text._ZN126_$LT$core..option..Option$LT$pawl_certificate..parameters..Parameters$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN12tracing_core*
   .text._ZN16pawl_certificate10parameters*
+  .text._ZN16pawl_certificate3bls*
   .text._ZN16pawl_certificate9committee*
   .text._ZN178_$LT$pawl_node..keystore.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_node..keystore..Kdf$GT$..deserialize..__Seed$u20$as$u20$serde_core..de..DeserializeSeed$GT$*
   .text._ZN17prometheus_client*
@@ -1944,6 +1907,7 @@ SECTIONS {
   .text._ZN203_$LT$pawl_certificate..parameters.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_certificate..parameters..Parameters$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN204_$LT$pawl_certificate..defense.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_certificate..defense..DefenseParameters$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN21unicode_normalization*
+  .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$*
   .text._ZN3aes8backends11x86_vaes512*
   .text._ZN3aes8backends7x86_aes*
   .text._ZN3std2io19default_read_to_end*
@@ -1951,80 +1915,146 @@ SECTIONS {
   .text._ZN3std3sys*
   .text._ZN3std4sync*
   .text._ZN4core3ops*
+  .text._ZN4core3ptr101drop_in_place$LT$core..result..Result$LT$alloc..vec..Vec$LT$u8$GT$$C$serde_json..error..Error$GT$$GT$*
+  .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_network..network..NetworkEvent$GT$$GT$*
+  .text._ZN4core3ptr108drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$tokio..runtime..task..abort..AbortHandle$GT$$GT$*
+  .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$*
+  .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..server..server_conn..ServerConnectionData$GT$$GT$*
+  .text._ZN4core3ptr111drop_in_place$LT$alloc..boxed..Box$LT$tokio_rustls..TlsStream$LT$tokio..net..tcp..stream..TcpStream$GT$$GT$$GT$*
+  .text._ZN4core3ptr116drop_in_place$LT$tokio..task..join_set..JoinSet$LT$alloc..vec..Vec$LT$core..net..socket_addr..SocketAddr$GT$$GT$$GT$*
   .text._ZN4core3ptr119drop_in_place$LT$hyper..common..buf..BufList$LT$hyper..proto..h1..encode..EncodedBuf$LT$bytes..bytes..Bytes$GT$$GT$$GT$*
   .text._ZN4core3ptr1213drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetStatus$C$pawl_status..Status$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetStatus$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr121drop_in_place$LT$core..option..Option$LT$core..pin..Pin$LT$alloc..boxed..Box$LT$tokio..time..sleep..Sleep$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr1229drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..FindDeposits$C$pawl_api..feed..DepositSearch$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..FindDeposits$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr123drop_in_place$LT$core..option..Option$LT$core..result..Result$LT$hyper..proto..Dispatched$C$hyper..error..Error$GT$$GT$$GT$*
-  .text._ZN4core3ptr1255drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_subscription$LT$pawl_api..methods..SubscribeDeposits$C$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$pawl_rpc..feed..DepositScan$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$bool$RP$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_subscription$LT$pawl_api..methods..SubscribeDeposits$C$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$pawl_rpc..feed..DepositScan$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$bool$RP$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_deposits$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr125drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$$GT$*
+  .text._ZN4core3ptr127drop_in_place$LT$tokio..task..join_set..JoinSet$LT$$LP$pawl_node..job_pool..JobClass$C$pawl_gadget..job..Completion$RP$$GT$$GT$*
+  .text._ZN4core3ptr1338drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_subscription$LT$pawl_api..methods..SubscribeDeposits$C$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$pawl_rpc..feed..DepositScan$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$bool$RP$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_subscription$LT$pawl_api..methods..SubscribeDeposits$C$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$pawl_rpc..feed..DepositScan$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$bool$RP$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1359drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_subscription$LT$pawl_api..methods..SubscribeCertificates$C$futures_util..stream..try_stream..try_flatten..TryFlatten$LT$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$u64$RP$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_subscription$LT$pawl_api..methods..SubscribeCertificates$C$futures_util..stream..try_stream..try_flatten..TryFlatten$LT$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$u64$RP$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_certificates$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr145drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$$LP$serde_core..private..content..Content$C$serde_core..private..content..Content$RP$$GT$$GT$*
+  .text._ZN4core3ptr148drop_in_place$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr156drop_in_place$LT$core..option..Option$LT$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr156drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$pawl_network..handshake..Handshake$GT$$GT$$GT$*
   .text._ZN4core3ptr157drop_in_place$LT$alloc..vec..Vec$LT$core..option..Option$LT$$LP$serde_core..private..content..Content$C$serde_core..private..content..Content$RP$$GT$$GT$$GT$*
-  .text._ZN4core3ptr197drop_in_place$LT$hyper..proto..h1..io..Buffered$LT$hyper_util..rt..tokio..TokioIo$LT$tokio..net..tcp..stream..TcpStream$GT$$C$hyper..proto..h1..encode..EncodedBuf$LT$bytes..bytes..Bytes$GT$$GT$$GT$*
+  .text._ZN4core3ptr164drop_in_place$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..scheduler..Permit$RP$$C$tokio..runtime..task..error..JoinError$GT$$GT$*
+  .text._ZN4core3ptr170drop_in_place$LT$pawl_node..startup..OpenedNode..start_rpc_server$LT$pawl_engine..engine..Engine$C$pawl_rpc..server..RpcServer..start$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr179drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$alloc..vec..Vec$LT$core..net..socket_addr..SocketAddr$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr184drop_in_place$LT$hyper..proto..h1..conn..Conn$LT$hyper_util..rt..tokio..TokioIo$LT$tokio..net..tcp..stream..TcpStream$GT$$C$bytes..bytes..Bytes$C$hyper..proto..h1..role..Server$GT$$GT$*
+  .text._ZN4core3ptr190drop_in_place$LT$pawl_node..startup..OpenedNode..open$LT$pawl_node..startup..start_builtin_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr190drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$$LP$pawl_node..job_pool..JobClass$C$pawl_gadget..job..Completion$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr203drop_in_place$LT$tokio..runtime..task..core..Cell$LT$pawl_rpc..transport..http..serve_http..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr205drop_in_place$LT$serde_json..de..Deserializer$LT$serde_json..read..IoRead$LT$std..io..buffered..bufreader..BufReader$LT$alloc..boxed..Box$LT$dyn$u20$std..io..Read$u2b$core..marker..Send$GT$$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr206drop_in_place$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr259drop_in_place$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr279drop_in_place$LT$tokio..task..coop..unconstrained..Unconstrained$LT$pawl_node..startup..run_event_loop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$C$pawl_node..startup..run_builtin_node..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
   .text._ZN4core3ptr286drop_in_place$LT$pawl_rpc..transport..listener..spawn_thread$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr321drop_in_place$LT$hyper..server..conn..http1..UpgradeableConnection$LT$hyper_util..rt..tokio..TokioIo$LT$tokio..net..tcp..stream..TcpStream$GT$$C$hyper..service..util..ServiceFn$LT$pawl_rpc..transport..http..serve_http..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$hyper..body..incoming..Incoming$GT$$GT$$GT$*
   .text._ZN4core3ptr328drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_api..feed..CheckpointPage$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr372drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr373drop_in_place$LT$pawl_rpc..transport..caller..Caller..run_job$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$pawl_rpc..transport..dispatch..ParsedCall$GT$$C$bool$RP$$C$pawl_rpc..transport..message..ProtocolError$GT$$C$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr375drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$pawl_rpc..transport..dispatch..ParsedCall$GT$$C$bool$RP$$C$pawl_rpc..transport..message..ProtocolError$GT$$C$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr378drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled_owned$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr399drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled$LT$pawl_rpc..transport..listener..spawn_thread$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr39drop_in_place$LT$rustls..quic..Quic$GT$*
+  .text._ZN4core3ptr44drop_in_place$LT$pawl_node..timer..Timer$GT$*
   .text._ZN4core3ptr459drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$serde_core..de..ignored_any..IgnoredAny$C$alloc..sync..Arc$LT$serde_json..raw..RawValue$GT$$C$core..future..ready..Ready$LT$core..result..Result$LT$alloc..sync..Arc$LT$serde_json..raw..RawValue$GT$$C$pawl_api..error..RpcError$GT$$GT$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr45drop_in_place$LT$serde_json..value..Value$GT$*
+  .text._ZN4core3ptr47drop_in_place$LT$pawl_certificate..bls..Bls$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_signer..guard..Signer$GT$*
+  .text._ZN4core3ptr494drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled_owned$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr497drop_in_place$LT$tokio..runtime..task..core..Stage$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$pawl_rpc..transport..dispatch..ParsedCall$GT$$C$bool$RP$$C$pawl_rpc..transport..message..ProtocolError$GT$$C$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
+  .text._ZN4core3ptr49drop_in_place$LT$pawl_chain..genesis..Genesis$GT$*
+  .text._ZN4core3ptr49drop_in_place$LT$pawl_node..config..RpcConfig$GT$*
+  .text._ZN4core3ptr49drop_in_place$LT$pawl_node..job_pool..JobPool$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$toml..value..MapDeserializer$GT$*
   .text._ZN4core3ptr504drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_api..feed..CheckpointPage$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
   .text._ZN4core3ptr50drop_in_place$LT$hyper..proto..h1..conn..State$GT$*
+  .text._ZN4core3ptr50drop_in_place$LT$pawl_node..config..NodeConfig$GT$*
+  .text._ZN4core3ptr50drop_in_place$LT$pawl_node..job_pool..JobQueue$GT$*
   .text._ZN4core3ptr50drop_in_place$LT$pawl_node..keystore..Keystore$GT$*
+  .text._ZN4core3ptr51drop_in_place$LT$pawl_network..network..Network$GT$*
+  .text._ZN4core3ptr51drop_in_place$LT$pawl_node..event_loop..Signals$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_signer..key..BlsSecretKey$GT$*
+  .text._ZN4core3ptr52drop_in_place$LT$$u5b$pawl_gadget..job..Job$u5d$$GT$*
+  .text._ZN4core3ptr52drop_in_place$LT$pawl_node..config..SignerConfig$GT$*
+  .text._ZN4core3ptr52drop_in_place$LT$pawl_rpc..read_queue..ReadQueue$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$rusqlite..cache..StatementCache$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..record..GuardRecord$GT$*
+  .text._ZN4core3ptr53drop_in_place$LT$tokio..runtime..builder..Builder$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$tokio..runtime..runtime..Runtime$GT$*
+  .text._ZN4core3ptr54drop_in_place$LT$pawl_disk..chain_store..DiskStore$GT$*
+  .text._ZN4core3ptr54drop_in_place$LT$rustls..common_state..CommonState$GT$*
   .text._ZN4core3ptr551drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$pawl_rpc..transport..dispatch..ParsedCall$GT$$C$bool$RP$$C$pawl_rpc..transport..message..ProtocolError$GT$$C$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
+  .text._ZN4core3ptr55drop_in_place$LT$pawl_signer..request..SignResponse$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$tokio..net..tcp..stream..TcpStream$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$tokio..runtime..scheduler..Context$GT$*
+  .text._ZN4core3ptr58drop_in_place$LT$pawl_gadget..message..CertificatePage$GT$*
+  .text._ZN4core3ptr58drop_in_place$LT$pawl_rpc..submission..SubmissionQueue$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$rusqlite..raw_statement..RawStatement$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$serde_core..private..content..Content$GT$*
+  .text._ZN4core3ptr59drop_in_place$LT$pawl_rpc..transport..config..RpcConfig$GT$*
+  .text._ZN4core3ptr60drop_in_place$LT$pawl_rpc..engine_handle..EngineChannels$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_disk..guard_store..SqliteGuardStore$GT$*
   .text._ZN4core3ptr64drop_in_place$LT$hyper..proto..h1..dispatch..SenderDropGuard$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$tokio..runtime..blocking..shutdown..Receiver$GT$*
   .text._ZN4core3ptr67drop_in_place$LT$tokio..runtime..io..registration..Registration$GT$*
   .text._ZN4core3ptr686drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetRecovery$C$pawl_api..feed..RecoveryInfo$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetRecovery$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr72drop_in_place$LT$tokio..runtime..context..runtime..EnterRuntimeGuard$GT$*
+  .text._ZN4core3ptr75drop_in_place$LT$tokio_util..sync..cancellation_token..guard..DropGuard$GT$*
   .text._ZN4core3ptr79drop_in_place$LT$core..option..Option$LT$tokio..runtime..driver..Driver$GT$$GT$*
   .text._ZN4core3ptr83drop_in_place$LT$core..option..Option$LT$pawl_signer..record..PreparedValue$GT$$GT$*
   .text._ZN4core3ptr87drop_in_place$LT$pawl_rpc..transport..http..serve_http..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr88drop_in_place$LT$pawl_node..startup..start_builtin_node..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr91drop_in_place$LT$core..cell..RefCell$LT$rusqlite..inner_connection..InnerConnection$GT$$GT$*
   .text._ZN4core3ptr93drop_in_place$LT$alloc..boxed..Box$LT$tokio..runtime..scheduler..current_thread..Core$GT$$GT$*
+  .text._ZN4core3ptr93drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..vec..Vec$LT$u8$GT$$GT$$GT$*
+  .text._ZN4core3ptr93drop_in_place$LT$tokio..task..join_set..JoinSet$LT$pawl_network..handshake..Handshake$GT$$GT$*
+  .text._ZN4core3ptr94drop_in_place$LT$core..option..Option$LT$pawl_node..remote_signer..client..RemoteGuard$GT$$GT$*
   .text._ZN4core3ptr94drop_in_place$LT$pawl_rpc..transport..listener..accept_stream..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr95drop_in_place$LT$std..collections..hash..map..HashMap$LT$u64$C$pawl_network..link..Link$GT$$GT$*
+  .text._ZN4core3ptr95drop_in_place$LT$tokio..sync..mpsc..bounded..Sender$LT$pawl_rpc..submission..Submission$GT$$GT$*
+  .text._ZN4core3ptr96drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_gadget..job..Completion$GT$$GT$*
+  .text._ZN4core3ptr96drop_in_place$LT$pawl_node..bootstrap..BootstrapResolver..start..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr99drop_in_place$LT$pawl_rpc..transport..listener..accept_connections..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core4iter*
+  .text._ZN4rand*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN59_$LT$$RF$mut$u20$A$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
   .text._ZN5serde*
-  .text._ZN5tokio3net*
-  .text._ZN5tokio7runtime2io*
+  .text._ZN5tokio7runtime4task3raw8shutdown17h*
   .text._ZN5tokio7runtime4task4list*
-  .text._ZN62_$LT$smallvec..SmallVec$LT$A$GT$$u20$as$u20$std..io..Write$GT$*
+  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN67_$LT$toml..value..Value$u20$as$u20$serde_core..de..Deserializer$GT$*
+  .text._ZN69_$LT$pawl_certificate..bls..Bls$u20$as$u20$core..default..Default$GT$*
   .text._ZN6digest*
   .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$*
+  .text._ZN72_$LT$pawl_engine..config..EngineConfig$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN76_$LT$serde_json..read..IoRead$LT$R$GT$$u20$as$u20$serde_json..read..Read$GT$*
   .text._ZN77_$LT$pawl_certificate..bytes..Hash$u20$as$u20$serde_core..de..Deserialize$GT$*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$*
   .text._ZN80_$LT$serde_json..de..SeqAccess$LT$R$GT$$u20$as$u20$serde_core..de..SeqAccess$GT$*
+  .text._ZN82_$LT$tokio..sync..mpsc..chan..Rx$LT$T$C$S$GT$$u20$as$u20$core..ops..drop..Drop$GT$*
+  .text._ZN84_$LT$pawl_gadget..message..CertificatePage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN85_$LT$pawl_gadget..message..CertificatePage$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN88_$LT$pawl_peers..address_record..AddressRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$*
   .text._ZN88_$LT$serde_path_to_error..de..CaptureKey$LT$X$GT$$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN89_$LT$serde_path_to_error..de..MapAccess$LT$X$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$*
+  .text._ZN8chacha20*
   .text._ZN8hashlink*
   .text._ZN8pawl_rpc7methods*
   .text._ZN8pawl_rpc9transport6caller6Caller9spawn_job28_$u7b$$u7b$closure$u7d$$u7d$17h*
-  .text._ZN8pawl_rpc9transport8listener*
-  .text._ZN8smallvec*
+  .text._ZN90_$LT$alloc..boxed..Box$LT$F$C$A$GT$$u20$as$u20$core..ops..function..FnOnce$LT$Args$GT$$GT$*
+  .text._ZN90_$LT$pawl_agreement..attestation..PivotTimeQuery$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN90_$LT$pawl_certificate..stake..DoubleSignEvidence$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN90_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeTuple$GT$*
+  .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN91_$LT$serde..private..de..FlatStructAccess$LT$E$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
+  .text._ZN92_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN95_$LT$pawl_peers..address_record..SignedAddressRecord$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN95_$LT$serde..private..ser..FlatMapSerializer$LT$M$GT$$u20$as$u20$serde_core..ser..Serializer$GT$*
   .text._ZN95_$LT$serde_path_to_error..de..Deserializer$LT$D$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_str*
   .text._ZN95_$LT$serde_path_to_error..de..Deserializer$LT$D$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_option*
@@ -2038,6 +2068,7 @@ SECTIONS {
   .text._ZN9pawl_node12signer_files15unlock_keystore*
   .text._ZN9pawl_node15genesis_summary*
   .text._ZN9pawl_node6config*
+  .text._ZN9pawl_node7startup*
   .text._ZN9pawl_node8keystore*
   .text._ZN9pawl_node8recovery9successor*
   .text._ZN9pawl_node9bootstrap17BootstrapResolver*
@@ -2052,14 +2083,11 @@ SECTIONS {
   .text._ZN4core3ops*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
   .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge17h*
   .text._ZN5alloc11collections5btree6search*
   .text._ZN5alloc11collections9vec_deque*
-  .text._ZN62_$LT$smallvec..SmallVec$LT$A$GT$$u20$as$u20$std..io..Write$GT$*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$*
-  .text._ZN8smallvec*
 )
 *.pawl_rpc.*(
   .text._R*
@@ -2147,16 +2175,13 @@ SECTIONS {
 *.pawl_testnet.*(
   .text._RNvMNt*4core4timeNtB2_8Duration13from_secs_f64*
   .text._RNvMs5_NtNt*3std2io5errorNtB5_5Error4kind*
-  .text._RNvXsZ_Nt*5alloc6stringNtB5_6StringNtNt*4core3fmt5Write9write_str*
   .text._ZN100_$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next*
   .text._ZN105_$LT$serde..private..ser..FlatMapSerializeStruct$LT$M$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
-  .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_str*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_string*
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN10pawl_peers5frame*
   .text._ZN10serde_core2de5impls61_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$f64$GT$*
   .text._ZN10serde_core2de5impls61_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$u32$GT$*
   .text._ZN10serde_core2de5impls61_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$u64$GT$*
@@ -2168,24 +2193,19 @@ SECTIONS {
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$13parse_integer*
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$7end_map*
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$7end_seq*
-  .text._ZN10tokio_util*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN126_$LT$core..option..Option$LT$pawl_certificate..parameters..Parameters$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN126_$LT$humantime_serde..Serde$LT$core..option..Option$LT$core..time..Duration$GT$$GT$$u20$as$u20$serde_core..de..Deserialize$GT$*
   .text._ZN12pawl_testnet11measurement7counter*
-  .text._ZN12pawl_testnet4node11participant*
-  .text._ZN12pawl_testnet4node17run_scenario_node*
+  .text._ZN12pawl_testnet4node*
   .text._ZN12pawl_testnet5files9read_json*
   .text._ZN12pawl_testnet5files9read_text*
   .text._ZN12pawl_testnet8scenario12transactions*
   .text._ZN12pawl_testnet8scenario4plan4Plan9get_group*
   .text._ZN12pawl_testnet8scenario5fault1_100_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..StakeChange$GT$*
+  .text._ZN12pawl_testnet8scenario5fault1_95_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Target$GT$11deserialize17h*
   .text._ZN12pawl_testnet8scenario5fault1_96_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Restart$GT$*
-  .text._ZN142_$LT$alloc..vec..Vec$LT$T$C$A1$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$T$C$alloc..vec..into_iter..IntoIter$LT$T$C$A2$GT$$GT$$GT$*
   .text._ZN14pawl_adversary5miner6config1_106_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_adversary..miner..config..PrivateForkConfig$GT$11deserialize17h*
   .text._ZN14pawl_adversary6signer*
-  .text._ZN16pawl_certificate10parameters*
-  .text._ZN16pawl_certificate3bls*
   .text._ZN16pawl_certificate5bytes*
   .text._ZN16pawl_certificate6header*
   .text._ZN200_$LT$pawl_testnet..scenario..fault.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Fault$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
@@ -2204,37 +2224,27 @@ SECTIONS {
   .text._ZN209_$LT$pawl_adversary..miner..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_adversary..miner..config..ReleaseTrigger$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN212_$LT$pawl_adversary..miner..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_adversary..miner..config..PrivateForkConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str*
   .text._ZN213_$LT$pawl_testnet..scenario..work_chain.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..work_chain..NodeDisk$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
-  .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$*
   .text._ZN4core3ops*
   .text._ZN4core3ptr100drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..cache..Generations$LT$u64$C$u64$GT$$GT$$GT$*
   .text._ZN4core3ptr101drop_in_place$LT$pawl_chain..dag..cache..CachedTable$LT$u64$C$pawl_chain..dag..record..Record$GT$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_agreement..outbox..Observation$GT$$GT$*
-  .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_network..network..NetworkEvent$GT$$GT$*
   .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_peers..interface..ConnectionId$GT$$GT$*
   .text._ZN4core3ptr107drop_in_place$LT$core..cell..once..OnceCell$LT$pawl_chain..mempool..recipient_index..RecipientIndex$GT$$GT$*
-  .text._ZN4core3ptr108drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$tokio..runtime..task..abort..AbortHandle$GT$$GT$*
-  .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$*
-  .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..server..server_conn..ServerConnectionData$GT$$GT$*
   .text._ZN4core3ptr109drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$u64$GT$$GT$*
   .text._ZN4core3ptr109drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$pawl_certificate..bytes..Signature$GT$$GT$*
   .text._ZN4core3ptr109drop_in_place$LT$pawl_gadget..certificate_sync..CertificateSync$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core3ptr110drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$u32$GT$$GT$*
   .text._ZN4core3ptr110drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$u64$GT$$GT$*
-  .text._ZN4core3ptr111drop_in_place$LT$alloc..boxed..Box$LT$tokio_rustls..TlsStream$LT$tokio..net..tcp..stream..TcpStream$GT$$GT$$GT$*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_testnet..node..participant..TimedChange$GT$$GT$*
   .text._ZN4core3ptr112drop_in_place$LT$pawl_chain..transaction_map..TransactionMap$LT$pawl_chain..dag..recent_bodies..Location$GT$$GT$*
   .text._ZN4core3ptr114drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_testnet..scenario..transactions..FaultTransaction$GT$$GT$*
-  .text._ZN4core3ptr116drop_in_place$LT$tokio..task..join_set..JoinSet$LT$alloc..vec..Vec$LT$core..net..socket_addr..SocketAddr$GT$$GT$$GT$*
   .text._ZN4core3ptr118drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_dag_sync..block_sync..downloader..BodyVerdict$GT$$GT$*
   .text._ZN4core3ptr120drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_agreement..instance..restore..Restoration$GT$$GT$$GT$*
-  .text._ZN4core3ptr121drop_in_place$LT$core..option..Option$LT$core..pin..Pin$LT$alloc..boxed..Box$LT$tokio..time..sleep..Sleep$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr122drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..cache..Generations$LT$u64$C$$u5b$u32$u3b$$u20$64$u5d$$GT$$GT$$GT$*
   .text._ZN4core3ptr124drop_in_place$LT$pawl_peers..peers..Peers$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$$GT$*
-  .text._ZN4core3ptr125drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$$GT$*
   .text._ZN4core3ptr126drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$core..time..Duration$GT$$GT$*
   .text._ZN4core3ptr126drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..cache..Generations$LT$pawl_certificate..bytes..Hash$C$u64$GT$$GT$$GT$*
-  .text._ZN4core3ptr127drop_in_place$LT$tokio..task..join_set..JoinSet$LT$$LP$pawl_node..job_pool..JobClass$C$pawl_gadget..job..Completion$RP$$GT$$GT$*
   .text._ZN4core3ptr128drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..cache..Generations$LT$u64$C$pawl_chain..dag..record..Record$GT$$GT$$GT$*
   .text._ZN4core3ptr129drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$pawl_testnet..scenario..fault..Fault$GT$$GT$*
   .text._ZN4core3ptr129drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..sync..Arc$LT$pawl_agreement..message..VoterMessage$GT$$GT$$GT$*
@@ -2248,89 +2258,55 @@ SECTIONS {
   .text._ZN4core3ptr144drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$pawl_agreement..startup..AnswerSummary$GT$$GT$*
   .text._ZN4core3ptr144drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$pawl_gadget..fetch_table..PeerHistory$GT$$GT$*
   .text._ZN4core3ptr145drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$$LP$serde_core..private..content..Content$C$serde_core..private..content..Content$RP$$GT$$GT$*
-  .text._ZN4core3ptr148drop_in_place$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr150drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$pawl_dag_sync..transaction_relay..LinkQueue$GT$$GT$*
   .text._ZN4core3ptr152drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_chain..mempool..pending_set..Effect$C$pawl_chain..mempool..sender_queue..Entry$GT$$GT$*
   .text._ZN4core3ptr152drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$core..option..Option$LT$alloc..sync..Arc$LT$$u5b$u32$u3b$$u20$64$u5d$$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr154drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$$LP$u64$C$pawl_adversary..signer..slow_proposer..Broadcast$RP$$C$core..time..Duration$GT$$GT$*
   .text._ZN4core3ptr156drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..Hash$C$core..option..Option$LT$alloc..sync..Arc$LT$u64$GT$$GT$$GT$$GT$*
-  .text._ZN4core3ptr156drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$pawl_network..handshake..Handshake$GT$$GT$$GT$*
   .text._ZN4core3ptr158drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$core..option..Option$LT$alloc..sync..Arc$LT$pawl_chain..dag..record..Record$GT$$GT$$GT$$GT$*
-  .text._ZN4core3ptr162drop_in_place$LT$pawl_node..startup..start_builtin_node$LT$pawl_testnet..node..run_scenario_node..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr168drop_in_place$LT$core..option..Option$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_chain..ledger..ExecutionSummary$C$pawl_chain..ledger..candidate..Candidate$RP$$GT$$GT$*
-  .text._ZN4core3ptr170drop_in_place$LT$pawl_node..startup..OpenedNode..start_rpc_server$LT$pawl_engine..engine..Engine$C$pawl_rpc..server..RpcServer..start$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr179drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$alloc..vec..Vec$LT$core..net..socket_addr..SocketAddr$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr180drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_peers..interface..LinkOutput$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$$GT$$GT$*
-  .text._ZN4core3ptr190drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$$LP$pawl_node..job_pool..JobClass$C$pawl_gadget..job..Completion$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr203drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$$LP$core..time..Duration$C$alloc..vec..Vec$LT$pawl_certificate..stake..DoubleSignEvidence$GT$$RP$$GT$$GT$*
   .text._ZN4core3ptr224drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$$LP$pawl_gadget..persistence..SyncTicket$C$u64$C$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_chain..transaction..TransactionError$GT$$GT$$RP$$GT$$GT$*
   .text._ZN4core3ptr232drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$core..time..Duration$C$alloc..vec..Vec$LT$$LP$pawl_peers..interface..ConnectionId$C$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$RP$$GT$$GT$$GT$*
-  .text._ZN4core3ptr244drop_in_place$LT$tokio..sync..mpsc..bounded..Sender$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$GT$$GT$*
-  .text._ZN4core3ptr259drop_in_place$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr264drop_in_place$LT$pawl_node..startup..OpenedNode..open$LT$pawl_node..startup..start_builtin_node$LT$pawl_testnet..node..run_scenario_node..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr353drop_in_place$LT$tokio..task..coop..unconstrained..Unconstrained$LT$pawl_node..startup..run_event_loop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$C$pawl_node..startup..run_wrapped_node$LT$pawl_testnet..node..run_scenario_node..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
-  .text._ZN4core3ptr372drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr378drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled_owned$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr39drop_in_place$LT$rustls..quic..Quic$GT$*
-  .text._ZN4core3ptr44drop_in_place$LT$pawl_node..timer..Timer$GT$*
   .text._ZN4core3ptr45drop_in_place$LT$serde_json..value..Value$GT$*
   .text._ZN4core3ptr46drop_in_place$LT$pawl_peers..quota..Quotas$GT$*
-  .text._ZN4core3ptr47drop_in_place$LT$pawl_certificate..bls..Bls$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_chain..ledger..Ledger$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_peers..dialer..Dialer$GT$*
   .text._ZN4core3ptr48drop_in_place$LT$pawl_engine..engine..Engine$GT$*
-  .text._ZN4core3ptr494drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled_owned$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
-  .text._ZN4core3ptr49drop_in_place$LT$pawl_chain..genesis..Genesis$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_chain..mempool..Mempool$GT$*
-  .text._ZN4core3ptr49drop_in_place$LT$pawl_node..job_pool..JobPool$GT$*
-  .text._ZN4core3ptr50drop_in_place$LT$pawl_node..config..NodeConfig$GT$*
-  .text._ZN4core3ptr50drop_in_place$LT$pawl_node..job_pool..JobQueue$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_agreement..outbox..Outbox$GT$*
-  .text._ZN4core3ptr51drop_in_place$LT$pawl_network..network..Network$GT$*
-  .text._ZN4core3ptr51drop_in_place$LT$pawl_node..event_loop..Signals$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_peers..refusals..Refusals$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_signer..key..BlsSecretKey$GT$*
-  .text._ZN4core3ptr51drop_in_place$LT$rustls..vecbuf..ChunkVecBuffer$GT$*
-  .text._ZN4core3ptr52drop_in_place$LT$$u5b$pawl_gadget..job..Job$u5d$$GT$*
-  .text._ZN4core3ptr52drop_in_place$LT$pawl_rpc..read_queue..ReadQueue$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_peers..manager..LinkManager$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..record..GuardRecord$GT$*
-  .text._ZN4core3ptr53drop_in_place$LT$tokio..runtime..builder..Builder$GT$*
-  .text._ZN4core3ptr53drop_in_place$LT$tokio..runtime..runtime..Runtime$GT$*
+  .text._ZN4core3ptr54drop_in_place$LT$pawl_agreement..requests..Purpose$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_agreement..vote_log..VoteLog$GT$*
-  .text._ZN4core3ptr54drop_in_place$LT$pawl_disk..chain_store..DiskStore$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_finality..election..Election$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_gadget..finalizer..Finalizer$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_peers..handshake..Handshakes$GT$*
-  .text._ZN4core3ptr54drop_in_place$LT$rustls..common_state..CommonState$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_agreement..hints..HintLimiter$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_agreement..instance..Instance$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..backend..DagBackend$GT$*
+  .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_testnet..node..shaper..Shaper$GT$*
-  .text._ZN4core3ptr55drop_in_place$LT$tokio..net..tcp..stream..TcpStream$GT$*
-  .text._ZN4core3ptr55drop_in_place$LT$tokio..runtime..scheduler..Context$GT$*
   .text._ZN4core3ptr57drop_in_place$LT$pawl_agreement..members..MemberTable$GT$*
   .text._ZN4core3ptr57drop_in_place$LT$pawl_dag_sync..block_sync..BlockSync$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_adversary..miner..MaliciousMiner$GT$*
-  .text._ZN4core3ptr58drop_in_place$LT$pawl_gadget..message..CertificatePage$GT$*
-  .text._ZN4core3ptr58drop_in_place$LT$pawl_rpc..submission..SubmissionQueue$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_testnet..scenario..fault..Action$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_testnet..scenario..fault..Target$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_testnet..scenario..schema..Sites$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$serde_core..private..content..Content$GT$*
   .text._ZN4core3ptr59drop_in_place$LT$pawl_agreement..future..FutureMessages$GT$*
   .text._ZN4core3ptr59drop_in_place$LT$pawl_agreement..requests..RequestTable$GT$*
-  .text._ZN4core3ptr59drop_in_place$LT$pawl_rpc..transport..config..RpcConfig$GT$*
   .text._ZN4core3ptr59drop_in_place$LT$pawl_testnet..node..observer..Observer$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_adversary..miner..eclipse..Eclipse$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_adversary..signer..MaliciousSigner$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_chain..ledger..latest..LatestState$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_peers..record_gossip..RecordGossip$GT$*
-  .text._ZN4core3ptr60drop_in_place$LT$pawl_rpc..engine_handle..EngineChannels$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_testnet..scenario..schema..Scenario$GT$*
   .text._ZN4core3ptr62drop_in_place$LT$pawl_gadget..state_root..StateRootTracker$GT$*
   .text._ZN4core3ptr62drop_in_place$LT$pawl_testnet..node..wrapper..ScenarioNode$GT$*
-  .text._ZN4core3ptr62drop_in_place$LT$pawl_testnet..scenario..plan..RunSettings$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_chain..dag..side_weights..SideWeights$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_finality..inclusion..InclusionMonitor$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_gadget..voting_members..VotingMembers$GT$*
@@ -2339,95 +2315,55 @@ SECTIONS {
   .text._ZN4core3ptr65drop_in_place$LT$pawl_chain..dag..recent_bodies..RecentBodies$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_chain..mempool..pending_set..PendingSet$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_finality..height_context..HeightContext$GT$*
-  .text._ZN4core3ptr65drop_in_place$LT$tokio..runtime..blocking..shutdown..Receiver$GT$*
-  .text._ZN4core3ptr67drop_in_place$LT$tokio..runtime..io..registration..Registration$GT$*
-  .text._ZN4core3ptr70drop_in_place$LT$core..option..Option$LT$tokio..runtime..Timer$GT$$GT$*
+  .text._ZN4core3ptr69drop_in_place$LT$pawl_chain..ledger..latest..memory_layer..Record$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$pawl_agreement..attestation..AttestationCollector$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$pawl_dag_sync..block_sync..downloader..Downloader$GT$*
   .text._ZN4core3ptr71drop_in_place$LT$pawl_agreement..instance..collector..VoteCollector$GT$*
   .text._ZN4core3ptr71drop_in_place$LT$pawl_finality..certificate_chain..CertificateChain$GT$*
   .text._ZN4core3ptr71drop_in_place$LT$pawl_gadget..certificate_sync..import..ImportQueue$GT$*
   .text._ZN4core3ptr72drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$u16$GT$$GT$*
-  .text._ZN4core3ptr72drop_in_place$LT$tokio..runtime..context..runtime..EnterRuntimeGuard$GT$*
   .text._ZN4core3ptr73drop_in_place$LT$pawl_chain..dag..cache..CachedTable$LT$u64$C$u64$GT$$GT$*
   .text._ZN4core3ptr74drop_in_place$LT$pawl_chain..ledger..latest..memory_layer..MemoryLayer$GT$*
   .text._ZN4core3ptr75drop_in_place$LT$$u5b$pawl_testnet..node..participant..TimedChange$u5d$$GT$*
-  .text._ZN4core3ptr75drop_in_place$LT$tokio_util..sync..cancellation_token..guard..DropGuard$GT$*
-  .text._ZN4core3ptr76drop_in_place$LT$core..option..Option$LT$pawl_rpc..server..RpcServer$GT$$GT$*
   .text._ZN4core3ptr76drop_in_place$LT$pawl_chain..ledger..latest..stake_overlay..StakeOverlay$GT$*
-  .text._ZN4core3ptr77drop_in_place$LT$core..option..Option$LT$pawl_node..config..RpcConfig$GT$$GT$*
   .text._ZN4core3ptr77drop_in_place$LT$pawl_dag_sync..transaction_pipeline..TransactionPipeline$GT$*
   .text._ZN4core3ptr78drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$u64$GT$$GT$*
   .text._ZN4core3ptr78drop_in_place$LT$core..option..Option$LT$pawl_gadget..signing..Signing$GT$$GT$*
-  .text._ZN4core3ptr79drop_in_place$LT$core..option..Option$LT$tokio..runtime..driver..Driver$GT$$GT$*
-  .text._ZN4core3ptr80drop_in_place$LT$core..option..Option$LT$pawl_node..config..SignerConfig$GT$$GT$*
+  .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
   .text._ZN4core3ptr80drop_in_place$LT$pawl_chain..transaction_map..TransactionMap$LT$$LP$$RP$$GT$$GT$*
   .text._ZN4core3ptr85drop_in_place$LT$core..option..Option$LT$pawl_gadget..state_root..Computation$GT$$GT$*
-  .text._ZN4core3ptr86drop_in_place$LT$alloc..vec..Vec$LT$pawl_testnet..scenario..plan..PlannedFault$GT$$GT$*
   .text._ZN4core3ptr91drop_in_place$LT$core..option..Option$LT$pawl_finality..certificate_chain..Conflict$GT$$GT$*
   .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..history..History$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
-  .text._ZN4core3ptr93drop_in_place$LT$alloc..boxed..Box$LT$tokio..runtime..scheduler..current_thread..Core$GT$$GT$*
   .text._ZN4core3ptr93drop_in_place$LT$pawl_gadget..interface..Output$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
-  .text._ZN4core3ptr93drop_in_place$LT$tokio..task..join_set..JoinSet$LT$pawl_network..handshake..Handshake$GT$$GT$*
-  .text._ZN4core3ptr94drop_in_place$LT$core..option..Option$LT$pawl_node..remote_signer..client..RemoteGuard$GT$$GT$*
-  .text._ZN4core3ptr94drop_in_place$LT$core..option..Option$LT$pawl_node..work_chain_config..WorkChainConfig$GT$$GT$*
-  .text._ZN4core3ptr94drop_in_place$LT$pawl_rpc..transport..listener..accept_stream..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr95drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..ledger..account_cache..AccountCache$GT$$GT$*
-  .text._ZN4core3ptr95drop_in_place$LT$std..collections..hash..map..HashMap$LT$u64$C$pawl_network..link..Link$GT$$GT$*
-  .text._ZN4core3ptr95drop_in_place$LT$tokio..sync..mpsc..bounded..Sender$LT$pawl_rpc..submission..Submission$GT$$GT$*
-  .text._ZN4core3ptr96drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_gadget..job..Completion$GT$$GT$*
-  .text._ZN4core3ptr96drop_in_place$LT$pawl_node..bootstrap..BootstrapResolver..start..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr98drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_adversary..report..Report$GT$$GT$*
   .text._ZN4core3ptr98drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..checkpoint_limit..DistinctCounter$GT$$GT$*
   .text._ZN4core3ptr99drop_in_place$LT$pawl_chain..dag..cache..CachedTable$LT$pawl_certificate..bytes..Hash$C$u64$GT$$GT$*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
-  .text._ZN4rand*
   .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN59_$LT$$RF$mut$u20$A$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
   .text._ZN5alloc11collections5btree3map5entry*
   .text._ZN5alloc11collections5btree4node173Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$NodeType$GT$$C$alloc..collections..btree..node..marker..KV$GT$*
-  .text._ZN5alloc4sync*
   .text._ZN5borsh*
   .text._ZN5serde*
-  .text._ZN5tokio7runtime4task3raw4poll17h*
-  .text._ZN5tokio7runtime4task3raw7dealloc*
-  .text._ZN5tokio7runtime4task3raw8schedule*
-  .text._ZN5tokio7runtime4task3raw8shutdown*
-  .text._ZN5tokio7runtime4task4core*
-  .text._ZN5tokio7runtime4task4list*
-  .text._ZN5tokio7runtime4task7harness20Harness$LT$T$C$S$GT$8complete17h*
-  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
-  .text._ZN69_$LT$pawl_certificate..bls..Bls$u20$as$u20$core..default..Default$GT$*
   .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN78_$LT$pawl_adversary..miner..config..Strategy$u20$as$u20$core..clone..Clone$GT$*
-  .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$*
   .text._ZN80_$LT$serde_json..de..MapAccess$LT$R$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN80_$LT$serde_json..de..SeqAccess$LT$R$GT$$u20$as$u20$serde_core..de..SeqAccess$GT$*
-  .text._ZN82_$LT$tokio..sync..mpsc..chan..Rx$LT$T$C$S$GT$$u20$as$u20$core..ops..drop..Drop$GT$*
   .text._ZN84_$LT$pawl_gadget..message..CertificatePage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN86_$LT$core..marker..PhantomData$LT$T$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$11deserialize17h*
   .text._ZN87_$LT$serde..private..de..content..ContentVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN89_$LT$pawl_adversary..miner..MaliciousMiner$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
-  .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$*
-  .text._ZN8chacha20*
-  .text._ZN90_$LT$pawl_agreement..attestation..PivotTimeQuery$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN91_$LT$pawl_adversary..signer..MaliciousSigner$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
   .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN92_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN93_$LT$core..ops..index_range..IndexRange$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN94_$LT$pawl_peers..address_record..SignedAddressRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN95_$LT$pawl_peers..address_record..SignedAddressRecord$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_str*
   .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_string*
   .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
   .text._ZN9hashbrown*
-  .text._ZN9pawl_node7startup10OpenedNode15into_event_loop*
-  .text._ZN9pawl_node7startup18start_builtin_node*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.pawl_text_file.*(
@@ -2583,6 +2519,7 @@ SECTIONS {
   .text._ZN98_$LT$rustls..time_provider..DefaultTimeProvider$u20$as$u20$rustls..time_provider..TimeProvider$GT$*
   .text._ZN9hashbrown*
   .text.unlikely._ZN100_$LT$rustls..crypto..ring..sign..Ed25519SigningKey$u20$as$u20$rustls..crypto..signer..SigningKey$GT$*
+  .text.unlikely._ZN5alloc*
   .text.unlikely._ZN6rustls*
 )
 *.serde.*(
@@ -2627,6 +2564,7 @@ SECTIONS {
   .text._RNvMsr_Nt*3std4pathNtB5_7PathBuf3pop*
   .text._RNvNt*3std2fs24buffer_capacity_required*
   .text._RNvNt*3std2rt19lang_start_internal*
+  .text._RNvNt*3std3env11current_exe*
   .text._RNvNt*3std3env7__var_os*
   .text._RNvNt*3std3env7args_os*
   .text._RNvNt*3std3env8home_dir*
@@ -2638,6 +2576,7 @@ SECTIONS {
   .text._RNvNtNt*3std3sys2fs8metadata*
   .text._RNvNtNt*3std3sys2fs8read_dir*
   .text._RNvNtNt*3std6thread9functions21available_parallelism*
+  .text._RNvNtNtNt*3std3sys2fs4unix8readlink*
   .text._RNvNtNtNt*3std3sys4path4unix8absolute*
   .text._RNvNtNtNt*3std3sys6random5linux19hashmap_random_keys*
   .text._RNvNtNtNt*3std3sys6random5linux9getrandom*
@@ -2666,7 +2605,6 @@ SECTIONS {
   .text*
 )
 *.tokio.*(
-  .text._R*
   .text._ZN20signal_hook_registry*
   .text._ZN3std*
   .text._ZN4core3ops*
@@ -2698,6 +2636,7 @@ SECTIONS {
   .text._ZN80_$LT$tokio..runtime..park..CachedParkThread$u20$as$u20$core..ops..drop..Drop$GT$*
   .text._ZN89_$LT$tokio..net..tcp..stream..TcpStream$u20$as$u20$tokio..io..async_write..AsyncWrite$GT$*
   .text._ZN91_$LT$tokio..runtime..context..current..SetCurrentGuard$u20$as$u20$core..ops..drop..Drop$GT$*
+  .text._ZN92_$LT$tokio..sync..mpsc..bounded..Semaphore$u20$as$u20$tokio..sync..mpsc..chan..Semaphore$GT$*
   .text._ZN94_$LT$tokio..runtime..scheduler..current_thread..CoreGuard$u20$as$u20$core..ops..drop..Drop$GT$*
 )
 *.tokio_util.*(
