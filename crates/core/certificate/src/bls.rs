@@ -1,8 +1,6 @@
 //! The committee's signature scheme.
 
-mod ffi;
 mod isolation;
-mod pairing;
 
 use std::{
     collections::HashMap,
@@ -10,7 +8,7 @@ use std::{
     thread,
 };
 
-use blst::{BLST_ERROR::BLST_SUCCESS, blst_fp12, blst_p1_affine, blst_scalar, min_pk};
+use blst::{BLST_ERROR::BLST_SUCCESS, Pairing, blst_p1_affine, blst_scalar, min_pk};
 
 use crate::{Hash, PublicKey, Signature, hash_value};
 
@@ -32,10 +30,7 @@ const WEIGHT_BITS: usize = 128;
 const SIGN_BIT: u8 = 0x20;
 
 static NEGATED_GENERATOR: LazyLock<blst_p1_affine> = LazyLock::new(|| {
-    let mut one = [0; 32];
-    one[31] = 1;
-    let secret = min_pk::SecretKey::from_bytes(&one).expect("1 is below the group order");
-    let generator = PublicKey(secret.sk_to_pk().compress());
+    let generator = PublicKey(create_unit_secret().sk_to_pk().compress());
     parse_key(&negate_key(&generator)).expect("the generator is a valid key").into()
 });
 
@@ -96,6 +91,13 @@ pub struct Bls {
     keys: Mutex<HashMap<PublicKey, min_pk::PublicKey>>,
     /// The newest arguments of [`SignatureScheme::remember_own_signature`].
     own_signature: Mutex<Option<(PublicKey, Hash, Signature)>>,
+}
+
+/// Returns the secret 1. Its key is the generator of G1, and its signature is the message's point.
+fn create_unit_secret() -> min_pk::SecretKey {
+    let mut bytes = [0; 32];
+    bytes[31] = 1;
+    min_pk::SecretKey::from_bytes(&bytes).expect("1 is below the group order")
 }
 
 fn negate_key(key: &PublicKey) -> PublicKey {
@@ -206,16 +208,21 @@ impl Bls {
         if key == blst_p1_affine::default() {
             return None;
         }
-        // Checks e(key, H(message)) * e(-generator, signature) = 1.
-        let pairs = if ciphersuite == SIGNATURE_CIPHERSUITE
+        // Checks e(key, H(message)) * e(-generator, signature) = 1, in one Miller loop.
+        let mut pairing = Pairing::new(true, ciphersuite);
+        if ciphersuite == SIGNATURE_CIPHERSUITE
             && let Some((negated_own_key, own_signature)) = self.find_own_signature(message)
         {
             // The same equation to the power of the own secret, which needs no hash to the curve.
-            [(key, own_signature.into()), (negated_own_key.into(), signature)]
+            pairing.raw_aggregate(&own_signature.into(), &key);
+            pairing.raw_aggregate(&signature, &negated_own_key.into());
         } else {
-            [(key, ffi::hash_to_point(message, ciphersuite)), (*NEGATED_GENERATOR, signature)]
-        };
-        (pairing::multiply_pairings(&pairs) == blst_fp12::default()).then_some(())
+            (pairing.aggregate(&key, false, &(), false, message, &[]) == BLST_SUCCESS)
+                .then_some(())?;
+            pairing.raw_aggregate(&signature, &NEGATED_GENERATOR);
+        }
+        pairing.commit();
+        pairing.finalverify(None).then_some(())
     }
 
     /// Returns the negated key and the signature that are remembered for `message`.

@@ -6,11 +6,9 @@
 
 use std::ops::Range;
 
-use blst::{MultiPoint, blst_fp12, blst_p2_affine, min_pk};
+use blst::{MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine, min_pk};
 
-use super::{
-    NEGATED_GENERATOR, SIGNATURE_CIPHERSUITE, ffi::hash_to_point, pairing::multiply_pairings,
-};
+use super::{NEGATED_GENERATOR, SIGNATURE_CIPHERSUITE, create_unit_secret};
 use crate::Hash;
 
 /// An error as numerator and denominator: blst has no safe division in the target group.
@@ -32,7 +30,7 @@ pub(super) fn find_invalid_shares(
     message: &Hash,
 ) -> Vec<usize> {
     let mut bisection = Bisection {
-        message_point: hash_to_point(&message.0, SIGNATURE_CIPHERSUITE),
+        message_point: create_unit_secret().sign(&message.0, SIGNATURE_CIPHERSUITE, &[]).into(),
         indexes: Vec::new(),
         keys: Vec::new(),
         signatures: Vec::new(),
@@ -73,6 +71,14 @@ impl Bisection {
     fn compute_error(&self, range: Range<usize>) -> blst_fp12 {
         let key = self.keys[range.clone()].add().to_public_key().into();
         let signature = self.signatures[range].add().to_signature().into();
-        multiply_pairings(&[(key, self.message_point), (*NEGATED_GENERATOR, signature)])
+        // The identity, which blst represents as zeros, pairs to 1 and is no input of a Miller loop.
+        let pairs = [(self.message_point, key), (signature, *NEGATED_GENERATOR)].into_iter();
+        let (g2_points, g1_points): (Vec<_>, Vec<_>) = pairs
+            .filter(|(g2, g1)| *g2 != blst_p2_affine::default() && *g1 != blst_p1_affine::default())
+            .unzip();
+        if g2_points.is_empty() {
+            return blst_fp12::default();
+        }
+        blst_fp12::miller_loop_n(&g2_points, &g1_points).final_exp()
     }
 }
