@@ -2,7 +2,7 @@
 
 use std::{future::poll_fn, io::ErrorKind, net::SocketAddr, time::Duration};
 
-use pawl_network::{Limits, LinkId, Network, NetworkEvent};
+use pawl_network::{ChannelKeys, Limits, LinkId, Network, NetworkEvent};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -148,6 +148,54 @@ async fn total_buffer_limit_closes_the_largest_link() {
     sender.send_frame(small_link, &[0; 300]);
     assert_eq!(expect_disconnection(receive_event(&mut sender).await, "link buffers"), large_link);
     assert_eq!(sender.get_link_count(), 1);
+}
+
+/// Has `link_count` inbound links each send a quarter of a frame and then nothing. Returns the next event
+/// of a dialed peer to which the node then sends half of `MAX_FRAME_BYTES`.
+async fn send_frame_beside_partial_frames(link_count: usize) -> NetworkEvent {
+    // A channel writes this length in little-endian order, so a link reads it as 984,064.
+    const PART_BYTES: usize = 0x04_0f00;
+    let (mut node, link, mut peer) = create_pair(create_limits(), create_limits()).await;
+    let (keys, address) =
+        (ChannelKeys::from_seeds(&[3; 32], &[1; 32]).unwrap(), get_address(&node));
+    let mut channels = Vec::new();
+    for _ in 0..link_count {
+        let connect = keys.connect_channel(TcpStream::connect(address).await.unwrap());
+        let (channel, event) = tokio::join!(connect, receive_event(&mut node));
+        let NetworkEvent::Connected { link, .. } = event else { panic!("unexpected {event:?}") };
+        node.send_frame(link, b"hello");
+        node.flush_links();
+        channels.push(channel.unwrap());
+    }
+    let send_parts = async {
+        for channel in &mut channels {
+            channel.write_frame(&vec![0; PART_BYTES]).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    };
+    tokio::select! {
+        () = send_parts => {}
+        event = receive_event(&mut node) => panic!("unexpected {event:?}"),
+    }
+    node.send_frame(link, &vec![0; MAX_FRAME_BYTES / 2]);
+    node.flush_links();
+    loop {
+        tokio::select! {
+            event = receive_event(&mut peer) => return event,
+            _ = receive_event(&mut node) => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn large_frame_is_sent_beside_partial_frames_below_the_buffer_limit() {
+    expect_frame(send_frame_beside_partial_frames(120).await);
+}
+
+#[tokio::test]
+#[ignore = "fails: max_buffered_bytes closes the link with the largest frame"]
+async fn open_defect_large_frame_is_sent_beside_partial_frames_at_the_buffer_limit() {
+    expect_frame(send_frame_beside_partial_frames(126).await);
 }
 
 #[tokio::test]

@@ -1,0 +1,79 @@
+//! Eviction (rule S12) must not end a miner's link each time before it is overdue (rule S7).
+
+use std::{collections::VecDeque, time::Duration};
+
+use pawl_certificate::{BlockId, Hash};
+use pawl_engine::*;
+
+use crate::{network::*, raw_peers::*};
+
+const STEP_SECONDS: f64 = 0.02;
+const OLD_LINK_COUNT: usize = 300;
+/// The first checkpoint takes the miner's start at 3 s, and the delay of 10 s.
+const MAX_STALL: Duration = Duration::from_secs(30);
+
+/// Returns the longest time without a checkpoint in 60 s. Node 0 signs. Node 1 mines, has no stake,
+/// accepts no connection, and starts while unstaked peers open `dial_rate` links a second to node 0.
+///
+/// With `has_competitors`, older links also take turns to claim a tip near the miner's, and never
+/// serve it. The attacker mines nothing.
+fn measure_stall(dial_rate: usize, has_competitors: bool) -> Duration {
+    let mut network = Network::with_fake_signatures();
+    let parameters = &mut network.genesis.parameters;
+    (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 10_000);
+    network.link_delay = Duration::from_millis(50);
+    network.add_node(|config| config.hash_rate = 0.0);
+    network.run_for(1.0);
+    let mut peers = RawPeers::new(&mut network);
+    let links = Vec::from_iter((0..OLD_LINK_COUNT).map(|_| peers.open_link(&mut network, 0, None)));
+    let (mut stall_timer, mut refusals) = (StallTimer::new(&network), VecDeque::new());
+    for step_index in 0..3000 {
+        if step_index == 150 {
+            network.add_node(|config| {
+                config.hash_rate = 2.0 * DIFFICULTY as f64;
+                config.advertised_address = get_address(199);
+            });
+        }
+        for _ in 0..dial_rate / 50 {
+            peers.open_link(&mut network, 0, None);
+        }
+        let link = links[step_index % 250];
+        let message = match network.engines.get(1).filter(|_| has_competitors) {
+            Some(miner) => {
+                let height = miner.get_dag().get_tip().height + 1;
+                let tip = BlockId { height, hash: Hash([1; 32]) };
+                LinkMessage::Status(PeerStatus { tip, ..peers.hello.status })
+            }
+            None => LinkMessage::Ping,
+        };
+        link.send_message(&mut network, message);
+        for (link, message) in collect_messages(&mut network, STEP_SECONDS) {
+            if let Message::Chain(DagMessage::Request { id, .. }) = message {
+                refusals.push_back((step_index + 25, link, id));
+            }
+        }
+        while let Some((_, link, id)) = refusals.pop_front_if(|it| it.0 <= step_index) {
+            link.send_message(
+                &mut network,
+                DagMessage::Response { id, response: Response::Unavailable },
+            );
+        }
+        stall_timer.sample_height(&network);
+    }
+    stall_timer.longest_stall
+}
+
+#[test]
+fn miner_is_fetched_under_dials_or_competing_claims_alone() {
+    for (dial_rate, has_competitors) in [(1000, false), (0, true)] {
+        let stall = measure_stall(dial_rate, has_competitors);
+        assert!(stall < MAX_STALL, "no checkpoint for {stall:?} at {dial_rate} dials a second");
+    }
+}
+
+#[test]
+#[ignore = "fails: the miner's link is evicted before it is overdue (rules S7 and S12)"]
+fn open_defect_miner_is_fetched_under_1000_dials_a_second_beside_competing_claims() {
+    let stall = measure_stall(1000, true);
+    assert!(stall < MAX_STALL, "no checkpoint for {stall:?}");
+}
