@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use pawl_certificate::encode;
 use pawl_client::StreamCursor;
-use pawl_engine::{LinkMessage, Message, encode_frame};
+use pawl_engine::{DagMessage, LinkMessage, Message, encode_frame};
 use pawl_node::keystore::{KdfCost, Keystore};
 use pawl_signer::{BlsSecretKey, SecretKey, export_guard};
 
@@ -41,7 +41,9 @@ fn create_session() -> (Session, Vec<Message>) {
         LinkMessage::Lease(Default::default()),
     ];
     messages.extend(link_messages.map(Message::Link));
-    messages.push(Message::Chain(pawl_engine::DagMessage::TransactionIds(vec![1])));
+    let chain_messages =
+        [DagMessage::TransactionIds(vec![1]), DagMessage::GetTransactions(vec![1])];
+    messages.extend(chain_messages.map(Message::Chain));
     (session, messages)
 }
 
