@@ -332,6 +332,10 @@ impl ChainBackend for DagBackend {
         self.mirror.reload_tables(now)
     }
 
+    fn allows_snapshot(&self, pivot_height: u64) -> bool {
+        self.mirror.dag.has_complete_window(pivot_height)
+    }
+
     fn prune_history(&mut self, pivot_height: u64) {
         self.prunable_height = pivot_height + 1;
     }

@@ -48,6 +48,12 @@ pub trait ChainBackend: WorkChain {
         Ok(())
     }
 
+    /// Returns whether a node could continue from a snapshot whose pivot block is at `pivot_height` or
+    /// above. Rules N1 and N5.
+    fn allows_snapshot(&self, _pivot_height: u64) -> bool {
+        false
+    }
+
     /// Allows the deletion of the final blocks below `pivot_height`, in later steps. Rule N1.
     fn prune_history(&mut self, _pivot_height: u64) {}
 

@@ -1,6 +1,6 @@
 //! Deletes the checkpoints that are older than the operator's retention, in bounded steps. Rule N1.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use pawl_certificate::Checkpoint;
 use pawl_finality::{
@@ -8,6 +8,7 @@ use pawl_finality::{
     retention::{prune_checkpoint, save_first_retained_height},
 };
 use pawl_store::{Batch, StoreError, StoreResult, Table};
+use tracing::warn;
 
 use crate::{ChainBackend, CheckpointChain};
 
@@ -25,6 +26,7 @@ pub(crate) struct Pruner {
     pub deadline: Option<Duration>,
     /// The first certified time. It bounds that of version 1's checkpoints, whose `time_ms` is 0.
     first_time_ms: Option<u64>,
+    is_wait_logged: bool,
 }
 
 fn load_checkpoint(chain: &CertificateChain, height: u64) -> StoreResult<Checkpoint> {
@@ -52,7 +54,7 @@ fn find_first_time(
 
 impl Pruner {
     pub fn new(retention: Duration) -> Self {
-        Self { retention, deadline: None, first_time_ms: None }
+        Self { retention, deadline: None, first_time_ms: None, is_wait_logged: false }
     }
 
     /// `reported` is the newest durable checkpoint, from whose certified time the retention counts.
@@ -71,6 +73,18 @@ impl Pruner {
         let first_height = chain.get_first_retained_height().max(1);
         let (mut batch, mut receipt_count, mut newest) = (Batch::default(), 0, None);
         self.deadline = None;
+        if end_height <= first_height {
+            return Ok(());
+        }
+        // Without a snapshot, a node that needs a deleted checkpoint could never catch up.
+        if !backend.allows_snapshot(load_checkpoint(chain, end_height)?.pivot_height) {
+            if !mem::replace(&mut self.is_wait_logged, true) {
+                warn!(
+                    "history.retention deletes nothing until the chain has snapshots, which need protocol version 3"
+                );
+            }
+            return Ok(());
+        }
         for height in first_height..end_height {
             if height - first_height == MAX_CHECKPOINTS_PER_STEP
                 || receipt_count >= MAX_RECEIPTS_PER_STEP
@@ -79,7 +93,7 @@ impl Pruner {
                 break;
             }
             let checkpoint = load_checkpoint(chain, height)?;
-            if checkpoint.time_ms == 0 && reported.time_ms > 0 && self.first_time_ms.is_none() {
+            if checkpoint.time_ms == 0 && self.first_time_ms.is_none() {
                 self.first_time_ms = Some(find_first_time(chain, height, reported)?);
             }
             let time_ms = checkpoint.time_ms.max(self.first_time_ms.unwrap_or(0));

@@ -1,25 +1,45 @@
-//! Pruning on a chain whose first checkpoints have no certified time. Rule N1.
+//! Pruning on a chain that starts without certified time and without snapshots. Rule N1.
 
 use std::time::Duration;
 
-use pawl_certificate::Announcement;
+use pawl_certificate::{Announcement, Parameters};
 use pawl_sim::{Config, Simulation};
+use rayon::prelude::*;
+
+/// Runs a chain of version 1 that upgrades to `version`, for 90 s. Returns whether a node has pruned.
+fn run_upgraded_chain(version: u16, retention: Duration, blocks_per_s: f64) -> bool {
+    let mut config = Config::with_equal_signers(4, Duration::from_secs(3));
+    config.parameters.term_length = 6;
+    config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    config.nodes[0].block_rate = blocks_per_s;
+    (config.genesis_version, config.parameters) = (1, config.parameters.to_version(1));
+    for version in 2..=version {
+        let revision = u32::from(version) - 2;
+        let parameters = Parameters { revision, ..config.parameters };
+        config.changes.push((Announcement { version, parameters }, (0..4).collect()));
+    }
+    config.nodes[3].retention = Some(retention);
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(90));
+
+    let context = simulation.get_engine(3).unwrap().get_election().get_context();
+    assert_eq!(context.get_version(), version);
+    let outcome = simulation.finish();
+    assert_eq!(outcome.list_failures(), Vec::<String>::new());
+    outcome.coverage.get_count("pruned_nodes") == 1
+}
 
 #[test]
 fn history_of_version_1_is_kept_for_the_retention_after_the_upgrade() {
-    for (retention_s, expected_pruned_count) in [(3600, 0), (10, 1)] {
-        let mut config = Config::with_equal_signers(4, Duration::from_secs(3));
-        config.parameters.term_length = 6;
-        (config.genesis_version, config.parameters) = (1, config.parameters.to_version(1));
-        let change = Announcement { version: 2, parameters: config.parameters };
-        config.changes.push((change, (0..4).collect()));
-        config.nodes[3].retention = Some(Duration::from_secs(retention_s));
-        let mut simulation = Simulation::new(config);
-        simulation.run_for(Duration::from_secs(90));
+    [(3600, false), (10, true)].into_par_iter().for_each(|(retention_s, is_pruned)| {
+        assert_eq!(run_upgraded_chain(3, Duration::from_secs(retention_s), 100.0), is_pruned);
+    });
+}
 
-        let outcome = simulation.finish();
-        assert_eq!(outcome.list_failures(), Vec::<String>::new());
-        assert_eq!(outcome.coverage.get_count("upgrades"), 1);
-        assert_eq!(outcome.coverage.get_count("pruned_nodes"), expected_pruned_count);
+/// A snapshot needs version 3, and `reference_depth` heights after the upgrade.
+#[test]
+fn history_is_kept_until_a_snapshot_can_replace_it() {
+    for version in [2, 3] {
+        assert!(!run_upgraded_chain(version, Duration::from_secs(10), 2.0), "version {version}");
     }
 }

@@ -36,7 +36,7 @@ impl Dag {
     }
 
     /// Deletes some of the final epochs below `end_height`. Their records stay while a live block
-    /// may depend on them, which before version 3 is forever.
+    /// may depend on them.
     pub fn prune_epochs(&mut self, end_height: u64) -> StoreResult<()> {
         let checkpoint_height = self.state.checkpoint.height;
         let (mut block_count, mut deleted_bodies) = (0, Vec::new());
@@ -55,7 +55,7 @@ impl Dag {
         let record_end_height = (self.compute_window_start(checkpoint_height + 1))
             .min(self.retention.first_body_height.saturating_sub(1));
         while block_count < 2 * STEP_BLOCKS
-            && self.is_window_active()
+            && self.has_complete_window(checkpoint_height)
             && self.retention.first_record_height < record_end_height
         {
             let height = self.retention.first_record_height;

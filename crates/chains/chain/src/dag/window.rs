@@ -97,11 +97,9 @@ impl Dag {
         Ok(())
     }
 
-    /// Returns whether rule W12 applies to every live block.
-    pub(super) fn is_window_active(&self) -> bool {
-        self.retention
-            .activation_height
-            .is_some_and(|height| self.state.checkpoint.height >= height)
+    /// Returns whether rule W12 applies to every descendant of the pivot block at `pivot_height`.
+    pub fn has_complete_window(&self, pivot_height: u64) -> bool {
+        self.retention.activation_height.is_some_and(|height| pivot_height >= height)
     }
 }
 

@@ -121,6 +121,7 @@ impl Simulation {
     pub(super) fn handle_new_finality(&mut self, node: usize) {
         if self.nodes[node].is_honest {
             self.record_final_locks(node);
+            self.secure_history(node);
             self.credit_deposits(node);
         }
     }
