@@ -1,6 +1,9 @@
 //! Messages for heights that this node has not reached. Rule A14.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 use pawl_certificate::{Committee, PublicKey};
 
@@ -17,11 +20,12 @@ pub(crate) struct FutureMessages {
 impl FutureMessages {
     /// Keeps `message`, in place of the sender's oldest if its queue is full.
     pub fn add_message(&mut self, sender: PublicKey, message: VoterMessage) {
-        let is_report = |message: &VoterMessage| matches!(message, VoterMessage::Report { .. });
+        let is_update =
+            matches!(message, VoterMessage::Report { .. } | VoterMessage::Selection { .. });
         let is_replaced = |kept: &VoterMessage| {
             *kept == message
-                || is_report(kept)
-                    && is_report(&message)
+                || is_update
+                    && mem::discriminant(kept) == mem::discriminant(&message)
                     && kept.get_height() == message.get_height()
         };
         let queue = self.queues.entry(sender).or_default();

@@ -3,7 +3,7 @@
 //! Links are authenticated, so no message names its sender. Every message has a bounded size.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{BlockId, Certificate, Checkpoint, Signature};
+use pawl_certificate::{BlockId, Certificate, Checkpoint, Hash, Signature};
 use pawl_signer::{Evidence, Phase, Quorum, Statement, Vote};
 
 use crate::{PivotTimeAnswer, PivotTimeQuery};
@@ -53,6 +53,11 @@ pub enum VoterMessage {
     /// From a signer that has started. Rule T4.
     PivotTimeQuery(PivotTimeQuery),
     PivotTimeAnswer(Box<PivotTimeAnswer>),
+    /// To a proposer of `height`: the block that the sender would require (rule A12).
+    Selection {
+        height: u64,
+        block_hash: Hash,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -132,7 +137,7 @@ impl VoterMessage {
     /// Returns the height that the recipient must have reached to use this message, if any.
     pub fn get_height(&self) -> Option<u64> {
         match self {
-            Self::Report { height, .. } => Some(*height),
+            Self::Report { height, .. } | Self::Selection { height, .. } => Some(*height),
             Self::Proposal(proposal) => Some(proposal.checkpoint.height),
             Self::Vote { vote, .. } => Some(vote.statement.height),
             Self::Quorum(evidence) => Some(evidence.checkpoint.height),

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use pawl_adversary::{Activity, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy};
-use pawl_engine::{DagMessage, Message};
+use pawl_engine::{DagMessage, LinkMessage, Message};
 use pawl_history::Percentiles;
 use pawl_sim::{Action, Attack, Config, NodeConfig, Outcome, Partition, Simulation};
 use rayon::prelude::*;
@@ -213,4 +213,48 @@ fn decoys_do_not_limit_the_throughput_of_defense() {
     assert!(outcome.iter_defended_waits().count() > 500);
     let wait = Percentiles::from_samples(outcome.iter_defended_waits()).p99;
     assert!(wait <= 15.0, "{wait} s");
+}
+
+/// No block is eligible yet, so a proposer that lacks the newest block has nothing to propose (rule A12).
+#[test]
+fn proposer_fetches_the_block_that_other_signers_would_require() {
+    let censor = MinerConfig { end: Some(2 * DELAY), ..MinerConfig::new(Strategy::Censor) };
+    let mut config = create_config(20 * DELAY, censor, 0.7);
+    config.parameters.inclusion_grace_ms = DELAY.as_millis() as u64;
+    config.traffic.deposits_per_second = 2.0;
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(2 * DELAY);
+    assert!(is_defending(&mut simulation));
+    for node in 0..SIGNER_COUNT {
+        simulation.apply_action(Action::SetBlockRate { node, block_rate: 0.0 });
+    }
+    simulation.set_frame_filter(Some(Box::new(|_, sender, receiver, message| {
+        let names_block = matches!(
+            message,
+            Message::Chain(DagMessage::Announce(_)) | Message::Link(LinkMessage::Status(_))
+        );
+        Some(
+            Duration::from_secs(8)
+                * u32::from(names_block && sender.min(2) / 2 != receiver.min(2) / 2),
+        )
+    })));
+    let get_tip =
+        |simulation: &mut Simulation| simulation.get_engine(0).unwrap().get_dag().get_tip();
+    for _ in 0..12 {
+        simulation.run_for(Duration::from_secs(10));
+        let previous_tip = get_tip(&mut simulation);
+        simulation.apply_action(Action::SetBlockRate { node: 0, block_rate: 1.0 });
+        assert!(simulation.wait_until(DELAY, |simulation| get_tip(simulation) != previous_tip));
+        simulation.apply_action(Action::SetBlockRate { node: 0, block_rate: 0.0 });
+        let is_required = |simulation: &mut Simulation| {
+            let engine = simulation.get_engine(0).unwrap();
+            let required_block = engine.get_election().get_context().parent.required_block;
+            let summary = engine.get_dag().get_summary(&required_block.unwrap()).unwrap();
+            summary.unwrap().header.height > previous_tip.height
+        };
+        assert!(
+            simulation.wait_until(Duration::from_secs(4), is_required),
+            "after {previous_tip:?}"
+        );
+    }
 }

@@ -134,7 +134,10 @@ impl Instance {
         }
         match message {
             VoterMessage::Report { eligible, is_skipped, .. } => {
-                self.proposer.add_report(member, eligible, is_skipped);
+                self.proposer.reports.add_report(member, eligible, is_skipped);
+            }
+            VoterMessage::Selection { block_hash, .. } => {
+                self.proposer.reports.add_selection(member, block_hash);
             }
             VoterMessage::Sign { vote, .. } => self.collector.add_sign_vote(view, member, *vote),
             VoterMessage::Quorum(evidence) if evidence.quorum.statement.phase == Phase::Commit => {
@@ -176,6 +179,7 @@ impl Instance {
         if self.proposer.selected_block.is_some() {
             self.pacemaker.observe_selected_block();
         }
+        self.proposer.reports.fetch_selected_block(view, chain, outbox)?;
         self.claims.verify_next_claim(view, &self.rounds, outbox)?;
         self.collector.aggregate_votes(view, &self.rounds, outbox);
         if self.caster.send_sign_vote(view, &self.rounds, outbox)
@@ -305,6 +309,7 @@ impl Instance {
         }
         if view.is_active() {
             pacemaker.send_reports(view, rounds, eligible, outbox);
+            self.proposer.send_selection(view, pacemaker.get_cursor().awaited_round, outbox);
             // This voter's own disk is no reason to replace the proposer.
             let is_vote = |request: &_| {
                 matches!(request, InstanceRequest::Persist(_) | InstanceRequest::Vote(_))

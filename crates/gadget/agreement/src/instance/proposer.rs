@@ -2,7 +2,7 @@
 
 use std::{task::Poll, time::Duration};
 
-use pawl_certificate::{BlockId, Checkpoint, Hash, MemberIndex, Signature};
+use pawl_certificate::{BlockId, Checkpoint, Hash, Signature};
 use pawl_finality::{BlockState, WorkChain};
 use pawl_signer::SignRequest;
 use pawl_store::StoreResult;
@@ -13,7 +13,7 @@ use super::{
     reports::ReportTable,
     validator::{get_open_requirement, is_strict_descendant, keeps_required_block},
 };
-use crate::{outbox::Outbox, participation::ParticipationTracker, view::View};
+use crate::{VoterMessage, outbox::Outbox, participation::ParticipationTracker, view::View};
 
 /// Rule A12. After more round changes in defense, a proposal with a new pivot keeps the required block.
 const MAX_DEFENDED_ROUND_CHANGES: u32 = 5;
@@ -30,13 +30,22 @@ pub(super) const MAX_STAKE_UPDATES: usize = 16;
 pub(super) struct Proposer {
     /// The block that rule I6 has selected.
     pub selected_block: Option<Hash>,
-    reports: ReportTable,
+    /// The round whose proposer was last sent `selected_block`, and that block.
+    sent_selection: Option<(u32, Hash)>,
+    pub reports: ReportTable,
     vrf_proof: Option<Signature>,
 }
 
 impl Proposer {
-    pub fn add_report(&mut self, member: MemberIndex, block: BlockId, is_skipped: bool) {
-        self.reports.add_report(member, block, is_skipped);
+    /// Sends the selected block to the proposer of `awaited_round`, once. Rule A12.
+    pub fn send_selection(&mut self, view: &View, awaited_round: u32, outbox: &mut Outbox) {
+        if let Some(block_hash) = self.selected_block
+            && self.sent_selection.replace((awaited_round, block_hash))
+                != Some((awaited_round, block_hash))
+        {
+            let message = VoterMessage::Selection { height: view.height, block_hash };
+            outbox.send_to_others(view, &[view.get_proposer(awaited_round)], message);
+        }
     }
 
     pub fn set_vrf_proof(&mut self, proof: Signature) {

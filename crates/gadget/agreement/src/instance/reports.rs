@@ -1,6 +1,9 @@
 //! The blocks that members have reported to a proposer. Rule A4.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use pawl_certificate::{BlockId, Hash, MemberIndex, Seats};
 use pawl_finality::{BlockState, WorkChain};
@@ -15,6 +18,9 @@ pub(super) struct ReportTable {
     reports: BTreeMap<MemberIndex, BlockId>,
     /// The members whose newest report skips this proposer.
     skipping_members: BTreeSet<MemberIndex>,
+    /// The block that each member would require.
+    selections: BTreeMap<MemberIndex, Hash>,
+    has_new_selection: bool,
     fetcher: BlockFetcher,
 }
 
@@ -26,6 +32,25 @@ impl ReportTable {
         } else {
             self.skipping_members.remove(&member);
         }
+    }
+
+    pub fn add_selection(&mut self, member: MemberIndex, hash: Hash) {
+        self.has_new_selection |= self.selections.insert(member, hash) != Some(hash);
+    }
+
+    /// Fetches a block that other members would require. Without it, this proposer would propose nothing,
+    /// or a block that rules it out. Rule A12.
+    pub fn fetch_selected_block(
+        &mut self,
+        view: &View,
+        chain: &dyn WorkChain,
+        outbox: &mut Outbox,
+    ) -> StoreResult<()> {
+        if mem::take(&mut self.has_new_selection) {
+            let selections = self.selections.iter().map(|(member, hash)| (*member, *hash));
+            weigh_blocks(view, chain, selections, &mut self.fetcher, outbox)?;
+        }
+        Ok(())
     }
 
     /// Returns whether a quorum may be skipping this proposer. Its proposal would then race the next
@@ -83,31 +108,43 @@ impl ReportTable {
         chain: &dyn WorkChain,
         outbox: &mut Outbox,
     ) -> StoreResult<BTreeMap<BlockId, Seats>> {
-        let mut live_blocks = BTreeMap::new();
         let reported_seats: Seats = self.reports.keys().map(|&member| view.get_seats(member)).sum();
         if reported_seats < view.committee.get_quorum() {
-            return Ok(live_blocks);
+            return Ok(BTreeMap::new());
         }
-        let mut reported_blocks = BTreeMap::new();
-        for (&member, block) in &self.reports {
-            reported_blocks.entry(block.hash).or_insert((0, member)).0 += view.get_seats(member);
-        }
-        let mut missing_blocks = Vec::new();
-        for (hash, (seats, member)) in reported_blocks {
-            match chain.get_block_state(&hash)? {
-                BlockState::Live { height, .. } => {
-                    live_blocks.insert(BlockId { height, hash }, seats);
-                }
-                BlockState::Missing => missing_blocks.push((seats, hash, member)),
-                BlockState::NotLive => {}
-            }
-        }
-        let missing_seats: Seats = missing_blocks.iter().map(|(seats, ..)| seats).sum();
-        if missing_seats > view.get_max_faulty_seats()
-            && let Some((_, hash, member)) = missing_blocks.into_iter().max()
-        {
-            self.fetcher.fetch_block(view, hash, member, outbox);
-        }
-        Ok(live_blocks)
+        let reports = self.reports.iter().map(|(member, block)| (*member, block.hash));
+        weigh_blocks(view, chain, reports, &mut self.fetcher, outbox)
     }
+}
+
+/// Returns the live ones of `named_blocks` with their seats. If an honest member has named a missing
+/// block, it fetches the missing one with the most seats.
+fn weigh_blocks(
+    view: &View,
+    chain: &dyn WorkChain,
+    named_blocks: impl Iterator<Item = (MemberIndex, Hash)>,
+    fetcher: &mut BlockFetcher,
+    outbox: &mut Outbox,
+) -> StoreResult<BTreeMap<BlockId, Seats>> {
+    let mut weighted_blocks = BTreeMap::new();
+    for (member, hash) in named_blocks {
+        weighted_blocks.entry(hash).or_insert((0, member)).0 += view.get_seats(member);
+    }
+    let (mut live_blocks, mut missing_blocks) = (BTreeMap::new(), Vec::new());
+    for (hash, (seats, member)) in weighted_blocks {
+        match chain.get_block_state(&hash)? {
+            BlockState::Live { height, .. } => {
+                live_blocks.insert(BlockId { height, hash }, seats);
+            }
+            BlockState::Missing => missing_blocks.push((seats, hash, member)),
+            BlockState::NotLive => {}
+        }
+    }
+    let missing_seats: Seats = missing_blocks.iter().map(|(seats, ..)| seats).sum();
+    if missing_seats > view.get_max_faulty_seats()
+        && let Some((_, hash, member)) = missing_blocks.into_iter().max()
+    {
+        fetcher.fetch_block(view, hash, member, outbox);
+    }
+    Ok(live_blocks)
 }

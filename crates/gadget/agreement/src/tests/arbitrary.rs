@@ -108,7 +108,7 @@ impl Generator<'_> {
             Box::new(Evidence { checkpoint: checkpoint.clone(), quorum: quorum.clone() });
         let sign_vote =
             SignVote { checkpoint: checkpoint.clone(), signature: self.draw_signature(&hash) };
-        match self.random.random_range(0..12) {
+        match self.random.random_range(0..13) {
             0 => VoterMessage::Report {
                 is_skipped: self.random.random_bool(0.2),
                 height: self.draw_height(),
@@ -139,6 +139,10 @@ impl Generator<'_> {
                 sign_vote: self.draw_option(0.5, |_| sign_vote),
                 other_process_idle_ms: self.draw_option(0.5, |source| source.draw_near(0)),
             })),
+            9 => VoterMessage::Selection {
+                height: self.draw_height(),
+                block_hash: checkpoint.pivot_hash,
+            },
             _ => {
                 let statement =
                     Statement::for_checkpoint(Phase::Prepare, checkpoint.round, &checkpoint);

@@ -259,14 +259,18 @@ impl Session {
             }
             14 => {
                 let sent_at_ns = choices.vary_u64(self.ping_time_ns);
-                match choices.choose_index(4) {
+                match choices.choose_index(5) {
                     0 => VoterMessage::Pong { sent_at_ns },
                     1 => VoterMessage::Ping { sent_at_ns },
                     2 => VoterMessage::PivotTimeQuery(pawl_agreement::PivotTimeQuery {
                         tip: self.vary_block(choices),
                         base_height: choices.vary_u64(0),
                     }),
-                    _ => VoterMessage::Query { nonce: choices.vary_u64(0) },
+                    3 => VoterMessage::Query { nonce: choices.vary_u64(0) },
+                    _ => VoterMessage::Selection {
+                        height,
+                        block_hash: self.vary_block(choices).hash,
+                    },
                 }
             }
             _ => VoterMessage::Answer(Box::new(Answer {
