@@ -40,9 +40,10 @@ pub struct DefenseParameters {
 }
 
 impl DefenseParameters {
+    /// The forks of a 30-block reorg by a 70% miner hold 100 ± 15 blocks, at any block rate.
     pub const DEFAULT: Self = Self {
-        lateness_percent: 75,
-        lateness_block_count: 0,
+        lateness_percent: 50,
+        lateness_block_count: 192,
         min_block_count: 0,
         late_delay_count: 4,
         initial_window_heights: 0,

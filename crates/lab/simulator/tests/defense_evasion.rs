@@ -54,7 +54,7 @@ fn waits_of_two_reorgs_do_not_add_up() {
         let outcome = run_majority_miner(strategy.clone());
         assert_eq!(outcome.iter_releases().filter(|it| it.displaced_depth >= 25).count(), 2);
         let wait = outcome.report.compute_excess_wait(..).max;
-        assert!(wait <= 220.0, "{strategy:?}: {wait} s");
+        assert!(wait <= 92.0, "{strategy:?}: {wait} s");
     });
 }
 

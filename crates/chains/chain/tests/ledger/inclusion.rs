@@ -352,7 +352,7 @@ fn overload_is_no_evidence_and_the_tracker_stays_bounded() {
         signer.extend_tip(body);
         assert!((6000..=32_768).contains(&signer.monitor.count_tracked()));
     }
-    signer.mine_empty_blocks(120);
+    signer.mine_empty_blocks(50);
     assert!(!signer.has_evidence());
     // The sample still shows the depth of a reorg.
     signer.replace_chain(&transfers[..10_000]);
