@@ -102,7 +102,6 @@ fn deposit_becomes_final_under_a_censor_with_a_small_flood() {
 }
 
 #[test]
-#[ignore = "fails: an honest miner references blocks that reduce its own quota"]
-fn open_defect_deposit_becomes_final_under_a_censor_with_a_small_flood_and_a_reduced_quota() {
+fn deposit_becomes_final_under_a_censor_with_a_small_flood_and_a_reduced_quota() {
     assert!(measure_deposit_wait(true).is_some());
 }
