@@ -95,7 +95,7 @@ impl InclusionChain for InclusionView<'_> {
             }
         }
         let (cost, is_truncated) = (self.displaced.transactions.len(), self.displaced.is_truncated);
-        Ok(Exclusion { resources, cost, is_truncated })
+        Ok(Exclusion { resources, pending_resources: Vec::new(), cost, is_truncated })
     }
 
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>> {

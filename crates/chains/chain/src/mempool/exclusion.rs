@@ -15,7 +15,7 @@ use crate::{
     MAX_BLOCK_TRANSACTION_BYTES,
     dag::Dag,
     ledger::{
-        Ledger,
+        BranchState, Ledger,
         epoch_quota::load_quota,
         execution::{Changes, Executor},
         load_body,
@@ -56,7 +56,7 @@ impl<K: Ord + Copy, T> LeastItems<K, T> {
 
 impl Mempool {
     /// Returns the resources of the oldest transactions that take effect in the blocks that a template
-    /// references, and of the mined ones that then take effect in the first half of its body. It takes
+    /// references, and of the mined ones in the first half of its body that could each come first. It takes
     /// constant time if no pending transaction is mined.
     pub(crate) fn find_exclusion(&self, dag: &Dag, ledger: &Ledger) -> StoreResult<Exclusion> {
         let (pending, mut exclusion) = (self.pool.get_pending(), Exclusion::default());
@@ -83,11 +83,11 @@ impl Mempool {
 
         let merged = executor.into_changes();
         let entries = self.list_first_entries(&merged).take(quota / 2);
-        let mut executor = Executor::with_changes(&state, merged);
+        let executor = Executor::with_changes(&state, merged);
         let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize / 2;
-        let mut byte_count = 0;
-        // Other miners may lack a transaction that is not mined, and may have no pairing left for one that
-        // needs it. Either takes room and has no effect.
+        let (mut byte_count, mut mined_count) = (0, exclusion.resources.len());
+        // Other miners may lack a transaction that is not mined, may have no pairing left for one that
+        // needs it, and may hold a conflicting one in place of any on which it depends.
         for Entry { transaction, is_mined, .. } in entries {
             let body = transaction.get_body();
             exclusion.cost += 1;
@@ -95,10 +95,12 @@ impl Mempool {
             if byte_count > max_bytes {
                 break;
             }
-            if *is_mined && !body.action.needs_pairing() && executor.apply(transaction)? {
-                exclusion.resources.push(body.get_resource());
+            mined_count += usize::from(*is_mined);
+            if *is_mined && !body.action.needs_pairing() && executor.check(transaction)?.is_ok() {
+                exclusion.pending_resources.push(body.get_resource());
             }
         }
+        exclusion.is_truncated = mined_count >= BranchState::get_body_capacity(dag) / 2;
         Ok(exclusion)
     }
 

@@ -311,6 +311,31 @@ fn transaction_that_no_block_consumes_delays_an_honest_block_only_until_the_base
     assert_eq!(signer.check_block(honest, 0), Ok(()));
 }
 
+/// Each decoy consumes one named nonce, with funding that the pivot chain double-spends.
+#[test]
+fn decoys_that_consume_what_honest_miners_lack_delay_an_honest_block_only_until_the_base_is_overdue()
+ {
+    let mut signer = Signer::new(true);
+    let base_hash = signer.node.dag.get_tip().hash;
+    signer.context.base_hash = base_hash;
+    signer.extend_tip(&[signer.node.sign_transfer(2, 0, 2, 1)]);
+    for sender in [1, 3] {
+        signer.node.observe_body(&signer.create_transfers(sender, 1));
+    }
+    signer.mine_empty_blocks(115);
+    for sender in [1, 3] {
+        let funding = signer.node.sign_transfer(2, 0, sender, 1);
+        let spend = signer.node.sign_transfer(sender, 0, 2, BALANCE + 1);
+        signer.node.extend(base_hash, 1, &[funding, spend]);
+    }
+    let honest = signer.add_side_block(2, &signer.create_transfers(4, 1));
+    signer.mine_empty_blocks(15);
+    assert_ne!(signer.monitor.get_selected_block(), Some(honest));
+    signer.mine_empty_blocks(6);
+    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(signer.check_block(honest, 0), Ok(()));
+}
+
 /// No block could consume both locks, nor the transfers behind the one that it skips.
 #[test]
 fn locks_of_two_senders_for_one_key_are_tracked_once() {
@@ -329,7 +354,7 @@ fn locks_of_two_senders_for_one_key_are_tracked_once() {
 }
 
 #[test]
-fn spam_that_cannot_take_effect_or_is_beyond_half_a_template_is_not_tracked() {
+fn spam_that_cannot_take_effect_or_depends_on_a_pending_transfer_is_not_tracked() {
     let mut signer = Signer::new(false);
     let unfunded = signer.node.sign_transfer(1, 0, 2, BALANCE + 1);
     signer.add_side_block(2, &[&signer.create_transfers(2, 100)[1..], &[unfunded]].concat());
@@ -337,8 +362,8 @@ fn spam_that_cannot_take_effect_or_is_beyond_half_a_template_is_not_tracked() {
     assert_eq!(signer.monitor.count_tracked(), 0);
     signer.node.observe_body(&signer.create_transfers(3, 13_000));
     signer.mine_empty_blocks(1);
-    // The unfunded transfer takes room, since another transfer in the body could fund it.
-    assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151 - 1);
+    // Another miner may hold a conflicting transfer in place of any but the first.
+    assert_eq!(signer.monitor.count_tracked(), 1);
 }
 
 /// A backlog of 100,000 mined transfers takes 50 s to drain.
@@ -348,8 +373,9 @@ fn overload_is_no_evidence_and_the_tracker_stays_bounded() {
     let transfers = signer.create_transfers(1, 100_000);
     signer.node.observe_body(&transfers);
     for body in transfers.chunks(10_000) {
-        signer.mine_empty_blocks(5);
+        signer.mine_empty_blocks(4);
         signer.extend_tip(body);
+        signer.mine_empty_blocks(1);
         assert!((6000..=32_768).contains(&signer.monitor.count_tracked()));
     }
     signer.mine_empty_blocks(50);
@@ -472,13 +498,12 @@ fn transaction_that_was_unfunded_brings_no_weight_from_before() {
 fn honest_block_is_required_although_its_epoch_exceeds_the_limit_on_transactions() {
     let mut signer = Signer::new(true);
     let filler = vec![signer.create_transfers(2, 2).remove(1); 13_000];
-    for _ in 0..11 {
-        signer.add_side_block(2, &filler);
-    }
-    signer.node.submit(&signer.node.sign_transfer(1, 0, 2, 1)).unwrap();
-    let parent = signer.node.dag.get_tip().hash;
-    signer.node.mine();
-    let honest = signer.node.dag.get_tip().hash;
+    let mut references = Vec::from_iter((0..11).map(|_| signer.add_side_block(2, &filler)));
+    references.sort();
+    // This node's own template stops before its quota falls (rule W11).
+    assert_eq!(signer.node.dag.create_template().unwrap().references.len(), 8);
+    let (parent, body) = (signer.node.dag.get_tip().hash, [signer.node.sign_transfer(1, 0, 2, 1)]);
+    let honest = signer.node.insert_block(parent, &references, &body);
     let epoch_length = signer.node.dag.get_epoch(&honest).unwrap().unwrap().len();
     assert!(
         (epoch_length - 1) * filler.len()
@@ -497,7 +522,7 @@ fn flood_of_a_better_rank_does_not_hide_a_transfer_in_a_side_block() {
     signer.node.observe_body(&flood);
     signer.add_side_block(2, &signer.create_transfers(2, 5000));
     signer.mine_empty_blocks(1);
-    assert_eq!(signer.monitor.count_tracked(), (1 << 20) / 151 + 5000);
+    assert_eq!(signer.monitor.count_tracked(), 1 + 5000);
 }
 
 proptest! {

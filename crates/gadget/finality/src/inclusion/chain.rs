@@ -38,7 +38,10 @@ pub struct Consumption {
 /// The transactions that a stored block has named, and that an honest child of the tip would consume.
 #[derive(Clone, Debug, Default)]
 pub struct Exclusion {
+    /// Those that every honest child consumes, whatever its miner's mempool holds.
     pub resources: Vec<Resource>,
+    /// Those that it consumes if its miner's mempool is like this node's.
+    pub pending_resources: Vec<Resource>,
     /// The number of transactions that were visited to compute this result.
     pub cost: usize,
     /// Whether better transactions may have taken the room of others, which can still take effect.

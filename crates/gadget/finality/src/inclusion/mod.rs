@@ -222,7 +222,7 @@ impl InclusionMonitor {
             let mut index = choice::select_block(&tree, &thresholds);
             if index <= tree.tip_index
                 && is_base_overdue(&*chain, &base.0, &thresholds)?
-                && tree.remove_unconsumed_entries()
+                && tree.remove_uncertain_entries()
             {
                 let side_index = choice::select_block(&tree, &thresholds);
                 index = if side_index > tree.tip_index { side_index } else { index };
@@ -281,7 +281,7 @@ impl InclusionMonitor {
                 Err(_)
                     if !is_pivot
                         && is_base_overdue(&*chain, &base.0, &thresholds)?
-                        && tree.remove_unconsumed_entries() =>
+                        && tree.remove_uncertain_entries() =>
                 {
                     choice::check_block(&tree, index, &thresholds, tolerance)
                 }

@@ -30,8 +30,8 @@ const SATURATION_HOLD_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Position {
-    /// In the best half of the template at the update with this time.
-    Excluded(Duration),
+    /// Listed by the update at `time`. `is_pending` is for [`Exclusion::pending_resources`].
+    Excluded { time: Duration, is_pending: bool },
     /// Consumed by this pivot block.
     Consumed(BlockId),
     /// Missing, since this time, from updates that could not read every transaction. The age is suspended.
@@ -126,7 +126,11 @@ impl Entry {
     }
 
     pub fn is_excluded(&self) -> bool {
-        matches!(self.position, Position::Excluded(_))
+        matches!(self.position, Position::Excluded { .. })
+    }
+
+    pub fn is_pending(&self) -> bool {
+        matches!(self.position, Position::Excluded { is_pending: true, .. })
     }
 
     fn is_suspended(&self) -> bool {
@@ -199,13 +203,16 @@ impl Tracker {
                 break;
             }
         }
-        let Exclusion { resources: excluded, cost, is_truncated } = chain.find_exclusion()?;
+        let Exclusion { resources, pending_resources, cost, is_truncated } =
+            chain.find_exclusion()?;
         let work_count = self.entries.len() + read_count + cost;
         // An entry that a complete update misses cannot take effect, and starts again if it returns.
-        let is_complete =
-            !is_truncated && read_count < MAX_READ_RESOURCES && excluded.len() < capacity / 2;
-        for resource in excluded {
-            self.insert_entry(resource, now, Duration::ZERO).position = Position::Excluded(now);
+        let is_complete = !is_truncated && read_count < MAX_READ_RESOURCES;
+        for (resources, is_pending) in [(resources, false), (pending_resources, true)] {
+            for resource in resources {
+                self.insert_entry(resource, now, Duration::ZERO).position =
+                    Position::Excluded { time: now, is_pending };
+            }
         }
         let max_suspension = 2 * (thresholds.delay + thresholds.grace);
         self.refresh_positions(observation, max_suspension * u32::from(!is_complete));
@@ -285,7 +292,7 @@ impl Tracker {
                 Position::Suspended(since) => return now < since + max_suspension,
                 Position::Consumed(block) if block.height <= base_height => return false,
                 Position::Consumed(block) => find_pivot_time(block),
-                Position::Excluded(time) => (time == now).then_some(Duration::ZERO),
+                Position::Excluded { time, .. } => (time == now).then_some(Duration::ZERO),
             };
             entry.pivot_time = pivot_time.unwrap_or_default();
             if pivot_time.is_none() {

@@ -140,8 +140,12 @@ impl<'a> BlockTree<'a> {
         Ok(cost)
     }
 
-    /// Leaves out the excluded transactions that no block of the tree consumes. Returns whether there were any.
-    pub fn remove_unconsumed_entries(&mut self) -> bool {
+    /// Leaves out the excluded transactions that honest blocks may never consume: the pending ones, which
+    /// a decoy can consume, and those that no block of the tree does. Returns whether there were any.
+    pub fn remove_uncertain_entries(&mut self) -> bool {
+        for node in &mut self.nodes[self.tip_index + 1..] {
+            node.entries.retain(|entry| !entry.is_pending());
+        }
         let side_entries = self.nodes[self.tip_index + 1..].iter().flat_map(|node| &node.entries);
         let consumed = HashSet::<_>::from_iter(side_entries.map(|entry| ptr::from_ref(*entry)));
         let previous_count = self.excluded_entries.len();

@@ -136,8 +136,7 @@ fn one_block_of_overdrafts_starts_no_defense() {
 }
 
 #[test]
-#[ignore = "fails: a transfer keeps its age while its pending funding changes"]
-fn open_defect_one_block_of_overdrafts_with_conflicting_funding_starts_no_defense() {
+fn one_block_of_overdrafts_with_conflicting_funding_starts_no_defense() {
     assert_eq!(find_defense_start(true), None);
 }
 
@@ -206,7 +205,6 @@ fn deposit_becomes_final_under_a_censor_with_conflicting_funding() {
 }
 
 #[test]
-#[ignore = "fails: rule I8 keeps what a decoy consumes, so no block is sufficient"]
-fn open_defect_deposit_becomes_final_under_a_censor_with_conflicting_funding_and_two_decoys() {
+fn deposit_becomes_final_under_a_censor_with_conflicting_funding_and_two_decoys() {
     assert!(measure_deposit_wait(true).is_some());
 }
