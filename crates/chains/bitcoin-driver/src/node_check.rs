@@ -12,6 +12,9 @@ use crate::{CallError, NodeHash, RpcClient, requests::HexBytes};
 /// A node that is in initial block download and loads no block for this long is not reindexing.
 const IMPORT_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// 0.21.5.6. The block hash does not cover all of an MWEB input, and 0.21.2 hangs for good on a copy of a block
+/// in which one is altered. Only the node has the state that tells such a copy from the original.
+const MIN_LITECOIN_VERSION: u32 = 210_506;
 
 #[derive(Deserialize)]
 struct ChainInfo {
@@ -20,6 +23,13 @@ struct ChainInfo {
     bestblockhash: NodeHash,
     initialblockdownload: bool,
     pruned: bool,
+}
+
+#[derive(Deserialize)]
+struct NetworkInfo {
+    version: u32,
+    localrelay: bool,
+    networkactive: bool,
 }
 
 #[derive(Deserialize)]
@@ -56,6 +66,17 @@ pub(crate) async fn check_chain(
     require(actual == network, || {
         format!("{client} is on the network {actual}, but genesis_file is for {network}")
     })?;
+    let network_info: NetworkInfo = client.call("getnetworkinfo", ()).await?;
+    require(
+        role != NodeRole::Enforcing || is_version_supported(network, network_info.version),
+        || {
+            let version = network_info.version;
+            format!(
+                "{client} has version {version}, which any peer may stall with an altered MWEB block; on \
+             {network}, upgrade it to Litecoin Core 0.21.5.6 ({MIN_LITECOIN_VERSION}) or later"
+            )
+        },
+    )?;
     let mut info: ChainInfo = client.call("getblockchaininfo", ()).await?;
     if role == NodeRole::Enforcing {
         require(!info.pruned, || {
@@ -66,7 +87,7 @@ pub(crate) async fn check_chain(
         info = wait_for_import(client, info).await?;
     }
     if role != NodeRole::FinalOnly {
-        check_relay_settings(client, info.bestblockhash).await?;
+        check_relay_settings(client, &network_info, info.bestblockhash).await?;
     }
     if role != NodeRole::Border && info.blocks >= anchor.height {
         let NodeHash(hash) = client.call("getblockhash", [anchor.height]).await?;
@@ -80,6 +101,12 @@ pub(crate) async fn check_chain(
         })?;
     }
     Ok(())
+}
+
+/// A regtest chain accepts any version, such as Debian's.
+fn is_version_supported(network: Network, version: u32) -> bool {
+    !matches!(network, Network::Litecoin | Network::LitecoinTestnet)
+        || version >= MIN_LITECOIN_VERSION
 }
 
 /// Waits while the node reindexes or imports blocks. With the required settings, nothing else keeps
@@ -103,17 +130,15 @@ async fn wait_for_import(client: &RpcClient, mut info: ChainInfo) -> Result<Chai
     Ok(info)
 }
 
-async fn check_relay_settings(client: &RpcClient, tip: NodeHash) -> Result<(), CallError> {
-    #[derive(Deserialize)]
-    struct NetworkInfo {
-        localrelay: bool,
-        networkactive: bool,
-    }
+async fn check_relay_settings(
+    client: &RpcClient,
+    info: &NetworkInfo,
+    tip: NodeHash,
+) -> Result<(), CallError> {
     #[derive(Deserialize)]
     struct BlockInfo {
         size: usize,
     }
-    let info: NetworkInfo = client.call("getnetworkinfo", ()).await?;
     require(info.localrelay, || format!("{client} relays no transactions; remove -blocksonly"))?;
     require(info.networkactive, || format!("{client} accepts no peer; remove -networkactive=0"))?;
     let BlockInfo { size } = client.call("getblock", (tip, 1)).await?;

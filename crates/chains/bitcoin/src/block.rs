@@ -1,6 +1,6 @@
 //! Blocks and transactions in a node's serialization, and what the backend reads from them.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc};
 
 use bitcoin::{
     Script, Transaction, TxIn, VarInt,
@@ -14,6 +14,8 @@ const HEADER_BYTES: usize = 80;
 /// Bits of the flag byte that follows an empty list of inputs.
 const WITNESS_FLAG: u8 = 1;
 const MWEB_FLAG: u8 = 8;
+/// Follows the last transaction of a block that has an extension block.
+const EXTENSION_PREFIX: &[u8] = &[1];
 
 /// Converts a block or transaction hash to the byte order in which a node displays it.
 pub fn convert_hash(hash: impl BitcoinHash<Bytes = [u8; 32]>) -> Hash {
@@ -72,10 +74,62 @@ impl RawBlock {
 
     /// Returns the transactions, the coinbase first. An extension block is not read.
     pub fn decode_transactions(&self) -> Result<Vec<BlockTransaction>, encode::Error> {
+        let mut transactions = Vec::new();
+        self.visit_transactions(|body, marker, _| {
+            transactions.push(BlockTransaction::new(body, marker == Marker::Integration));
+        })?;
+        Ok(transactions)
+    }
+
+    /// Rule B1. The block hash does not cover the marker of the integrating transaction. Before MWEB is active,
+    /// Litecoin Core 0.21.2 accepts it on any transaction, and then refuses early spends of its outputs.
+    /// A block that cannot be decoded is returned unchanged.
+    pub(crate) fn remove_stray_markers(self) -> Self {
+        let (mut bytes, mut copied_length) = (Vec::new(), 0);
+        let result = self.visit_transactions(|body, marker, range| {
+            if marker == Marker::Stray {
+                bytes.extend(&self.0[copied_length..range.start]);
+                bytes.extend(encode::serialize(&body));
+                copied_length = range.end;
+            }
+        });
+        if result.is_err() || copied_length == 0 {
+            return self;
+        }
+        bytes.extend(&self.0[copied_length..]);
+        Self(bytes.into())
+    }
+
+    /// Calls `visit` with each transaction and the range of its bytes.
+    fn visit_transactions(
+        &self,
+        mut visit: impl FnMut(Transaction, Marker, Range<usize>),
+    ) -> Result<(), encode::Error> {
         let mut reader = self.0.get(HEADER_BYTES..).unwrap_or_default();
         let count = VarInt::consensus_decode(&mut reader)?.0;
-        (0..count).map(|_| BlockTransaction::decode(&mut reader)).collect()
+        for index in 0..count {
+            let start = self.0.len() - reader.len();
+            let (body, is_marked) = decode_transaction(&mut reader)?;
+            let has_extension =
+                index > 0 && index + 1 == count && reader.starts_with(EXTENSION_PREFIX);
+            let marker = match (is_marked, has_extension) {
+                (false, _) => Marker::Absent,
+                (true, false) => Marker::Stray,
+                (true, true) => Marker::Integration,
+            };
+            visit(body, marker, start..self.0.len() - reader.len());
+        }
+        Ok(())
     }
+}
+
+/// What [`MWEB_FLAG`] means on a transaction of a block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Marker {
+    Absent,
+    /// No extension block follows the transaction.
+    Stray,
+    Integration,
 }
 
 /// A transaction in the form that it has in a block.
@@ -87,27 +141,34 @@ pub struct BlockTransaction {
 }
 
 impl BlockTransaction {
-    /// Unlike the decoder of [`Transaction`], accepts the flag of Litecoin's integrating transaction.
-    pub(crate) fn decode(reader: &mut &[u8]) -> Result<Self, encode::Error> {
-        let version = read_value(reader)?;
-        let (mut input, mut flags): (Vec<TxIn>, u8) = (read_value(reader)?, 0);
-        if input.is_empty() {
-            (flags, input) = (read_value(reader)?, read_value(reader)?);
-        }
-        let output = read_value(reader)?;
-        if flags & WITNESS_FLAG != 0 {
-            for input in &mut input {
-                input.witness = read_value(reader)?;
-            }
-        }
-        let is_integration = flags & MWEB_FLAG != 0;
-        let has_mweb_body = is_integration && read_value::<u8>(reader)? != 0;
-        if has_mweb_body || flags & !(WITNESS_FLAG | MWEB_FLAG) != 0 {
-            return Err(encode::Error::UnsupportedSegwitFlag(flags));
-        }
-        let body = Transaction { version, input, output, lock_time: read_value(reader)? };
-        Ok(Self { hash: convert_hash(body.compute_txid()), body, is_integration })
+    fn new(body: Transaction, is_integration: bool) -> Self {
+        Self { hash: convert_hash(body.compute_txid()), body, is_integration }
     }
+
+    pub(crate) fn decode(reader: &mut &[u8]) -> Result<Self, encode::Error> {
+        decode_transaction(reader).map(|(body, is_marked)| Self::new(body, is_marked))
+    }
+}
+
+/// Unlike the decoder of [`Transaction`], accepts [`MWEB_FLAG`]. Also returns whether that is set.
+fn decode_transaction(reader: &mut &[u8]) -> Result<(Transaction, bool), encode::Error> {
+    let version = read_value(reader)?;
+    let (mut input, mut flags): (Vec<TxIn>, u8) = (read_value(reader)?, 0);
+    if input.is_empty() {
+        (flags, input) = (read_value(reader)?, read_value(reader)?);
+    }
+    let output = read_value(reader)?;
+    if flags & WITNESS_FLAG != 0 {
+        for input in &mut input {
+            input.witness = read_value(reader)?;
+        }
+    }
+    let is_marked = flags & MWEB_FLAG != 0;
+    let has_mweb_body = is_marked && read_value::<u8>(reader)? != 0;
+    if has_mweb_body || flags & !(WITNESS_FLAG | MWEB_FLAG) != 0 {
+        return Err(encode::Error::UnsupportedSegwitFlag(flags));
+    }
+    Ok((Transaction { version, input, output, lock_time: read_value(reader)? }, is_marked))
 }
 
 fn read_value<T: Decodable>(reader: &mut &[u8]) -> Result<T, encode::Error> {
@@ -183,6 +244,20 @@ mod tests {
             assert_eq!(second.hash, convert_hash(expected.compute_txid()));
             assert_eq!(second.is_integration, flags != 1);
         }
+    }
+
+    #[test]
+    fn marker_without_an_extension_block_is_ignored_and_removed() {
+        let (block, second) = create_block(8, &[0]);
+        assert_eq!(block.clone().remove_stray_markers(), block);
+        let stray = RawBlock([&block.0[..block.0.len() - 3], &[0]].concat().into());
+        assert!(!stray.decode_transactions().unwrap()[1].is_integration);
+        let mut expected = genesis_block(Network::Bitcoin);
+        expected.txdata.push(second);
+        assert_eq!(
+            *stray.remove_stray_markers().0,
+            [encode::serialize(&expected), vec![0]].concat()
+        );
     }
 
     #[test]

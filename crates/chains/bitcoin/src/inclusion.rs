@@ -12,7 +12,7 @@ use pawl_store::StoreResult;
 use crate::{
     BitcoinBackend, BlockTransaction, convert_hash,
     mirror::{BlockRecord, Mirror, Validity},
-    nodes::Enforcer,
+    nodes::{Enforcer, ProbeRequest},
     transactions::Displaced,
 };
 
@@ -43,6 +43,10 @@ impl InclusionSource for BitcoinBackend {
         self.mirror.tree.get_next_arrival_index()
     }
 
+    fn request_validation(&mut self, hash: Hash) {
+        self.enforcer.request_probe(ProbeRequest::Proposed(hash));
+    }
+
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
         let Self { mirror, transactions, enforcer, .. } = self;
         let Some(displaced) = transactions.template.get_displaced() else { return Ok(None) };
@@ -60,17 +64,17 @@ impl InclusionView<'_> {
         children
     }
 
-    /// Probes the blocks with transactions among `roots` and their descendants, the newest first. A probe
-    /// also validates its block's ancestors, so empty blocks hide none.
+    /// Probes the blocks with transactions among `roots` and their descendants. A probe also
+    /// validates its block's ancestors, so empty blocks hide none.
     fn probe_branches<'a>(&'a self, roots: impl Iterator<Item = &'a (Hash, &'a BlockRecord)>) {
         let (mut blocks, mut index) = (Vec::from_iter(roots.copied()), 0);
         while let Some((hash, _)) = blocks.get(index).filter(|_| index < MAX_SEARCHED_BLOCKS) {
             blocks.extend(self.list_child_records(hash));
             index += 1;
         }
-        blocks.retain(|(_, record)| record.summary.has_transactions);
-        blocks.sort_by_key(|(_, record)| record.arrival_index);
-        blocks.iter().for_each(|(hash, _)| self.enforcer.borrow_mut().request_probe(*hash));
+        for (hash, _) in blocks.iter().filter(|(_, record)| record.summary.has_transactions) {
+            self.enforcer.borrow_mut().request_probe(ProbeRequest::Candidate(*hash));
+        }
     }
 
     fn list_resources(&self, hash: &Hash) -> StoreResult<Vec<Resource>> {

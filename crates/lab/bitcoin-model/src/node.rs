@@ -27,6 +27,7 @@ pub const EXTENSION_MARKER: u8 = 1;
 const MAX_REWARD: Amount = Amount::from_int_btc(100);
 /// `invalidateblock` returns only the transactions of this many blocks to the mempool.
 const MAX_RETURNED_BLOCKS: usize = 10;
+const MAX_TEMPLATE_BYTES: usize = 1_000_000;
 
 /// One step of the active chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +92,7 @@ pub struct ModelNode {
     active: Vec<Arc<StoredBlock>>,
     spends: SpendSet,
     mempool: Mempool,
+    deprioritized_hashes: Vec<Hash>,
     tip_changes: Vec<TipChange>,
     reports: Vec<NodeReport>,
 }
@@ -124,6 +126,7 @@ impl ModelNode {
             active: Vec::from_iter(genesis),
             spends: SpendSet::default(),
             mempool: Mempool::default(),
+            deprioritized_hashes: Vec::new(),
             tip_changes: Vec::new(),
             reports: Vec::new(),
         };
@@ -169,6 +172,23 @@ impl ModelNode {
     pub fn list_transactions(&self, limit: usize) -> Vec<Transaction> {
         let transactions = self.mempool.transactions.iter().take(limit);
         transactions.map(|it| deserialize(&it.raw.0).expect("it was decoded before")).collect()
+    }
+
+    /// Puts the transaction `hash` last in templates, as the lowest fee would.
+    pub fn deprioritize_transaction(&mut self, hash: Hash) {
+        self.deprioritized_hashes.push(hash);
+    }
+
+    fn create_template(&self) -> Template {
+        let mut transactions = Vec::from_iter(&self.mempool.transactions);
+        transactions
+            .sort_by_key(|it| self.deprioritized_hashes.iter().rposition(|hash| *hash == it.hash));
+        let mut byte_count = 0;
+        let transactions = transactions.iter().map(|it| it.raw.clone()).take_while(|raw| {
+            byte_count += raw.0.len();
+            byte_count <= MAX_TEMPLATE_BYTES
+        });
+        Template { parent_hash: self.get_tip().hash, transactions: transactions.collect() }
     }
 
     pub fn take_tip_changes(&mut self) -> Vec<TipChange> {
@@ -221,10 +241,7 @@ impl ModelNode {
             NodeRequest::SendTransactions(transactions) => NodeResponse::Sent(
                 transactions.iter().map(|it| self.send_transaction(it)).collect(),
             ),
-            NodeRequest::GetTemplate => NodeResponse::Template(Some(Template {
-                parent_hash: self.get_tip().hash,
-                transactions: self.mempool.transactions.iter().map(|it| it.raw.clone()).collect(),
-            })),
+            NodeRequest::GetTemplate => NodeResponse::Template(Some(self.create_template())),
             NodeRequest::Flush => {
                 self.flushed_index = self.index.clone();
                 NodeResponse::Flushed

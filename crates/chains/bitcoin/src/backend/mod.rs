@@ -327,8 +327,9 @@ impl ChainBackend for BitcoinBackend {
                 self.candidates.remove_source(Source::Peer(connection));
                 self.transactions.remove_peer(connection);
             }
+            // Any proposer can name a stored block. Only the inclusion rules start a probe.
             ChainInput::FetchBlock { hash, .. } if tree.get_record(&hash).is_some() => {
-                self.enforcer.request_probe(hash)
+                return Ok(());
             }
             ChainInput::FetchBlock { hash, connection } => {
                 self.downloader.fetch_block(context, hash, connection)

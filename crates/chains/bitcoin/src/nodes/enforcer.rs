@@ -15,7 +15,7 @@ use super::{
     MARKED_INVALID, Step,
     flusher::Flusher,
     locator::{Location, Locator},
-    probe::{ProbeStep, Prober},
+    probe::{ProbeRequest, ProbeStep, Prober},
     sweeper::Sweeper,
 };
 use crate::{
@@ -90,9 +90,9 @@ impl Enforcer {
         self.state.locator.get_tip()
     }
 
-    pub fn request_probe(&mut self, hash: Hash) {
+    pub fn request_probe(&mut self, request: ProbeRequest) {
         if self.may_probe {
-            self.prober.queue_block(hash);
+            self.prober.add_request(request);
         }
     }
 
@@ -315,6 +315,7 @@ impl Enforcer {
         }
         Ok(step.candidates.take_chain(&step.mirror.tree).map(|(source, blocks)| {
             self.state.submission = Some(Submission::Candidates(source));
+            let blocks = Vec::from_iter(blocks.into_iter().map(RawBlock::remove_stray_markers));
             // The copies of several blocks may not fit one response.
             match <[RawBlock; 1]>::try_from(blocks) {
                 Ok([block]) => NodeRequest::ImportBlock(block),
@@ -373,7 +374,7 @@ impl Enforcer {
             let fetched =
                 if missing_hashes.is_empty() { step.certified.take_body(&hash) } else { None };
             let (source, block) = match fetched {
-                Some((source, block)) => (Some(source), block),
+                Some((source, block)) => (Some(source), block.remove_stray_markers()),
                 None => match step.mirror.get_body(&hash)? {
                     None => {
                         missing_hashes.push(hash);

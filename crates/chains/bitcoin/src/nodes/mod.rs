@@ -15,6 +15,7 @@ pub(crate) use border::BorderReader;
 pub(crate) use enforcer::Enforcer;
 pub(crate) use feeder::Feeder;
 pub(crate) use history::{HistoryReader, Recipient};
+pub(crate) use probe::ProbeRequest;
 pub(crate) use session::Sessions;
 
 use crate::{

@@ -1,8 +1,8 @@
 //! Has the enforcing node validate a lighter branch, by switching to it and back (rule B15).
 
-use std::{collections::VecDeque, time::Duration};
+use std::{mem, time::Duration};
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_gadget::SyncTicket;
 use pawl_store::{Batch, Store, StoreResult, Table};
 
@@ -14,9 +14,6 @@ use crate::{
 
 /// Key of the blocks that a probe may have left marked invalid.
 const MARKS_KEY: &[u8] = b"bitcoin/probe-marks";
-/// A probe ends without a result if more branches than this are heavier than its block.
-const MAX_MARKS: usize = 4;
-const MAX_QUEUED_BLOCKS: usize = 16;
 /// The next probe starts after this long, and after this multiple of the last one's duration.
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_FACTOR: u32 = 9;
@@ -30,10 +27,24 @@ struct Probe {
     is_ending: bool,
 }
 
+/// Why a block is to be probed. The two kinds take turns.
+#[derive(Clone, Copy)]
+pub(crate) enum ProbeRequest {
+    /// The round's proposal would require it. The newest request is kept.
+    Proposed(Hash),
+    /// It may be the one to require. A random one is kept, so each branch's share of the probes is its
+    /// share of the work, whatever the order of the requests.
+    Candidate(Hash),
+}
+
+#[derive(Default)]
 pub(super) struct Prober {
-    queue: VecDeque<Hash>,
+    proposed_hash: Option<Hash>,
+    /// The candidate with the least random key since the last probe.
+    candidate: Option<(Hash, Hash)>,
+    was_last_proposed: bool,
     probe: Option<Probe>,
-    /// Valid blocks that the node may have marked invalid.
+    /// Valid blocks that the node may have marked invalid, oldest mark first.
     marks: Vec<Hash>,
     next_start: Duration,
 }
@@ -48,7 +59,7 @@ pub(super) enum ProbeStep {
 impl Prober {
     pub fn open(store: &dyn Store) -> StoreResult<Self> {
         let marks = store.load(Table::Metadata, MARKS_KEY)?.unwrap_or_default();
-        Ok(Self { queue: VecDeque::new(), probe: None, marks, next_start: Duration::ZERO })
+        Ok(Self { marks, ..Self::default() })
     }
 
     /// Returns whether the node's active chain may differ from its own fork choice.
@@ -60,7 +71,7 @@ impl Prober {
     pub fn get_deadline(&self, last_step_at: Duration) -> Option<Duration> {
         match &self.probe {
             Some(probe) => probe.pending_mark.map(|_| last_step_at + SYNC_POLL_INTERVAL),
-            None if self.queue.is_empty() => None,
+            None if self.proposed_hash.is_none() && self.candidate.is_none() => None,
             None => Some(self.next_start.max(last_step_at + MIN_INTERVAL / 10)),
         }
     }
@@ -72,25 +83,39 @@ impl Prober {
         }
     }
 
-    /// The newest request comes first.
-    pub fn queue_block(&mut self, hash: Hash) {
-        if !self.queue.contains(&hash) {
-            self.queue.truncate(MAX_QUEUED_BLOCKS - 1);
-            self.queue.push_front(hash);
+    pub fn add_request(&mut self, request: ProbeRequest) {
+        match request {
+            ProbeRequest::Proposed(hash) => self.proposed_hash = Some(hash),
+            // The probe in progress may validate it, and the inclusion monitor repeats its requests.
+            ProbeRequest::Candidate(_) if self.is_probing() => {}
+            ProbeRequest::Candidate(hash) => {
+                let key = hash_value("pawl/probe", &(hash, self.next_start.as_nanos()));
+                self.candidate = self.candidate.into_iter().chain([(key, hash)]).min();
+            }
         }
     }
 
-    /// Starts to remove old marks or to probe a queued block, if that is due. Returns whether so.
+    fn take_target(&mut self) -> Option<Hash> {
+        let candidate = self.candidate.take().map(|(_, hash)| hash);
+        let is_candidate_turn = mem::take(&mut self.was_last_proposed) && candidate.is_some();
+        let proposed = self.proposed_hash.take_if(|_| !is_candidate_turn);
+        self.was_last_proposed = proposed.is_some();
+        proposed.or(candidate)
+    }
+
+    /// Starts to remove old marks or to probe a requested block, if that is due. Returns whether so.
     pub fn start_probe(&mut self, now: Duration, tree: &mut BlockTree) -> bool {
         if tree.has_unstarted_timers() {
             return false;
         }
-        self.queue.retain(|hash| {
-            tree.get_record(hash).is_some_and(|it| it.validity == Validity::Unknown)
-        });
+        let is_unknown =
+            |hash: &Hash| tree.get_record(hash).is_some_and(|it| it.validity == Validity::Unknown);
+        self.proposed_hash = self.proposed_hash.filter(is_unknown);
+        self.candidate = self.candidate.filter(|(_, hash)| is_unknown(hash));
         let (target, is_ending) = match self.marks.first() {
             Some(&mark) => (mark, true),
-            None => match self.queue.pop_front_if(|_| now >= self.next_start) {
+            None if now < self.next_start => return false,
+            None => match self.take_target() {
                 Some(target) => (target, false),
                 None => return false,
             },
@@ -123,7 +148,8 @@ impl Prober {
         }
         if !probe.is_ending {
             match find_competitor(tree, probe.target, tip) {
-                Some(hash) if self.marks.len() < MAX_MARKS && !self.marks.contains(&hash) => {
+                // Each mark is another block of the tree, which does not grow during a probe.
+                Some(hash) if !self.marks.contains(&hash) => {
                     self.marks.push(hash);
                     save_marks(&self.marks)?;
                     probe.pending_mark = Some(step.context.persistence.request_sync());
@@ -134,7 +160,8 @@ impl Prober {
         }
         // A mark on a block that has left the tree stays.
         self.marks.retain(|hash| tree.get_record(hash).is_some());
-        if let Some(mark) = self.marks.last() {
+        // The oldest mark is on the pivot chain, so the others cause no further switch.
+        if let Some(mark) = self.marks.first() {
             return Ok(ProbeStep::Request(NodeRequest::ReconsiderBlock(*mark)));
         }
         save_marks(&[])?;

@@ -4,6 +4,7 @@ mod displaced;
 mod outbound;
 mod queue;
 mod recent_set;
+mod support;
 mod template;
 
 use std::{
@@ -223,7 +224,8 @@ impl TransactionRelay {
                 );
             }
             (_, _, NodeResponse::Template(template)) => {
-                let stale = self.template.set_template(mirror, template)?;
+                let is_defending = context.checkpoints.get_election().get_context().is_defending();
+                let stale = self.template.set_template(mirror, template, is_defending)?;
                 self.relay_transactions(context, stale);
             }
             _ => {}

@@ -6,6 +6,7 @@ use pawl_certificate::Hash;
 use pawl_finality::inclusion::Resource;
 use pawl_store::StoreResult;
 
+use super::support::{BranchSizes, Support};
 use crate::{
     BlockTransaction, Context, RawTransaction, Template, inclusion::get_resource, mirror::Mirror,
 };
@@ -16,15 +17,15 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REBROADCASTS_PER_POLL: usize = 1024;
 /// A lower bound on the virtual size of a full block.
 const BLOCK_BYTES: usize = 900_000;
+/// The support that a transaction needs outside defense. A conflict in the miners' mempools can keep it out of
+/// honest blocks, so a few stale blocks of an attacker must not be evidence.
+const EVIDENCE_BLOCK_COUNT: u64 = 3;
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
     /// The number of earlier parents whose templates had the transaction.
     miss_count: u32,
-    /// The first stored block that had it, so that every miner has it. That block may have died since.
-    block_hash: Option<Hash>,
-    /// Whether another block has had it too.
-    was_mined_again: bool,
+    support: Support,
 }
 
 /// The candidates for rule B15's excluded transactions.
@@ -40,6 +41,8 @@ pub(crate) struct TemplateTracker {
     poll_at: Duration,
     parent_hash: Hash,
     entries: BTreeMap<Hash, Entry>,
+    /// The transactions that have support, and have left the template. A reorg or a fall in fees can return them.
+    absent_entries: BTreeMap<Hash, Entry>,
     displaced: Displaced,
     /// The number of reorgs so far, at the newest request, and at the request of the newest template.
     reorg_count: u64,
@@ -70,6 +73,7 @@ impl TemplateTracker {
         &mut self,
         mirror: &Mirror,
         template: Option<Template>,
+        is_defending: bool,
     ) -> StoreResult<Vec<(Hash, RawTransaction)>> {
         let Some(Template { parent_hash, transactions }) = template else { return Ok(Vec::new()) };
         // The node has moved to a branch that the mirror has yet to follow, or is being probed.
@@ -79,24 +83,25 @@ impl TemplateTracker {
         }
         self.read_reorg_count = Some(self.requested_reorg_count);
         let has_new_parent = mem::replace(&mut self.parent_hash, parent_hash) != parent_hash;
-        let (old_entries, mut stale, mut byte_count) =
+        let (mut old_entries, mut stale, mut byte_count) =
             (mem::take(&mut self.entries), Vec::new(), 0);
+        let mut branch_sizes = BranchSizes::new(&mirror.tree);
         self.displaced.transactions.clear();
         for raw in transactions {
             let Ok(transaction) = BlockTransaction::decode(&mut &raw.0[..]) else { continue };
-            let (hash, old_entry) = (transaction.hash, old_entries.get(&transaction.hash));
-            let mut entry = old_entry.copied().unwrap_or_default();
+            let (hash, old_entry) = (transaction.hash, old_entries.remove(&transaction.hash));
+            let mut entry =
+                old_entry.or_else(|| self.absent_entries.remove(&hash)).unwrap_or_default();
             entry.miss_count += u32::from(has_new_parent && old_entry.is_some());
             byte_count += transaction.body.vsize();
-            if !entry.was_mined_again {
-                for block in mirror.list_containing_blocks(&hash)? {
-                    entry.was_mined_again |=
-                        *entry.block_hash.get_or_insert(block.hash) != block.hash;
-                }
-            }
+            entry.support.add_blocks(&mut branch_sizes, &mirror.list_containing_blocks(&hash)?);
             // Honest miners differ on the worse half, so one stale block proves nothing there.
-            let is_best_half = byte_count <= BLOCK_BYTES / 2;
-            if entry.was_mined_again || is_best_half && entry.block_hash.is_some() {
+            let min_block_count = match is_defending {
+                true if byte_count <= BLOCK_BYTES / 2 => 1,
+                true => 2,
+                false => EVIDENCE_BLOCK_COUNT,
+            };
+            if entry.support.count_blocks(&mirror.tree) >= min_block_count {
                 self.displaced.transactions.extend(get_resource(&transaction).map(|it| (hash, it)));
             }
             self.entries.insert(hash, entry);
@@ -108,6 +113,8 @@ impl TemplateTracker {
             }
         }
         self.displaced.is_truncated = byte_count > BLOCK_BYTES / 2;
+        self.absent_entries.append(&mut old_entries);
+        self.absent_entries.retain(|_, entry| entry.support.count_blocks(&mirror.tree) > 0);
         Ok(stale)
     }
 

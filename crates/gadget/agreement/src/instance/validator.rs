@@ -205,6 +205,9 @@ fn validate_requirement(
         return Ok(Validity::Invalid(Rejection::RequirementDropped(base.hash)));
     };
     if !is_held(chain, &required)? {
+        if inclusion.is_alert(&view.context.into()) {
+            chain.request_validation(required);
+        }
         return Ok(Validity::MissingBlock(required));
     }
     if !is_strict_descendant(chain, &required, base)?

@@ -58,6 +58,9 @@ pub trait InclusionSource {
         false
     }
 
+    /// Asks a chain that validates a side block only on demand to validate the block `hash`, if stored.
+    fn request_validation(&mut self, _hash: Hash) {}
+
     /// Returns the view at the current tip, or `None` while the chain cannot tell what its blocks consume.
     /// The work of one call is bounded, and the caller tries again.
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>>;

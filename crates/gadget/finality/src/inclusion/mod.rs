@@ -170,7 +170,8 @@ impl InclusionMonitor {
         Ok(result)
     }
 
-    fn is_alert(&self, context: &DefenseContext) -> bool {
+    /// Returns whether this signer may accept a new required block.
+    pub fn is_alert(&self, context: &DefenseContext) -> bool {
         context.is_defending || self.evidence.get_level() >= SIGNER_EVIDENCE_LEVEL
     }
 

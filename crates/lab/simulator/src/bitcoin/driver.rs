@@ -140,7 +140,7 @@ impl BitcoinSimulation {
     }
 
     /// Calls a node, checks what that has done to its chain, and forwards its announcements.
-    pub(super) fn call_node<T>(
+    pub fn call_node<T>(
         &mut self,
         machine: usize,
         role: NodeRole,

@@ -76,6 +76,16 @@ impl BitcoinSimulation {
         self.push_mined_block(builder, is_valid)
     }
 
+    /// Mines a valid child of `parent`, which no node receives.
+    pub fn create_block(
+        &mut self,
+        parent: BlockId,
+        transactions: Vec<Transaction>,
+    ) -> (BlockId, RawBlock) {
+        let builder = BlockBuilder { transactions, ..self.start_block(parent) };
+        self.finish_block(builder, true)
+    }
+
     /// Mines a valid child of `parent` on the node of `machine`. Unlike a pushed block, it may have any size.
     pub fn submit_block(
         &mut self,
@@ -83,8 +93,7 @@ impl BitcoinSimulation {
         parent: BlockId,
         transactions: Vec<Transaction>,
     ) -> BlockId {
-        let builder = BlockBuilder { transactions, ..self.start_block(parent) };
-        let (id, block) = self.finish_block(builder, true);
+        let (id, block) = self.create_block(parent, transactions);
         self.call_node(machine, NodeRole::Enforcing, |node| node.submit_block(&block));
         id
     }

@@ -22,6 +22,7 @@ use pawl_bitcoin::{
 };
 use pawl_bitcoin_model::ModelNode;
 use pawl_certificate::{Hash, PublicKey};
+use pawl_finality::inclusion::InclusionSource;
 use pawl_gadget::{ChainInput, Gadget, Input, Job, JobRunner};
 use pawl_peers::NodeId;
 use pawl_signer::SecretKey;
@@ -102,6 +103,11 @@ pub enum BitcoinAction {
     },
     /// Has the voter of `machine` ask for the block `hash`, as when a proposal names it.
     RequestBlock {
+        machine: usize,
+        hash: Hash,
+    },
+    /// Has `machine` probe the block `hash`, as when a proposal in defense would require it.
+    ProbeBlock {
         machine: usize,
         hash: Hash,
     },
@@ -340,6 +346,12 @@ impl BitcoinSimulation {
             BitcoinAction::RequestBlock { machine, hash } => {
                 return self
                     .call_backend(machine, ChainInput::FetchBlock { hash, connection: None });
+            }
+            BitcoinAction::ProbeBlock { machine, hash } => {
+                return self.call_gadget(machine, |gadget| {
+                    gadget.get_backend_mut().request_validation(hash);
+                    Ok(())
+                });
             }
             BitcoinAction::MineLargeBlock { machine, byte_count } => {
                 self.mine_large_block(machine, byte_count);

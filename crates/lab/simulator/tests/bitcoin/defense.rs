@@ -154,7 +154,7 @@ fn probe_does_not_expose_the_valid_part_of_a_dead_branch_whose_tip_is_invalid() 
     simulation.run_for(seconds(6));
     assert_eq!(get_status(&simulation, 0).finalized_hash, first.hash);
 
-    simulation.apply_action(BitcoinAction::RequestBlock { machine: 0, hash: lighter.hash });
+    simulation.apply_action(BitcoinAction::ProbeBlock { machine: 0, hash: lighter.hash });
     simulation.run_for(seconds(1));
     assert_eq!(get_status(&simulation, 0).tip_hash, tip.hash);
     let state = simulation.get_gadget(0).unwrap().get_backend().get_block_state(&lighter.hash);
@@ -178,19 +178,48 @@ fn probe_stops_the_pivot_time_of_the_displaced_blocks_only() {
         })
     };
     assert_eq!(get_states(&simulation)[2..], [None; 3]);
-    // The newest request comes first.
-    for BlockId { hash, .. } in [second, invalid, first] {
-        simulation.apply_action(BitcoinAction::RequestBlock { machine: 0, hash });
-    }
+    let probe_block = |simulation: &mut BitcoinSimulation, BlockId { hash, .. }, duration| {
+        simulation.apply_action(BitcoinAction::ProbeBlock { machine: 0, hash });
+        simulation.run_for(duration);
+    };
     // The first probe takes 3 s, so the second starts 27 s after it.
     let (role, duration) = (NodeRole::Enforcing, seconds(3));
     simulation.apply_action(BitcoinAction::PauseNode { machine: 0, role, duration });
-    simulation.run_for(seconds(20));
+    probe_block(&mut simulation, first, seconds(5));
+    probe_block(&mut simulation, second, seconds(15));
     assert_eq!(get_states(&simulation)[2..], [Some(100.0), None, None]);
-    simulation.run_for(seconds(20));
+    simulation.run_for(seconds(15));
+    probe_block(&mut simulation, invalid, seconds(5));
     let states = get_states(&simulation);
     assert_eq!(states[2..], [Some(100.0), None, Some(100.0)]);
     // The newest clock reading is up to one tick old, and `displaced` is 0.1 s newer.
     let (shared, displaced) = (states[0].unwrap(), states[1].unwrap());
     assert!(shared < 61.0 && (3.1..3.2).contains(&(displaced - shared)), "{states:?}");
+}
+
+/// A proposal names a new deep stale block every 3 s, and a node then stalls for 300 ms, as in a real probe.
+#[test]
+fn proposals_that_name_stale_blocks_stop_no_pivot_time() {
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(180), 0));
+    simulation.run_for(seconds(190));
+    for _ in 0..350 {
+        let (node, height) = (
+            simulation.get_node(0, NodeRole::Enforcing),
+            get_status(&simulation, 0).finalized_height + 10,
+        );
+        let parent = BlockId { height, hash: node.get_active_hash(height).unwrap() };
+        let hash = push_chain(&mut simulation, parent, &[true]).hash;
+        for machine in 0..4 {
+            let (role, duration) = (NodeRole::Enforcing, Duration::from_millis(300));
+            simulation.apply_action(BitcoinAction::RequestBlock { machine, hash });
+            simulation.apply_action(BitcoinAction::PauseNode { machine, role, duration });
+        }
+        simulation.run_for(seconds(3));
+    }
+    let (age, is_defending) =
+        (simulation.get_max_final_age(), get_status(&simulation, 0).is_defending);
+    assert!(
+        age < seconds(185) && !is_defending,
+        "a block became final after {age:?}; defense: {is_defending}"
+    );
 }

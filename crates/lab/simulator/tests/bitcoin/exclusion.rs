@@ -31,6 +31,10 @@ fn get_active_block(simulation: &BitcoinSimulation, machine: usize, height: u64)
     BlockId { height, hash: node.get_active_hash(height).unwrap() }
 }
 
+fn has_transaction(simulation: &BitcoinSimulation, block: BlockId, hash: Hash) -> bool {
+    simulation.list_transactions(&block.hash).iter().any(|it| it.hash == hash)
+}
+
 /// Returns a transaction that spends the outputs `indexes` of the coinbase transaction of block 2.
 fn create_spend(simulation: &BitcoinSimulation, indexes: &[u32]) -> Transaction {
     let funding_hash =
@@ -117,9 +121,6 @@ fn measure_deposit_wait(byte_count: usize) -> Option<Duration> {
     let deposit_hash = convert_hash(deposit.compute_txid());
     send_transaction(&mut simulation, MINER, &deposit);
     let (mut parent, mut pending) = (get_tip(&simulation, ATTACKER), Vec::new());
-    let has_deposit = |simulation: &BitcoinSimulation, block: BlockId| {
-        simulation.list_transactions(&block.hash).iter().any(|it| it.hash == deposit_hash)
-    };
     let (mut final_height, mut inclusion_count) = (parent.height, 0);
     for batch_index in 0..180 {
         let node = simulation.get_node(ATTACKER, NodeRole::Enforcing);
@@ -139,14 +140,14 @@ fn measure_deposit_wait(byte_count: usize) -> Option<Duration> {
         simulation.run_for(seconds(1));
         for _ in 0..3 {
             let block = mine_honest_block(&mut simulation);
-            inclusion_count += u32::from(has_deposit(&simulation, block));
+            inclusion_count += u32::from(has_transaction(&simulation, block, deposit_hash));
             simulation.run_for(seconds(1));
         }
         let first_height = final_height + 1;
         final_height = get_status(&simulation, 0).finalized_height;
         let mut blocks =
             (first_height..=final_height).map(|it| get_active_block(&simulation, 0, it));
-        if blocks.any(|block| has_deposit(&simulation, block)) {
+        if blocks.any(|block| has_transaction(&simulation, block, deposit_hash)) {
             return Some(simulation.get_time() - start);
         }
     }
@@ -162,4 +163,107 @@ fn deposit_behind_400_kilobytes_of_a_censor_becomes_final() {
 #[test]
 fn deposit_behind_460_kilobytes_of_a_censor_becomes_final() {
     assert!(measure_deposit_wait(92_000).is_some());
+}
+
+/// Adds `transactions` to every mempool at once.
+fn fill_mempools(simulation: &mut BitcoinSimulation, transactions: &[Transaction]) {
+    for raw in transactions.iter().map(RawTransaction::encode) {
+        for machine in 0..=ATTACKER {
+            simulation.call_node(machine, NodeRole::Enforcing, |node| node.send_transaction(&raw));
+        }
+    }
+}
+
+fn deprioritize_transactions(simulation: &mut BitcoinSimulation, transactions: &[Transaction]) {
+    for hash in transactions.iter().map(|it| convert_hash(it.compute_txid())) {
+        for machine in 0..=ATTACKER {
+            let role = NodeRole::Enforcing;
+            simulation.call_node(machine, role, |node| node.deprioritize_transaction(hash));
+        }
+    }
+}
+
+/// Returns whether a deposit becomes final within 40 honest blocks, at Litecoin's parameters.
+///
+/// The honest miner finds a block every 280 s, and the censor gives the signers one of that height first. So
+/// the deposit is in one live block. 460 kB of the censor precede it in each template, and for 30 s of each
+/// period another `flood_bytes`.
+fn finalizes_tied_deposit(flood_bytes: usize) -> bool {
+    let mut config = create_idle_config(seconds(600));
+    config.base.parameters = Network::Litecoin.create_default_parameters();
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(10));
+    let deposit = vec![create_spend(&simulation, &[0])];
+    let deposit_hash = convert_hash(deposit[0].compute_txid());
+    let flood = create_batch(&simulation, 0, flood_bytes / 5);
+    fill_mempools(&mut simulation, &[deposit.clone(), flood.clone()].concat());
+    for batch_index in 1..=40 {
+        let batch = create_batch(&simulation, batch_index, 92_000);
+        fill_mempools(&mut simulation, &batch);
+        for (last, duration) in [(&deposit, 0), (&flood, 100), (&deposit, 30), (&flood, 150)] {
+            deprioritize_transactions(&mut simulation, last);
+            simulation.run_for(seconds(duration));
+        }
+        let (_, block) = simulation.create_block(get_tip(&simulation, 0), batch);
+        for machine in 0..MINER {
+            simulation.call_node(machine, NodeRole::Enforcing, |node| node.submit_block(&block));
+        }
+        let node = simulation.get_node(MINER, NodeRole::Enforcing);
+        let (tip, mut transactions) = (node.get_tip(), node.list_transactions(usize::MAX));
+        transactions.retain(|it| !flood.contains(it));
+        simulation.submit_block(MINER, tip, transactions);
+        let mut blocks = (1..=get_status(&simulation, 0).finalized_height)
+            .map(|height| get_active_block(&simulation, 0, height));
+        if blocks.any(|block| has_transaction(&simulation, block, deposit_hash)) {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn tied_deposit_in_the_worse_half_of_the_template_becomes_final() {
+    assert!(finalizes_tied_deposit(500));
+}
+
+#[test]
+fn tied_deposit_that_floods_push_out_of_the_template_becomes_final() {
+    assert!(finalizes_tied_deposit(600_000));
+}
+
+/// Returns whether defense starts within 12 honest blocks, at Litecoin's parameters.
+///
+/// A conflict with a low fee keeps a transaction of the signers' mempools out of the miner's. The attacker's
+/// `stale_block_count` blocks name that transaction.
+fn starts_defense_by_pinning(stale_block_count: usize) -> bool {
+    let mut config = create_idle_config(seconds(600));
+    config.base.parameters = Network::Litecoin.create_default_parameters();
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(10));
+    let (anchor, pinned) = (get_tip(&simulation, MINER), create_spend(&simulation, &[0]));
+    let conflict = create_spend(&simulation, &[0, 1]);
+    send_transaction(&mut simulation, MINER, &conflict);
+    (0..MINER).for_each(|machine| send_transaction(&mut simulation, machine, &pinned));
+    for index in 0..12 {
+        simulation.submit_block(MINER, get_tip(&simulation, MINER), Vec::new());
+        simulation.run_for(seconds(1));
+        for _ in (0..stale_block_count).filter(|_| index == 0) {
+            simulation.push_transactions(anchor, vec![pinned.clone()], true);
+            simulation.run_for(seconds(1));
+        }
+        simulation.run_for(seconds(140));
+    }
+    get_status(&simulation, 0).is_defending
+}
+
+#[test]
+fn two_stale_blocks_with_a_pinned_transaction_start_no_defense() {
+    assert!(!starts_defense_by_pinning(1));
+    assert!(!starts_defense_by_pinning(2));
+}
+
+/// The control: signers cannot tell this from honest miners that a censor displaces.
+#[test]
+fn four_stale_blocks_with_a_pinned_transaction_start_defense() {
+    assert!(starts_defense_by_pinning(4));
 }

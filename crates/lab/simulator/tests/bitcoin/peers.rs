@@ -116,3 +116,22 @@ fn silent_peer_does_not_delay_a_block_that_comes_in_parts() {
 fn peer_that_sends_one_part_does_not_block_every_other_large_block() {
     expect_large_block_to_become_final(true);
 }
+
+/// Before MWEB is active, Litecoin Core 0.21.2 stores such a copy, and treats the outputs as immature.
+#[test]
+fn stray_mweb_marker_of_a_peer_does_not_reach_the_node() {
+    let mut config = create_config(seconds(10), 0);
+    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(6));
+    let anchor = simulation.get_node(0, NodeRole::Enforcing).get_tip();
+    let (id, block) = simulation.create_block(anchor, Vec::new());
+    // The header, the count of transactions and the coinbase's version; then its inputs and outputs.
+    let (start, rest) = block.0.split_at(85);
+    let (middle, lock_time) = rest.split_at(rest.len() - 4);
+    let block = RawBlock([start, &[0, 8], middle, &[0], lock_time].concat().into());
+    let message = BitcoinMessage::Block { height: id.height, block };
+    simulation.apply_action(BitcoinAction::SendMessage { machine: 0, message });
+    simulation.run_for(seconds(15));
+    assert_eq!(get_status(&simulation, 3).finalized_hash, id.hash);
+}

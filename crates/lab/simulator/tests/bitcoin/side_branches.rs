@@ -5,6 +5,7 @@ use std::time::Duration;
 use bitcoin::Transaction;
 use pawl_bitcoin::{BitcoinMessage, NodeRole, RawTransaction, convert_hash};
 use pawl_bitcoin_model::create_payment;
+use pawl_certificate::Hash;
 use pawl_sim::bitcoin::{BitcoinAction, BitcoinSimulation};
 
 use crate::{create_config, get_status, seconds};
@@ -21,13 +22,16 @@ enum Root {
     AboveDecoy {
         sibling_count: usize,
     },
+    /// An empty one. One height lower, four invalid side blocks with a transaction follow each honest block.
+    /// That is more than the signers can probe, and than a censor of 70% can mine.
+    AmongInvalidDecoys,
 }
 
 /// Returns the time in which a deposit becomes final, within 900 s, at the default delay of 180 s.
 ///
 /// The honest miner finds a block every 1.6 s, and the censor gives the signers one of that height first.
 /// Every 96 s the censor also moves the miner to a new side branch, which starts with `root`. That takes at
-/// most 54% of the hash power.
+/// most 54% of the hash power, apart from invalid decoys.
 fn measure_deposit_wait(root: Root) -> Option<Duration> {
     let mut config = create_config(seconds(180), 1);
     config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
@@ -49,6 +53,7 @@ fn measure_deposit_wait(root: Root) -> Option<Duration> {
         simulation.apply_action(BitcoinAction::SendMessage { machine: MINER, message });
     };
     send_transaction(&mut simulation, &deposit);
+    let mut decoy_parent = parent;
     for block_index in 0..560 {
         let node = simulation.get_node(MINER, NodeRole::Enforcing);
         if !node.is_candidate(&parent.hash) {
@@ -58,6 +63,7 @@ fn measure_deposit_wait(root: Root) -> Option<Duration> {
         // The first requirement kills the first branch, which forks before the deposit is late.
         if block_index == 0 || block_index % 60 == 4 {
             // These two become eligible together, so the decoy is live for as long as the honest branch.
+            decoy_parent = parent;
             let fork = simulation.push_block(parent, true);
             let tip = simulation.push_block(fork, true);
             simulation.run_for(Duration::from_millis(200));
@@ -82,6 +88,12 @@ fn measure_deposit_wait(root: Root) -> Option<Duration> {
             parent = simulation.push_block(parent, true);
         }
         simulation.run_for(Duration::from_millis(200));
+        if root == Root::AmongInvalidDecoys {
+            let invalid = create_payment((Hash::ZERO, 1), Vec::new());
+            (0..4).for_each(|_| {
+                _ = simulation.push_transactions(decoy_parent, vec![invalid.clone()], false)
+            });
+        }
         if is_deposit_final(&simulation) {
             return Some(simulation.get_time() - start);
         }
@@ -105,9 +117,12 @@ fn honest_blocks_above_a_decoy_are_probed() {
     assert!(measure_deposit_wait(Root::AboveDecoy { sibling_count: 3 }).is_some());
 }
 
-/// A probe invalidates at most four competing blocks.
 #[test]
-#[ignore = "fails: a block whose probe has no result returns to the front of the queue"]
-fn open_defect_honest_blocks_above_a_decoy_with_five_competitors_are_probed() {
+fn honest_blocks_above_a_decoy_with_five_competitors_are_probed() {
     assert!(measure_deposit_wait(Root::AboveDecoy { sibling_count: 4 }).is_some());
+}
+
+#[test]
+fn honest_blocks_are_probed_among_more_invalid_decoys_than_probes() {
+    assert!(measure_deposit_wait(Root::AmongInvalidDecoys).is_some());
 }
