@@ -28,6 +28,8 @@ static int compare_address(const void *address, const void *entry) {
 }
 
 static void handle_breakpoint(int signal, siginfo_t *info, void *context) {
+    (void)signal;
+    (void)info;
     uint8_t *address = (uint8_t *)--((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP];
     Entry *entry = bsearch(address, entries, entry_count, sizeof(Entry), compare_address);
     __atomic_add_fetch(&entry->hit_count, 1, __ATOMIC_RELAXED);
@@ -45,6 +47,7 @@ static void *reset_breakpoints(void *unused) {
         sleep(1);
         set_breakpoints();
     }
+    return unused;
 }
 
 __attribute__((constructor)) static void start_tracing(int argument_count, char **arguments) {

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Regenerates crates/pawl/function_order.ld, which makes the functions that a node runs contiguous.
 
-Run it in the repository's root, on x86-64 Linux. It builds a release binary, traces its nodes in a few
-local scenarios, and writes patterns of function names: first those that an idle node runs every few
-seconds, then all others that ran. A stale file costs memory and CPU time, and changes no result.
+Run it in the repository's root, on x86-64 Linux. It builds a release binary, traces its nodes in a
+few local scenarios, and writes patterns of function names: first those that an idle node runs every
+few seconds, then all others that ran. A stale file costs memory and CPU time, and changes no
+result.
 """
 
 import argparse
@@ -25,7 +26,8 @@ IDLE_SCENARIO = (
     " --set windows={off_peak={start='5s',end='59s'},peak={start='59s',end='60s'}}"
 )
 OTHER_SCENARIOS = (
-    "scenarios/calm-small.toml --set traffic.background={transfers_per_s=500} --set chain.account_count=10000",
+    "scenarios/calm-small.toml --set traffic.background={transfers_per_s=500}"
+    " --set chain.account_count=10000",
     "scenarios/mixed-faults-small.toml",
     "scenarios/signer-faults-small.toml",
     "scenarios/deep-fork-small.toml",
@@ -71,16 +73,22 @@ def read_sections(map_file: Path) -> list[Section]:
     return sorted(section for section in sections if section.byte_count > 0)
 
 
-def count_hits(binary: Path, sections: list[Section], scenarios: tuple[str, ...], directory: Path) -> list[int]:
+def count_hits(
+    binary: Path, sections: list[Section], scenarios: tuple[str, ...], directory: Path
+) -> list[int]:
     """Returns for each section the sum over all nodes of the seconds in which it ran."""
     count_file = directory / "counts"
     # An assembly file is one section, and may start with data.
     traced = [section for section in sections if section.components != (".text",)]
     count_file.write_bytes(b"".join(struct.pack("II", section.address, 0) for section in traced))
-    environment = os.environ | {"COUNT_FILE": str(count_file), "LD_PRELOAD": str(directory / "tracer.so")}
+    environment = os.environ | {
+        "COUNT_FILE": str(count_file),
+        "LD_PRELOAD": str(directory / "tracer.so"),
+    }
     for scenario in scenarios:
         output_directory = tempfile.mkdtemp(dir=directory)
-        command = [binary, "testnet", "run", *scenario.split(), "--output-directory", output_directory]
+        command = [str(binary), "testnet", "run", *scenario.split()]
+        command += ["--output-directory", output_directory]
         # Traced nodes are slow, so they may miss the scenario's expectations.
         subprocess.run(command, env=environment, check=False)
     hit_counts = dict(struct.iter_unpack("II", count_file.read_bytes()))
@@ -89,7 +97,9 @@ def count_hits(binary: Path, sections: list[Section], scenarios: tuple[str, ...]
     return [hit_counts.get(section.address, 0) for section in sections]
 
 
-def select_prefixes(sections: list[Section], selected: set[Section], depth: int) -> Iterator[tuple[str, list[Section]]]:
+def select_prefixes(
+    sections: list[Section], selected: set[Section], depth: int
+) -> Iterator[tuple[str, list[Section]]]:
     """Yields name patterns that cover `selected`, each with its matches among `sections`."""
     groups = defaultdict(list)
     for section in sections:
@@ -99,7 +109,10 @@ def select_prefixes(sections: list[Section], selected: set[Section], depth: int)
         excess_bytes = sum(section.byte_count for section in group) - selected_bytes
         if selected_bytes == 0:
             continue
-        if len(prefix) < depth or excess_bytes <= MAX_EXCESS_BYTES + MAX_EXCESS_FRACTION * selected_bytes:
+        if (
+            len(prefix) < depth
+            or excess_bytes <= MAX_EXCESS_BYTES + MAX_EXCESS_FRACTION * selected_bytes
+        ):
             yield ("".join(prefix) or ".text").rstrip("*") + "*", group
         else:
             yield from select_prefixes(group, selected, depth + 1)
@@ -123,7 +136,9 @@ def format_script(sections: list[Section], tiers: dict[str, set[Section]]) -> st
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--prebuilt", nargs=2, type=Path, metavar=("BINARY", "LLD_MAP_FILE"), help="skips the build")
+    parser.add_argument(
+        "--prebuilt", nargs=2, type=Path, metavar=("BINARY", "LLD_MAP_FILE"), help="skips the build"
+    )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
@@ -132,14 +147,25 @@ def main() -> None:
             build = f"cargo rustc --release --bin pawl -- -C link-arg=-Wl,-Map={map_file}"
             subprocess.run(build.split(), check=True)
         tracer_source = Path(__file__).with_name("count_calls.c")
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", tracer_source, "-o", directory / "tracer.so"], check=True)
+        subprocess.run(
+            ["cc", "-O2", "-shared", "-fPIC", tracer_source, "-o", directory / "tracer.so"],
+            check=True,
+        )
         sections = read_sections(map_file)
         idle_counts = count_hits(binary.resolve(), sections, (IDLE_SCENARIO,), directory)
         other_counts = count_hits(binary.resolve(), sections, OTHER_SCENARIOS, directory)
     min_hot_count = MIN_HOT_FRACTION * max(idle_counts)
     tiers = {
-        "hot": {section for section, count in zip(sections, idle_counts) if count >= min_hot_count},
-        "node": {section for section, *counts in zip(sections, idle_counts, other_counts) if any(counts)},
+        "hot": {
+            section
+            for section, count in zip(sections, idle_counts, strict=True)
+            if count >= min_hot_count
+        },
+        "node": {
+            section
+            for section, *counts in zip(sections, idle_counts, other_counts, strict=True)
+            if any(counts)
+        },
     }
     OUTPUT_FILE.write_text(format_script(sections, tiers))
 
