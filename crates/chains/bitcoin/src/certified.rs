@@ -1,7 +1,7 @@
 //! Tracks the blocks that certificates name and this node lacks (rules B3 and B7).
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -9,7 +9,9 @@ use std::{
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
-use crate::{Context, RawBlock, RawHeader, Source, links::MAX_HEADERS, mirror::Mirror};
+use crate::{
+    Context, RawHeader, certified_bodies::CertifiedBodies, links::MAX_HEADERS, mirror::Mirror,
+};
 
 /// The number of unexecuted certificates whose pivot blocks are fetched.
 const MAX_PIVOTS: usize = 256;
@@ -18,7 +20,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node with more unexecuted certificates than this may not have received the newest.
 const MAX_NORMAL_LAG: u64 = 16;
 
-/// What to fetch next. Any source may supply it, since hashes authenticate it.
+/// What to fetch next. Any source may supply it: hashes authenticate a header, and the node a body.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Need {
     /// The headers at `heights`, of the ancestors of `tip`, or else of the anchor.
@@ -36,9 +38,7 @@ pub(crate) struct CertifiedBlocks {
     conflicting_hashes: BTreeSet<Hash>,
     /// The blocks from the child of the base to one of `pivots`.
     path: VecDeque<BlockId>,
-    /// The certified blocks that the enforcing node needs next.
-    needed_hashes: Vec<Hash>,
-    bodies: BTreeMap<Hash, (Source, RawBlock)>,
+    pub bodies: CertifiedBodies,
     /// Set while this node may lack certificates that the network has.
     catch_up_deadline: Option<Duration>,
     last_lease_time: Duration,
@@ -50,8 +50,7 @@ impl CertifiedBlocks {
             pivots: VecDeque::new(),
             conflicting_hashes: BTreeSet::new(),
             path: VecDeque::new(),
-            needed_hashes: Vec::new(),
-            bodies: BTreeMap::new(),
+            bodies: CertifiedBodies::default(),
             catch_up_deadline: Some(now + CATCH_UP_TIMEOUT),
             last_lease_time: now,
         }
@@ -129,18 +128,6 @@ impl CertifiedBlocks {
         })
     }
 
-    /// Sets the blocks to fetch, and drops all other fetched ones.
-    pub fn set_needed_hashes(&mut self, hashes: Vec<Hash>) {
-        self.bodies.retain(|hash, _| hashes.contains(hash));
-        self.needed_hashes = hashes;
-    }
-
-    pub fn take_body(&mut self, hash: &Hash) -> Option<(Source, RawBlock)> {
-        let body = self.bodies.remove(hash)?;
-        self.needed_hashes.retain(|other| other != hash);
-        Some(body)
-    }
-
     /// Returns what to fetch next, and the checkpoint height that a source must have for it.
     pub fn get_need(&self, context: &Context, mirror: &Mirror) -> Option<(Need, u64)> {
         let heights = mirror.final_chain.get_missing_heights(MAX_HEADERS as u64);
@@ -148,12 +135,16 @@ impl CertifiedBlocks {
             return Some((Need::Headers { tip: None, heights }, 0));
         }
         let base_height = mirror.tree.get_base().height;
-        // One response is held while the node validates the one before it.
-        if !self.needed_hashes.is_empty() {
+        let hashes = self.bodies.list_needed_hashes();
+        if let Some(first_hash) = hashes.first() {
             let height =
                 context.checkpoints.get_executed().height + u64::from(!self.path.is_empty());
-            return Some((Need::Bodies(self.needed_hashes.clone()), height))
-                .filter(|_| self.bodies.is_empty());
+            // One response is held while the node validates the one before it.
+            return self
+                .bodies
+                .find_copy(first_hash)
+                .is_none()
+                .then_some((Need::Bodies(hashes), height));
         }
         let heights = base_height + 1..=base_height + MAX_HEADERS as u64;
         let (checkpoint_height, pivot) = self.pivots.iter().rev().find(|(_, pivot)| {
@@ -190,18 +181,5 @@ impl CertifiedBlocks {
             self.conflicting_hashes.insert(tip);
         }
         Ok(block.height <= base.height)
-    }
-
-    /// Takes the answer to a [`Need::Bodies`]. Returns whether it starts with the first needed block.
-    pub fn add_bodies(&mut self, source: Source, blocks: Vec<RawBlock>) -> bool {
-        let mut count = 0;
-        for (block, hash) in blocks.into_iter().zip(&self.needed_hashes) {
-            if block.compute_hash() != Some(*hash) {
-                break;
-            }
-            self.bodies.entry(*hash).or_insert((source, block));
-            count += 1;
-        }
-        count > 0
     }
 }

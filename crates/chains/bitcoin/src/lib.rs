@@ -7,6 +7,7 @@ mod backend;
 mod block;
 mod candidates;
 mod certified;
+mod certified_bodies;
 mod driver_interface;
 mod genesis;
 mod inclusion;

@@ -325,6 +325,7 @@ impl ChainBackend for BitcoinBackend {
                 self.downloader.remove_peer(connection);
                 self.relay.remove_peer(connection);
                 self.candidates.remove_source(Source::Peer(connection));
+                self.certified.bodies.remove_source(Source::Peer(connection));
                 self.transactions.remove_peer(connection);
             }
             // Any proposer can name a stored block. Only the inclusion rules start a probe.

@@ -108,6 +108,7 @@ impl BitcoinBackend {
         self.enforcer.run_step(step)?;
         for source in step.candidates.take_failed_sources() {
             match source {
+                Source::Peer(connection) if step.context.peers.get(connection).is_none() => {}
                 Source::Peer(connection) => self.downloader.record_rejection(now, connection),
                 Source::Node(_) => self.border.record_rejection(now),
             }

@@ -91,6 +91,8 @@ pub(crate) struct Downloader {
     fetches: FetchTable<Task, BitcoinMessage>,
     /// Since when this node has had a [`Need`].
     missing_since: Option<Duration>,
+    /// Its earlier time with one, which only rejected or short responses have interrupted.
+    earlier_wait: Duration,
 }
 
 impl Downloader {
@@ -120,7 +122,7 @@ impl Downloader {
     /// Ignores for a while a peer whose block the node has rejected.
     pub fn record_rejection(&mut self, now: Duration, connection: ConnectionId) {
         self.refuse_offers(now, connection);
-        self.peers.entry(connection).and_modify(|it| it.blocks_ignored_until = now + REFUSAL_DELAY);
+        self.peers.entry(connection).or_default().blocks_ignored_until = now + REFUSAL_DELAY;
     }
 
     fn is_ignored(&self, context: &Context, connection: ConnectionId) -> bool {
@@ -365,16 +367,24 @@ impl Downloader {
     }
 
     fn fetch_certified(&mut self, Step { context, mirror, certified, .. }: &mut Step) {
+        if certified.bodies.take_progress() {
+            (self.missing_since, self.earlier_wait) = (None, Duration::ZERO);
+        }
         let Some((need, checkpoint_height)) = certified.get_need(context, mirror) else {
-            self.missing_since = None;
+            let wait =
+                self.earlier_wait + context.now - self.missing_since.take().unwrap_or(context.now);
+            self.earlier_wait = if certified.bodies.has_copies() { wait } else { Duration::ZERO };
             return;
         };
-        let missing_since = *self.missing_since.get_or_insert(context.now);
+        let missing_since =
+            self.missing_since.get_or_insert(context.now).saturating_sub(self.earlier_wait);
         let hedge_times = self.fetches.find_hedge_times(Task::is_certified);
         let holders =
             context.peers.iter().filter(|(_, it)| it.certified_height >= checkpoint_height);
+        let holders =
+            Vec::from_iter(holders.map(|it| it.0).filter(|id| !self.is_ignored(context, *id)));
         for connection in
-            self.fetches.select_peers(context, holders.map(|it| it.0), missing_since, hedge_times)
+            self.fetches.select_peers(context, holders.into_iter(), missing_since, hedge_times)
         {
             self.fetches.start_fetch(context, connection);
             match need.clone() {
@@ -481,7 +491,7 @@ fn add_bodies(
     }
     let Some(header) = blocks.first().and_then(RawBlock::get_header) else { return false };
     if is_certified {
-        step.certified.add_bodies(source, blocks);
+        step.certified.bodies.add_copies(source, blocks);
         return true;
     }
     let tree = &step.mirror.tree;

@@ -79,7 +79,8 @@ impl BorderReader {
                 (Some(Need::Headers { tip, .. }), NodeResponse::Headers(headers)) => certified
                     .add_headers(mirror, tip, &Vec::from_iter(headers.into_iter().flatten()))?,
                 (_, NodeResponse::Blocks(blocks)) => certified
-                    .add_bodies(SOURCE, blocks.into_iter().map_while(|block| block).collect()),
+                    .bodies
+                    .add_copies(SOURCE, blocks.into_iter().map_while(|block| block).collect()),
                 _ => false,
             };
             if !is_useful {

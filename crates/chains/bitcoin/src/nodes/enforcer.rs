@@ -170,7 +170,7 @@ impl Enforcer {
 
     fn handle_results(
         &mut self,
-        Step { context, mirror, candidates, .. }: &mut Step,
+        Step { context, mirror, candidates, certified, .. }: &mut Step,
         blocks: &[RawBlock],
         results: &[SubmitResult],
         has_moved: bool,
@@ -187,6 +187,9 @@ impl Enforcer {
                 Submission::Candidates(source) => Some(*source),
             };
             let SubmitResult::Rejected(reason) = result else {
+                if is_certified && source.is_some() {
+                    certified.bodies.record_acceptance(&hash, block);
+                }
                 let has_parent = !self.state.imports.is_empty()
                     || mirror.tree.find_parent(&header.get_parent_hash()).is_some();
                 if let Some(source) = source.filter(|_| has_parent) {
@@ -202,6 +205,12 @@ impl Enforcer {
                 warn!(%hash, reason, ?source, "the enforcing node rejected a certified block");
                 if reason == MARKED_INVALID {
                     self.state.queued_requests.push_back(NodeRequest::ReconsiderBlock(hash));
+                    break;
+                }
+                if let Some(source) = source {
+                    // Another source's copy is submitted at once.
+                    certified.bodies.record_rejection(source);
+                    needs_delay = false;
                 }
             } else {
                 debug!(%hash, reason, ?source, "the enforcing node rejected a block");
@@ -366,35 +375,33 @@ impl Enforcer {
         step: &mut Step,
         height: u64,
     ) -> StoreResult<Option<NodeRequest>> {
-        let (mut blocks, mut sources, mut missing_hashes, mut byte_count) =
-            (Vec::new(), Vec::new(), Vec::new(), 0);
+        let (mut blocks, mut sources, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let (mut fetched_hashes, mut next_hashes) = (Vec::new(), Vec::new());
         for height in height + 1.. {
             let hash = step.certified.get_hash(step.mirror, height)?;
-            let Some(hash) = hash.filter(|_| missing_hashes.len() < MAX_BLOCKS) else { break };
-            let fetched =
-                if missing_hashes.is_empty() { step.certified.take_body(&hash) } else { None };
-            let (source, block) = match fetched {
-                Some((source, block)) => (Some(source), block.remove_stray_markers()),
-                None => match step.mirror.get_body(&hash)? {
+            let Some(hash) = hash.filter(|_| next_hashes.len() < MAX_BLOCKS) else { break };
+            let has_room = next_hashes.is_empty()
+                && blocks.len() < MAX_BLOCKS
+                && byte_count < RESPONSE_TARGET_BYTES;
+            let (source, block) = match step.mirror.get_body(&hash)? {
+                Some(_) if !has_room => break,
+                Some(block) => (None, block),
+                None => match step.certified.bodies.find_copy(&hash).filter(|_| has_room) {
+                    Some((source, block)) => {
+                        fetched_hashes.push(hash);
+                        (Some(source), block.remove_stray_markers())
+                    }
                     None => {
-                        missing_hashes.push(hash);
+                        next_hashes.push(hash);
                         continue;
                     }
-                    Some(_)
-                        if !missing_hashes.is_empty()
-                            || blocks.len() >= MAX_BLOCKS
-                            || byte_count >= RESPONSE_TARGET_BYTES =>
-                    {
-                        break;
-                    }
-                    Some(block) => (None, block),
                 },
             };
             byte_count += block.0.len();
             blocks.push(block);
             sources.push(source);
         }
-        step.certified.set_needed_hashes(missing_hashes);
+        step.certified.bodies.set_hashes(fetched_hashes, next_hashes);
         if blocks.is_empty() {
             return Ok(None);
         }

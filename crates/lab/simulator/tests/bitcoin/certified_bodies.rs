@@ -31,8 +31,9 @@ fn create_wrong_block(simulation: &BitcoinSimulation) -> RawBlock {
 /// The victim has 60 seats, the miner 141 and the attacker 99, at a round trip of 600 ms. The victim
 /// misses 10 s of frames. The attacker then stops voting, and for `attack_time` answers each request
 /// with [`create_wrong_block`].
-fn count_final_blocks(attack_time: Duration) -> u64 {
+fn count_final_blocks(attack_time: Duration, seed: u64) -> u64 {
     let mut config = create_config(seconds(3), 0).base;
+    config.seed = seed;
     config.nodes = [(60, 0.0), (99, 0.0), (141, 2.0)]
         .map(|(stake, block_rate)| NodeConfig::create_signer(stake, block_rate))
         .into();
@@ -70,22 +71,24 @@ fn count_final_blocks(attack_time: Duration) -> u64 {
     heights[1] - heights[0]
 }
 
+fn assert_finality_resumes(attack_time: Duration) {
+    for seed in 0..4 {
+        let block_count = count_final_blocks(attack_time, seed);
+        assert!(block_count > 60, "{block_count} blocks became final with seed {seed}");
+    }
+}
+
 #[test]
 fn finality_resumes_once_a_signer_has_fetched_the_certified_blocks() {
-    let block_count = count_final_blocks(Duration::ZERO);
-    assert!(block_count > 60, "{block_count} blocks became final");
+    assert_finality_resumes(Duration::ZERO);
 }
 
 #[test]
-#[ignore = "fails: the later bodies are held, and the rejected first one is not requested again"]
-fn open_defect_finality_resumes_after_a_wrong_body_of_a_certified_block() {
-    let block_count = count_final_blocks(seconds(5));
-    assert!(block_count > 60, "{block_count} blocks became final");
+fn finality_resumes_after_a_wrong_body_of_a_certified_block() {
+    assert_finality_resumes(seconds(5));
 }
 
 #[test]
-#[ignore = "fails: as the test above"]
-fn open_defect_finality_resumes_while_a_faster_link_keeps_sending_wrong_bodies() {
-    let block_count = count_final_blocks(seconds(120));
-    assert!(block_count > 60, "{block_count} blocks became final");
+fn finality_resumes_while_a_faster_link_keeps_sending_wrong_bodies() {
+    assert_finality_resumes(seconds(120));
 }
