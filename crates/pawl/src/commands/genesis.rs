@@ -72,8 +72,11 @@ struct NewArguments {
     stake_files: Vec<PathBuf>,
     /// With --anchor-height: the survivors' files from `pawl key export-guard`, to continue a halted
     /// network whose last certified block is the anchor
-    #[arg(long = "guard", value_name = "FILE", num_args = 1.., requires = "anchor_height")]
+    #[arg(long = "guard", value_name = "FILE", num_args = 1.., requires_all = ["anchor_height", "last_certificate"])]
     guard_files: Vec<PathBuf>,
+    /// With --guard: the newest certificate that a surviving node has, from `pawl_getCertificate`
+    #[arg(long, value_name = "FILE", requires = "guard_files")]
+    last_certificate: Option<PathBuf>,
     /// The file to create
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
     output: PathBuf,
@@ -184,9 +187,10 @@ async fn create_bitcoin_genesis(
         create_parameters,
     )
     .await?;
-    if !arguments.guard_files.is_empty() {
+    if let Some(path) = &arguments.last_certificate {
         genesis.recovery = Some(
-            work_chain::recovery::build_recovery(&client, &genesis, &arguments.guard_files).await?,
+            work_chain::recovery::build_recovery(&client, &genesis, path, &arguments.guard_files)
+                .await?,
         );
     }
     genesis.validate()?;

@@ -2,24 +2,34 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::{BitcoinGenesis, BitcoinRecovery, RawBlock, create_receipts};
 use pawl_bitcoin_driver::{NodeHash, RpcClient, has_active_block};
-use pawl_certificate::{Address, Receipt};
-use pawl_node::{STANDARD_ERROR, signer_files::read_guard_export};
+use pawl_certificate::{Address, Certificate, Receipt};
+use pawl_node::{STANDARD_ERROR, read_json_file, signer_files::read_guard_export};
 use pawl_signer::GuardStatus;
 
-/// Checks that the anchor of `genesis` is the last certified block, as far as `guard_files` show.
+/// Checks that the anchor of `genesis` is the last certified block, as far as `certificate_file` and `guard_files`
+/// show. The guards alone do not, since a quorum may have gone on without the survivors.
 pub async fn build_recovery(
     client: &RpcClient,
     genesis: &BitcoinGenesis,
+    certificate_file: &Path,
     guard_files: &[PathBuf],
 ) -> Result<BitcoinRecovery> {
-    let (mut guard_hashes, mut chain_id) = (BTreeSet::new(), None);
-    let (mut certified_height, mut signed_height) = (0, None);
+    let Certificate { checkpoint, .. } =
+        read_json_file(certificate_file).context("--last-certificate")?;
+    let (chain_id, pivot) = (checkpoint.chain_id, checkpoint.get_pivot());
+    ensure!(
+        has_active_block(client, pivot).await?,
+        "--last-certificate certifies block {}, which is not on the chain of {client}",
+        pivot.hash
+    );
+    let (mut guard_hashes, mut certified_height, mut signed_height) =
+        (BTreeSet::new(), pivot.height, pivot.height);
     for path in guard_files {
         let (record, name) = (read_guard_export(path)?, path.display());
         ensure!(
@@ -28,10 +38,9 @@ pub async fn build_recovery(
             record.status
         );
         if let Some(actual) = record.chain_id {
-            let expected = *chain_id.get_or_insert(actual);
             ensure!(
-                actual == expected,
-                "{name} is for chain {actual}, but an earlier --guard is for {expected}"
+                actual == chain_id,
+                "{name} is for chain {actual}, but --last-certificate is for {chain_id}"
             );
         }
         guard_hashes.insert(record.compute_hash());
@@ -47,13 +56,11 @@ pub async fn build_recovery(
                 ));
                 continue;
             }
-            signed_height = signed_height.max(Some(pivot.height));
+            signed_height = signed_height.max(pivot.height);
             certified_height = certified_height.max(if is_certified { pivot.height } else { 0 });
         }
     }
     let anchor_height = genesis.anchor.height;
-    let signed_height = signed_height
-        .with_context(|| format!("no --guard records a checkpoint on the chain of {client}"))?;
     ensure!(
         (certified_height..=signed_height).contains(&anchor_height),
         "--anchor-height is {anchor_height}, but the last certified block is between {certified_height} \

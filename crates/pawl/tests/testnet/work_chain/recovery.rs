@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path};
 
-use pawl_api::methods::{GetCommittee, GetStatus};
+use pawl_api::methods::{GetCertificate, GetCommittee, GetStatus};
 use pawl_testnet::{process::Process, work_chain::WorkNode};
 use serde_json::{Value, json};
 
@@ -64,7 +64,10 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
         call_pawl(url, GetStatus {})
             .is_ok_and(|it| it.peer_count == 0 && it.certified_height == it.checkpoint_height)
     });
-    let anchor_height = call_pawl(url, GetStatus {}).unwrap().finalized_height;
+    let status = call_pawl(url, GetStatus {}).unwrap();
+    let (anchor_height, height) = (status.finalized_height, Some(status.checkpoint_height));
+    let certificate = call_pawl(url, GetCertificate { height }).unwrap();
+    fs::write(directory.join("last.json"), json!(certificate).to_string()).unwrap();
     assert_eq!(credit_deposits(directory, url, "old"), to_set(&[&early_hash]));
 
     drop(survivor);
@@ -73,8 +76,9 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     fs::rename(directory.join("genesis.json"), directory.join("halted.json")).unwrap();
     fs::remove_dir_all(directory.join("second/data")).unwrap();
     let new = "genesis new --name test --stake-file long.json --confirmation-delay 500ms --guard export.json \
+               --last-certificate last.json \
                --set is_test_network=true --set block_interval=100ms --set stake.lock_time=1s --anchor-height";
-    for height in [111, anchor_height + 50] {
+    for height in [111, anchor_height - 1, anchor_height + 50] {
         assert_refused(
             directory,
             node,
