@@ -55,9 +55,20 @@ So the chosen push costs 0.02 s. The processes' 0.1 s is within their noise: tho
 Without the repair on the other links, the p99 wait with a third of the nodes killed rose from 4.6 to 6.2 s.
 The later poll removes 5 of a signer's 96 frames a second. The greatest age of a lease was 2.5 s.
 
+Two later changes were measured side by side: three binaries in one network of 144 nodes, 24 of each role per binary, on a busy machine. Each cell has the median node of three runs, in ms/s.
+
+| Build | Other node | Signer |
+|---|---|---|
+| Functions ordered by a profile, and our own AVX-512 pairing | 5.41, 5.22, 5.38 | 16.6, 16.0, 16.4 |
+| Without the order | 6.04, 5.43, 5.97 | 17.7, 16.2, 16.8 |
+| Without that pairing (kept) | 6.56, 6.20, 6.23 | 19.1, 18.4, 19.6 |
+
+So the order saves 2 to 10%, and the pairing about 15%. The pairing was 450 lines of field arithmetic (8ba403c), and was reverted:
+the processor would have chosen between two implementations, so one arithmetic bug could split the nodes on the validity of a certificate.
+
 ## Memory
 
-In `standard.toml` with 67 nodes, the largest node that does not sign took 29.5 to 29.6 MiB in three runs, against 26.6 for release 0.2.0. Most of the growth is mapped code: the binary's text grew from 28 to 35 MB.
+Before [the functions were ordered](node-memory.md), in `standard.toml` with 67 nodes, the largest node that does not sign took 29.5 to 29.6 MiB in three runs, against 26.6 for release 0.2.0. Most of the growth is mapped code: the binary's text grew from 28 to 35 MB.
 A copy of the same binary took 33.5 MiB, above the target of 32, since the kernel mapped more of that file. Off peak, a node's private memory is 3 MiB.
 Unmapping the start-up code would lower the figure and free nothing, so it was not built.
 
@@ -65,6 +76,6 @@ Unmapping the start-up code would lower the figure and free nothing, so it was n
 
 A checkpoint costs a signer three pairings, three signatures and four syncs, and any other node one pairing. With cold caches, BLS alone takes half of each target at 1.13 checkpoints a second.
 The rest is about 100 µs for each frame. Only fewer checkpoints or one copy of each block would close the gap, and each adds half a second or more to the wait, which comes first.
-Not tried: ordering the binary's hot functions by a profile, and summing the absent members' keys instead of the present ones.
+Not tried: summing the absent members' keys instead of the present ones.
 
 Wrong guess: I expected the signers to gain most from the end of their 28 heartbeats a second. Serving 12 subscribers took most of that back.
