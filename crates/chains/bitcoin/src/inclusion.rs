@@ -91,15 +91,19 @@ impl InclusionChain for InclusionView<'_> {
         Ok(self.mirror.tree.find_block(hash).map(|block| block.height))
     }
 
-    fn find_exclusion(&self) -> StoreResult<Exclusion> {
+    fn find_exclusion(&self, _: u64) -> StoreResult<Exclusion> {
         let mut resources = Vec::new();
         for (hash, resource) in &self.displaced.transactions {
             if self.mirror.find_mining_block(hash)?.is_none() {
                 resources.push(*resource);
             }
         }
-        let (cost, is_truncated) = (self.displaced.transactions.len(), self.displaced.is_truncated);
-        Ok(Exclusion { resources, pending_resources: Vec::new(), cost, is_truncated })
+        let cost = self.displaced.transactions.len();
+        Ok(Exclusion { resources, uncertain_resources: Vec::new(), cost })
+    }
+
+    fn may_lack_room(&self, _: &Resource) -> bool {
+        self.displaced.is_truncated
     }
 
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>> {

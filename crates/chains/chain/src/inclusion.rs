@@ -49,8 +49,12 @@ impl InclusionChain for InclusionView<'_> {
         Ok(self.dag.get_summary(hash)?.map(|summary| summary.header.height))
     }
 
-    fn find_exclusion(&self) -> StoreResult<Exclusion> {
-        self.mempool.find_exclusion(self.dag, self.ledger)
+    fn find_exclusion(&self, base_height: u64) -> StoreResult<Exclusion> {
+        self.mempool.find_exclusion(self.dag, self.ledger, base_height)
+    }
+
+    fn may_lack_room(&self, resource: &Resource) -> bool {
+        self.mempool.is_executable(resource)
     }
 
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>> {

@@ -67,7 +67,7 @@ impl WorkChain for DagBackend {
 
 impl InclusionSource for DagBackend {
     fn count_stored_blocks(&self) -> u64 {
-        self.mirror.dag.get_next_arrival_index()
+        self.mirror.dag.count_live_arrivals()
     }
 
     fn is_saturated(&self) -> bool {

@@ -146,6 +146,7 @@ pub struct Dag {
     distinct_counter: RefCell<DistinctCounter>,
     /// No unmerged block has a lower index. A scan from here skips the rows that were deleted before.
     min_unmerged_index: Cell<Index>,
+    live_arrival_count: u64,
 }
 
 impl Dag {
@@ -164,6 +165,12 @@ impl Dag {
     pub fn set_parameters(&mut self, parameters: &Parameters) {
         self.parameters = *parameters;
         self.activate_window();
+    }
+
+    /// Returns the number of blocks that were live on arrival since [`Self::open`]. Dead blocks are no
+    /// evidence (rule I3), because a small miner can collect any number of them.
+    pub fn count_live_arrivals(&self) -> u64 {
+        self.live_arrival_count
     }
 
     pub fn get_parameters(&self) -> &Parameters {
@@ -218,6 +225,7 @@ impl Dag {
         self.link_record(record)?;
         self.bodies.insert_body(self.now, index, &block.transactions, &mut self.pending)?;
         let insertion = if is_live {
+            self.live_arrival_count += 1;
             Insertion { status: BlockStatus::Live, reorg_depth: self.add_live_block(index)? }
         } else {
             self.set_unmerged(index, true);

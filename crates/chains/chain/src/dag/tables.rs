@@ -80,6 +80,7 @@ impl Dag {
             distinct_counter: Default::default(),
             discard: DiscardProgress::default(),
             min_unmerged_index: 0.into(),
+            live_arrival_count: 0,
         };
         if is_new {
             dag.records.put(0, Record::create_genesis(chain_id));

@@ -18,10 +18,20 @@ const MAX_TRANSFER_BYTES: usize = 151 + 128;
 const MAX_ANCESTOR_COST: usize = 1 << 16;
 
 /// The state after the pivot block at `height`.
-struct PivotState<'a> {
+pub(crate) struct PivotState<'a> {
     ledger: &'a Ledger,
     /// `None` for the checkpoint.
     height: Option<u64>,
+}
+
+impl<'a> PivotState<'a> {
+    /// Returns `None` if the block at `height` is long eligible. It has a state again once it is final.
+    pub fn open(dag: &Dag, ledger: &'a Ledger, height: u64) -> Option<Self> {
+        let height = Some(height).filter(|it| *it > dag.get_checkpoint().height);
+        height
+            .is_none_or(|it| ledger.latest_state.has_state_at(it))
+            .then_some(Self { ledger, height })
+    }
 }
 
 impl State for PivotState<'_> {
@@ -98,12 +108,9 @@ impl BranchState {
             path.push(ancestor);
             ancestor = summary.header.parent_hash;
         }
-        let height = Some(self.fork_height).filter(|it| *it > dag.get_checkpoint().height);
-        if height.is_some_and(|height| !ledger.latest_state.has_state_at(height)) {
-            // The fork point is long eligible. It has a state again once it is final.
+        let Some(state) = PivotState::open(dag, ledger, self.fork_height) else {
             return Ok(consumption);
-        }
-        let state = PivotState { ledger, height };
+        };
         let mut executor = Executor::with_changes(&state, std::mem::take(&mut self.changes));
         for pivot_hash in path.iter().rev() {
             let epoch = load_epoch(dag, pivot_hash)?;

@@ -14,7 +14,7 @@ mod schema;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub(crate) use branch::BranchState;
+pub(crate) use branch::{BranchState, PivotState};
 pub use final_reader::FinalReader;
 pub(crate) use latest::{ExecutionCounts, LatestChanges};
 pub use loaded_accounts::{LoadedShard, ShardLoader};

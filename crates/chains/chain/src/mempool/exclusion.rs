@@ -3,7 +3,8 @@
 //! It executes the block that this node would mine. A transaction that only seems to take effect would
 //! be late forever, since no honest block could consume it.
 
-use pawl_finality::inclusion::Exclusion;
+use pawl_certificate::Address;
+use pawl_finality::inclusion::{Exclusion, Resource};
 use pawl_store::StoreResult;
 
 use super::{
@@ -15,7 +16,7 @@ use crate::{
     MAX_BLOCK_TRANSACTION_BYTES,
     dag::Dag,
     ledger::{
-        BranchState, Ledger,
+        Ledger, PivotState,
         epoch_quota::load_quota,
         execution::{Changes, Executor},
         load_body,
@@ -58,7 +59,12 @@ impl Mempool {
     /// Returns the resources of the oldest transactions that take effect in the blocks that a template
     /// references, and of the mined ones in the first half of its body that could each come first. It takes
     /// constant time if no pending transaction is mined.
-    pub(crate) fn find_exclusion(&self, dag: &Dag, ledger: &Ledger) -> StoreResult<Exclusion> {
+    pub(crate) fn find_exclusion(
+        &self,
+        dag: &Dag,
+        ledger: &Ledger,
+        base_height: u64,
+    ) -> StoreResult<Exclusion> {
         let (pending, mut exclusion) = (self.pool.get_pending(), Exclusion::default());
         if !pending.has_mined_entries() {
             return Ok(exclusion);
@@ -70,22 +76,35 @@ impl Mempool {
         let (mut executor, mut oldest) = (Executor::new(&state), LeastItems::new());
         for block in &blocks {
             for transaction in load_body(dag, block)?.iter().take(quota) {
-                let body = transaction.get_body();
                 exclusion.cost += 1;
                 if let Some(entry) = pending.get_conflicting_entry(transaction)
                     && executor.apply(transaction)?
                 {
-                    oldest.insert_item(entry.sequence, body.get_resource());
+                    oldest.insert_item(entry.sequence, transaction.clone());
                 }
             }
         }
-        exclusion.resources.extend(oldest.into_sorted().take(MAX_COUNT));
+        let base_state = PivotState::open(dag, ledger, base_height);
+        for transaction in oldest.into_sorted().take(MAX_COUNT) {
+            // Only its own nonce can take the funds of such a transfer, so no block makes it fail.
+            let (body, resources) = (transaction.get_body(), &mut exclusion.resources);
+            match &base_state {
+                Some(state)
+                    if body.action.is_transfer()
+                        && Executor::new(state).check(&transaction)?.is_ok() =>
+                {
+                    resources
+                }
+                _ => &mut exclusion.uncertain_resources,
+            }
+            .push(body.get_resource());
+        }
 
         let merged = executor.into_changes();
         let entries = self.list_first_entries(&merged).take(quota / 2);
         let executor = Executor::with_changes(&state, merged);
         let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize / 2;
-        let (mut byte_count, mut mined_count) = (0, exclusion.resources.len());
+        let mut byte_count = 0;
         // Other miners may lack a transaction that is not mined, may have no pairing left for one that
         // needs it, and may hold a conflicting one in place of any on which it depends.
         for Entry { transaction, is_mined, .. } in entries {
@@ -95,13 +114,21 @@ impl Mempool {
             if byte_count > max_bytes {
                 break;
             }
-            mined_count += usize::from(*is_mined);
             if *is_mined && !body.action.needs_pairing() && executor.check(transaction)?.is_ok() {
-                exclusion.pending_resources.push(body.get_resource());
+                exclusion.uncertain_resources.push(body.get_resource());
             }
         }
-        exclusion.is_truncated = mined_count >= BranchState::get_body_capacity(dag) / 2;
         Ok(exclusion)
+    }
+
+    /// Returns whether the pending transaction for `resource` has its sender's next nonce and the funds.
+    pub(crate) fn is_executable(&self, resource: &Resource) -> bool {
+        let queue = self.pool.get_pending().get_queue(&Address(resource.owner).into());
+        queue.filter(|it| it.account.nonce == resource.index).is_some_and(|queue| {
+            let is_funded =
+                |it: &Entry| it.transaction.get_body().action.get_debit() <= queue.account.balance;
+            queue.get_entry(resource.index).is_some_and(is_funded)
+        })
     }
 
     /// Yields, in the order of rule L16, the first transactions that could follow `merged` in a body.

@@ -19,7 +19,7 @@ struct Source<'a>(&'a mut Node, bool);
 
 impl InclusionSource for Source<'_> {
     fn count_stored_blocks(&self) -> u64 {
-        self.0.dag.get_next_arrival_index()
+        self.0.dag.count_live_arrivals()
     }
 
     fn is_saturated(&self) -> bool {
@@ -313,8 +313,7 @@ fn transaction_that_no_block_consumes_delays_an_honest_block_only_until_the_base
 
 /// Each decoy consumes one named nonce, with funding that the pivot chain double-spends.
 #[test]
-fn decoys_that_consume_what_honest_miners_lack_delay_an_honest_block_only_until_the_base_is_overdue()
- {
+fn best_block_is_required_above_an_overdue_base_although_none_is_sufficient() {
     let mut signer = Signer::new(true);
     let base_hash = signer.node.dag.get_tip().hash;
     signer.context.base_hash = base_hash;
@@ -323,17 +322,82 @@ fn decoys_that_consume_what_honest_miners_lack_delay_an_honest_block_only_until_
         signer.node.observe_body(&signer.create_transfers(sender, 1));
     }
     signer.mine_empty_blocks(115);
-    for sender in [1, 3] {
+    let decoys = [1, 3].map(|sender| {
         let funding = signer.node.sign_transfer(2, 0, sender, 1);
         let spend = signer.node.sign_transfer(sender, 0, 2, BALANCE + 1);
-        signer.node.extend(base_hash, 1, &[funding, spend]);
-    }
-    let honest = signer.add_side_block(2, &signer.create_transfers(4, 1));
+        signer.node.extend(base_hash, 1, &[funding, spend])
+    });
+    let newer = signer.add_side_block(2, &signer.create_transfers(4, 1));
     signer.mine_empty_blocks(15);
-    assert_ne!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(signer.monitor.get_selected_block(), None);
     signer.mine_empty_blocks(6);
+    let selected = signer.monitor.get_selected_block().unwrap();
+    assert!(decoys.contains(&selected));
+    assert_eq!(signer.check_block(selected, 0), Ok(()));
+    assert_eq!(signer.check_block(newer, 0), Err(Objection::BetterBlock));
+}
+
+/// The base advances, so it is never overdue. Only the decoy's own funding lets it consume the oldest nonce.
+#[test]
+fn transfer_that_only_decoys_consume_outweighs_a_deposit_for_at_most_two_delays() {
+    let mut signer = Signer::new(true);
+    signer.node.observe_body(&signer.create_transfers(1, 1));
+    signer.mine_empty_blocks(400);
+    let deposit = signer.create_transfers(4, 1);
+    signer.add_side_block(2, &deposit);
+    signer.mine_empty_blocks(360);
+    let base_hash = signer.node.dag.get_tip().hash;
+    signer.context.base_hash = base_hash;
+    signer.extend_tip(&[signer.node.sign_transfer(2, 0, 2, 1)]);
+    signer.mine_empty_blocks(3);
+    let funding = signer.node.sign_transfer(2, 0, 1, 1);
+    let spend = signer.node.sign_transfer(1, 0, 2, BALANCE + 1);
+    let decoy = signer.node.extend(base_hash, 1, &[funding, spend]);
+    let honest = signer.add_side_block(2, &deposit);
+    signer.mine_empty_blocks(1);
     assert_eq!(signer.monitor.get_selected_block(), Some(honest));
     assert_eq!(signer.check_block(honest, 0), Ok(()));
+    assert_eq!(signer.check_block(decoy, 0), Err(Objection::Premature));
+}
+
+#[test]
+fn flood_that_briefly_takes_the_room_of_a_transaction_does_not_reset_its_age() {
+    let mut signer = Signer::new(false);
+    let mut parameters = *signer.node.dag.get_parameters();
+    parameters.limits.max_block_transaction_bytes = 8192;
+    signer.node.dag.set_parameters(&parameters);
+    // A low balance gives the sender's next transfer a bad rank (rule L14).
+    signer.extend_tip(&[signer.node.sign_transfer(1, 0, 2, BALANCE - 1)]);
+    signer.node.observe_body(&signer.create_transfers(1, 2)[1..]);
+    signer.mine_empty_blocks(20);
+    let flood = Vec::from_iter((0..50).map(|nonce| signer.node.sign_transfer(3, nonce, 3, 1)));
+    for transfer in &flood {
+        signer.node.submit(transfer).unwrap();
+    }
+    signer.mine_empty_blocks(2);
+    signer.extend_tip(&flood);
+    signer.mine_empty_blocks(15);
+    assert!(signer.monitor.get_selected_block().is_some());
+}
+
+#[test]
+fn dead_blocks_are_no_evidence() {
+    for is_dead in [true, false] {
+        let mut signer = Signer::new(false);
+        signer.mine_empty_blocks(2);
+        signer.node.finalize_tip();
+        signer.context.base_hash = signer.node.dag.get_tip().hash;
+        signer.extend_tip(&[]);
+        signer.extend_tip(&[]);
+        signer.add_side_block(2, &signer.create_transfers(1, 1));
+        for _ in 0..80 {
+            let parent =
+                if is_dead { signer.node.chain_id } else { signer.node.dag.get_tip().hash };
+            signer.node.extend(parent, 1, &[]);
+            signer.advance_clock();
+        }
+        assert_eq!(signer.monitor.get_selected_block().is_some(), !is_dead);
+    }
 }
 
 /// No block could consume both locks, nor the transfers behind the one that it skips.

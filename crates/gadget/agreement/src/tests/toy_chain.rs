@@ -163,7 +163,7 @@ impl InclusionChain for CensoredChain {
         Ok(Some(parse_block(hash).1))
     }
 
-    fn find_exclusion(&self) -> StoreResult<Exclusion> {
+    fn find_exclusion(&self, _: u64) -> StoreResult<Exclusion> {
         Ok(Exclusion {
             resources: vec![Resource { owner: [0; 32], index: 0 }],
             ..Exclusion::default()

@@ -38,19 +38,17 @@ pub struct Consumption {
 /// The transactions that a stored block has named, and that an honest child of the tip would consume.
 #[derive(Clone, Debug, Default)]
 pub struct Exclusion {
-    /// Those that every honest child consumes, whatever its miner's mempool holds.
+    /// Those that a referenced block holds, and that take effect on every branch above the base.
     pub resources: Vec<Resource>,
-    /// Those that it consumes if its miner's mempool is like this node's.
-    pub pending_resources: Vec<Resource>,
+    /// Those that an honest miner with other blocks or another mempool may be unable to consume.
+    pub uncertain_resources: Vec<Resource>,
     /// The number of transactions that were visited to compute this result.
     pub cost: usize,
-    /// Whether better transactions may have taken the room of others, which can still take effect.
-    pub is_truncated: bool,
 }
 
 /// A chain that brings its transactions up to date on demand.
 pub trait InclusionSource {
-    /// Returns a counter that grows by one with each stored block.
+    /// Returns a counter that grows by one with each block that is live when it is stored.
     fn count_stored_blocks(&self) -> u64;
 
     /// Returns whether this node is late in processing blocks, by its own measurement.
@@ -78,7 +76,12 @@ pub trait InclusionChain {
     /// Returns `None` for a block that is not stored.
     fn get_block_height(&self, hash: &Hash) -> StoreResult<Option<u64>>;
 
-    fn find_exclusion(&self) -> StoreResult<Exclusion>;
+    fn find_exclusion(&self, base_height: u64) -> StoreResult<Exclusion>;
+
+    /// Returns whether `resource`, which the exclusion omits, may lack only room in an honest block.
+    fn may_lack_room(&self, _resource: &Resource) -> bool {
+        false
+    }
 
     /// Returns what the pivot block at `height` consumes. It may be empty for an eligible block.
     fn list_pivot_resources(&self, height: u64) -> StoreResult<Vec<Resource>>;

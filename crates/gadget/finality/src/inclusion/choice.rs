@@ -68,7 +68,9 @@ fn find_restorable_blocks(
 fn find_premature_blocks(tree: &BlockTree, slack: Duration) -> Vec<bool> {
     let min_lateness = tree.max_lateness.saturating_sub(slack);
     let pairs = tree.nodes.iter().zip(tree.compute_lateness_maxima());
-    pairs.map(|(node, lateness)| lateness.max(node.block.age) < min_lateness).collect()
+    pairs
+        .map(|(node, lateness)| !tree.is_fallback && lateness.max(node.block.age) < min_lateness)
+        .collect()
 }
 
 /// Returns `H`, the lateness above which a transaction is overdue. Even a miner that lags has those.

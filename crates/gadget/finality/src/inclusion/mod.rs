@@ -201,8 +201,17 @@ impl InclusionMonitor {
         // Signers on two forks certify neither, however much pivot time each fork has.
         let is_contested = fork::is_base_contested(&*chain, base)?;
         let max_pivot_time = if is_contested { thresholds.delay } else { Duration::MAX };
-        let observation =
-            Observation { now, elapsed, base_height: base.1, max_pivot_time, is_saturated };
+        // Outside a window, any age may still be needed as evidence.
+        let max_uncertain_lateness =
+            if context.is_defending { thresholds.delay } else { Duration::MAX };
+        let observation = Observation {
+            now,
+            elapsed,
+            base_height: base.1,
+            max_pivot_time,
+            max_uncertain_lateness,
+            is_saturated,
+        };
         let mut work_count = self.tracker.update_entries(&*chain, &thresholds, &observation)?;
         let previous_level = self.evidence.get_level();
         match context.is_defending {
@@ -221,10 +230,8 @@ impl InclusionMonitor {
             }
             work_count += tree.count_items();
             let mut index = choice::select_block(&tree, &thresholds);
-            if index <= tree.tip_index
-                && is_base_overdue(&*chain, &base.0, &thresholds)?
-                && tree.remove_uncertain_entries()
-            {
+            if index <= tree.tip_index && is_base_overdue(&*chain, &base.0, &thresholds)? {
+                tree.apply_fallback();
                 let side_index = choice::select_block(&tree, &thresholds);
                 index = if side_index > tree.tip_index { side_index } else { index };
             }
@@ -240,7 +247,7 @@ impl InclusionMonitor {
     /// Rule I2. Replaces the snapshot, and returns what the time since the last one adds to an age.
     fn measure_interval(&mut self, snapshot: Snapshot, thresholds: &Thresholds) -> Interval {
         let previous = self.snapshot.replace(snapshot).unwrap_or(snapshot);
-        let block_count = snapshot.stored_block_count - previous.stored_block_count;
+        let block_count = snapshot.stored_block_count.saturating_sub(previous.stored_block_count);
         // A longer interval means that this signer was suspended, saturated or catching up.
         let elapsed = Interval { duration: snapshot.time - previous.time, block_count }
             .truncate(thresholds.margin);
@@ -279,11 +286,8 @@ impl InclusionMonitor {
         work_count += tree.count_items();
         let result = match tree.nodes.iter().position(|it| it.block.hash == required) {
             Some(index) => match choice::check_block(&tree, index, &thresholds, tolerance) {
-                Err(_)
-                    if !is_pivot
-                        && is_base_overdue(&*chain, &base.0, &thresholds)?
-                        && tree.remove_uncertain_entries() =>
-                {
+                Err(_) if !is_pivot && is_base_overdue(&*chain, &base.0, &thresholds)? => {
+                    tree.apply_fallback();
                     choice::check_block(&tree, index, &thresholds, tolerance)
                 }
                 result => result,

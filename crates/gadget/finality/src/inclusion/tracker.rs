@@ -30,11 +30,11 @@ const SATURATION_HOLD_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Position {
-    /// Listed by the update at `time`. `is_pending` is for [`Exclusion::pending_resources`].
-    Excluded { time: Duration, is_pending: bool },
+    /// Listed by the update at `time`. `is_uncertain` is for [`Exclusion::uncertain_resources`].
+    Excluded { time: Duration, is_uncertain: bool },
     /// Consumed by this pivot block.
     Consumed(BlockId),
-    /// Missing, since this time, from updates that could not read every transaction. The age is suspended.
+    /// Missing, since this time, from updates that had no room for it. The age is suspended.
     Suspended(Duration),
 }
 
@@ -93,6 +93,8 @@ pub(super) struct Observation {
     pub base_height: u64,
     /// Upper bound on the pivot time that counts against an age.
     pub max_pivot_time: Duration,
+    /// The age of an uncertain transaction stops at this lateness.
+    pub max_uncertain_lateness: Duration,
     pub is_saturated: bool,
 }
 
@@ -129,8 +131,15 @@ impl Entry {
         matches!(self.position, Position::Excluded { .. })
     }
 
-    pub fn is_pending(&self) -> bool {
-        matches!(self.position, Position::Excluded { is_pending: true, .. })
+    /// Returns whether the age runs. A transaction that no honest block consumes must not outweigh, for
+    /// ever, one that each of them does.
+    fn is_aging(&self, observation: &Observation) -> bool {
+        match self.position {
+            Position::Excluded { is_uncertain: true, .. } => {
+                self.lateness.duration < observation.max_uncertain_lateness
+            }
+            _ => !self.is_suspended(),
+        }
     }
 
     fn is_suspended(&self) -> bool {
@@ -154,7 +163,7 @@ impl Tracker {
         self.entries.len()
     }
 
-    /// Yields the entries whose age runs.
+    /// Yields the entries that are not suspended.
     pub fn iter_active(&self) -> impl Iterator<Item = &Entry> {
         self.entries.values().filter(|entry| !entry.is_suspended())
     }
@@ -183,7 +192,7 @@ impl Tracker {
         observation: &Observation,
     ) -> StoreResult<usize> {
         let (now, capacity) = (observation.now, chain.get_block_capacity());
-        for entry in self.entries.values_mut().filter(|entry| !entry.is_suspended()) {
+        for entry in self.entries.values_mut().filter(|entry| entry.is_aging(observation)) {
             entry.age.extend(observation.elapsed);
         }
         let first_new_index = self.follow_pivot_chain(chain, observation.base_height)?;
@@ -203,19 +212,21 @@ impl Tracker {
                 break;
             }
         }
-        let Exclusion { resources, pending_resources, cost, is_truncated } =
-            chain.find_exclusion()?;
+        let Exclusion { resources, uncertain_resources, cost } =
+            chain.find_exclusion(observation.base_height)?;
         let work_count = self.entries.len() + read_count + cost;
-        // An entry that a complete update misses cannot take effect, and starts again if it returns.
-        let is_complete = !is_truncated && read_count < MAX_READ_RESOURCES;
-        for (resources, is_pending) in [(resources, false), (pending_resources, true)] {
+        for (resources, is_uncertain) in [(resources, false), (uncertain_resources, true)] {
             for resource in resources {
                 self.insert_entry(resource, now, Duration::ZERO).position =
-                    Position::Excluded { time: now, is_pending };
+                    Position::Excluded { time: now, is_uncertain };
             }
         }
         let max_suspension = 2 * (thresholds.delay + thresholds.grace);
-        self.refresh_positions(observation, max_suspension * u32::from(!is_complete));
+        // Any other missing entry cannot take effect, and starts again if it returns.
+        self.refresh_positions(observation, |resource, since| {
+            now < since + max_suspension
+                && (read_count >= MAX_READ_RESOURCES || chain.may_lack_room(resource))
+        });
         self.drop_paused_entries(max_suspension);
         self.evict_entries();
         Ok(work_count)
@@ -274,9 +285,13 @@ impl Tracker {
         Ok(())
     }
 
-    /// Drops the entries that are consumed up to the base or suspended for `max_suspension`,
-    /// and suspends those whose position is outdated.
-    fn refresh_positions(&mut self, observation: &Observation, max_suspension: Duration) {
+    /// Drops the entries that are consumed up to the base. One that has been missing since some time is
+    /// suspended if `is_retained`, and otherwise dropped.
+    fn refresh_positions(
+        &mut self,
+        observation: &Observation,
+        is_retained: impl Fn(&Resource, Duration) -> bool,
+    ) {
         let Observation { now, base_height, .. } = *observation;
         if observation.is_saturated {
             self.saturation_end = now + SATURATION_HOLD_TIME;
@@ -287,9 +302,9 @@ impl Tracker {
             let offset = block.height.checked_sub(blocks.front()?.0.height)?;
             blocks.get(offset as usize).filter(|it| it.0 == block).map(|it| it.1)
         };
-        self.entries.retain(|_, entry| {
+        self.entries.retain(|resource, entry| {
             let pivot_time = match entry.position {
-                Position::Suspended(since) => return now < since + max_suspension,
+                Position::Suspended(since) => return is_retained(resource, since),
                 Position::Consumed(block) if block.height <= base_height => return false,
                 Position::Consumed(block) => find_pivot_time(block),
                 Position::Excluded { time, .. } => (time == now).then_some(Duration::ZERO),
@@ -297,7 +312,7 @@ impl Tracker {
             entry.pivot_time = pivot_time.unwrap_or_default();
             if pivot_time.is_none() {
                 entry.position = Position::Suspended(now);
-                return !max_suspension.is_zero();
+                return is_retained(resource, now);
             }
             entry.update_lateness(observation, is_overloaded);
             true

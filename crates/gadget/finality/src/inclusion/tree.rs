@@ -1,10 +1,6 @@
 //! The descendants of one pivot block, with the tracked transactions that each consumes.
 
-use std::{
-    collections::{HashMap, HashSet},
-    ptr,
-    time::Duration,
-};
+use std::{collections::HashMap, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::StoreResult;
@@ -41,6 +37,7 @@ pub(super) struct BlockTree<'a> {
     pub tip_index: usize,
     /// The greatest lateness that the root has not consumed.
     pub max_lateness: Duration,
+    pub is_fallback: bool,
     excluded_entries: Vec<&'a Entry>,
 }
 
@@ -89,7 +86,14 @@ impl<'a> BlockTree<'a> {
         for (index, node) in nodes.iter_mut().enumerate() {
             node.parent_index = index.saturating_sub(1);
         }
-        Ok(Self { tip_index: nodes.len() - 1, nodes, root_height, max_lateness, excluded_entries })
+        Ok(Self {
+            tip_index: nodes.len() - 1,
+            nodes,
+            root_height,
+            max_lateness,
+            is_fallback: false,
+            excluded_entries,
+        })
     }
 
     /// Returns whether a side block can be better than the tip.
@@ -140,19 +144,11 @@ impl<'a> BlockTree<'a> {
         Ok(cost)
     }
 
-    /// Leaves out the excluded transactions that honest blocks may never consume: the pending ones, which
-    /// a decoy can consume, and those that no block of the tree does. Returns whether there were any.
-    pub fn remove_uncertain_entries(&mut self) -> bool {
-        for node in &mut self.nodes[self.tip_index + 1..] {
-            node.entries.retain(|entry| !entry.is_pending());
-        }
-        let side_entries = self.nodes[self.tip_index + 1..].iter().flat_map(|node| &node.entries);
-        let consumed = HashSet::<_>::from_iter(side_entries.map(|entry| ptr::from_ref(*entry)));
-        let previous_count = self.excluded_entries.len();
-        self.excluded_entries.retain(|entry| consumed.contains(&ptr::from_ref(*entry)));
-        let pivot_lateness = self.compute_lateness_maxima()[self.tip_index];
-        self.max_lateness = pivot_lateness.max(find_max_lateness(&self.excluded_entries));
-        self.excluded_entries.len() < previous_count
+    /// Rule I8. From now on, compares each block with the others and not with the tracked transactions,
+    /// so that some block is always the best.
+    pub fn apply_fallback(&mut self) {
+        self.max_lateness = self.compute_lateness_maxima().into_iter().max().unwrap_or_default();
+        self.is_fallback = true;
     }
 
     /// Returns the number of blocks and of their entries.
@@ -178,7 +174,11 @@ impl<'a> BlockTree<'a> {
         for node in &self.nodes {
             by_node.push(by_node.get(node.parent_index).unwrap_or(&0) + sum_entries(&node.entries));
         }
-        Coverage { total: by_node[self.tip_index] + sum_entries(&self.excluded_entries), by_node }
+        let total = match self.is_fallback {
+            true => by_node.iter().copied().max().unwrap_or(0),
+            false => by_node[self.tip_index] + sum_entries(&self.excluded_entries),
+        };
+        Coverage { total, by_node }
     }
 
     /// Returns, for each node, the greatest `coverage` among it and its descendants.
@@ -211,6 +211,6 @@ fn find_max_lateness(entries: &[&Entry]) -> Duration {
 
 pub(super) struct Coverage {
     pub by_node: Vec<u64>,
-    /// The sum over all tracked transactions that the root has not consumed.
+    /// The sum over all tracked transactions that the root has not consumed. In the fallback, the greatest of `by_node`.
     pub total: u64,
 }
