@@ -95,11 +95,11 @@ impl InclusionChain for InclusionView<'_> {
         let mut resources = Vec::new();
         for (hash, resource) in &self.displaced.transactions {
             if self.mirror.find_mining_block(hash)?.is_none() {
-                resources.push(*resource);
+                resources.push((*resource).into());
             }
         }
         let cost = self.displaced.transactions.len();
-        Ok(Exclusion { resources, uncertain_resources: Vec::new(), cost })
+        Ok(Exclusion { resources, cost })
     }
 
     fn may_lack_room(&self, _: &Resource) -> bool {

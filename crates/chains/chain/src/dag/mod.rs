@@ -21,6 +21,7 @@ mod window;
 
 use std::{
     cell::{Cell, RefCell},
+    collections::VecDeque,
     sync::Arc,
     time::Duration,
 };
@@ -46,6 +47,9 @@ pub use self::{
     window::{is_window_complete, restore_window},
 };
 use crate::{Block, Parameters, Transaction, has_valid_work, transaction_map::TransactionMap};
+
+/// Upper bound on the blocks among which new side blocks are sought.
+const MAX_LIVE_ARRIVALS: usize = 256;
 
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -147,6 +151,8 @@ pub struct Dag {
     /// No unmerged block has a lower index. A scan from here skips the rows that were deleted before.
     min_unmerged_index: Cell<Index>,
     live_arrival_count: u64,
+    /// The last [`MAX_LIVE_ARRIVALS`] blocks that were live on arrival, newest first.
+    live_arrivals: VecDeque<Index>,
 }
 
 impl Dag {
@@ -226,6 +232,8 @@ impl Dag {
         self.bodies.insert_body(self.now, index, &block.transactions, &mut self.pending)?;
         let insertion = if is_live {
             self.live_arrival_count += 1;
+            self.live_arrivals.truncate(MAX_LIVE_ARRIVALS - 1);
+            self.live_arrivals.push_front(index);
             Insertion { status: BlockStatus::Live, reorg_depth: self.add_live_block(index)? }
         } else {
             self.set_unmerged(index, true);

@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeSet, BinaryHeap},
+    time::Duration,
 };
 
 use pawl_certificate::{Hash, MAX_REFERENCES};
@@ -61,6 +62,30 @@ impl Dag {
         let references = references.collect::<StoreResult<Vec<_>>>()?;
         let epoch = self.compute_epoch(load_record(&template.parent.hash)?, &references)?;
         self.collect_hashes(epoch.map(|(members, _)| members).unwrap_or_default())
+    }
+
+    /// Returns the unmerged descendants of the pivot block at `base_height` that have transactions and
+    /// were stored within `max_age`, newest first.
+    pub(crate) fn list_new_side_blocks(
+        &self,
+        base_height: u64,
+        max_age: Duration,
+    ) -> StoreResult<Vec<Hash>> {
+        let (base_hash, mut hashes) = (self.get_pivot_hash(base_height)?, Vec::new());
+        for &index in &self.live_arrivals {
+            let Some(block) = self.records.get(index)? else { continue };
+            if Duration::from_nanos(self.state.clock.saturating_sub(block.first_seen)) > max_age {
+                break;
+            }
+            if block.transaction_count > 0
+                && block.pivot_merger.is_none()
+                && self.is_live(&block)?
+                && self.get_ancestor(&block.hash, base_height)? == base_hash
+            {
+                hashes.push(block.hash);
+            }
+        }
+        Ok(hashes)
     }
 
     /// Returns up to `limit` recent live blocks that no live block depends on directly, and the

@@ -466,7 +466,7 @@ pub(crate) fn require_stored<T>(
     value.ok_or_else(|| StoreError::corrupt("the ledger", format!("{name} {key} is missing")))
 }
 
-fn load_epoch(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Hash>> {
+pub(crate) fn load_epoch(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Hash>> {
     require_stored(dag.get_epoch(hash)?, "the epoch of block", hash)
 }
 

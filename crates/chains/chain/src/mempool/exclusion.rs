@@ -3,8 +3,10 @@
 //! It executes the block that this node would mine. A transaction that only seems to take effect would
 //! be late forever, since no honest block could consume it.
 
+use std::collections::HashSet;
+
 use pawl_certificate::Address;
-use pawl_finality::inclusion::{Exclusion, Resource};
+use pawl_finality::inclusion::{ExcludedResource, Exclusion, Resource};
 use pawl_store::StoreResult;
 
 use super::{
@@ -19,12 +21,17 @@ use crate::{
         Ledger, PivotState,
         epoch_quota::load_quota,
         execution::{Changes, Executor},
-        load_body,
+        load_body, load_epoch,
     },
 };
 
 /// Upper bound on the transactions of half a body.
 const MAX_COUNT: usize = MAX_BLOCK_TRANSACTION_BYTES / 2 / MIN_TRANSACTION_BYTES;
+/// An unreferenced block counts for this many block intervals. Those of a miner with 30% then cover 70% of
+/// the time. An age runs backward in the rest, so a miner with less than 12.5% cannot sustain one.
+const NEW_BLOCK_INTERVALS: u32 = 4;
+/// Upper bound on those blocks.
+const MAX_NEW_BLOCKS: usize = 8;
 
 /// Collects the `MAX_COUNT + 1` items with the least keys, in bounded memory.
 struct LeastItems<K, T> {
@@ -57,8 +64,8 @@ impl<K: Ord + Copy, T> LeastItems<K, T> {
 
 impl Mempool {
     /// Returns the resources of the oldest transactions that take effect in the blocks that a template
-    /// references, and of the mined ones in the first half of its body that could each come first. It takes
-    /// constant time if no pending transaction is mined.
+    /// references or directly after them in a new side block, and of the mined ones in the first half of its
+    /// body that could each come first. It takes constant time if no pending transaction is mined.
     pub(crate) fn find_exclusion(
         &self,
         dag: &Dag,
@@ -80,24 +87,37 @@ impl Mempool {
                 if let Some(entry) = pending.get_conflicting_entry(transaction)
                     && executor.apply(transaction)?
                 {
-                    oldest.insert_item(entry.sequence, transaction.clone());
+                    oldest.insert_item(entry.sequence, (transaction.clone(), false));
+                }
+            }
+        }
+        // A censor can use up the limits on references (rule W11), but honest blocks keep coming.
+        let max_age = dag.get_parameters().get_block_interval() * NEW_BLOCK_INTERVALS;
+        let mut new_blocks = dag.list_new_side_blocks(base_height, max_age)?;
+        new_blocks.retain(|hash| !blocks.contains(hash));
+        let mut listed_sequences = HashSet::new();
+        for block in new_blocks.iter().take(MAX_NEW_BLOCKS) {
+            let quota = load_quota(dag, &load_epoch(dag, block)?, 0)?;
+            for transaction in load_body(dag, block)?.iter().take(quota) {
+                exclusion.cost += 1;
+                if let Some(entry) = pending.get_conflicting_entry(transaction)
+                    && executor.check(transaction)?.is_ok()
+                    && listed_sequences.insert(entry.sequence)
+                {
+                    oldest.insert_item(entry.sequence, (transaction.clone(), true));
                 }
             }
         }
         let base_state = PivotState::open(dag, ledger, base_height);
-        for transaction in oldest.into_sorted().take(MAX_COUNT) {
+        for (transaction, is_transient) in oldest.into_sorted().take(MAX_COUNT) {
+            let body = transaction.get_body();
             // Only its own nonce can take the funds of such a transfer, so no block makes it fail.
-            let (body, resources) = (transaction.get_body(), &mut exclusion.resources);
-            match &base_state {
-                Some(state)
-                    if body.action.is_transfer()
-                        && Executor::new(state).check(&transaction)?.is_ok() =>
-                {
-                    resources
-                }
-                _ => &mut exclusion.uncertain_resources,
-            }
-            .push(body.get_resource());
+            let is_certain = match base_state.as_ref().filter(|_| body.action.is_transfer()) {
+                Some(state) => Executor::new(state).check(&transaction)?.is_ok(),
+                None => false,
+            };
+            let resource = body.get_resource();
+            exclusion.resources.push(ExcludedResource { resource, is_certain, is_transient });
         }
 
         let merged = executor.into_changes();
@@ -115,7 +135,12 @@ impl Mempool {
                 break;
             }
             if *is_mined && !body.action.needs_pairing() && executor.check(transaction)?.is_ok() {
-                exclusion.uncertain_resources.push(body.get_resource());
+                let resource = body.get_resource();
+                exclusion.resources.push(ExcludedResource {
+                    resource,
+                    is_certain: false,
+                    is_transient: false,
+                });
             }
         }
         Ok(exclusion)

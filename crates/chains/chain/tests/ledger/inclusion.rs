@@ -380,6 +380,35 @@ fn flood_that_briefly_takes_the_room_of_a_transaction_does_not_reset_its_age() {
     assert!(signer.monitor.get_selected_block().is_some());
 }
 
+/// The past of each block exceeds the limit on references, and a flood outranks its transfer.
+#[test]
+fn unreferenced_blocks_are_evidence_at_30_percent_of_all_blocks_and_not_at_10() {
+    for (period_steps, expected) in [(3, true), (10, false)] {
+        let mut signer = Signer::new(false);
+        let mut parameters = *signer.node.dag.get_parameters();
+        parameters.limits.max_block_transaction_bytes = 8192;
+        parameters.limits.max_epoch_transactions = 1 << 14;
+        signer.node.dag.set_parameters(&parameters);
+        signer.extend_tip(&[signer.node.sign_transfer(1, 0, 2, BALANCE - 1)]);
+        for nonce in 0..50 {
+            signer.node.submit(&signer.node.sign_transfer(3, nonce, 3, 1)).unwrap();
+        }
+        let filler = vec![signer.create_transfers(2, 2).remove(1); 2048];
+        let mut references = Vec::from_iter((0..8).map(|_| signer.add_side_block(2, &filler)));
+        references.sort();
+        let body = signer.create_transfers(1, 2).split_off(1);
+        for step in 0..200 {
+            let parent = signer.node.dag.get_tip().hash;
+            signer.node.extend(parent, 2, &[]);
+            if step % period_steps == 0 {
+                signer.node.insert_block(parent, &references, &body);
+            }
+            signer.advance_clock();
+        }
+        assert_eq!(signer.has_evidence(), expected, "period_steps = {period_steps}");
+    }
+}
+
 #[test]
 fn dead_blocks_are_no_evidence() {
     for is_dead in [true, false] {

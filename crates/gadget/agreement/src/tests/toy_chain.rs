@@ -165,7 +165,7 @@ impl InclusionChain for CensoredChain {
 
     fn find_exclusion(&self, _: u64) -> StoreResult<Exclusion> {
         Ok(Exclusion {
-            resources: vec![Resource { owner: [0; 32], index: 0 }],
+            resources: vec![Resource { owner: [0; 32], index: 0 }.into()],
             ..Exclusion::default()
         })
     }

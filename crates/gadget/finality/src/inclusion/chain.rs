@@ -35,13 +35,26 @@ pub struct Consumption {
     pub cost: usize,
 }
 
-/// The transactions that a stored block has named, and that an honest child of the tip would consume.
+/// A transaction that a stored block has named, and that an honest block would consume.
+#[derive(Clone, Copy, Debug)]
+pub struct ExcludedResource {
+    pub resource: Resource,
+    /// Whether it takes effect on every branch above the base, and a side block holds it.
+    pub is_certain: bool,
+    /// Whether it counts only because a new side block holds it. Any miner can cause that for a moment.
+    pub is_transient: bool,
+}
+
+impl From<Resource> for ExcludedResource {
+    fn from(resource: Resource) -> Self {
+        Self { resource, is_certain: true, is_transient: false }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Exclusion {
-    /// Those that a referenced block holds, and that take effect on every branch above the base.
-    pub resources: Vec<Resource>,
-    /// Those that an honest miner with other blocks or another mempool may be unable to consume.
-    pub uncertain_resources: Vec<Resource>,
+    /// A resource may occur several times, and the strongest claims then hold.
+    pub resources: Vec<ExcludedResource>,
     /// The number of transactions that were visited to compute this result.
     pub cost: usize,
 }

@@ -12,7 +12,9 @@ mod window;
 
 use std::time::Duration;
 
-pub use chain::{ChildBlock, Consumption, Exclusion, InclusionChain, InclusionSource, Resource};
+pub use chain::{
+    ChildBlock, Consumption, ExcludedResource, Exclusion, InclusionChain, InclusionSource, Resource,
+};
 pub use choice::Objection;
 use pawl_certificate::{Hash, Parameters};
 use pawl_store::StoreResult;

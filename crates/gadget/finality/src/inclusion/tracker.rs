@@ -12,7 +12,7 @@ use indexmap::IndexMap;
 use pawl_certificate::BlockId;
 use pawl_store::StoreResult;
 
-use super::{Exclusion, InclusionChain, Resource, thresholds::Thresholds};
+use super::{ExcludedResource, Exclusion, InclusionChain, Resource, thresholds::Thresholds};
 use crate::pivot_time::PivotChain;
 
 /// Upper bound on the entries between updates, apart from the half template: about 6 MiB.
@@ -30,12 +30,13 @@ const SATURATION_HOLD_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Position {
-    /// Listed by the update at `time`. `is_uncertain` is for [`Exclusion::uncertain_resources`].
-    Excluded { time: Duration, is_uncertain: bool },
+    /// Listed by the update at `time`, with the flags of its [`ExcludedResource`].
+    Excluded { time: Duration, is_certain: bool, is_transient: bool },
     /// Consumed by this pivot block.
     Consumed(BlockId),
-    /// Missing, since this time, from updates that had no room for it. The age is suspended.
-    Suspended(Duration),
+    /// Missing from the updates after `since`, which had no room for it. The age is suspended, or runs
+    /// backward if the entry was transient.
+    Suspended { since: Duration, is_transient: bool },
 }
 
 #[derive(Clone, Debug)]
@@ -104,6 +105,11 @@ impl Entry {
         self.lateness.saturating_sub(self.max_increase)
     }
 
+    /// Subtracts `duration` from the age, and the same fraction of its blocks.
+    fn reduce_age(&mut self, duration: Duration) {
+        self.age = self.age.truncate(self.age.duration.saturating_sub(duration));
+    }
+
     fn update_lateness(&mut self, observation: &Observation, is_overloaded: bool) {
         let pivot_time = self.pivot_time.min(observation.max_pivot_time);
         let duration = self.age.duration.saturating_sub(pivot_time);
@@ -135,7 +141,7 @@ impl Entry {
     /// ever, one that each of them does.
     fn is_aging(&self, observation: &Observation) -> bool {
         match self.position {
-            Position::Excluded { is_uncertain: true, .. } => {
+            Position::Excluded { is_certain: false, .. } => {
                 self.lateness.duration < observation.max_uncertain_lateness
             }
             _ => !self.is_suspended(),
@@ -143,7 +149,7 @@ impl Entry {
     }
 
     fn is_suspended(&self) -> bool {
-        matches!(self.position, Position::Suspended(_))
+        matches!(self.position, Position::Suspended { .. })
     }
 }
 
@@ -176,11 +182,8 @@ impl Tracker {
         self.entries.contains_key(resource)
     }
 
-    /// Subtracts `duration` from the ages, and the same fraction of their blocks.
     pub fn reduce_ages(&mut self, duration: Duration) {
-        for Entry { age, .. } in self.entries.values_mut() {
-            *age = age.truncate(age.duration.saturating_sub(duration));
-        }
+        self.entries.values_mut().for_each(|entry| entry.reduce_age(duration));
     }
 
     /// Advances the ages, and follows the pivot chain above the base and the template. Returns the number
@@ -212,14 +215,19 @@ impl Tracker {
                 break;
             }
         }
-        let Exclusion { resources, uncertain_resources, cost } =
-            chain.find_exclusion(observation.base_height)?;
+        let Exclusion { resources, cost } = chain.find_exclusion(observation.base_height)?;
         let work_count = self.entries.len() + read_count + cost;
-        for (resources, is_uncertain) in [(resources, false), (uncertain_resources, true)] {
-            for resource in resources {
-                self.insert_entry(resource, now, Duration::ZERO).position =
-                    Position::Excluded { time: now, is_uncertain };
-            }
+        for ExcludedResource { resource, is_certain, is_transient } in resources {
+            let position = &mut self.insert_entry(resource, now, Duration::ZERO).position;
+            let (is_certain, is_transient) = match *position {
+                Position::Excluded {
+                    time,
+                    is_certain: was_certain,
+                    is_transient: was_transient,
+                } if time == now => (is_certain || was_certain, is_transient && was_transient),
+                _ => (is_certain, is_transient),
+            };
+            *position = Position::Excluded { time: now, is_certain, is_transient };
         }
         let max_suspension = 2 * (thresholds.delay + thresholds.grace);
         // Any other missing entry cannot take effect, and starts again if it returns.
@@ -234,7 +242,7 @@ impl Tracker {
 
     fn insert_entry(&mut self, resource: Resource, now: Duration, age: Duration) -> &mut Entry {
         self.entries.entry(resource).or_insert_with(|| Entry {
-            position: Position::Suspended(now),
+            position: Position::Suspended { since: now, is_transient: false },
             age: Interval { duration: age, block_count: 0 },
             lateness: Interval::default(),
             max_increase: Interval::default(),
@@ -285,12 +293,12 @@ impl Tracker {
         Ok(())
     }
 
-    /// Drops the entries that are consumed up to the base. One that has been missing since some time is
-    /// suspended if `is_retained`, and otherwise dropped.
+    /// Drops the entries that are consumed up to the base. One that has been missing since some time
+    /// is suspended if it `may_return`, and otherwise dropped.
     fn refresh_positions(
         &mut self,
         observation: &Observation,
-        is_retained: impl Fn(&Resource, Duration) -> bool,
+        may_return: impl Fn(&Resource, Duration) -> bool,
     ) {
         let Observation { now, base_height, .. } = *observation;
         if observation.is_saturated {
@@ -304,15 +312,22 @@ impl Tracker {
         };
         self.entries.retain(|resource, entry| {
             let pivot_time = match entry.position {
-                Position::Suspended(since) => return is_retained(resource, since),
+                Position::Suspended { since, is_transient } => {
+                    if is_transient {
+                        entry.reduce_age(observation.elapsed.duration);
+                    }
+                    return may_return(resource, since);
+                }
                 Position::Consumed(block) if block.height <= base_height => return false,
                 Position::Consumed(block) => find_pivot_time(block),
                 Position::Excluded { time, .. } => (time == now).then_some(Duration::ZERO),
             };
             entry.pivot_time = pivot_time.unwrap_or_default();
             if pivot_time.is_none() {
-                entry.position = Position::Suspended(now);
-                return is_retained(resource, now);
+                let is_transient =
+                    matches!(entry.position, Position::Excluded { is_transient: true, .. });
+                entry.position = Position::Suspended { since: now, is_transient };
+                return may_return(resource, now);
             }
             entry.update_lateness(observation, is_overloaded);
             true

@@ -114,7 +114,6 @@ fn deposit_becomes_final_under_a_censor_with_fewer_dead_blocks_or_a_smaller_floo
 }
 
 #[test]
-#[ignore = "fails: no rule tracks a deposit in the second half of unreferenced blocks"]
-fn open_defect_deposit_becomes_final_under_a_censor_that_uses_up_the_limit_on_references() {
+fn deposit_becomes_final_under_a_censor_that_uses_up_the_limit_on_references() {
     assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4).is_some());
 }
