@@ -8,4 +8,4 @@ mod node;
 
 pub use builder::{BlockBuilder, create_open_script, create_payment};
 pub use contract::check_contract;
-pub use node::{EXTENSION_MARKER, ModelNode, TipChange};
+pub use node::{ALTERED_EXTENSION, EXTENSION_MARKER, ModelNode, TipChange};

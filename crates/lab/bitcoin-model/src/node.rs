@@ -24,6 +24,9 @@ use crate::{
 
 /// Bytes after the transactions are kept as an extension block if they start with this one.
 pub const EXTENSION_MARKER: u8 = 1;
+/// A copy of a block that ends with these bytes fails to connect, and is then discarded without a mark. Litecoin
+/// Core 0.21.5 is meant to treat an altered MWEB input so. The contract test does not cover it.
+pub const ALTERED_EXTENSION: [u8; 8] = *b"\x01altered";
 const MAX_REWARD: Amount = Amount::from_int_btc(100);
 /// `invalidateblock` returns only the transactions of this many blocks to the mempool.
 const MAX_RETURNED_BLOCKS: usize = 10;
@@ -54,6 +57,8 @@ struct Index {
     edges: BTreeSet<(Hash, Hash)>,
     /// The blocks that are not marked invalid, best first.
     candidates: BTreeSet<(Reverse<u64>, usize, Hash)>,
+    /// These and their descendants are no candidates until another copy is submitted.
+    discarded_hashes: BTreeSet<Hash>,
 }
 
 impl StoredBlock {
@@ -65,6 +70,13 @@ impl StoredBlock {
 impl Index {
     fn iter_children(&self, hash: Hash) -> impl Iterator<Item = Hash> {
         self.edges.range((hash, Hash::ZERO)..=(hash, Hash([0xff; 32]))).map(|(_, child)| *child)
+    }
+
+    fn get_data(&self, hash: &Hash) -> Option<RawBlock> {
+        self.blocks
+            .get(hash)
+            .filter(|_| !self.discarded_hashes.contains(hash))
+            .map(|it| it.raw.clone())
     }
 
     fn is_invalid(&self, hash: &Hash) -> bool {
@@ -208,8 +220,7 @@ impl ModelNode {
                 NodeResponse::Headers(heights.into_iter().map(get_header).collect())
             }
             NodeRequest::GetBlocks(hashes) => {
-                let get_block = |hash| Some(self.index.blocks.get(hash)?.raw.clone());
-                NodeResponse::Blocks(hashes.iter().map(get_block).collect())
+                NodeResponse::Blocks(hashes.iter().map(|hash| self.index.get_data(hash)).collect())
             }
             NodeRequest::SubmitBlocks(blocks) => {
                 let results = blocks.iter().map(|block| self.submit_block(block)).collect();
@@ -217,8 +228,7 @@ impl ModelNode {
             }
             NodeRequest::ImportBlock(block) => {
                 let result = self.submit_block(&block);
-                let stored = block.compute_hash().and_then(|hash| self.index.blocks.get(&hash));
-                let block = stored.map(|it| it.raw.clone());
+                let block = block.compute_hash().and_then(|hash| self.index.get_data(&hash));
                 NodeResponse::Imported { result, tip: self.get_tip(), block }
             }
             NodeRequest::InvalidateBlock(hash) => {
@@ -274,7 +284,7 @@ impl ModelNode {
         let header = raw.get_header().expect("a decoded block has a header");
         let (hash, parent_hash, index) =
             (header.compute_hash(), header.get_parent_hash(), &mut self.index);
-        if index.blocks.contains_key(&hash) {
+        if index.get_data(&hash).is_some() {
             return if index.is_invalid(&hash) { Err("duplicate-invalid") } else { Ok(hash) };
         }
         has_model_work(&header).then_some(()).ok_or("high-hash")?;
@@ -294,9 +304,10 @@ impl ModelNode {
             has_valid_reward: block.txdata[0].output.iter().map(|it| it.value).sum::<Amount>()
                 <= MAX_REWARD,
         };
-        index.candidates.insert(block.get_rank());
         index.edges.insert((parent_hash, hash));
         index.blocks.insert(hash, Arc::new(block));
+        index.discarded_hashes.remove(&hash);
+        index.set_invalid(hash, false);
         Ok(hash)
     }
 
@@ -363,7 +374,9 @@ impl ModelNode {
             .iter()
             .take_while(|it| self.spends.add_transaction(&empty, it))
             .count();
-        let is_valid = block.has_valid_reward && count == block.transactions.len();
+        let is_altered = block.raw.0.ends_with(&ALTERED_EXTENSION);
+        self.index.discarded_hashes.extend(is_altered.then_some(block.id.hash));
+        let is_valid = block.has_valid_reward && count == block.transactions.len() && !is_altered;
         if is_valid {
             self.active.push(block.clone());
             self.tip_changes.push(TipChange::Connected(block.id));

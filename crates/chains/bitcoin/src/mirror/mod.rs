@@ -172,6 +172,29 @@ impl Mirror {
         let Some(BlockId { hash, .. }) = self.tree.pop_dead_block(&mut batch) else {
             return Ok(None);
         };
+        self.delete_body(hash, batch).map(Some)
+    }
+
+    /// Deletes the side block `root`, which is above the base, and its descendants. They may be stored again.
+    pub fn delete_branch(&mut self, root: BlockId) -> StoreResult<()> {
+        // Newest first, so that each batch leaves a whole tree.
+        for BlockId { hash, .. } in self.tree.remove_branch(root).into_iter().rev() {
+            let mut batch = Batch::default();
+            batch.delete(Table::MirrorBlocks, &hash.0);
+            self.delete_body(hash, batch)?;
+        }
+        Ok(())
+    }
+
+    /// Stores another copy of an unfinalized block. Its transactions are the same.
+    pub fn replace_body(&mut self, hash: &Hash, block: &RawBlock) -> StoreResult<()> {
+        let mut batch = Batch::default();
+        batch.put(Table::MirrorBodies, &hash.0, block);
+        self.store.write(batch)
+    }
+
+    /// Writes `batch` with the deletion of the body of `hash`, and returns its transactions.
+    fn delete_body(&mut self, hash: Hash, mut batch: Batch) -> StoreResult<Vec<BlockTransaction>> {
         let transactions = self.load_transactions(&hash)?;
         for transaction in &transactions {
             let mut hashes = self.load_containing_hashes(&transaction.hash)?;
@@ -182,7 +205,7 @@ impl Mirror {
             }
         }
         batch.delete(Table::MirrorBodies, &hash.0);
-        self.store.write(batch).map(|()| Some(transactions))
+        self.store.write(batch).map(|()| transactions)
     }
 
     pub fn has_flushed_bodies(&self) -> bool {

@@ -170,6 +170,12 @@ impl BlockTree {
         }
     }
 
+    /// Finds the block `hash` if the node has never connected it.
+    pub fn find_unconnected(&self, hash: &Hash) -> Option<BlockId> {
+        let record = self.records.get(hash).filter(|record| record.validity != Validity::Valid)?;
+        Some(BlockId { height: record.height, hash: *hash })
+    }
+
     /// Finds the block `hash` if a new child of it would be admitted (rule B2).
     pub fn find_parent(&self, hash: &Hash) -> Option<BlockId> {
         self.find_block(hash).filter(|parent| parent.height >= self.state.base.height)
@@ -321,6 +327,22 @@ impl BlockTree {
         }
         (self.state.base, self.is_state_changed) = (base, true);
         self.revision += 1;
+    }
+
+    /// Removes and returns the side block `root`, which is above the base, and its descendants.
+    pub fn remove_branch(&mut self, root: BlockId) -> Vec<BlockId> {
+        let (mut blocks, mut index) = (vec![root], 0);
+        while let Some(&block) = blocks.get(index) {
+            blocks.extend(
+                self.iter_children(block)
+                    .map(|(hash, record)| BlockId { height: record.height, hash }),
+            );
+            self.records.remove(&block.hash);
+            self.ids.remove(&block);
+            index += 1;
+        }
+        self.revision += 1;
+        blocks
     }
 
     /// Moves the checkpoint to the pivot block `checkpoint`, and returns the heights and headers of the

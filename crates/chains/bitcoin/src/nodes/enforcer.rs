@@ -3,7 +3,10 @@
 //! Each request follows from the node's newest tip and the mirror alone, so the same steps handle a
 //! new block, a certificate for a lighter branch, and a node that has lost or regained blocks.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::{Event, RESPONSE_TARGET_BYTES};
@@ -19,8 +22,9 @@ use super::{
     sweeper::Sweeper,
 };
 use crate::{
-    Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, Source, SubmitResult, links::MAX_BLOCKS,
-    mirror::Mirror,
+    Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, Source, SubmitResult,
+    links::MAX_BLOCKS,
+    mirror::{BlockTree, Mirror},
 };
 
 const ROLE: NodeRole = NodeRole::Enforcing;
@@ -49,6 +53,8 @@ struct SessionState {
     submission: Option<Submission>,
     /// Blocks that the node has stored and the mirror has yet to read, with their source.
     imports: VecDeque<(Hash, Source)>,
+    /// Certified or required blocks whose copy in the mirror the node has discarded.
+    altered_hashes: BTreeSet<Hash>,
     /// The blocks of the tree that the node may lack. `None` until it has been located.
     unrestored: Option<VecDeque<Hash>>,
     /// Requests that precede all others.
@@ -191,6 +197,7 @@ impl Enforcer {
                     certified.bodies.record_acceptance(&hash, block);
                 }
                 let has_parent = !self.state.imports.is_empty()
+                    || self.state.altered_hashes.contains(&hash)
                     || mirror.tree.find_parent(&header.get_parent_hash()).is_some();
                 if let Some(source) = source.filter(|_| has_parent) {
                     self.state.imports.push_back((hash, source));
@@ -201,6 +208,9 @@ impl Enforcer {
                 }
                 continue;
             };
+            if source.is_none() && reason != MARKED_INVALID {
+                self.verify_copies(&mirror.tree, hash);
+            }
             if is_certified {
                 warn!(%hash, reason, ?source, "the enforcing node rejected a certified block");
                 if reason == MARKED_INVALID {
@@ -244,8 +254,12 @@ impl Enforcer {
             let source = self.state.imports.pop_front().map_or(Source::Node(ROLE), |it| it.1);
             let Some(block) = block.filter(|block| block.compute_hash() == Some(*hash)) else {
                 warn!(%hash, "the enforcing node did not return a block that it has stored");
+                self.discard_copy(step.mirror, *hash)?;
                 continue;
             };
+            if self.state.altered_hashes.remove(hash) {
+                step.mirror.replace_body(hash, &block)?;
+            }
             if let Some((id, transaction_count)) = step.mirror.insert_block(&block)? {
                 step.context.emit_event(Event::BlockReceived { hash: *hash, transaction_count });
                 imported.push((id, block, source));
@@ -255,12 +269,37 @@ impl Enforcer {
             self.state.locator.reset();
             self.state.retry_at = step.context.now + RETRY_DELAY;
         }
+        if let Some((id, ..)) = imported.last()
+            && self.get_node_tip().is_some_and(|tip| tip.height < id.height)
+        {
+            self.verify_copies(&step.mirror.tree, id.hash);
+        }
         if step.certified.admits_uncertified(step.context) {
             let skipped_count =
                 if imported.len() > MAX_RELAYED_BLOCKS { imported.len() - 1 } else { 0 };
             for (id, block, source) in imported.drain(skipped_count..) {
                 step.relay.relay_block(step.context, id, block, source);
             }
+        }
+        Ok(())
+    }
+
+    /// Rule B1. The node has failed to connect the block `hash`. Reads that block and its unconnected ancestors
+    /// again, since the node discards a copy that differs from the original in data which the hash does not cover.
+    fn verify_copies(&mut self, tree: &BlockTree, hash: Hash) {
+        let path = tree.get_record(&hash).map(|_| tree.list_side_path(hash).1).unwrap_or_default();
+        let hashes = path.into_iter().filter(|hash| tree.find_unconnected(hash).is_some());
+        self.state.imports.extend(hashes.map(|hash| (hash, Source::Node(ROLE))));
+    }
+
+    /// Has another copy fetched of a block that the node lacks, unless it has connected the mirror's.
+    fn discard_copy(&mut self, mirror: &mut Mirror, hash: Hash) -> StoreResult<()> {
+        match mirror.tree.find_unconnected(&hash) {
+            Some(block) if block.height > mirror.tree.get_base().height => {
+                mirror.delete_branch(block)?
+            }
+            Some(_) => _ = self.state.altered_hashes.insert(hash),
+            None => {}
         }
         Ok(())
     }
@@ -282,7 +321,10 @@ impl Enforcer {
             match self.prober.advance_probe(step, tip)? {
                 ProbeStep::Request(request) => return Ok(Some(request)),
                 ProbeStep::Waiting => return Ok(None),
-                ProbeStep::Finished => {}
+                ProbeStep::Finished(target) => {
+                    self.verify_copies(&step.mirror.tree, target);
+                    return self.select_request(step);
+                }
             }
         }
         let (common, is_tip) = match self.state.locator.find_location(step.mirror)? {
@@ -383,7 +425,11 @@ impl Enforcer {
             let has_room = next_hashes.is_empty()
                 && blocks.len() < MAX_BLOCKS
                 && byte_count < RESPONSE_TARGET_BYTES;
-            let (source, block) = match step.mirror.get_body(&hash)? {
+            let (source, block) = match step
+                .mirror
+                .get_body(&hash)?
+                .filter(|_| !self.state.altered_hashes.contains(&hash))
+            {
                 Some(_) if !has_room => break,
                 Some(block) => (None, block),
                 None => match step.certified.bodies.find_copy(&hash).filter(|_| has_room) {

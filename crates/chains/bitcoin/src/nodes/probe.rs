@@ -53,7 +53,8 @@ pub(super) struct Prober {
 pub(super) enum ProbeStep {
     Request(NodeRequest),
     Waiting,
-    Finished,
+    /// With the probed block.
+    Finished(Hash),
 }
 
 impl Prober {
@@ -129,7 +130,7 @@ impl Prober {
 
     /// Continues the probe in progress. `tip` is the node's.
     pub fn advance_probe(&mut self, step: &mut Step, tip: BlockId) -> StoreResult<ProbeStep> {
-        let Some(probe) = &mut self.probe else { return Ok(ProbeStep::Finished) };
+        let probe = self.probe.as_mut().expect("the caller checks is_probing");
         let (tree, store, now) = (&mut step.mirror.tree, &step.mirror.store, step.context.now);
         let save_marks = |marks: &[Hash]| {
             let mut batch = Batch::default();
@@ -167,8 +168,9 @@ impl Prober {
         save_marks(&[])?;
         self.next_start = now + MIN_INTERVAL.max(IDLE_FACTOR * (now - probe.started_at));
         tree.resume_timers();
+        let target = probe.target;
         self.probe = None;
-        Ok(ProbeStep::Finished)
+        Ok(ProbeStep::Finished(target))
     }
 
     /// Records that the node has answered `ReconsiderBlock` for `hash`.
