@@ -25,6 +25,8 @@ const MAX_DELAY: Duration = Duration::from_secs(60);
 /// How far the operator's clock may be ahead of the node's.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(600);
 const MIN_PEER_BYTES_PER_SECOND: u32 = 1 << 20;
+/// Against 750 ms, at 2 blocks/s: a fifth less CPU time for 0.3 s of median wait (journal/bitcoin-backend.md).
+const WORK_CHAIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(1250);
 
 const fn get_loopback_address(port: u16) -> SocketAddr {
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), port)
@@ -125,7 +127,7 @@ pub struct SignerConfig {
     /// The `pawl signer` process that holds the key.
     pub address: Option<BootstrapAddress>,
     pub secret_file: Option<PathBuf>,
-    /// Defaults to the engine's.
+    /// Defaults to the engine's, or with a `work_chain` to 1.25 s.
     #[serde(default, with = "humantime_serde")]
     pub checkpoint_interval: Option<Duration>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -295,7 +297,10 @@ impl NodeConfig {
             .unwrap_or_default();
         engine.retention = self.history.map(|history| history.retention);
         engine.hash_rate = self.get_hash_rate();
-        if let Some(interval) = self.signer.as_ref().and_then(|signer| signer.checkpoint_interval) {
+        let interval = self.signer.as_ref().and_then(|signer| signer.checkpoint_interval);
+        if let Some(interval) =
+            interval.or(self.work_chain.as_ref().map(|_| WORK_CHAIN_CHECKPOINT_INTERVAL))
+        {
             engine.voter.checkpoint_interval = interval;
         }
     }
