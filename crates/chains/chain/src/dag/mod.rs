@@ -49,7 +49,7 @@ pub use self::{
 use crate::{Block, Parameters, Transaction, has_valid_work, transaction_map::TransactionMap};
 
 /// Upper bound on the blocks among which new side blocks are sought.
-const MAX_LIVE_ARRIVALS: usize = 256;
+const MAX_LIVE_ARRIVALS: usize = 64;
 
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

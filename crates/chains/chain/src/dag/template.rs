@@ -3,7 +3,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeSet, BinaryHeap},
-    time::Duration,
 };
 
 use pawl_certificate::{Hash, MAX_REFERENCES};
@@ -12,6 +11,9 @@ use pawl_store::StoreResult;
 use super::{BlockTemplate, Dag, past_set::PastSet, record::Index};
 use crate::ledger::require_stored;
 
+/// A side block that is further below the tip is not new, so a small miner cannot save up many. The block
+/// of a miner with a round trip of 60 s is about 100 below.
+const MAX_NEW_BLOCK_DEPTH: u64 = 128;
 /// Number of most recent arrivals among which leaves are searched.
 const RECENT_BLOCKS: u64 = 1024;
 
@@ -64,28 +66,22 @@ impl Dag {
         self.collect_hashes(epoch.map(|(members, _)| members).unwrap_or_default())
     }
 
-    /// Returns the unmerged descendants of the pivot block at `base_height` that have transactions and
-    /// were stored within `max_age`, newest first.
-    pub(crate) fn list_new_side_blocks(
-        &self,
-        base_height: u64,
-        max_age: Duration,
-    ) -> StoreResult<Vec<Hash>> {
-        let (base_hash, mut hashes) = (self.get_pivot_hash(base_height)?, Vec::new());
-        for &index in &self.live_arrivals {
-            let Some(block) = self.records.get(index)? else { continue };
-            if Duration::from_nanos(self.state.clock.saturating_sub(block.first_seen)) > max_age {
-                break;
-            }
-            if block.transaction_count > 0
+    /// Returns, newest first, the last live arrivals that are unmerged descendants of the pivot block at
+    /// `base_height`, each with the number of live blocks that have arrived after it.
+    pub(crate) fn list_new_side_blocks(&self, base_height: u64) -> StoreResult<Vec<(Hash, usize)>> {
+        let (base_hash, mut blocks) = (self.get_pivot_hash(base_height)?, Vec::new());
+        for (later_count, &index) in self.live_arrivals.iter().enumerate() {
+            if let Some(block) = self.records.get(index)?
+                && block.transaction_count > 0
+                && block.header.height + MAX_NEW_BLOCK_DEPTH >= self.state.tip.height
                 && block.pivot_merger.is_none()
                 && self.is_live(&block)?
                 && self.get_ancestor(&block.hash, base_height)? == base_hash
             {
-                hashes.push(block.hash);
+                blocks.push((block.hash, later_count));
             }
         }
-        Ok(hashes)
+        Ok(blocks)
     }
 
     /// Returns up to `limit` recent live blocks that no live block depends on directly, and the

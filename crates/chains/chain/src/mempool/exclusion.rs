@@ -3,7 +3,7 @@
 //! It executes the block that this node would mine. A transaction that only seems to take effect would
 //! be late forever, since no honest block could consume it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use pawl_certificate::Address;
 use pawl_finality::inclusion::{ExcludedResource, Exclusion, Resource};
@@ -27,11 +27,11 @@ use crate::{
 
 /// Upper bound on the transactions of half a body.
 const MAX_COUNT: usize = MAX_BLOCK_TRANSACTION_BYTES / 2 / MIN_TRANSACTION_BYTES;
-/// An unreferenced block counts for this many block intervals. Those of a miner with 30% then cover 70% of
-/// the time. An age runs backward in the rest, so a miner with less than 12.5% cannot sustain one.
-const NEW_BLOCK_INTERVALS: u32 = 4;
-/// Upper bound on those blocks.
-const MAX_NEW_BLOCKS: usize = 8;
+/// A transaction in unreferenced blocks is excluded while they are one in this many of the newest blocks.
+/// A censor with 70% cannot dilute the honest ones that far, and a miner with 10% cannot sustain that share.
+const NEW_BLOCK_SHARE_DIVISOR: usize = 4;
+/// The search in those blocks ends once an update has visited this many transactions.
+const MAX_SEARCH_COST: usize = 1 << 19;
 
 /// Collects the `MAX_COUNT + 1` items with the least keys, in bounded memory.
 struct LeastItems<K, T> {
@@ -92,19 +92,27 @@ impl Mempool {
             }
         }
         // A censor can use up the limits on references (rule W11), but honest blocks keep coming.
-        let max_age = dag.get_parameters().get_block_interval() * NEW_BLOCK_INTERVALS;
-        let mut new_blocks = dag.list_new_side_blocks(base_height, max_age)?;
-        new_blocks.retain(|hash| !blocks.contains(hash));
-        let mut listed_sequences = HashSet::new();
-        for block in new_blocks.iter().take(MAX_NEW_BLOCKS) {
-            let quota = load_quota(dag, &load_epoch(dag, block)?, 0)?;
-            for transaction in load_body(dag, block)?.iter().take(quota) {
+        // The number of blocks that hold each pending transaction, until it is listed.
+        let mut holder_counts = HashMap::<u64, Option<usize>>::new();
+        for (block, later_count) in dag.list_new_side_blocks(base_height)? {
+            if blocks.contains(&block) || exclusion.cost >= MAX_SEARCH_COST {
+                continue;
+            }
+            let (quota, mut held) =
+                (load_quota(dag, &load_epoch(dag, &block)?, 0)?, HashSet::new());
+            for transaction in load_body(dag, &block)?.iter().take(quota) {
                 exclusion.cost += 1;
                 if let Some(entry) = pending.get_conflicting_entry(transaction)
+                    && let holder_count = holder_counts.entry(entry.sequence).or_insert(Some(0))
+                    && let Some(count) = holder_count
                     && executor.check(transaction)?.is_ok()
-                    && listed_sequences.insert(entry.sequence)
+                    && held.insert(entry.sequence)
                 {
-                    oldest.insert_item(entry.sequence, (transaction.clone(), true));
+                    *count += 1;
+                    if *count * NEW_BLOCK_SHARE_DIVISOR > later_count {
+                        *holder_count = None;
+                        oldest.insert_item(entry.sequence, (transaction.clone(), true));
+                    }
                 }
             }
         }

@@ -382,8 +382,8 @@ fn flood_that_briefly_takes_the_room_of_a_transaction_does_not_reset_its_age() {
 
 /// The past of each block exceeds the limit on references, and a flood outranks its transfer.
 #[test]
-fn unreferenced_blocks_are_evidence_at_30_percent_of_all_blocks_and_not_at_10() {
-    for (period_steps, expected) in [(3, true), (10, false)] {
+fn unreferenced_blocks_are_evidence_at_a_third_of_all_blocks_and_not_at_a_tenth() {
+    for (period_steps, expected) in [(2, true), (9, false)] {
         let mut signer = Signer::new(false);
         let mut parameters = *signer.node.dag.get_parameters();
         parameters.limits.max_block_transaction_bytes = 8192;
@@ -398,10 +398,10 @@ fn unreferenced_blocks_are_evidence_at_30_percent_of_all_blocks_and_not_at_10() 
         references.sort();
         let body = signer.create_transfers(1, 2).split_off(1);
         for step in 0..200 {
-            let parent = signer.node.dag.get_tip().hash;
-            signer.node.extend(parent, 2, &[]);
+            let parent = signer.node.dag.get_pivot_hash(signer.node.dag.get_tip().height - 1);
+            signer.extend_tip(&[]);
             if step % period_steps == 0 {
-                signer.node.insert_block(parent, &references, &body);
+                signer.node.insert_block(parent.unwrap().unwrap(), &references, &body);
             }
             signer.advance_clock();
         }

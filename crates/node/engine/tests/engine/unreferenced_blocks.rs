@@ -4,7 +4,9 @@
 use std::{mem, time::Duration};
 
 use pawl_certificate::{Amount, BlockId};
-use pawl_chain::{AccountKey, Action, GenesisAccount, Parameters, Transaction, ledger::StateView};
+use pawl_chain::{
+    AccountKey, Action, Block, GenesisAccount, Parameters, Transaction, ledger::StateView,
+};
 use pawl_engine::*;
 
 use crate::{network::*, raw_peers::*};
@@ -14,6 +16,43 @@ const SENDERS: std::ops::Range<u64> = 100..110;
 /// Together they hold seven eighths of `max_epoch_transactions`.
 const DEAD_BLOCK_COUNT: usize = 448;
 const DEAD_BODY_LENGTH: usize = 32;
+
+/// How the censor shortens the time for which the signer counts a new honest block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Concealment {
+    None,
+    /// Twice a second, it has the signer store 256 empty dead blocks, which the signer then discards.
+    DeadBlockReplay,
+    /// It delays the frames between the nodes to the next multiple of this many seconds.
+    Bursts(u64),
+}
+
+/// Returns a chain of `block_count` blocks with `body` that forks at the genesis.
+fn create_dead_chain(network: &Network, block_count: usize, body: &[Transaction]) -> Vec<Block> {
+    let mut parent = BlockId { height: 0, hash: network.genesis.compute_chain_id() };
+    Vec::from_iter((0..block_count).map(|_| {
+        let block = create_block(parent, &[], body.to_vec());
+        parent = get_block_id(&block);
+        block
+    }))
+}
+
+/// Serves the signer the headers of `epoch`, and no body.
+fn serve_headers(network: &mut Network, peers: &mut RawPeers, epoch: &[Block]) {
+    let link = peers.open_link(network, 0, None);
+    link.send_message(network, create_announcement(epoch.last().unwrap()));
+    for (source, message) in collect_messages(network, 0.001) {
+        if let Message::Chain(DagMessage::Request { id, request: request @ Request::Epochs { .. } }) =
+            message
+            && source == link
+        {
+            let response = create_response(&request, epoch);
+            link.send_message(network, DagMessage::Response { id, response });
+        }
+    }
+    network.run_for(0.001);
+    link.close(network);
+}
 
 fn sign_batch(network: &Network, nonce: u64) -> Vec<Transaction> {
     let (chain_id, keys) =
@@ -25,8 +64,8 @@ fn sign_batch(network: &Network, nonce: u64) -> Vec<Transaction> {
     }))
 }
 
-fn submit_transfers(network: &mut Network, transfers: &[Transaction]) {
-    let results = network.engines[1].submit_transactions(network.now, transfers);
+fn submit_transfers(network: &mut Network, node_index: usize, transfers: &[Transaction]) {
+    let results = network.engines[node_index].submit_transactions(network.now, transfers);
     assert!(results.unwrap().iter().all(Result::is_ok));
 }
 
@@ -36,7 +75,11 @@ fn submit_transfers(network: &mut Network, transfers: &[Transaction]) {
 /// batch of its transfers each, and keeps `batch_count` more pending: four fill 70% of a body. With every fourth
 /// pair, it publishes a side block that references `dead_block_count` dead blocks. The limits on bodies and epochs are
 /// the least that are valid.
-fn measure_deposit_wait(dead_block_count: usize, batch_count: u64) -> Option<Duration> {
+fn measure_deposit_wait(
+    dead_block_count: usize,
+    batch_count: u64,
+    concealment: Concealment,
+) -> Option<Duration> {
     let mut network = Network::with_fake_signatures();
     let mut parameters = Parameters { difficulty: DIFFICULTY, ..Parameters::default() };
     parameters.confirmation_delay_ms = 60_000;
@@ -51,20 +94,28 @@ fn measure_deposit_wait(dead_block_count: usize, batch_count: u64) -> Option<Dur
     // The censor mines its dead blocks in this time.
     network.run_for(330.0);
     let mut peers = RawPeers::new(&mut network);
-    let link = peers.open_link(&mut network, 0, None);
+    let node_count = if matches!(concealment, Concealment::Bursts(_)) { 2 } else { 1 };
+    let links = Vec::from_iter((0..node_count).map(|it| peers.open_link(&mut network, it, None)));
     let body = vec![sign_batch(&network, 1 << 40).remove(0); DEAD_BODY_LENGTH];
-    let mut dead = BlockId { height: 0, hash: network.genesis.compute_chain_id() };
-    let mut dead_blocks = Vec::new();
-    for _ in 0..dead_block_count {
-        dead_blocks.push(create_block(dead, &[], body.clone()));
-        dead = get_block_id(dead_blocks.last().unwrap());
-    }
+    let dead_blocks = create_dead_chain(&network, dead_block_count, &body);
+    let mut replayed_epoch = create_dead_chain(&network, 256, &[]);
+    let [dead_hash, replayed_hash] =
+        [&dead_blocks, &replayed_epoch].map(|it| get_block_id(it.last().unwrap()).hash);
+    let mut replay_at = network.now;
     let (mut parent, start) = (network.engines[0].get_dag().get_tip(), network.now);
     let (depositor, mut submitted_at) = (AccountKey::derive_test_key(0).get_address(), None);
     let (mut mined_count, mut pending_count, mut including_count) = (0, 0, 0);
     network.events.clear();
     while network.now < start + Duration::from_secs(270) {
-        link.send_message(&mut network, LinkMessage::Ping);
+        links.iter().for_each(|link| link.send_message(&mut network, LinkMessage::Ping));
+        if let Concealment::Bursts(seconds) = concealment {
+            let burst_time =
+                Duration::from_secs((network.now.as_secs() + 1).next_multiple_of(seconds));
+            network.link_delay = burst_time - network.now;
+        } else if replayed_epoch.len() > 256 && network.now >= replay_at {
+            replay_at = network.now + Duration::from_millis(500);
+            serve_headers(&mut network, &mut peers, &replayed_epoch);
+        }
         collect_messages(&mut network, 0.02);
         let engine = &network.engines[0];
         if engine.get_ledger().get_account(&depositor, StateView::Final).unwrap().nonce == 1 {
@@ -81,25 +132,38 @@ fn measure_deposit_wait(dead_block_count: usize, batch_count: u64) -> Option<Dur
             for _ in 0..2 {
                 let block = create_block(parent, &[], sign_batch(&network, mined_count));
                 (parent, mined_count) = (get_block_id(&block), mined_count + 1);
-                publish_epoch(&mut network, link, &[block]);
+                links
+                    .iter()
+                    .for_each(|it| publish_epoch(&mut network, *it, std::slice::from_ref(&block)));
             }
             // An honest block with transactions and without the dead blocks would be referenced.
             let end = mined_count + if mined_count > 16 { batch_count } else { 0 };
             for nonce in mem::replace(&mut pending_count, end).max(mined_count)..end {
                 let batch = sign_batch(&network, nonce);
-                submit_transfers(&mut network, &batch);
+                (2 - node_count..2).for_each(|index| submit_transfers(&mut network, index, &batch));
             }
             if mined_count % 8 == 2 {
-                let side_block = create_block(fork, &[dead.hash], Vec::new());
-                // Dead blocks delay the next offer of their link (rule S7).
-                let link = peers.open_link(&mut network, 0, None);
-                publish_epoch(&mut network, link, &[&dead_blocks[..], &[side_block]].concat());
-                link.close(&mut network);
+                let side_block = create_block(fork, &[dead_hash], Vec::new());
+                let epoch = [&dead_blocks[..], &[side_block]].concat();
+                for node_index in 0..node_count {
+                    // Dead blocks delay the next offer of their link (rule S7).
+                    let link = peers.open_link(&mut network, node_index, None);
+                    publish_epoch(&mut network, link, &epoch);
+                    link.close(&mut network);
+                }
+            }
+            if concealment == Concealment::DeadBlockReplay && mined_count % 32 == 2 {
+                replayed_epoch.truncate(256);
+                replayed_epoch.push(create_block(
+                    fork,
+                    &[replayed_hash],
+                    sign_batch(&network, 1 << 41),
+                ));
             }
         }
         if submitted_at.is_none() && network.now >= start + Duration::from_secs(30) {
             let deposit = network.create_transfer(0, 1);
-            submit_transfers(&mut network, &[deposit]);
+            submit_transfers(&mut network, 1, &[deposit]);
             submitted_at = Some(network.now);
         }
     }
@@ -109,11 +173,21 @@ fn measure_deposit_wait(dead_block_count: usize, batch_count: u64) -> Option<Dur
 
 #[test]
 fn deposit_becomes_final_under_a_censor_with_fewer_dead_blocks_or_a_smaller_flood() {
-    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 2).is_some());
-    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT / 2, 4).is_some());
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 2, Concealment::None).is_some());
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT / 2, 4, Concealment::None).is_some());
 }
 
 #[test]
 fn deposit_becomes_final_under_a_censor_that_uses_up_the_limit_on_references() {
-    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4).is_some());
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::None).is_some());
+}
+
+#[test]
+fn deposit_becomes_final_although_replayed_dead_blocks_follow_each_honest_one() {
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::DeadBlockReplay).is_some());
+}
+
+#[test]
+fn deposit_becomes_final_although_unreferenced_honest_blocks_arrive_in_bursts() {
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Bursts(8)).is_some());
 }
