@@ -92,6 +92,8 @@ pub(crate) struct Link {
     throttle_timer: Option<Pin<Box<Sleep>>>,
     /// Set once the link is closing. The link is dropped when it fires.
     close_timer: Option<Pin<Box<Sleep>>>,
+    /// Since when its buffer has been large. See [`Limits::max_buffered_bytes`].
+    pub large_since: Option<Instant>,
 }
 
 impl Link {
@@ -107,6 +109,7 @@ impl Link {
             rate_deadline: Instant::now(),
             throttle_timer: None,
             close_timer: None,
+            large_since: None,
         }
     }
 

@@ -9,6 +9,8 @@ use std::{
     time::Duration,
 };
 
+use tokio::time::Instant;
+
 use crate::{
     TransportKey,
     handshake::{Handshake, Handshakes},
@@ -30,8 +32,9 @@ pub struct Limits {
     pub max_handshake_frame_bytes: usize,
     /// A link whose unsent frames would exceed this is closed.
     pub max_send_queue_bytes: usize,
-    /// While the unsent and partly received frames of all links exceed this, the link that holds
-    /// the most is closed.
+    /// While the unsent and partly received frames of all links exceed this, the link that has held
+    /// a large buffer for the longest time is closed. So closing a link takes at least half as many
+    /// bytes that are newer than its own. A choice by size would let many idle links close it.
     pub max_buffered_bytes: usize,
     /// The sustained rate at which one link is read. Above zero.
     pub max_bytes_per_second: u32,
@@ -57,6 +60,11 @@ impl Limits {
             handshake_timeout: Duration::from_secs(4),
             close_timeout: Duration::from_secs(1),
         }
+    }
+
+    /// Returns the size above which a link's buffer is large. The others fit half of the limit.
+    fn get_small_buffer_bytes(&self) -> usize {
+        self.max_buffered_bytes / (2 * self.max_link_count.max(1))
     }
 }
 
@@ -241,13 +249,15 @@ impl Network {
         self.buffered_bytes -= link.get_buffered_bytes();
         let result = operation(link, &self.limits);
         self.buffered_bytes += link.get_buffered_bytes();
+        link.large_since = (link.get_buffered_bytes() > self.limits.get_small_buffer_bytes())
+            .then(|| link.large_since.unwrap_or_else(Instant::now));
         let value = result.map_err(|error| self.drop_link(id, error)).ok();
         let limit = self.limits.max_buffered_bytes;
         while self.buffered_bytes > limit
-            && let Some((&largest, _)) =
-                self.links.iter().max_by_key(|(_, link)| link.get_buffered_bytes())
+            && let Some((_, oldest)) =
+                self.links.iter().filter_map(|(id, link)| Some((link.large_since?, *id))).min()
         {
-            self.drop_link(largest, io::Error::other(format!("link buffers exceed {limit} bytes")));
+            self.drop_link(oldest, io::Error::other(format!("link buffers exceed {limit} bytes")));
         }
         value
     }

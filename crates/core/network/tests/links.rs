@@ -140,7 +140,7 @@ async fn peer_that_does_not_read_overflows_its_send_queue() {
 }
 
 #[tokio::test]
-async fn total_buffer_limit_closes_the_largest_link() {
+async fn total_buffer_limit_closes_the_link_with_the_oldest_buffer() {
     let limits = Limits { max_buffered_bytes: 1000, ..create_limits() };
     let (mut sender, large_link, mut receiver) = create_pair(limits, create_limits()).await;
     let (small_link, _) = connect_networks(&mut sender, &mut receiver).await;
@@ -196,6 +196,24 @@ async fn large_frame_is_sent_beside_partial_frames_below_the_buffer_limit() {
 #[ignore = "fails: max_buffered_bytes closes the link with the largest frame"]
 async fn open_defect_large_frame_is_sent_beside_partial_frames_at_the_buffer_limit() {
     expect_frame(send_frame_beside_partial_frames(126).await);
+}
+
+#[tokio::test]
+async fn idle_links_that_fill_the_buffer_limit_do_not_close_a_link_with_a_larger_frame() {
+    let limits = Limits { max_buffered_bytes: 10_000, max_link_count: 50, ..create_limits() };
+    let (mut sender, active_link, mut receiver) = create_pair(limits, create_limits()).await;
+    let mut idle_links = Vec::new();
+    // The first buffer is small, and so is exempt although it is the oldest.
+    for length in [90].into_iter().chain([980; 10]) {
+        let (link, _) = connect_networks(&mut sender, &mut receiver).await;
+        sender.send_frame(link, &vec![0; length]);
+        idle_links.push(link);
+    }
+    sender.send_frame(active_link, &[0; 2500]);
+    for link in &idle_links[1..4] {
+        assert_eq!(expect_disconnection(receive_event(&mut sender).await, "link buffers"), *link);
+    }
+    assert_eq!(sender.get_link_count(), 9);
 }
 
 #[tokio::test]
