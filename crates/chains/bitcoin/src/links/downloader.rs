@@ -1,7 +1,7 @@
 //! Fetches from peers the blocks that they offer and the blocks that certificates name (rule B14).
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
@@ -13,6 +13,7 @@ use pawl_store::StoreResult;
 use super::{
     BitcoinMessage, MAX_BLOCKS, MAX_HEADERS, Request, Response,
     message::{MAX_BLOCK_BYTES, MAX_PART_BYTES, MAX_PUSHED_BLOCK_BYTES},
+    parts::{BlockParts, list_excess_fetches},
 };
 use crate::{
     Context, RawBlock, RawHeader, Source, certified::Need, mirror::BlockTree, nodes::Step,
@@ -28,8 +29,6 @@ const USUAL_FORK_DEPTH: u64 = 8;
 const STATUS_DELAY: Duration = Duration::from_millis(300);
 /// How long a peer is ignored after one of its offers has failed.
 const REFUSAL_DELAY: Duration = Duration::from_secs(3);
-/// Bounds the received parts of all incomplete blocks.
-const MAX_PARTIAL_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 
 /// A block that a peer claims to have.
 struct Offer {
@@ -66,7 +65,7 @@ enum Task {
     Bodies {
         hashes: Vec<Hash>,
         is_certified: bool,
-        received: Vec<u8>,
+        received: BlockParts,
     },
 }
 
@@ -253,12 +252,15 @@ impl Downloader {
                 add_bodies(step, source, &hashes, blocks, is_certified)
             }
             (Task::Bodies { hashes, mut received, .. }, Response::BlockPart { bytes, is_last }) => {
-                received.extend(&bytes);
                 if is_last {
-                    add_bodies(step, source, &hashes, vec![RawBlock(received.into())], is_certified)
-                } else if bytes.len() != MAX_PART_BYTES || received.len() >= MAX_BLOCK_BYTES {
+                    let block = received.complete_block(&bytes);
+                    add_bodies(step, source, &hashes, vec![block], is_certified)
+                } else if bytes.len() != MAX_PART_BYTES
+                    || received.count_bytes() + MAX_PART_BYTES >= MAX_BLOCK_BYTES
+                {
                     false
                 } else {
+                    received.push_part(bytes, self.iter_parts().map(|(.., parts)| parts));
                     self.request_bodies(step.context, connection, hashes, is_certified, received);
                     self.limit_partial_blocks(step.context.now);
                     true
@@ -274,23 +276,19 @@ impl Downloader {
         Ok(())
     }
 
-    /// Cancels the fetches that exceed [`MAX_PARTIAL_BYTES`]: those from untrusted links first, and among
-    /// equals those that have been silent longest. So holding a part keeps no other block out. Their
-    /// offers stay queued.
-    fn limit_partial_blocks(&mut self, now: Duration) {
-        let partial = self.fetches.iter().filter_map(|(connection, fetch)| match &fetch.state {
-            Task::Bodies { received, .. } if !received.is_empty() => {
-                Some((fetch.is_trusted, fetch.requested_at, connection, received.len()))
-            }
+    /// Returns the link, start time and received parts of each fetch of bodies.
+    fn iter_parts(&self) -> impl Iterator<Item = (ConnectionId, Duration, &BlockParts)> {
+        self.fetches.iter().filter_map(|(connection, fetch)| match &fetch.state {
+            Task::Bodies { received, .. } => Some((connection, fetch.started_at, received)),
             _ => None,
-        });
-        let mut byte_count = 0;
-        for (_, _, connection, length) in BTreeSet::from_iter(partial).into_iter().rev() {
-            byte_count += length;
-            if byte_count > MAX_PARTIAL_BYTES {
-                self.fetches.cancel_fetches(|other, _| other == connection);
-                self.fetches.record_failure(now, connection);
-            }
+        })
+    }
+
+    /// Cancels the fetches whose parts exceed the limit. Their offers stay queued.
+    fn limit_partial_blocks(&mut self, now: Duration) {
+        for connection in list_excess_fetches(self.iter_parts()) {
+            self.fetches.cancel_fetches(|other, _| other == connection);
+            self.fetches.record_failure(now, connection);
         }
     }
 
@@ -389,7 +387,7 @@ impl Downloader {
             self.fetches.start_fetch(context, connection);
             match need.clone() {
                 Need::Bodies(hashes) => {
-                    self.request_bodies(context, connection, hashes, true, Vec::new())
+                    self.request_bodies(context, connection, hashes, true, BlockParts::default())
                 }
                 Need::Headers { tip, heights } => {
                     let (first_height, count) = (heights.start, heights.count() as u16);
@@ -436,7 +434,7 @@ impl Downloader {
         offer.ready_at = now;
         if !offer.path.is_empty() {
             let hashes = offer.path.iter().take(MAX_BLOCKS).copied().collect();
-            return self.request_bodies(context, connection, hashes, false, Vec::new());
+            return self.request_bodies(context, connection, hashes, false, BlockParts::default());
         }
         let near_height =
             offer.height.map(|it| it.min(tree.get_tip().height).saturating_sub(USUAL_FORK_DEPTH));
@@ -454,9 +452,10 @@ impl Downloader {
         connection: ConnectionId,
         hashes: Vec<Hash>,
         is_certified: bool,
-        received: Vec<u8>,
+        received: BlockParts,
     ) {
-        let request = Request::Blocks { hashes: hashes.clone(), offset: received.len() as u32 };
+        let request =
+            Request::Blocks { hashes: hashes.clone(), offset: received.count_bytes() as u32 };
         self.send_request(
             context,
             connection,

@@ -2,6 +2,7 @@
 
 mod downloader;
 mod message;
+mod parts;
 mod relay;
 mod server;
 

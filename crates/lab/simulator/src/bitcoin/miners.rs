@@ -235,7 +235,16 @@ impl BitcoinSimulation {
     }
 
     pub(super) fn inject_message(&mut self, machine: usize, message: BitcoinMessage) {
-        if let Some(&connection) = self.list_connections(machine).first() {
+        self.inject_peer_message(machine, 0, message);
+    }
+
+    pub(super) fn inject_peer_message(
+        &mut self,
+        machine: usize,
+        peer_index: usize,
+        message: BitcoinMessage,
+    ) {
+        if let Some(&connection) = self.list_connections(machine).get(peer_index) {
             let messages = vec![message.into()];
             self.schedule_step(
                 self.now,

@@ -101,6 +101,12 @@ pub enum BitcoinAction {
         machine: usize,
         message: BitcoinMessage,
     },
+    /// The same for the peer with `peer_index`, in the order of their connections.
+    SendPeerMessage {
+        machine: usize,
+        peer_index: usize,
+        message: BitcoinMessage,
+    },
     /// Has the voter of `machine` ask for the block `hash`, as when a proposal names it.
     RequestBlock {
         machine: usize,
@@ -341,6 +347,10 @@ impl BitcoinSimulation {
             }
             BitcoinAction::SendMessage { machine, message } => {
                 self.inject_message(machine, message);
+                "injected_message"
+            }
+            BitcoinAction::SendPeerMessage { machine, peer_index, message } => {
+                self.inject_peer_message(machine, peer_index, message);
                 "injected_message"
             }
             BitcoinAction::RequestBlock { machine, hash } => {

@@ -6,7 +6,7 @@ use pawl_bitcoin::{BitcoinMessage, NodeRole, RawBlock, RawTransaction, Request, 
 use pawl_bitcoin_model::BlockBuilder;
 use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_sim::{
-    Medium, NodeConfig,
+    Config, Medium, NodeConfig,
     bitcoin::{BitcoinAction, BitcoinConfig, BitcoinSimulation},
 };
 
@@ -134,4 +134,54 @@ fn stray_mweb_marker_of_a_peer_does_not_reach_the_node() {
     simulation.apply_action(BitcoinAction::SendMessage { machine: 0, message });
     simulation.run_for(seconds(15));
     assert_eq!(get_status(&simulation, 3).finalized_hash, id.hash);
+}
+
+/// Machine 0 holds the quorum. `member_count` members offer it a block that does not exist, send seven parts
+/// each, and stay silent. The last machine, which has no stake, then mines a block of four parts.
+fn expect_finality_beside_members_that_hold_parts(member_count: usize) {
+    let miner = member_count + 1;
+    let mut config = Config::with_equal_signers(1 + member_count, seconds(3));
+    config.nodes[0].stake *= 20;
+    config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    config.nodes.push(NodeConfig { outbound_peer_count: 12, ..NodeConfig::create_observer() });
+    config.traffic.deposits_per_second = 0.0;
+    let mut simulation = BitcoinSimulation::new(config.into());
+    simulation.apply_action(BitcoinAction::Kill { machine: miner, is_power_loss: false });
+    simulation.run_for(seconds(5));
+    simulation.apply_action(BitcoinAction::Start { machine: miner, disk: Medium::Intact });
+    simulation.run_for(seconds(5));
+    assert_eq!(get_status(&simulation, 0).peer_count as usize, miner);
+    for machine in 1..=member_count {
+        simulation.apply_action(BitcoinAction::Pause { machine, duration: seconds(300) });
+    }
+    let tip = simulation.get_node(0, NodeRole::Enforcing).get_tip();
+    let mut request_ids = 0..;
+    for peer_index in 0..member_count {
+        let block = BlockId { height: tip.height + 1, hash: hash_value("test", &peer_index) };
+        let parts = request_ids.by_ref().take(7).map(|id| {
+            let bytes = vec![id as u8; 4_000_000];
+            BitcoinMessage::Response { id, response: Response::BlockPart { bytes, is_last: false } }
+        });
+        let announcement = BitcoinMessage::Announce { block, parent_hash: tip.hash };
+        for message in [announcement].into_iter().chain(parts) {
+            simulation.apply_action(BitcoinAction::SendPeerMessage {
+                machine: 0,
+                peer_index,
+                message,
+            });
+            simulation.run_for(Duration::from_millis(100));
+        }
+        // The request for the eighth part stays unanswered.
+        request_ids.next();
+    }
+    simulation
+        .apply_action(BitcoinAction::MineLargeBlock { machine: miner, byte_count: 13_000_000 });
+    simulation.run_for(seconds(10));
+    assert_eq!(get_status(&simulation, 0).finalized_height, tip.height + 1);
+}
+
+#[test]
+fn members_that_hold_parts_do_not_cancel_the_fetch_from_an_unstaked_miner() {
+    // The parts of five members exceed the limit.
+    [2, 5].into_iter().for_each(expect_finality_beside_members_that_hold_parts);
 }
