@@ -193,8 +193,7 @@ async fn large_frame_is_sent_beside_partial_frames_below_the_buffer_limit() {
 }
 
 #[tokio::test]
-#[ignore = "fails: max_buffered_bytes closes the link with the largest frame"]
-async fn open_defect_large_frame_is_sent_beside_partial_frames_at_the_buffer_limit() {
+async fn large_frame_is_sent_beside_partial_frames_at_the_buffer_limit() {
     expect_frame(send_frame_beside_partial_frames(126).await);
 }
 

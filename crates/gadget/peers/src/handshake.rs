@@ -54,12 +54,12 @@ impl Handshakes {
         expired.map(|(connection, _)| *connection).collect()
     }
 
-    /// Returns each outbound connection on which `Hello` is due, and whether it is for relay.
-    pub fn take_due_hellos(&mut self, now: Duration) -> Vec<(ConnectionId, bool)> {
+    /// Returns each outbound connection on which `Hello` is due, with its handshake.
+    pub fn take_due_hellos(&mut self, now: Duration) -> Vec<(ConnectionId, Handshake)> {
         let due = self.pending.iter_mut().filter(|(_, handshake)| now >= handshake.hello_at);
         Vec::from_iter(due.filter_map(|(connection, handshake)| {
             handshake.hello_at = now + HELLO_INTERVAL;
-            Some((*connection, handshake.dialed_for_relay?))
+            handshake.endpoint.is_outbound.then_some((*connection, *handshake))
         }))
     }
 }

@@ -7,6 +7,7 @@ mod admission;
 mod dialer;
 mod directory;
 mod discovery;
+mod eviction;
 mod frame;
 mod handshake;
 mod heartbeat;

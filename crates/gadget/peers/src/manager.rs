@@ -11,14 +11,12 @@ use crate::{
     AddressRecord, ChainView, ConnectionId, Endpoint, Hello, LinkConfig, LinkMessage, LinkOutput,
     MAX_ADDRESSES, Peer, PeerStatus, Peers, RecordBatch, RecordVerdict, Refusal,
     SignedAddressRecord, Subscription, WIRE_VERSION, WireMessage,
-    admission::{
-        MAX_SIGNER_INBOUND_LINKS, check_hello, close_duplicate_link, limit_signer_links,
-        select_eviction,
-    },
+    admission::{check_hello, close_duplicate_link, limit_signer_links},
     dialer::Dialer,
     directory::Directory,
     discovery::Discovery,
-    handshake::Handshakes,
+    eviction::{MAX_SIGNER_INBOUND_LINKS, select_eviction},
+    handshake::{Handshake, Handshakes},
     heartbeat::{Heartbeat, take_due_status},
     lease::{LeaseAuthority, LeaseContext, get_seats},
     message::MAX_APPROVED_CHANGES,
@@ -425,12 +423,14 @@ impl LinkManager {
         self.config.signer.is_none() || self.directory.get_own_record().is_some()
     }
 
-    fn create_hello(&self, is_relay: bool, chain: &impl ChainView) -> LinkMessage {
+    /// `dial` is the handshake of an outbound connection.
+    fn create_hello(&self, dial: Option<Handshake>, chain: &impl ChainView) -> LinkMessage {
         LinkMessage::Hello(Box::new(Hello {
             wire_version: WIRE_VERSION,
             chain_id: self.config.chain_id,
             advertised_address: self.config.advertised_address,
-            is_relay,
+            dialed_address: dial.map(|it| it.endpoint.address),
+            is_relay: dial.and_then(|it| it.dialed_for_relay).unwrap_or(false),
             address_record: self.directory.get_own_record().cloned(),
             instance_id: self.instance_id,
             status: self.create_status(chain),
@@ -450,8 +450,8 @@ impl LinkManager {
         chain: &impl ChainView,
     ) {
         if self.can_send_hello() {
-            for (connection, is_relay) in self.handshakes.take_due_hellos(now) {
-                peers.push_output(create_frame(connection, self.create_hello(is_relay, chain)));
+            for (connection, dial) in self.handshakes.take_due_hellos(now) {
+                peers.push_output(create_frame(connection, self.create_hello(Some(dial), chain)));
             }
         }
     }
@@ -504,7 +504,7 @@ impl LinkManager {
         peers.set_remote_subscription(connection, subscription);
         let (limit, is_counted) =
             (self.config.max_inbound_peer_count, |peer: &Peer| peer.remote_subscription.relay);
-        let Some(evicted) = select_eviction(peers, limit, is_counted, &mut self.rng) else {
+        let Some(evicted) = select_eviction(peers, limit, is_counted) else {
             return;
         };
         peers.send(evicted, LinkMessage::Full(self.sample_addresses(peers)));
@@ -545,15 +545,15 @@ impl LinkManager {
     ) -> StoreResult<()> {
         // The dialer repeats its `Hello` until it has the answer.
         if peers.get(connection).is_some_and(|peer| !peer.is_outbound) {
-            peers.send(connection, self.create_hello(false, chain));
+            peers.send(connection, self.create_hello(None, chain));
         }
         let handshake = self.handshakes.get(connection).filter(|_| self.can_send_hello());
         let Some(endpoint) = handshake.map(|handshake| handshake.endpoint) else { return Ok(()) };
         // Also a peer that is refused gets the answer, from which it learns the cause.
         if !endpoint.is_outbound {
-            peers.push_output(create_frame(connection, self.create_hello(false, chain)));
+            peers.push_output(create_frame(connection, self.create_hello(None, chain)));
         }
-        let peer = Peer::new(now, endpoint, hello);
+        let peer = Peer::new(now, endpoint, hello, self.config.advertised_address, &mut self.rng);
         if let Err(error) = check_hello(hello, self.config.chain_id, endpoint.node_id) {
             self.refuse_handshake(now, connection, endpoint, peers, error.to_string());
         } else if hello.instance_id == self.instance_id {
@@ -605,7 +605,7 @@ impl LinkManager {
         let limit = 2 * self.config.max_inbound_peer_count
             + self.config.signer.map_or(0, |_| MAX_SIGNER_INBOUND_LINKS);
         let is_counted = |peer: &Peer| !peer.own_subscription.relay;
-        if let Some(evicted) = select_eviction(peers, limit, is_counted, &mut self.rng) {
+        if let Some(evicted) = select_eviction(peers, limit, is_counted) {
             peers.close_link(evicted, "too many inbound links");
         }
         Ok(())

@@ -58,6 +58,8 @@ pub struct Hello {
     pub wire_version: u16,
     pub chain_id: Hash,
     pub advertised_address: SocketAddr,
+    /// From the dialer: the address that it has dialed, which a proxy may own (rule S1).
+    pub dialed_address: Option<SocketAddr>,
     /// From the dialer: `Subscription::relay`, until its first `Subscription`.
     pub is_relay: bool,
     /// The sender's own record, if it has a signing key.

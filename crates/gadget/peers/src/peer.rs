@@ -3,8 +3,11 @@
 use std::{net::SocketAddr, time::Duration};
 
 use pawl_certificate::{Hash, PublicKey};
+use rand::RngExt;
 
-use crate::{Endpoint, Hello, NodeId, SignedAddressRecord, Subscription};
+use crate::{
+    Endpoint, Hello, NodeId, SignedAddressRecord, Subscription, eviction::draw_eviction_rank,
+};
 
 /// A link whose handshake is complete.
 pub struct Peer {
@@ -17,6 +20,9 @@ pub struct Peer {
     pub(crate) remote_address: SocketAddr,
     /// Whether a dial of `address` has reached `node_id`.
     pub(crate) is_address_confirmed: bool,
+    /// The dialed address, unless it is the acceptor's advertised one. Whoever owns it may forward the
+    /// connection and drop its frames, so such a link never replaces a direct one (rule S1).
+    pub(crate) indirect_address: Option<SocketAddr>,
     pub is_outbound: bool,
     /// Whether either end has subscribed to blocks and transactions.
     pub is_relay: bool,
@@ -41,6 +47,8 @@ pub struct Peer {
     pub status_height: u64,
     pub(crate) address_digest: u64,
     pub opened_at: Duration,
+    /// Of one source's links, a full node evicts the least rank. The peer cannot observe it.
+    pub(crate) eviction_rank: Duration,
     pub last_received_at: Duration,
     pub(crate) status_sent_at: Duration,
     pub(crate) is_status_scheduled: bool,
@@ -51,8 +59,22 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub(crate) fn new(now: Duration, endpoint: Endpoint, hello: &Hello) -> Self {
+    pub(crate) fn new(
+        now: Duration,
+        endpoint: Endpoint,
+        hello: &Hello,
+        own_address: SocketAddr,
+        rng: &mut impl RngExt,
+    ) -> Self {
         let Endpoint { node_id, address: remote_address, is_outbound } = endpoint;
+        let (dialed_address, acceptor_address) = match is_outbound {
+            true => (Some(remote_address), hello.advertised_address),
+            false => (hello.dialed_address, own_address),
+        };
+        // The encoding of an address omits its IPv6 scope.
+        let is_indirect = |it: &SocketAddr| {
+            (it.ip(), it.port()) != (acceptor_address.ip(), acceptor_address.port())
+        };
         Self {
             node_id,
             instance_id: hello.instance_id,
@@ -60,6 +82,7 @@ impl Peer {
             address: if is_outbound { remote_address } else { hello.advertised_address },
             remote_address,
             is_address_confirmed: is_outbound,
+            indirect_address: dialed_address.filter(is_indirect),
             is_outbound,
             is_relay: false,
             is_trusted: false,
@@ -74,6 +97,7 @@ impl Peer {
             status_height: hello.status.checkpoint_height,
             address_digest: hello.status.address_digest,
             opened_at: now,
+            eviction_rank: draw_eviction_rank(now, rng),
             last_received_at: now,
             status_sent_at: now,
             is_status_scheduled: false,

@@ -85,6 +85,11 @@ impl<M: WireMessage> Peers<M> {
         self.get(connection).is_some_and(|peer| peer.is_trusted)
     }
 
+    /// See [`Peer::indirect_address`].
+    pub(crate) fn is_direct(&self, connection: ConnectionId) -> bool {
+        self.get(connection).is_some_and(|peer| peer.indirect_address.is_none())
+    }
+
     /// Counts the links that relay or lead to a signer or a trusted peer.
     pub fn count_peers(&self) -> usize {
         self.links.values().filter(|it| it.is_relay || it.is_trusted || it.signer.is_some()).count()

@@ -24,6 +24,7 @@ pub fn create_hello(chain_id: Hash, advertised_address: SocketAddr) -> Hello {
         wire_version: WIRE_VERSION,
         chain_id,
         advertised_address,
+        dialed_address: None,
         is_relay: true,
         address_record: None,
         approved_changes: Vec::new(),

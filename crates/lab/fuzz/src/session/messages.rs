@@ -13,6 +13,7 @@ impl Session {
             wire_version: WIRE_VERSION,
             chain_id: self.chain_id,
             advertised_address: get_address(peer),
+            dialed_address: (!choices.is_likely()).then(|| get_address(peer)),
             is_relay: choices.is_likely(),
             address_record: (peer > 0).then(|| self.create_address_record(peer, choices)),
             approved_changes: Vec::new(),

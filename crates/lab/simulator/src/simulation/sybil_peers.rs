@@ -123,6 +123,7 @@ impl Simulation {
             wire_version: WIRE_VERSION,
             chain_id: self.chain_id,
             advertised_address: address,
+            dialed_address: None,
             is_relay: true,
             address_record: None,
             approved_changes: Vec::new(),

@@ -12,29 +12,38 @@ const OLD_LINK_COUNT: usize = 300;
 /// The first checkpoint takes the miner's start at 3 s, and the delay of 10 s.
 const MAX_STALL: Duration = Duration::from_secs(30);
 
-/// Returns the longest time without a checkpoint in 60 s. Node 0 signs. Node 1 mines, has no stake,
-/// accepts no connection, and starts while unstaked peers open `dial_rate` links a second to node 0.
+/// Returns the longest time without a checkpoint in `seconds`. Node 0 signs. Node 1 mines, has no stake,
+/// accepts no connection, and starts while unstaked peers open `dial_rate` links a second to node 0,
+/// from `source_count` IP addresses.
 ///
 /// With `has_competitors`, older links also take turns to claim a tip near the miner's, and never
 /// serve it. The attacker mines nothing.
-fn measure_stall(dial_rate: usize, has_competitors: bool) -> Duration {
+fn measure_stall(
+    dial_rate: usize,
+    has_competitors: bool,
+    source_count: usize,
+    seconds: usize,
+    seed: u8,
+) -> Duration {
     let mut network = Network::with_fake_signatures();
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 10_000);
     network.link_delay = Duration::from_millis(50);
-    network.add_node(|config| config.hash_rate = 0.0);
+    network.add_node(|config| (config.hash_rate, config.random_seed) = (0.0, [seed; 32]));
     network.run_for(1.0);
     let mut peers = RawPeers::new(&mut network);
     let links = Vec::from_iter((0..OLD_LINK_COUNT).map(|_| peers.open_link(&mut network, 0, None)));
     let (mut stall_timer, mut refusals) = (StallTimer::new(&network), VecDeque::new());
-    for step_index in 0..3000 {
+    for step_index in 0..50 * seconds {
         if step_index == 150 {
             network.add_node(|config| {
                 config.hash_rate = 2.0 * DIFFICULTY as f64;
                 config.advertised_address = get_address(199);
             });
         }
-        for _ in 0..dial_rate / 50 {
+        for index in 0..dial_rate / 50 {
+            let source_index = (step_index * dial_rate / 50 + index) % source_count;
+            peers.hello.advertised_address.set_ip((source_index as u32).to_be_bytes().into());
             peers.open_link(&mut network, 0, None);
         }
         let link = links[step_index % 250];
@@ -66,14 +75,23 @@ fn measure_stall(dial_rate: usize, has_competitors: bool) -> Duration {
 #[test]
 fn miner_is_fetched_under_dials_or_competing_claims_alone() {
     for (dial_rate, has_competitors) in [(1000, false), (0, true)] {
-        let stall = measure_stall(dial_rate, has_competitors);
+        let stall = measure_stall(dial_rate, has_competitors, 250, 60, 0);
         assert!(stall < MAX_STALL, "no checkpoint for {stall:?} at {dial_rate} dials a second");
     }
 }
 
 #[test]
-#[ignore = "fails: the miner's link is evicted before it is overdue (rules S7 and S12)"]
-fn open_defect_miner_is_fetched_under_1000_dials_a_second_beside_competing_claims() {
-    let stall = measure_stall(1000, true);
+fn miner_is_fetched_under_1000_dials_a_second_beside_competing_claims() {
+    let stall = measure_stall(1000, true, 250, 60, 0);
     assert!(stall < MAX_STALL, "no checkpoint for {stall:?}");
+}
+
+#[test]
+#[ignore = "prints the figures of docs/security.md"]
+fn print_stalls_under_dials() {
+    for dial_rate in [0, 100, 300, 1000] {
+        // Seed 1 is the miner's, and would give the signer its instance id.
+        let stalls = [2, 3, 4, 5, 6].map(|seed| measure_stall(dial_rate, true, 65_536, 300, seed));
+        println!("{dial_rate} dials/s: {stalls:.1?}");
+    }
 }

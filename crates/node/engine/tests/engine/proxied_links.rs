@@ -149,13 +149,11 @@ fn finality_continues_beside_addresses_that_refuse_dials() {
 }
 
 #[test]
-#[ignore = "fails: a proxied connection replaces the direct link (rule S1)"]
-fn open_defect_finality_continues_while_two_members_forward_dials_to_honest_signers() {
+fn finality_continues_while_two_members_forward_dials_to_honest_signers() {
     expect_finality_to_continue(Attacker::Members, true);
 }
 
 #[test]
-#[ignore = "fails: a proxied connection replaces the direct link (rule S1)"]
-fn open_defect_finality_continues_while_unstaked_peers_forward_dials_to_honest_signers() {
+fn finality_continues_while_unstaked_peers_forward_dials_to_honest_signers() {
     expect_finality_to_continue(Attacker::Unstaked, true);
 }

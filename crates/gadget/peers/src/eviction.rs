@@ -1,0 +1,114 @@
+//! Selects the link that a full node evicts (rule S12).
+
+use std::{cmp::Reverse, net::IpAddr, time::Duration};
+
+use rand::RngExt;
+
+use crate::{ConnectionId, Peer, Peers, WireMessage};
+
+/// Upper bound on a signer's untrusted inbound links. Those that do not relay carry leases and certificates.
+pub(crate) const MAX_SIGNER_INBOUND_LINKS: usize = 512;
+/// Exceeds the time in which a new link becomes overdue and delivers its blocks (rule S7).
+const MEAN_RANK_OFFSET: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    connection: ConnectionId,
+    opened_at: Duration,
+    source: IpAddr,
+    rank: Duration,
+}
+
+/// Returns the eviction rank of a link that opens at `now`. The offset is exponential, so a link that
+/// a flood has not evicted at once lasts another [`MEAN_RANK_OFFSET`] on average, at any rate of dials.
+pub(crate) fn draw_eviction_rank(now: Duration, rng: &mut impl RngExt) -> Duration {
+    now + MEAN_RANK_OFFSET.mul_f64(-(1.0 - rng.random::<f64>()).ln())
+}
+
+/// Returns an IPv4 address, or the /48 prefix of an IPv6 address.
+fn compute_source(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() & (u128::MAX << 80)).into()),
+        address => address,
+    }
+}
+
+/// Returns the link to evict if more than `limit` untrusted links satisfy `is_counted`.
+pub(crate) fn select_eviction<M: WireMessage>(
+    peers: &Peers<M>,
+    limit: usize,
+    is_counted: impl Fn(&Peer) -> bool,
+) -> Option<ConnectionId> {
+    let links = peers.iter().filter(|(_, peer)| !peer.is_trusted && is_counted(peer));
+    let candidates = links.map(|(connection, peer)| Candidate {
+        connection,
+        opened_at: peer.opened_at,
+        source: compute_source(peer.remote_address.ip()),
+        rank: peer.eviction_rank,
+    });
+    select_candidate(&mut Vec::from_iter(candidates), limit)
+}
+
+/// The oldest `limit / 2` are exempt. Of the others, the sources with the most links lose their least rank.
+fn select_candidate(candidates: &mut [Candidate], limit: usize) -> Option<ConnectionId> {
+    if candidates.len() <= limit {
+        return None;
+    }
+    candidates.select_nth_unstable_by_key(limit / 2, |it| (it.opened_at, it.connection));
+    let newest = &mut candidates[limit / 2..];
+    newest.sort_unstable_by_key(|it| it.source);
+    let groups = newest.chunk_by(|left, right| left.source == right.source);
+    let keys = groups
+        .flat_map(|group| group.iter().map(|it| (Reverse(group.len()), it.rank, it.connection)));
+    keys.min().map(|(.., connection)| connection)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const LIMIT: usize = 64;
+    const DIAL_COUNT: u64 = 100_000;
+
+    /// Opens 200 links a second from `create_address(index)`. Returns for how long each link was open,
+    /// or `Duration::MAX` if it still is.
+    fn measure_lifetimes(create_address: impl Fn(u64) -> IpAddr) -> Vec<Duration> {
+        let (mut rng, mut open_links) = (ChaCha8Rng::seed_from_u64(0), Vec::new());
+        let mut lifetimes = vec![Duration::MAX; DIAL_COUNT as usize];
+        for index in 0..DIAL_COUNT {
+            let now = Duration::from_millis(5 * index);
+            open_links.push(Candidate {
+                connection: ConnectionId(index),
+                opened_at: now,
+                source: compute_source(create_address(index)),
+                rank: draw_eviction_rank(now, &mut rng),
+            });
+            let evicted = select_candidate(&mut open_links, LIMIT);
+            for link in open_links.extract_if(.., |it| Some(it.connection) == evicted) {
+                lifetimes[link.connection.0 as usize] = now - link.opened_at;
+            }
+        }
+        lifetimes
+    }
+
+    #[test]
+    fn share_of_links_that_last_is_inverse_to_the_rate_of_dials() {
+        let lifetimes = measure_lifetimes(|index| (index as u32).to_be_bytes().into());
+        assert!(lifetimes[..LIMIT / 2].iter().all(|it| *it == Duration::MAX));
+        // 32 / (200 × 5) × exp(-0.5) is 1.9%. A uniform choice would leave exp(-15.6).
+        let lasting_count = lifetimes.iter().filter(|it| it.as_millis() >= 2500).count();
+        assert!((1700..2200).contains(&lasting_count), "{lasting_count} links lasted 2.5 s");
+    }
+
+    #[test]
+    fn flood_from_fewer_sources_than_slots_evicts_no_other_link() {
+        let lifetimes = measure_lifetimes(|index| match index {
+            50_000 => [192, 0, 2, 1].into(),
+            _ => [0x2001, 0xdb8, index as u16 % 31, index as u16, 0, 0, 0, 1].into(),
+        });
+        assert_eq!(lifetimes[50_000], Duration::MAX);
+    }
+}
