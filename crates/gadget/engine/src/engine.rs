@@ -379,7 +379,7 @@ impl<B: ChainBackend> Gadget<B> {
             (peer.last_received_at, sender) = (now, peer.signer);
             // Rule S9. The handlers charge the other messages, except requested certificates.
             if matches!(message, Message::Link(_) | Message::Certificate(_))
-                && !context.peers.charge_quota(now, connection, Quota::Announcements, MESSAGE_COST)
+                && !context.peers.charge_quota(now, connection, Quota::Control, MESSAGE_COST)
             {
                 return Ok(());
             }

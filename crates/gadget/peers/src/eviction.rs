@@ -19,7 +19,7 @@ struct Candidate {
     rank: Duration,
 }
 
-/// Returns the eviction rank of a link that opens at `now`. The offset is exponential, so a link that
+/// Returns the eviction rank of a link or subscription that starts at `now`. The offset is exponential, so a link that
 /// a flood has not evicted at once lasts another [`MEAN_RANK_OFFSET`] on average, at any rate of dials.
 pub(crate) fn draw_eviction_rank(now: Duration, rng: &mut impl RngExt) -> Duration {
     now + MEAN_RANK_OFFSET.mul_f64(-(1.0 - rng.random::<f64>()).ln())
@@ -33,18 +33,20 @@ fn compute_source(address: IpAddr) -> IpAddr {
     }
 }
 
-/// Returns the link to evict if more than `limit` untrusted links satisfy `is_counted`.
+/// Returns the link to evict if more than `limit` untrusted links have a rank by `find_rank`.
 pub(crate) fn select_eviction<M: WireMessage>(
     peers: &Peers<M>,
     limit: usize,
-    is_counted: impl Fn(&Peer) -> bool,
+    find_rank: impl Fn(&Peer) -> Option<Duration>,
 ) -> Option<ConnectionId> {
-    let links = peers.iter().filter(|(_, peer)| !peer.is_trusted && is_counted(peer));
-    let candidates = links.map(|(connection, peer)| Candidate {
-        connection,
-        opened_at: peer.opened_at,
-        source: compute_source(peer.remote_address.ip()),
-        rank: peer.eviction_rank,
+    let links = peers.iter().filter(|(_, peer)| !peer.is_trusted);
+    let candidates = links.filter_map(|(connection, peer)| {
+        Some(Candidate {
+            connection,
+            opened_at: peer.opened_at,
+            source: compute_source(peer.remote_address.ip()),
+            rank: find_rank(peer)?,
+        })
     });
     select_candidate(&mut Vec::from_iter(candidates), limit)
 }

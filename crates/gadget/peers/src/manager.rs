@@ -15,7 +15,7 @@ use crate::{
     dialer::Dialer,
     directory::Directory,
     discovery::Discovery,
-    eviction::{MAX_SIGNER_INBOUND_LINKS, select_eviction},
+    eviction::{MAX_SIGNER_INBOUND_LINKS, draw_eviction_rank, select_eviction},
     handshake::{Handshake, Handshakes},
     heartbeat::{Heartbeat, take_due_status},
     lease::{LeaseAuthority, LeaseContext, get_seats},
@@ -494,7 +494,10 @@ impl LinkManager {
         mut subscription: Subscription,
         peers: &mut Peers<M>,
     ) {
-        let Some(peer) = peers.get(connection) else { return };
+        let Some(peer) = peers.get_mut(connection) else { return };
+        if subscription.relay && !peer.remote_subscription.relay {
+            peer.relay_rank = draw_eviction_rank(now, &mut self.rng);
+        }
         if subscription.relay && now < peer.evicted_until {
             subscription.relay = false;
             peers.send(connection, LinkMessage::Full(Vec::new()));
@@ -502,9 +505,9 @@ impl LinkManager {
             return;
         }
         peers.set_remote_subscription(connection, subscription);
-        let (limit, is_counted) =
-            (self.config.max_inbound_peer_count, |peer: &Peer| peer.remote_subscription.relay);
-        let Some(evicted) = select_eviction(peers, limit, is_counted) else {
+        let limit = self.config.max_inbound_peer_count;
+        let find_rank = |peer: &Peer| peer.remote_subscription.relay.then_some(peer.relay_rank);
+        let Some(evicted) = select_eviction(peers, limit, find_rank) else {
             return;
         };
         peers.send(evicted, LinkMessage::Full(self.sample_addresses(peers)));
@@ -566,7 +569,7 @@ impl LinkManager {
         } else {
             self.handshakes.remove(connection);
             peers.insert(connection, peer);
-            return self.open_link(now, connection, hello, peers, chain);
+            return self.open_link(now, (connection, endpoint), hello, peers, chain);
         }
         Ok(())
     }
@@ -574,14 +577,20 @@ impl LinkManager {
     fn open_link<M: WireMessage>(
         &mut self,
         now: Duration,
-        connection: ConnectionId,
+        (connection, endpoint): (ConnectionId, Endpoint),
         hello: &Hello,
         peers: &mut Peers<M>,
         chain: &impl ChainView,
     ) -> StoreResult<()> {
         self.verify_record(now, connection, peers, chain)?;
         self.classify_link(now, connection, peers, chain);
-        let peer = peers.get(connection).expect("the link was just inserted");
+        // Its key may have too many links.
+        let Some(peer) = peers.get(connection) else {
+            if endpoint.is_outbound {
+                self.dialer.record_failure(now, endpoint.address);
+            }
+            return Ok(());
+        };
         let Peer { address, is_outbound, signer, .. } = *peer;
         tracing::debug!(connection = connection.0, %address, is_outbound, "link opened");
         let subscription = create_subscription(now, peer, &self.discovery, self.is_searching);
@@ -604,8 +613,8 @@ impl LinkManager {
         // A link that has lost its relay slot needs time to learn that, and to close.
         let limit = 2 * self.config.max_inbound_peer_count
             + self.config.signer.map_or(0, |_| MAX_SIGNER_INBOUND_LINKS);
-        let is_counted = |peer: &Peer| !peer.own_subscription.relay;
-        if let Some(evicted) = select_eviction(peers, limit, is_counted) {
+        let find_rank = |peer: &Peer| (!peer.own_subscription.relay).then_some(peer.eviction_rank);
+        if let Some(evicted) = select_eviction(peers, limit, find_rank) {
             peers.close_link(evicted, "too many inbound links");
         }
         Ok(())

@@ -49,6 +49,8 @@ pub struct Peer {
     pub opened_at: Duration,
     /// Of one source's links, a full node evicts the least rank. The peer cannot observe it.
     pub(crate) eviction_rank: Duration,
+    /// The same for its newest subscription to `relay`.
+    pub(crate) relay_rank: Duration,
     pub last_received_at: Duration,
     pub(crate) status_sent_at: Duration,
     pub(crate) is_status_scheduled: bool,
@@ -98,6 +100,7 @@ impl Peer {
             address_digest: hello.status.address_digest,
             opened_at: now,
             eviction_rank: draw_eviction_rank(now, rng),
+            relay_rank: Duration::ZERO,
             last_received_at: now,
             status_sent_at: now,
             is_status_scheduled: false,

@@ -16,13 +16,15 @@ pub enum Quota {
     Requests,
     AddressRecords,
     Transactions,
+    /// Certificates and the messages that maintain a link. They are small, and override false leases.
+    Control,
     /// All other messages that a peer can repeat at no cost of work or stake.
     Announcements,
 }
 
 /// For each [`Quota`], the time until which the share is used.
 #[derive(Clone, Copy, Default)]
-struct QuotaDeadlines([Duration; 4]);
+struct QuotaDeadlines([Duration; 5]);
 
 impl Quota {
     /// Returns the divisor of the peers' share of the node's time, and the work of one burst.
@@ -31,7 +33,7 @@ impl Quota {
             Self::Requests => (2, Duration::from_secs(2)),
             Self::AddressRecords => (4, Duration::from_secs(2)),
             Self::Transactions => (2, Duration::from_millis(200)),
-            Self::Announcements => (4, Duration::from_millis(200)),
+            Self::Control | Self::Announcements => (4, Duration::from_millis(200)),
         }
     }
 }

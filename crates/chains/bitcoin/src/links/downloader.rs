@@ -27,6 +27,8 @@ const OFFER_HEADER_COUNT: u16 = 512;
 const USUAL_FORK_DEPTH: u64 = 8;
 /// A block in a peer's status has usually been pushed already, or is in transit.
 const STATUS_DELAY: Duration = Duration::from_millis(300);
+/// A response with blocks may be large, and is then far more often late than lost.
+const BODIES_RETRANSMIT_DELAY: Duration = Duration::from_secs(3);
 /// How long a peer is ignored after one of its offers has failed.
 const REFUSAL_DELAY: Duration = Duration::from_secs(3);
 
@@ -472,7 +474,9 @@ impl Downloader {
         request: Request,
     ) {
         let create_message = |id| BitcoinMessage::Request { id, request }.into();
-        self.fetches.send_request(context, connection, task, RETRANSMIT_DELAY, create_message);
+        let is_large = matches!(task, Task::Bodies { .. });
+        let delay = if is_large { BODIES_RETRANSMIT_DELAY } else { RETRANSMIT_DELAY };
+        self.fetches.send_request(context, connection, task, delay, create_message);
     }
 }
 

@@ -117,8 +117,9 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
     ) {
         let height = certificate.checkpoint.height;
         // Rule S9. A forged certificate costs its sender the link, but a new link costs nothing.
+        // A trusted link is exempt, since its certificate may have to override a false lease.
         let is_within_quota = connection.is_none_or(|connection| {
-            height <= context.checkpoints.get_certified_height()
+            context.peers.is_trusted(connection)
                 || context.peers.charge_quota(
                     context.now,
                     connection,

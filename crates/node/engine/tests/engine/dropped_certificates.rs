@@ -72,8 +72,7 @@ fn false_lease_is_overridden_under_full_blocks() {
 }
 
 #[test]
-#[ignore = "fails: announcements of blocks use up the honest link's share, and its certificates are dropped"]
-fn open_defect_false_lease_is_overridden_while_98_members_flood_the_node() {
+fn false_lease_is_overridden_while_98_members_flood_the_node() {
     let staleness = measure_staleness(98);
     assert!(staleness <= Duration::from_secs(5), "current at a staleness of {staleness:?}");
 }

@@ -157,3 +157,24 @@ fn finality_continues_while_two_members_forward_dials_to_honest_signers() {
 fn finality_continues_while_unstaked_peers_forward_dials_to_honest_signers() {
     expect_finality_to_continue(Attacker::Unstaked, true);
 }
+
+#[test]
+fn indirect_link_beyond_the_limit_of_a_key_is_closed() {
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(2);
+    network.add_node(|_| {});
+    let mut peers = RawPeers::new(&mut network);
+    let mut closed_links = Vec::new();
+    for (index, dialed_address) in (0_u16..).zip([None, None, Some(get_proxy_address(0))]) {
+        (peers.hello.instance_id, peers.hello.dialed_address) = (index.into(), dialed_address);
+        peers.hello.advertised_address.set_port(1 + index);
+        let link = peers.open_link(&mut network, 0, Some(1));
+        network.run_for(2.0);
+        let outputs = mem::take(network.sybil_outputs.as_mut().unwrap());
+        closed_links.extend(outputs.into_iter().filter_map(|(_, output)| match output {
+            Output::Disconnect { connection, .. } => Some((index, connection == link.connection)),
+            _ => None,
+        }));
+    }
+    assert_eq!(closed_links, [(2, true)]);
+}
