@@ -125,6 +125,10 @@ fn stopped_node_replaces_its_history_only_if_that_is_older_than_its_retention() 
     assert!(network.get_status(2).is_current());
     expect_node_to_follow(&mut network, 2);
     expect_node_to_follow(&mut network, 2);
+    // Each node prunes at its own ticks, so their rows are equal only while no checkpoint is added.
+    let now = network.now;
+    network.engines[0].set_hash_rate(now, 0.0);
+    network.run_for(5.0);
     for table in
         [Table::Receipts, Table::TransactionIndex, Table::StakeTables, Table::SnapshotChunks]
     {
