@@ -38,6 +38,19 @@ Nothing that a link needs for progress is shared. Rule S7 has the details.
 
 So the earlier rules also collapsed without an attacker. What remained was the retransmission of a request whose response was still in transit: each copy delayed the next response, until all timed out.
 
+## The earlier attacks
+
+Each figure is one deterministic engine test, with a round trip of 100 ms.
+
+| Test | No attacker | Earlier rules | One deadline |
+|---|---|---|---|
+| Sync of 2,400 s beside 10 members that stay silent and reconnect | 1.2 s | 40 s | 8.3 s |
+| The same beside 99 | 1.2 s | 545 s | 8.3 s |
+| Sync under load beside 99 members that withhold bodies | 5.6 s | Not recorded | 7.1 s |
+| Stall after 33 MB of dead blocks, beside 20 links that withhold bodies | 3.1 s | Not recorded | 5.2 s |
+| The same if they deliver each body just before the miner | 3.1 s | Not tested | 6.6 s |
+| Snapshot sync beside 99 members that refuse slowly | 0.9 s | 25.5 s | 2.9 s |
+
 ## What failed
 
 - **Charging S9 for invalid bodies.** Its sender reconnects, and an honest link that relays an attacker's dead blocks would be ignored for minutes. Not built; remembered verdicts make each verification cost work instead.

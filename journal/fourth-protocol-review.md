@@ -1,7 +1,7 @@
 # Fourth protocol review
 
 A model that had not written the code attacked version 3, after the fixes of the [third review](third-protocol-review.md). Each figure is from one deterministic run.
-A test that still fails has the prefix `open_defect_` and is ignored.
+The state has each test's result after the [rewrite of fetch scheduling](fetch-deadlines.md), which replaced the first fixes below.
 
 The tests are in `crates/node/engine/tests/engine/`. Each has one honest signer and one miner. Links between nodes have a round trip of 100 ms, and the attacker's links have none.
 "To the end" means that the stall lasted until the run ended.
@@ -10,12 +10,12 @@ The tests are in `crates/node/engine/tests/engine/`. Each has one honest signer 
 
 | | Attack | Result | Control | State | Test file |
 |---|---|---|---|---|---|
-| P10 | The attacker gives the miner one valid block. Every 30 ms, a new unstaked link serves the signer an invalid block and then that one. | No checkpoint for 150 s, to the end, even if the miner is a member | 3 s without the valid block in the response | Fixed: 10.5 s | `verification_flood.rs` |
-| P11 | As P10, but each link serves only the valid block, and closes before the verdict | As P10 | As P10 | Fixed: 10.4 s | `verification_flood.rs` |
-| P12 | P10 after its fix. Every 3 s, the attacker also gives the miner a child of the checkpoint. | No checkpoint for 150 s, to the end | 10.4 s without those blocks | Fixed: under 30 s | `verification_flood.rs` |
-| P13 | 20 unstaked links forward the miner's blocks for 700 s, 40 ms faster than its own link. Then they and 180 reconnecting links announce orphans. | No checkpoint for 210 s, to the end | 2 s without the forwarding | **Open** | `first_delivery.rs` |
-| P14 | The miner's only honest peer is not a member. A member gives that peer each block first, and 8 unstaked links hold open offers on the signer. | No checkpoint for 167 s, to the end | 10 s without the member's blocks | **Open** | `first_delivery.rs` |
-| N3 | 99 members refuse each snapshot request after 1.9 s. The snapshot has 24 chunks of accounts, and a term 128 heights. | No snapshot is installed in 600 s | 0.9 s beside 7 | Fixed: 25.5 s | `snapshot_peers.rs` |
+| P10 | The attacker gives the miner one valid block. Every 30 ms, a new unstaked link serves the signer an invalid block and then that one. | No checkpoint for 150 s, to the end, even if the miner is a member | 3 s without the valid block in the response | Fixed: 3.1 s | `verification_flood.rs` |
+| P11 | As P10, but each link serves only the valid block, and closes before the verdict | As P10 | As P10 | Fixed: 3.1 s | `verification_flood.rs` |
+| P12 | P10 after its fix. Every 3 s, the attacker also gives the miner a child of the checkpoint. | No checkpoint for 150 s, to the end | 10.4 s without those blocks | Fixed: 3.0 s | `verification_flood.rs` |
+| P13 | 20 unstaked links forward the miner's blocks for 700 s, 40 ms faster than its own link. Then they and 180 reconnecting links announce orphans. | No checkpoint for 210 s, to the end | 2 s without the forwarding | Fixed: 2 s | `first_delivery.rs` |
+| P14 | The miner's only honest peer is not a member. A member gives that peer each block first, and 8 unstaked links hold open offers on the signer. | No checkpoint for 167 s, to the end | 10 s without the member's blocks | Fixed: 10 s | `first_delivery.rs` |
+| N3 | 99 members refuse each snapshot request after 1.9 s. The snapshot has 24 chunks of accounts, and a term 128 heights. | No snapshot is installed in 600 s | 0.9 s beside 7 | Fixed: 2.9 s | `snapshot_peers.rs` |
 
 P10 and P11 model a verification as 30 ms, and drop the miner's frames for 150 ms at the start. P10 also succeeded without that loss.
 P14 and N3 confirm the third review's items on rules S4 and N4. The terms of N3 are short: with the default of 3,600 heights, the sync would probably be slow and complete.
@@ -32,16 +32,11 @@ A first attempt applied that to every request. The simulator's overload test the
 
 **P13.** The credit of S12 goes to the first link that delivers a block, so it costs no work. 20 links with an hour of credit take every exemption from the eviction of offers, and keep it although they answer no request.
 The other 20 slots go to the least hashes of the time and the connection id. Each reconnection is a new draw, and the hash has no secret.
-The attack needs a miner that is not a member, and must reach every signer to which the miner or an honest relay has a link. Proposed, and not tested:
-
-- Clear a link's credit when an offered download from it fails or is silent for 10 s.
-- Give the other slots to the links that have waited longest since they opened or last held one, as S7 does for turns. Reconnecting then gains nothing.
+The attack needs a miner that is not a member, and must reach every signer to which the miner or an honest relay has a link. The rewrite deleted the credit and the slots.
 
 **P14.** A node sends a member's block to another member only if that one has subscribed, and the signer ignores the relay's tip while 8 peers have open offers.
 The miner is scripted and never replaces a peer, so the test shows the mechanism and not its duration under S2. A third of the seats hold all four member peers of about 1.2% of the miners.
-A second honest relay would flood the block, unless a member reaches that one first too. Proposed, and not tested:
-
-- Accept the tip of an untrusted relay link in its turn, as that of a member without a subscription. The limit of 40 links already bounds the cost.
+A second honest relay would flood the block, unless a member reaches that one first too. The rewrite takes every link's tip.
 
 ## Attacks that failed
 
@@ -55,5 +50,7 @@ A second honest relay would flood the block, unless a member reaches that one fi
 - **S7.** The attacker of P10 can still cause a pause of 10 s with each new block. Nothing charges a quota for the verification of an invalid body.
 - **S7.** A link without offers is never overdue, so P10 might still defer a download of certified or needed blocks from it.
 - **N4.** Eight members that each deliver four chunks per 2 s now keep the slots, and limit a sync to 16 chunks a second.
+
+The rewrite removed the mechanism of each: there is no credit, a body is verified once, and a link becomes overdue for certified blocks, proposed blocks and chunks too.
 
 The inbox was read without a finding, and without a test. No panic or unbounded memory was found. One attack ran against I6 to I8, and none against I4, I5, the draw or the Bitcoin backend.

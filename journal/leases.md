@@ -31,6 +31,18 @@ The age does not grow from 7 to 500 nodes per signer, because a renewal is trigg
 With leases only on frames that are sent anyway, and no polls or renewals, the first two rows have 17.3 and 4.0 frames, and a greatest age of 3.7 s and 11.1 s. So the bound costs one frame per node and second, or 6%,
 on a running chain, and 2.8 frames on an idle one. CPU time on processes was not measured.
 
+## A false lease must meet a certificate
+
+A faulty member's lease is overridden only by a later certificate, so each way to miss that certificate was a stale answer.
+
+| Found by | The certificate was missed because | Fix |
+|---|---|---|
+| Campaign seed 9078261 | It was announced before the node subscribed. A peer sent it unasked only at a lag above two heights, and a node that waits for a manifest asks for none. | A peer sends it after a new subscription, and whenever a status lacks one that the peer held at the previous status. `snapshot_peers.rs` has both cases. |
+| The fifth review, P19 | The honest link's announcements had used its share of a quota that members had exhausted. | Certificates and link messages have their own quota, and a trusted link's pairings are not charged. Staleness fell from 8.2 to 0.04 s. |
+
+Rejected: refusing relayed leases while a trusted link's messages are dropped. One member could then revoke every lease by exceeding its own share.
+The old charge for a pairing skipped known heights, so a forged certificate for one was free. An untrusted link now pays for every certificate.
+
 ## Checks
 
 The simulator compares every status that is current with the time at which the next checkpoint first became final anywhere. It checks the reported `staleness_ms`, not only the bound: both planted bugs

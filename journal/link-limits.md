@@ -3,7 +3,7 @@
 ## Frames before `Hello`
 
 The transport does not know `Hello`, but an acceptor sends nothing before it. So the small limit ends with the first frame sent, and the engine's interface to its hosts does not change.
-Peers that have sent `Hello` can still hold partial frames. When the 32 inbound relay links fill the budget, the largest buffer is at least 4 MiB, so it is one of theirs. Members and up to 512 other staked keys have more links, and can still crowd out large frames.
+Peers that have sent `Hello` can still hold partial frames. When the 32 inbound relay links fill the budget, the largest buffer is at least 4 MiB, so it is one of theirs. Members and up to 512 other staked keys have more links, and could still crowd out large frames until [the oldest buffer was closed instead](shared-limits.md).
 
 ## The request quota
 

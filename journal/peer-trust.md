@@ -40,7 +40,7 @@ Two more reviews halted finality again without a seat. Each time, a limit or a d
 | A 10% miner delivers 20 blocks over 20 links, and takes every exemption from eviction. | The rank is a credit that accumulates, in place of the time of the last delivery. | |
 | 16,384 keys with the minimum stake fill the directory, so a new member gets no link. | Members are exempt from the limit, and are served first. The limit is now 2,048, because each repair lists every record. | |
 
-Left as it is: 99 members that stay silent and reconnect stretch a sync of 1.2 s to 545 s, since each takes a turn of 400 ms. Preferring the link that last delivered would give three turns in four to a member that sends one certificate per response.
+Left as it was until the [rewrite](fetch-deadlines.md): 99 members that stay silent and reconnect stretch a sync of 1.2 s to 545 s, since each takes a turn of 400 ms. Preferring the link that last delivered would give three turns in four to a member that sends one certificate per response.
 
 ## Freshness with faulty keys
 
