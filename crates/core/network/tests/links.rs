@@ -202,11 +202,12 @@ async fn idle_links_that_fill_the_buffer_limit_do_not_close_a_link_with_a_larger
     let limits = Limits { max_buffered_bytes: 10_000, max_link_count: 50, ..create_limits() };
     let (mut sender, active_link, mut receiver) = create_pair(limits, create_limits()).await;
     let mut idle_links = Vec::new();
+    for _ in 0..11 {
+        idle_links.push(connect_networks(&mut sender, &mut receiver).await.0);
+    }
     // The first buffer is small, and so is exempt although it is the oldest.
-    for length in [90].into_iter().chain([980; 10]) {
-        let (link, _) = connect_networks(&mut sender, &mut receiver).await;
-        sender.send_frame(link, &vec![0; length]);
-        idle_links.push(link);
+    for (link, length) in idle_links.iter().zip([90].into_iter().chain([980; 10])) {
+        sender.send_frame(*link, &vec![0; length]);
     }
     sender.send_frame(active_link, &[0; 2500]);
     for link in &idle_links[1..4] {

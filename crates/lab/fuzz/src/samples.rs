@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use pawl_certificate::encode;
 use pawl_client::StreamCursor;
-use pawl_engine::{DagMessage, LinkMessage, Message, encode_frame};
+use pawl_engine::{DagMessage, LinkMessage, Message, SnapshotMessage, encode_frame};
 use pawl_node::keystore::{KdfCost, Keystore};
 use pawl_signer::{BlsSecretKey, SecretKey, export_guard};
 
@@ -41,9 +41,13 @@ fn create_session() -> (Session, Vec<Message>) {
         LinkMessage::Lease(Default::default()),
     ];
     messages.extend(link_messages.map(Message::Link));
-    let chain_messages =
-        [DagMessage::TransactionIds(vec![1]), DagMessage::GetTransactions(vec![1])];
+    let chain_messages = [
+        DagMessage::TransactionIds(vec![1]),
+        DagMessage::GetTransactions(vec![1]),
+        DagMessage::RequestedTransactions(Vec::new()),
+    ];
     messages.extend(chain_messages.map(Message::Chain));
+    messages.push(Message::Snapshot(SnapshotMessage::Pruned { first_retained_height: 2 }));
     (session, messages)
 }
 

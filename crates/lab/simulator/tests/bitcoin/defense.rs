@@ -72,8 +72,17 @@ fn chain_with_150_second_blocks_finalizes_each_block_at_the_delay() {
 #[test]
 fn chain_with_150_second_blocks_defends_against_a_censor() {
     let mut simulation = BitcoinSimulation::new(create_slow_config(0.7));
-    simulation.run_for(seconds(10 * 3600));
-    let wait = compute_defended_wait(&finish_run(simulation), seconds(9 * 3600));
+    // Defense starts only once a deposit is late, which took from 0.6 to 7 hours in 12 seeds.
+    let start = (0..24).find_map(|_| {
+        simulation.run_for(seconds(3600));
+        simulation.get_outcome().defense_start
+    });
+    let start_us = start.expect("defense has started within a day").as_micros() as u64;
+    simulation.run_for(seconds(8 * 3600));
+    let report = finish_run(simulation).report;
+    let earlier_wait = report.compute_excess_wait(..start_us).max;
+    assert!(earlier_wait < 7200.0, "a deposit waited {earlier_wait} s before defense");
+    let wait = report.compute_excess_wait(start_us..start_us + 7 * 3_600_000_000).p99;
     // Honest miners find a block every 500 s, which gives a p99 of 2,300 s.
     assert!(wait < 3600.0, "the p99 wait is {wait} s");
 }

@@ -68,12 +68,17 @@ async fn final_data_needs_no_event_loop_and_an_empty_page_does() {
     let node = TestNode::start().await;
     let transfers = [0, 1].map(|nonce| node.create_transfer(nonce, 1));
     let get_page = |cursor| GetDeposits { cursor, addresses: None, limit: None };
-    for (index, transfer) in transfers.iter().enumerate() {
+    // A page without a cursor could come from the snapshot before the second checkpoint.
+    let mut cursor = None;
+    for transfer in &transfers {
         node.finalize_transactions(std::slice::from_ref(transfer));
-        assert_eq!(node.client.call(get_page(None)).await.unwrap().deposits.len(), index + 1);
+        let page = node.client.call(get_page(cursor)).await.unwrap();
+        assert_eq!(page.deposits.len(), 1);
+        cursor = Some(page.next_cursor);
     }
     node.is_paused.send_replace(true);
     let page = node.client.call(get_page(None)).await.unwrap();
+    assert_eq!(page.deposits.len(), 2);
     node.client.get_deposit_proof(transfers[1].get_hash()).await.unwrap();
     let empty_page = node.client.call(get_page(Some(page.next_cursor)));
     assert!(timeout(Duration::from_millis(200), empty_page).await.is_err());
