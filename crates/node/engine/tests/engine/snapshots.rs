@@ -125,10 +125,11 @@ fn stopped_node_replaces_its_history_only_if_that_is_older_than_its_retention() 
     assert!(network.get_status(2).is_current());
     expect_node_to_follow(&mut network, 2);
     expect_node_to_follow(&mut network, 2);
-    // Each node prunes at its own ticks, so their rows are equal only while no checkpoint is added.
-    let now = network.now;
-    network.engines[0].set_hash_rate(now, 0.0);
+    // A node prunes at its own ticks, from its newest durable checkpoint. A query makes that the last.
+    network.engines[0].set_hash_rate(network.now, 0.0);
     network.run_for(5.0);
+    assert_eq!(network.get_status(2).checkpoint_height, network.get_status(1).checkpoint_height);
+    network.run_for(2.0);
     for table in
         [Table::Receipts, Table::TransactionIndex, Table::StakeTables, Table::SnapshotChunks]
     {
