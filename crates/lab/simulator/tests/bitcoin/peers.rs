@@ -150,7 +150,7 @@ fn expect_finality_beside_members_that_hold_parts(member_count: usize) {
     simulation.run_for(seconds(5));
     simulation.apply_action(BitcoinAction::Start { machine: miner, disk: Medium::Intact });
     simulation.run_for(seconds(5));
-    assert_eq!(get_status(&simulation, 0).peer_count as usize, miner);
+    assert_eq!(get_status(&simulation, 0).peer_count, miner);
     for machine in 1..=member_count {
         simulation.apply_action(BitcoinAction::Pause { machine, duration: seconds(300) });
     }
