@@ -1,9 +1,9 @@
 //! Accepts and dials TCP connections, and authenticates them.
 
 use std::{
-    collections::VecDeque,
+    collections::HashMap,
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     pin::Pin,
     task::{Context, Poll, ready},
     time::Duration,
@@ -55,8 +55,8 @@ pub(crate) struct Handshakes {
     evicted_tasks: Vec<AbortHandle>,
     accept_retry: Option<Pin<Box<Sleep>>>,
     tasks: JoinSet<Handshake>,
-    /// Oldest first.
-    inbound_tasks: VecDeque<AbortHandle>,
+    /// With the source of each, oldest first.
+    inbound_tasks: Vec<(u128, AbortHandle)>,
 }
 
 impl Handshakes {
@@ -70,7 +70,7 @@ impl Handshakes {
             evicted_tasks: Vec::new(),
             accept_retry: None,
             tasks: JoinSet::new(),
-            inbound_tasks: VecDeque::new(),
+            inbound_tasks: Vec::new(),
         })
     }
 
@@ -115,18 +115,25 @@ impl Handshakes {
         Poll::Pending
     }
 
-    /// At the limit, evicts the oldest handshake: silent sockets then cannot hold every slot.
+    /// At the limit, evicts the oldest handshake of the sources with the most: silent sockets then cannot
+    /// hold every slot, and a flood from few sources evicts no other.
     fn accept_socket(&mut self, socket: TcpStream, address: SocketAddr) {
-        self.inbound_tasks.retain(|task| !task.is_finished());
-        if self.inbound_tasks.len() >= self.limits.max_inbound_handshake_count
-            && let Some(oldest) = self.inbound_tasks.pop_front()
-        {
-            oldest.abort();
-            self.evicted_tasks.push(oldest);
+        self.inbound_tasks.retain(|(_, task)| !task.is_finished());
+        if self.inbound_tasks.len() >= self.limits.max_inbound_handshake_count {
+            let mut counts = HashMap::<_, usize>::new();
+            self.inbound_tasks.iter().for_each(|it| *counts.entry(it.0).or_default() += 1);
+            let max_count = counts.values().max();
+            let evicted = self.inbound_tasks.extract_if(.., |it| counts.get(&it.0) == max_count);
+            self.evicted_tasks.extend(evicted.take(1).map(|it| it.1).inspect(AbortHandle::abort));
         }
         let accept = self.identity.acceptor.accept(socket);
         let task = self.spawn_handshake(address, false, async { Ok(accept.await?.into()) });
-        self.inbound_tasks.push_back(task);
+        // An IPv4 address, or the /48 prefix of an IPv6 address.
+        let source = match address.ip().to_canonical() {
+            IpAddr::V4(address) => address.to_ipv6_mapped().to_bits(),
+            IpAddr::V6(address) => address.to_bits() >> 80,
+        };
+        self.inbound_tasks.push((source, task));
     }
 
     fn spawn_handshake(

@@ -82,7 +82,7 @@ pub(crate) struct Link {
     waker: Waker,
     reader: FrameReader,
     /// Whether this side dialed the link or has sent a frame on it.
-    is_accepted: bool,
+    pub is_accepted: bool,
     send_queue: VecDeque<u8>,
     /// Whether `send_queue` or the TLS layer may hold bytes that the socket has not taken.
     has_unsent_bytes: bool,

@@ -38,7 +38,8 @@ pub struct Limits {
     pub max_buffered_bytes: usize,
     /// The sustained rate at which one link is read. Above zero.
     pub max_bytes_per_second: u32,
-    /// An inbound connection is refused while this many links exist.
+    /// While this many links exist, an inbound connection replaces the oldest that is closing or was
+    /// never answered, or else is refused.
     pub max_link_count: usize,
     pub max_inbound_handshake_count: usize,
     /// Covers the TCP and the TLS handshake.
@@ -222,9 +223,7 @@ impl Network {
     fn finish_handshake(&mut self, handshake: Handshake) -> Option<NetworkEvent> {
         let Handshake { address, is_outbound, result } = handshake;
         match result {
-            Ok((stream, peer_key))
-                if is_outbound || self.links.len() < self.limits.max_link_count =>
-            {
+            Ok((stream, peer_key)) if is_outbound || self.reserve_link() => {
                 let link = self.next_link_id;
                 self.next_link_id += 1;
                 let waker = self.ready_queue.create_waker(link);
@@ -236,6 +235,19 @@ impl Network {
             Err(error) => tracing::debug!(%address, %error, "inbound handshake failed"),
         }
         None
+    }
+
+    /// Returns whether an inbound link may be added. See [`Limits::max_link_count`].
+    fn reserve_link(&mut self) -> bool {
+        let limit = self.limits.max_link_count;
+        if self.links.len() < limit {
+            return true;
+        }
+        let unused = self.links.iter().filter(|(_, it)| it.is_closing() || !it.is_accepted);
+        let oldest = unused.min_by_key(|(id, it)| (!it.is_closing(), **id)).map(|(id, _)| *id);
+        oldest
+            .map(|id| self.drop_link(id, io::Error::other(format!("{limit} links are open"))))
+            .is_some()
     }
 
     /// Runs `operation` on the link if it exists, drops the link on an error, and enforces

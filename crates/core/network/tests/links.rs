@@ -5,7 +5,7 @@ use std::{future::poll_fn, io::ErrorKind, net::SocketAddr, time::Duration};
 use pawl_network::{ChannelKeys, Limits, LinkId, Network, NetworkEvent};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     time::{Instant, timeout},
 };
 
@@ -270,6 +270,36 @@ async fn plaintext_and_silent_sockets_do_not_keep_a_peer_out() {
     let mut peer = bind_network(create_limits(), 2);
     connect_networks(&mut peer, &mut network).await;
     wait_until_closed(&mut silent, &mut network).await;
+}
+
+#[tokio::test]
+async fn flood_of_sockets_from_one_address_evicts_no_handshake_of_another() {
+    let mut network = bind_network(Limits { max_inbound_handshake_count: 3, ..create_limits() }, 1);
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+    let oldest = socket.connect(get_address(&network)).await.unwrap();
+    let mut flood = Vec::new();
+    for _ in 0..10 {
+        flood.push(TcpStream::connect(get_address(&network)).await.unwrap());
+    }
+    for socket in &mut flood[..8] {
+        wait_until_closed(socket, &mut network).await;
+    }
+    assert_eq!(oldest.try_read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[tokio::test]
+async fn closing_and_unanswered_links_do_not_keep_a_peer_out() {
+    let mut listener = bind_network(Limits { max_link_count: 2, ..create_limits() }, 1);
+    let mut dialers = [2, 3, 4, 5].map(|seed| bind_network(create_limits(), seed));
+    let (_, unanswered_link) = connect_networks(&mut dialers[0], &mut listener).await;
+    let (_, closing_link) = connect_networks(&mut dialers[1], &mut listener).await;
+    listener.close_link(closing_link);
+    connect_networks(&mut dialers[2], &mut listener).await;
+    connect_networks(&mut dialers[3], &mut listener).await;
+    let event = receive_event(&mut listener).await;
+    assert_eq!(expect_disconnection(event, "2 links are open"), unanswered_link);
+    assert_eq!(listener.get_link_count(), 2);
 }
 
 #[tokio::test]
