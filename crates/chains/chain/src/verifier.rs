@@ -133,7 +133,23 @@ impl Verifier {
 
     /// Yields whether each transaction is valid (rule L4), and does no work for the results that are
     /// not consumed, beyond the current batch.
-    pub(crate) fn verify_transactions(
+    fn verify_transactions(
+        &self,
+        transactions: &[Transaction],
+    ) -> impl Iterator<Item = Result<(), TransactionError>> {
+        let verdicts = self.verify_signatures(transactions).zip(transactions);
+        verdicts
+            .map(|(verdict, transaction)| verdict.and_then(|()| self.verify_proofs(transaction)))
+    }
+
+    /// Verifies what the action of `transaction` proves, which costs pairings.
+    pub(crate) fn verify_proofs(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        verify_action(transaction, &*self.scheme, &self.chain_id)
+            .map_err(|error| TransactionError::Invalid(error.to_string()))
+    }
+
+    /// As [`Self::verify_transactions`], without [`Self::verify_proofs`].
+    pub(crate) fn verify_signatures(
         &self,
         transactions: &[Transaction],
     ) -> impl Iterator<Item = Result<(), TransactionError>> {
@@ -147,8 +163,7 @@ impl Verifier {
                     let reason = "signature does not match the sender and the chain id";
                     return Err(TransactionError::Invalid(reason.into()));
                 }
-                verify_action(transaction, &*self.scheme, &self.chain_id)
-                    .map_err(|error| TransactionError::Invalid(error.to_string()))
+                Ok(())
             })
         })
     }

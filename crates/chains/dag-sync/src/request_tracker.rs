@@ -46,8 +46,10 @@ impl RequestTracker {
         self.previous.prefetch_slots(short_ids);
     }
 
+    /// A transaction that needs a pairing stays outstanding, since its verification may be skipped.
     pub fn record_deliveries(&mut self, transactions: &[Transaction]) {
-        let short_ids = Vec::from_iter(transactions.iter().map(HashedShortId::from));
+        let delivered = transactions.iter().filter(|it| !it.get_body().action.needs_pairing());
+        let short_ids = Vec::from_iter(delivered.map(HashedShortId::from));
         self.current.prefetch_slots(&short_ids);
         for short_id in short_ids {
             let mut generations = [&mut self.current, &mut self.previous].into_iter();

@@ -13,11 +13,14 @@ use crate::{
     message::SHORT_ID_COST, request_tracker::RequestState,
 };
 
-/// Per peer: 512 KiB. Blocks bring the transactions of the ids that are dropped.
+/// Per peer: 512 KiB, or 1.5 MiB if all are deferred. Blocks bring the transactions of the ids that are dropped.
 pub(crate) const MAX_ANNOUNCED_IDS: usize = 64 * MAX_MESSAGE_TRANSACTIONS;
 /// A transaction is requested from a second peer after this long. It exceeds the queue delay of a
 /// saturated peer, so congestion causes no duplicates.
 const GOSSIP_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+/// An id that has been deferred for this long is requested whatever other peers owe, so that they
+/// cannot withhold it in turns.
+const MAX_DEFERRAL: Duration = GOSSIP_HEDGE_DELAY.saturating_mul(2);
 /// A peer that does not respond gets no other request for this long.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Requests per pass that are not full. Fewer and larger responses are cheaper to verify.
@@ -34,8 +37,11 @@ const LOOKUP_CHUNK_LENGTH: usize = 128;
 #[derive(Default)]
 struct PeerState {
     announced_ids: VecDeque<u64>,
-    /// Ids that another peer owes, and when they return to `announced_ids`.
-    deferred_ids: Vec<u64>,
+    /// When each of the leading `announced_ids` that has returned from `deferred_ids` was first deferred.
+    deferral_times: VecDeque<Duration>,
+    /// Ids that another peer owes, each with the time of its first deferral.
+    deferred_ids: Vec<(u64, Duration)>,
+    /// When they return to `announced_ids`.
     recheck_at: Duration,
     /// The ids of each outstanding request, oldest first.
     requests: VecDeque<Vec<u64>>,
@@ -79,16 +85,17 @@ impl PeerState {
             }
             let hashed_id = hashed_ids[offset];
             lookup_count += 1;
+            let deferred_at = self.deferral_times.pop_front().unwrap_or(now);
             match requests.get_state(now, hashed_id, GOSSIP_HEDGE_DELAY) {
                 RequestState::Received => {}
-                RequestState::Outstanding => {
+                RequestState::Outstanding if now < deferred_at + MAX_DEFERRAL => {
                     if self.deferred_ids.is_empty() {
                         self.recheck_at = now + RECHECK_DELAY;
                     }
-                    self.deferred_ids.push(short_id);
+                    self.deferred_ids.push((short_id, deferred_at));
                 }
-                RequestState::Unrequested if mempool.has_short_id(dag, hashed_id) => {}
-                RequestState::Unrequested => {
+                _ if mempool.has_short_id(dag, hashed_id) => {}
+                _ => {
                     requests.record_request(now, hashed_id);
                     selected_ids.push(short_id);
                 }
@@ -104,7 +111,10 @@ impl PeerState {
             self.expected_count = 0;
         }
         if now >= self.recheck_at {
-            self.deferred_ids.drain(..).rev().for_each(|it| self.announced_ids.push_front(it));
+            for (short_id, deferred_at) in self.deferred_ids.drain(..).rev() {
+                self.announced_ids.push_front(short_id);
+                self.deferral_times.push_front(deferred_at);
+            }
         }
     }
 }
@@ -134,8 +144,15 @@ impl TransactionFetcher {
         }
     }
 
-    pub fn add_announced_ids(&mut self, connection: ConnectionId, short_ids: &[u64]) {
-        let peer = self.peers.entry(connection).or_default();
+    pub fn add_announced_ids(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        short_ids: &[u64],
+    ) {
+        // A new link overtakes none.
+        let create_peer = || PeerState { requested_at: now, ..PeerState::default() };
+        let peer = self.peers.entry(connection).or_insert_with(create_peer);
         let free_count = MAX_ANNOUNCED_IDS - peer.count_ids();
         peer.announced_ids.extend(short_ids.iter().take(free_count));
         self.schedule_pass();

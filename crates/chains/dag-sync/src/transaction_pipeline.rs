@@ -137,7 +137,7 @@ impl TransactionPipeline {
                 self.start_admission(context, mirror, Source::Peer(connection), transactions)?;
             }
             DagMessage::TransactionIds(short_ids) => {
-                self.fetcher.add_announced_ids(connection, &short_ids);
+                self.fetcher.add_announced_ids(now, connection, &short_ids);
                 self.relay.unqueue_transactions(connection, short_ids.into_iter());
             }
             DagMessage::GetTransactions(short_ids) => {

@@ -56,7 +56,7 @@ pub struct Submission {
 #[must_use = "the mempool regards its transactions as being verified until it is completed"]
 pub struct VerifiedSubmission {
     submission: Submission,
-    /// For a prefix of `submission.unverified`.
+    /// One for each of `submission.unverified`.
     verdicts: Vec<Result<(), TransactionError>>,
 }
 
@@ -71,16 +71,23 @@ impl Submission {
         CHECK_COST * self.check_count + estimate_cost(&self.unverified)
     }
 
+    /// An invalid transaction closes a peer's link, so no pairing follows it. The other transactions
+    /// are still verified, because other peers' copies of them are being ignored.
     pub fn verify(self, verifier: &Verifier) -> VerifiedSubmission {
-        let mut verdicts = Vec::with_capacity(self.unverified.len());
-        for verdict in verifier.verify_transactions(&self.unverified) {
-            // An invalid transaction closes a peer's link, so nothing that follows it is verified.
-            let is_last = verdict.is_err() && self.origin == Origin::Peer;
-            verdicts.push(verdict);
-            if is_last {
-                break;
-            }
-        }
+        let mut skips_pairings = false;
+        let mut verify_proofs = |verdict: Result<(), _>, transaction: &Transaction| {
+            let verdict = match verdict {
+                Ok(()) if skips_pairings && transaction.get_body().action.needs_pairing() => {
+                    let reason = "it follows an invalid transaction from the same peer";
+                    Err(TransactionError::Inapplicable(reason.into()))
+                }
+                verdict => verdict.and_then(|()| verifier.verify_proofs(transaction)),
+            };
+            skips_pairings |= verdict.is_err() && self.origin == Origin::Peer;
+            verdict
+        };
+        let verdicts = verifier.verify_signatures(&self.unverified).zip(&self.unverified);
+        let verdicts = verdicts.map(|(verdict, it)| verify_proofs(verdict, it)).collect();
         VerifiedSubmission { submission: self, verdicts }
     }
 }
@@ -136,7 +143,12 @@ impl SubmissionTracker {
             };
             slots.push(match decision {
                 Decision::Admit(placement) => {
-                    self.verifying.insert(transaction, ());
+                    let may_be_skipped = !is_client
+                        && !checker.accepted.is_empty()
+                        && transaction.get_body().action.needs_pairing();
+                    if !may_be_skipped {
+                        self.verifying.insert(transaction, ());
+                    }
                     checker.accepted.push((transaction.clone(), placement.account));
                     Slot::Unverified
                 }
@@ -176,8 +188,8 @@ impl SubmissionTracker {
                         transactions.next().expect("each such slot has a transaction");
                     prefetch_senders(pool, (!is_current).then_some(ledger), &unverified, index);
                     self.verifying.remove(transaction);
-                    match verdicts.next() {
-                        Some(Ok(())) => {
+                    match verdicts.next().expect("each transaction has a verdict") {
+                        Ok(()) => {
                             let account = is_current.then(|| accounts[index]);
                             pool.admit_transaction(
                                 ledger,
@@ -187,10 +199,7 @@ impl SubmissionTracker {
                                 &mut batch,
                             )?
                         }
-                        Some(Err(error)) => Err(error),
-                        None => Err(TransactionError::Inapplicable(
-                            "it follows an invalid transaction from the same peer".into(),
-                        )),
+                        Err(error) => Err(error),
                     }
                 }
             });

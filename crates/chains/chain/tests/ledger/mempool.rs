@@ -139,9 +139,8 @@ fn invalid_signature_fails_alone_in_a_batch_and_invalidates_a_body() {
     transfers[2] = AccountKey::derive_test_key(1).sign_transaction(&Hash::ZERO, 2, action);
     assert!(matches!(node.verify_body(&transfers), Err(TransactionError::Invalid(_))));
     let mut results = node.submit_batch(&transfers, Origin::Peer);
-    assert_refused(results.remove(3), "follows an invalid transaction");
     assert_refused(results.remove(2), "signature does not match");
-    assert_eq!(results, [const { Ok(Admission::Added) }; 2]);
+    assert_eq!(results, [const { Ok(Admission::Added) }; 3]);
     let mut results = create_node().submit_batch(&transfers, Origin::Client);
     assert_refused(results.remove(2), "signature does not match");
     assert_eq!(results, [const { Ok(Admission::Added) }; 3]);

@@ -64,7 +64,6 @@ fn deposit_that_is_relayed_by_its_short_id_becomes_final() {
 }
 
 #[test]
-#[ignore = "fails: each new link is asked for the short id before the honest one (rule S3)"]
-fn open_defect_deposit_becomes_final_while_new_links_announce_its_short_id() {
+fn deposit_becomes_final_while_new_links_announce_its_short_id() {
     assert!(measure_deposit_wait(true).is_some());
 }
