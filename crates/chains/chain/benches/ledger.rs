@@ -164,7 +164,8 @@ impl Bench {
     fn mine_block(&mut self, expected_count: usize) {
         let template = self.measure("dag", |bench| bench.dag.create_template().unwrap());
         let body = self.measure("select", |Self { dag, ledger, mempool, .. }| {
-            mempool.select_transactions(dag, ledger, &template, 0).unwrap()
+            let miner = pawl_chain::mempool::MinerIdentity { miner_tag: 0, seed: 0 };
+            mempool.select_transactions(dag, ledger, &template, miner).unwrap()
         });
         assert_eq!(body.len(), expected_count);
         for _ in 0..self.copy_count {

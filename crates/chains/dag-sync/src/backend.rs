@@ -150,7 +150,7 @@ impl DagBackend {
             time: now,
             delay: now - times.into_iter().flatten().min().unwrap_or(now),
             insertion_count: mempool.count_insertions(),
-            block_count: dag.get_next_arrival_index(),
+            block_rates: dag.estimate_block_rates(),
             execution_count: mempool.count_executions(),
             ready_count: mempool.count_ready_transactions(),
         });

@@ -3,7 +3,7 @@
 
 use std::{mem, time::Duration};
 
-use pawl_chain::mempool::SelectionLimits;
+use pawl_chain::{dag::BlockRates, mempool::SelectionLimits};
 
 /// The queue delay at which the capacity equals the measured rate.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
@@ -17,12 +17,14 @@ const MAX_DELAY_SAMPLE: Duration = Duration::from_secs(2);
 /// The time constants of the moving averages.
 const DELAY_AVERAGING_TIME: Duration = Duration::from_millis(500);
 const RATE_AVERAGING_TIME: Duration = Duration::from_secs(2);
-const BLOCK_AVERAGING_TIME: Duration = Duration::from_secs(10);
 /// Below this rate and this many ready transactions, transactions are not the cause of a delay.
 const MIN_RATE: f64 = 256.0;
 const MIN_READY_COUNT: usize = 512;
 /// The time of work that the backlog may hold.
 const BACKLOG_TIME: Duration = Duration::from_secs(2);
+/// A transaction also stays in the backlog while its block spreads, and then a block that references
+/// that one. Each of the two counts for at most this long.
+const MAX_SPREAD_TIME: Duration = Duration::from_secs(4);
 /// The time of work that the outstanding requests for transactions may hold. It exceeds a round trip.
 const REQUEST_TIME: Duration = Duration::from_millis(400);
 /// No limit is lower than this many transactions.
@@ -35,13 +37,13 @@ pub(crate) struct LoadSample {
     pub time: Duration,
     /// How long the oldest queued work has waited.
     pub delay: Duration,
-    /// The transactions that have entered the mempool, and the blocks that have been stored, so far.
+    /// The transactions that have entered the mempool so far.
     pub insertion_count: u64,
-    pub block_count: u64,
     /// The transactions that have taken effect so far.
     pub execution_count: u64,
     /// The pending transactions that a block can take.
     pub ready_count: usize,
+    pub block_rates: BlockRates,
 }
 
 pub(crate) struct LoadMonitor {
@@ -49,19 +51,12 @@ pub(crate) struct LoadMonitor {
     delay_s: f64,
     transaction_rate: f64,
     execution_rate: f64,
-    block_rate: f64,
 }
 
 impl LoadMonitor {
-    pub fn new(time: Duration, block_count: u64) -> Self {
-        let last_sample = LoadSample { time, block_count, ..LoadSample::default() };
-        Self {
-            last_sample,
-            delay_s: 0.0,
-            transaction_rate: 0.0,
-            execution_rate: 0.0,
-            block_rate: 0.0,
-        }
+    pub fn new(time: Duration) -> Self {
+        let last_sample = LoadSample { time, ..LoadSample::default() };
+        Self { last_sample, delay_s: 0.0, transaction_rate: 0.0, execution_rate: 0.0 }
     }
 
     pub fn record_sample(&mut self, sample: LoadSample) {
@@ -81,8 +76,6 @@ impl LoadMonitor {
         update_average(&mut self.transaction_rate, insertion_count, RATE_AVERAGING_TIME);
         let execution_count = (sample.execution_count - previous.execution_count) as f64;
         update_average(&mut self.execution_rate, execution_count, RATE_AVERAGING_TIME);
-        let block_count = (sample.block_count - previous.block_count) as f64;
-        update_average(&mut self.block_rate, block_count, BLOCK_AVERAGING_TIME);
     }
 
     pub fn is_saturated(&self) -> bool {
@@ -114,7 +107,10 @@ impl LoadMonitor {
 
     /// Returns the backlog from which clients are refused.
     pub fn compute_backlog_limit(&self) -> usize {
-        self.compute_limit(BACKLOG_TIME.as_secs_f64())
+        let BlockRates { blocks_per_second, concurrent_block_count } = self.last_sample.block_rates;
+        let spread_time_s =
+            (concurrent_block_count / blocks_per_second).min(MAX_SPREAD_TIME.as_secs_f64());
+        self.compute_limit(BACKLOG_TIME.as_secs_f64() + 2.0 * spread_time_s)
     }
 
     /// A block takes the work of one `block_interval`, or of the measured one if that is shorter. It
@@ -123,7 +119,11 @@ impl LoadMonitor {
         let delay_s = self.estimate_capacity().map_or(0.0, |_| self.delay_s);
         let excess_delay = Duration::from_secs_f64(delay_s).saturating_sub(NORMAL_DELAY);
         SelectionLimits {
-            max_count: self.compute_limit(block_interval.as_secs_f64().min(1.0 / self.block_rate)),
+            max_count: self.compute_limit(
+                block_interval
+                    .as_secs_f64()
+                    .min(self.last_sample.block_rates.blocks_per_second.recip()),
+            ),
             min_age: PROPAGATION_QUEUE_COUNT * excess_delay,
         }
     }
@@ -137,13 +137,13 @@ mod tests {
 
     /// Returns a monitor after a minute of `transaction_rate`, 20 blocks/s and `delay`.
     fn create_monitor(transaction_rate: u64, delay: Duration) -> LoadMonitor {
-        let mut monitor = LoadMonitor::new(Duration::ZERO, 0);
+        let mut monitor = LoadMonitor::new(Duration::ZERO);
         for step in 1..=600 {
             monitor.record_sample(LoadSample {
                 time: Duration::from_millis(100 * step),
                 delay,
                 insertion_count: step * transaction_rate / 10,
-                block_count: 2 * step,
+                block_rates: BlockRates { blocks_per_second: 20.0, concurrent_block_count: 0.0 },
                 execution_count: 0,
                 ready_count: 0,
             });
@@ -168,7 +168,7 @@ mod tests {
 
     #[test]
     fn backlog_drains_at_full_speed_although_nothing_enters() {
-        let mut monitor = LoadMonitor::new(Duration::ZERO, 0);
+        let mut monitor = LoadMonitor::new(Duration::ZERO);
         for step in 1..=600 {
             monitor.record_sample(LoadSample {
                 time: Duration::from_millis(100 * step),

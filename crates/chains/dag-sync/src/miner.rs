@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_certificate::{FORMAT_VERSION, Header};
-use pawl_chain::{Block, compute_transactions_root, solve_work};
+use pawl_chain::{Block, compute_transactions_root, mempool::MinerIdentity, solve_work};
 use pawl_store::StoreResult;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -12,6 +12,8 @@ use crate::Mirror;
 
 pub(crate) struct Miner {
     rng: ChaCha8Rng,
+    /// The same in all blocks of this process, so that other miners see its share (rule L16).
+    tag: u32,
     difficulty: u64,
     blocks_per_second: f64,
     pub unix_time_origin: Duration,
@@ -22,7 +24,8 @@ impl Miner {
     /// Returns a miner whose hash rate is zero.
     pub fn new(difficulty: u64, unix_time_origin: Duration, rng: &mut ChaCha8Rng) -> Self {
         let rng = ChaCha8Rng::from_rng(rng);
-        Self { rng, difficulty, blocks_per_second: 0.0, unix_time_origin, next_block_at: None }
+        let tag = rng.clone().random();
+        Self { rng, tag, difficulty, blocks_per_second: 0.0, unix_time_origin, next_block_at: None }
     }
 
     pub fn set_hash_rate(&mut self, now: Duration, hash_rate: f64) {
@@ -51,17 +54,18 @@ impl Miner {
         self.draw_next_block(now);
         let Mirror { dag, ledger, mempool, .. } = mirror;
         let template = dag.create_template()?;
-        let transactions =
-            mempool.select_transactions(dag, ledger, &template, self.rng.random())?;
+        let identity = MinerIdentity { miner_tag: self.tag, seed: self.rng.random() };
+        let transactions = mempool.select_transactions(dag, ledger, &template, identity)?;
         let mut header = Header {
             version: FORMAT_VERSION,
             parent_hash: template.parent.hash,
             height: template.parent.height + 1,
             references: template.references,
             transactions_root: compute_transactions_root(&transactions),
-            miner_tag: self.rng.random(),
+            miner_tag: self.tag,
             timestamp_ms: (self.unix_time_origin + now).as_millis() as u64,
-            nonce: 0,
+            // Miners whose tags collide still find different blocks.
+            nonce: self.rng.random::<u32>().into(),
         };
         solve_work(&mut header, self.difficulty);
         Ok(Some(Block { header, transactions }))

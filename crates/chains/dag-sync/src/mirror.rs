@@ -68,7 +68,7 @@ impl Mirror {
         dag.scale_body_cache(factor);
         Ok(Self {
             parameters,
-            load: LoadMonitor::new(now, dag.get_next_arrival_index()),
+            load: LoadMonitor::new(now),
             dag,
             ledger: Ledger::open(store.clone(), genesis, &seated, factor * LATEST_STATE_BYTES)?,
             mempool: Mempool::open(store.clone(), factor * MEMPOOL_BYTES)?,
@@ -85,7 +85,7 @@ impl Mirror {
         let factor = compute_memory_factor(&self.parameters);
         self.dag = Dag::open(self.store.clone(), self.chain_id, &self.parameters, now)?;
         self.dag.scale_body_cache(factor);
-        self.load = LoadMonitor::new(now, self.dag.get_next_arrival_index());
+        self.load = LoadMonitor::new(now);
         self.ledger.reload_tables(self.store.clone(), factor * LATEST_STATE_BYTES)?;
         self.mempool.reload_tables(self.store.clone(), factor * MEMPOOL_BYTES)
     }

@@ -1,6 +1,7 @@
 //! The block DAG: tables, liveness, epochs, fork choice and pivot times.
 
 mod ancestry;
+mod arrivals;
 mod bodies;
 mod cache;
 mod checkpoint_limit;
@@ -30,8 +31,10 @@ use pawl_certificate::{BlockId, FORMAT_VERSION, Hash, Header, MAX_REFERENCES};
 use pawl_finality::inclusion::ChildBlock;
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 
+pub use self::arrivals::BlockRates;
 use self::{
     ancestry::PastQuery,
+    arrivals::{Arrival, Arrivals},
     bodies::BodyStore,
     cache::CachedTable,
     checkpoint_limit::DistinctCounter,
@@ -137,6 +140,7 @@ pub struct Dag {
     pivot_chain: CachedTable<u64, Index>,
     side_weights: SideWeights,
     bodies: BodyStore,
+    arrivals: Arrivals,
     /// Changes to the tables that have no cache.
     pending: Batch,
     /// The host time that corresponds to `state.clock`.
@@ -234,7 +238,10 @@ impl Dag {
             self.live_arrival_count += 1;
             self.live_arrivals.truncate(MAX_LIVE_ARRIVALS - 1);
             self.live_arrivals.push_front(index);
-            Insertion { status: BlockStatus::Live, reorg_depth: self.add_live_block(index)? }
+            let reorg_depth = self.add_live_block(index)?;
+            let (miner_tag, tip_height) = (header.miner_tag, self.state.tip.height);
+            self.arrivals.record_arrival(Arrival { time: self.now, miner_tag, tip_height });
+            Insertion { status: BlockStatus::Live, reorg_depth }
         } else {
             self.set_unmerged(index, true);
             self.discard.is_clean = false;
@@ -361,6 +368,19 @@ impl Dag {
     /// Returns the transactions of the recent blocks.
     pub(crate) fn get_recent_transactions(&self) -> &TransactionMap<impl Sized + use<>> {
         self.bodies.get_recent_transactions()
+    }
+
+    /// Returns the rates of the newest live blocks, or after a start those of the parameters.
+    pub fn estimate_block_rates(&self) -> BlockRates {
+        self.arrivals.estimate_rates(self.now).unwrap_or_else(|| BlockRates {
+            blocks_per_second: self.parameters.get_block_interval().as_secs_f64().recip(),
+            concurrent_block_count: 0.0,
+        })
+    }
+
+    /// Returns the part of 0 to 1 that belongs to `miner_tag`, by its share of the newest live blocks.
+    pub(crate) fn compute_miner_share(&self, miner_tag: u32) -> std::ops::Range<f64> {
+        self.arrivals.compute_share(miner_tag)
     }
 
     /// Returns the newest reading of the host's clock.

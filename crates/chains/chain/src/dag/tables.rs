@@ -67,6 +67,7 @@ impl Dag {
                 state.tip.height,
             )?,
             bodies: BodyStore::new(store.clone()),
+            arrivals: Default::default(),
             pending: Batch::default(),
             retention: Retention::load(&*store)?,
             store,

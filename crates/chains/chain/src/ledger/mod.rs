@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use branch::{BranchState, PivotState};
 pub use final_reader::FinalReader;
-pub(crate) use latest::{ExecutionCounts, LatestChanges};
+pub(crate) use latest::LatestChanges;
 pub use loaded_accounts::{LoadedShard, ShardLoader};
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};
 use pawl_finality::election::Handoff;
@@ -278,14 +278,13 @@ impl Ledger {
         skipped: &[Transaction],
     ) -> StoreResult<()> {
         let block_hash = effects.block_hash;
-        self.changes.counts.effective_count += effects.transaction_hashes.len() as u64;
+        self.changes.effective_count += effects.transaction_hashes.len() as u64;
         self.latest_state.push_block(effects);
         for transaction in self.latest_state.iter_with_mining_blocks(skipped) {
             if !self.has_taken_effect(&transaction.get_hash())? {
                 self.changes.blocks_with_skips.push(block_hash);
                 break;
             }
-            self.changes.counts.duplicate_count += 1;
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreResult};
-pub use sharding::SelectionLimits;
+pub use sharding::{MinerIdentity, SelectionLimits};
 pub use submission::{AdmissionResult, NEW_TRANSFER_COST, Submission, VerifiedSubmission};
 pub use transfer_search::TransferSearch;
 
@@ -85,8 +85,9 @@ pub struct Mempool {
     recovered_count: u64,
     /// The insertions before [`Self::reload_tables`].
     earlier_insertion_count: u64,
-    /// The transactions that have taken effect in the latest state, less those that were undone.
+    /// The most transactions that have been in effect in the latest state, and how many fewer are now.
     effective_count: u64,
+    undone_count: u64,
     /// The remaining work of an incomplete update.
     recovery_queue: Option<RecoveryQueue>,
 }
@@ -103,6 +104,7 @@ impl Mempool {
             recovered_count: 0,
             earlier_insertion_count: 0,
             effective_count: 0,
+            undone_count: 0,
             recovery_queue: None,
         })
     }
@@ -183,12 +185,9 @@ impl Mempool {
         changes: &LatestChanges,
         removed: Vec<Transaction>,
     ) -> StoreResult<()> {
-        self.sharding.record_execution(
-            dag.get_time(),
-            dag.get_next_arrival_index(),
-            changes.counts,
-        );
-        self.effective_count += changes.counts.effective_count.saturating_sub(changes.undone_count);
+        let undone_count = self.undone_count + changes.undone_count;
+        self.effective_count += changes.effective_count.saturating_sub(undone_count);
+        self.undone_count = undone_count.saturating_sub(changes.effective_count);
         let queue = self.recovery_queue.get_or_insert_default();
         queue.has_new_checkpoint |= changes.has_new_checkpoint;
         queue.is_expiry_due |= self.pool.set_tip_height(dag.get_tip().height);
@@ -289,20 +288,20 @@ impl Mempool {
 
     /// Restricts new blocks while this node is saturated. Rule S11.
     pub fn set_selection_limits(&mut self, now: Duration, limits: SelectionLimits) {
+        self.sharding.advance_time(now, self.pool.get_pending().get_next_sequence());
         self.sharding.set_limits(now, limits);
     }
 
-    /// Returns the transactions for a block on `template`, within the limits of a body. `seed` is
-    /// random for each block. Rule L16.
+    /// Returns the transactions for a block on `template`, within the limits of a body. Rule L16.
     pub fn select_transactions(
         &mut self,
         dag: &Dag,
         ledger: &mut Ledger,
         template: &BlockTemplate,
-        seed: u64,
+        miner: MinerIdentity,
     ) -> StoreResult<Vec<Transaction>> {
         self.update(dag, ledger)?;
-        let filter = self.sharding.create_filter(dag.get_time(), seed);
+        let filter = self.sharding.create_filter(dag, miner, self.count_ready_transactions());
         selection::select_transactions(self.pool.get_pending(), dag, ledger, template, &filter)
     }
 

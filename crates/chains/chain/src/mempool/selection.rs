@@ -175,12 +175,13 @@ pub(super) fn select_transactions<'a>(
     let body_capacity = body.free_bytes / MIN_TRANSACTION_BYTES;
     let is_limited = filter.max_count < pending.count_ready_transactions().min(body_capacity);
     let create_head = |sender: &'a HashedAddress, queue: &'a SenderQueue, nonce| {
-        let entry = queue.get_entry(nonce).filter(|it| filter.has_min_age(it.sequence))?;
+        let entry =
+            queue.get_entry(nonce).filter(|it| filter.accepts_transaction(sender, it.sequence))?;
         let order = if is_limited {
             // A sender without a backlog goes first. Concurrent blocks draw different senders.
-            (u64::from(nonce != queue.first_nonce), filter.hash_sender(sender))
+            (u64::from(nonce != queue.first_nonce), filter.draw_order(sender))
         } else {
-            let position = filter.find_shard_position(sender, entry.sequence)?;
+            let position = if filter.is_sharded() { filter.draw_order(sender) } else { 0 };
             (compute_rank(queue.account, nonce), position)
         };
         Some(Head { order: (order.0, order.1, entry.sequence), sender, queue, entry })

@@ -247,8 +247,32 @@ impl Node {
     }
 
     pub fn select_transactions(&mut self, template: &BlockTemplate) -> Vec<Transaction> {
-        let seed = self.rng.random();
-        self.mempool.select_transactions(&self.dag, &mut self.ledger, template, seed).unwrap()
+        let miner =
+            mempool::MinerIdentity { miner_tag: self.rng.random(), seed: self.rng.random() };
+        self.mempool.select_transactions(&self.dag, &mut self.ledger, template, miner).unwrap()
+    }
+
+    /// Stores and returns the block that an honest miner with `miner_tag` would find.
+    pub fn mine_block(&mut self, miner_tag: u32) -> Block {
+        let template = self.dag.create_template().unwrap();
+        let miner = mempool::MinerIdentity { miner_tag, seed: self.rng.random() };
+        let transactions = self
+            .mempool
+            .select_transactions(&self.dag, &mut self.ledger, &template, miner)
+            .unwrap();
+        let header = Header {
+            version: FORMAT_VERSION,
+            parent_hash: template.parent.hash,
+            height: template.parent.height + 1,
+            references: template.references,
+            transactions_root: compute_transactions_root(&transactions),
+            miner_tag,
+            timestamp_ms: 0,
+            nonce: 0,
+        };
+        let block = Block { header, transactions };
+        self.dag.insert_block(&block).unwrap().unwrap();
+        block
     }
 
     pub fn update(&mut self) {
@@ -270,7 +294,8 @@ impl Node {
             height: self.dag.get_summary(&parent).unwrap().unwrap().header.height + 1,
             references: references.to_vec(),
             transactions_root: compute_transactions_root(body),
-            miner_tag: self.block_count,
+            // Each block has another miner.
+            miner_tag: self.block_count.reverse_bits(),
             timestamp_ms: 0,
             nonce: 0,
         };

@@ -1,7 +1,7 @@
 //! Miners whose blocks take time to spread select few of the same transfers (rule L16).
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     time::Duration,
 };
 
@@ -84,4 +84,49 @@ fn concurrent_miners_repeat_few_transfers_and_defer_none_for_long() {
     let Outcome { copy_count, max_deferral } = run_miners(20.0, Duration::from_millis(500), 20);
     assert!(copy_count < 2.5, "a transfer is in {copy_count} blocks");
     assert!(max_deferral <= Duration::from_millis(4100), "{max_deferral:?}");
+}
+
+/// Returns the mean number of blocks that have a transfer, when ten miners find 10 blocks a second that
+/// spread in 0.8 s. Each miner has every transfer at once, and its own blocks.
+fn count_copies(has_constant_tags: bool) -> f64 {
+    let mut nodes = [(); 10].map(|()| Node::new(Limits::default()));
+    let (mut rng, mut blocks_in_flight) = (ChaCha8Rng::seed_from_u64(1), VecDeque::new());
+    let example = nodes[0].sign_transfer(0, 0, 1, 0).get_body().clone();
+    let (mut hashes, mut copy_count) = (HashSet::new(), 0);
+    for step in 0..800_u32 {
+        let now = 5 * STEP * step;
+        let transfers = Vec::from_iter((0..20_u32).map(|index| {
+            let sender = Address(hash_value("sender", &(step, index)).0);
+            Transaction::new(TransactionBody { sender, ..example.clone() }, [0; 64])
+        }));
+        let arrived = blocks_in_flight.pop_front_if(|it: &mut (Duration, Block)| it.0 <= now);
+        for node in &mut nodes {
+            node.dag.advance_clock(now).unwrap();
+            if let Some((_, block)) = &arrived {
+                node.dag.insert_block(block).unwrap().unwrap();
+            }
+            node.update();
+            node.observe_body(&transfers);
+        }
+        if rng.random_bool(0.5) {
+            let index = rng.random_range(0..nodes.len());
+            let miner_tag = if has_constant_tags { index as u32 } else { rng.random() };
+            let block = nodes[index].mine_block(miner_tag);
+            // The second half is measured.
+            for transaction in &block.transactions {
+                hashes.insert(transaction.get_hash());
+                copy_count += usize::from(step >= 400);
+            }
+            blocks_in_flight.push_back((now + Duration::from_millis(800), block));
+        }
+    }
+    assert!(hashes.len() >= 20 * 700, "only {} transfers were mined", hashes.len());
+    copy_count as f64 / f64::from(20 * 400)
+}
+
+#[test]
+fn miners_with_constant_tags_repeat_less_than_anonymous_ones() {
+    let (constant_count, anonymous_count) = (count_copies(true), count_copies(false));
+    println!("{constant_count:.2} copies with constant tags, and {anonymous_count:.2} without");
+    assert!(constant_count < 0.8 * anonymous_count);
 }

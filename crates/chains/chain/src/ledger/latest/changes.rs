@@ -7,15 +7,6 @@ use crate::key_hash::HashedAddress;
 /// 18 MiB, or 2.6 s at 100,000 transfers a second.
 const MAX_ADDRESSES: usize = 1 << 19;
 
-/// Totals over executed blocks.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ExecutionCounts {
-    /// Transactions that took effect.
-    pub effective_count: u64,
-    /// Transactions that were skipped because they had already taken effect.
-    pub duplicate_count: u64,
-}
-
 #[derive(Default)]
 pub(crate) struct LatestChanges {
     pub has_new_checkpoint: bool,
@@ -27,7 +18,8 @@ pub(crate) struct LatestChanges {
     pub undone_count: u64,
     /// Executed blocks with a transaction that has not taken effect.
     pub blocks_with_skips: Vec<Hash>,
-    pub counts: ExecutionCounts,
+    /// The transactions that took effect in the executed blocks.
+    pub effective_count: u64,
 }
 
 impl LatestChanges {

@@ -15,7 +15,7 @@ mod transfer_list;
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub(crate) use changes::{ExecutionCounts, LatestChanges};
+pub(crate) use changes::LatestChanges;
 use pawl_certificate::{BlockId, Hash, PublicKey};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 pub(super) use transfer_list::TransferList;
