@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// While this many batches are queued, peers' transactions wait in the inbox. Each takes up to 20 ms
-/// to verify, which bounds the wait of a block body.
+/// to verify, which bounds the wait of a block that names its transactions.
 const MAX_QUEUED_BATCHES: usize = 16;
 
 /// Identifies one call of [`crate::DagBackend::submit_transactions`].
@@ -105,7 +105,7 @@ impl AdmissionQueue {
             Some(submission.verify(&verifier))
         } else {
             let verify_batch = move || SubmissionVerdict(id, submission.verify(&verifier));
-            context.start_verification(Verification::new(Priority::Chain, cost, verify_batch));
+            context.start_verification(Verification::new(Priority::Admission, cost, verify_batch));
             None
         };
         self.batches.push_back(QueuedBatch {

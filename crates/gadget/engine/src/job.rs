@@ -33,8 +33,10 @@ pub enum Completion {
 pub enum Priority {
     /// Votes and certificates.
     Vote,
-    /// Transactions, block bodies, evidence and address records.
+    /// Block bodies, evidence and address records.
     Chain,
+    /// Transactions from clients and from gossip. A block does not queue behind them.
+    Admission,
     /// The state root.
     Background,
 }

@@ -30,6 +30,7 @@ enum JobClass {
     Sign,
     VoteVerification,
     ChainVerification,
+    AdmissionVerification,
     Background,
 }
 
@@ -42,7 +43,7 @@ struct JobQueue {
 pub(crate) struct JobPool {
     runner: Arc<JobRunner>,
     /// Indexed by [`JobClass`].
-    queues: [JobQueue; 5],
+    queues: [JobQueue; 6],
     running_jobs: JoinSet<(JobClass, Completion)>,
     inline_completions: VecDeque<Completion>,
     /// When the inline chain verifications so far are within their share of the time.
@@ -57,7 +58,7 @@ impl JobPool {
             |free_thread_count| JobQueue { waiting_jobs: VecDeque::new(), free_thread_count };
         Self {
             runner: Arc::new(runner),
-            queues: [1, 1, thread_count, thread_count, 1].map(create_queue),
+            queues: [1, 1, thread_count, thread_count, thread_count, 1].map(create_queue),
             running_jobs: JoinSet::new(),
             inline_completions: VecDeque::new(),
             inline_debt_end: Instant::now(),
@@ -74,6 +75,7 @@ impl JobPool {
             Job::Verify(verification) => match verification.priority {
                 Priority::Vote => JobClass::VoteVerification,
                 Priority::Chain => JobClass::ChainVerification,
+                Priority::Admission => JobClass::AdmissionVerification,
                 Priority::Background => JobClass::Background,
             },
         };

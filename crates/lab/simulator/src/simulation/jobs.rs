@@ -55,7 +55,8 @@ impl Simulation {
                 let (cpu, cost) = (&mut machine.cpu, verification.cost);
                 let end = match verification.priority {
                     Priority::Vote => cpu.run_foreground(start, cost, hardware.cpu_share),
-                    Priority::Chain => cpu.run_background(start, cost, hardware.cpu_share),
+                    Priority::Chain => cpu.run_chain_job(start, cost, hardware.cpu_share),
+                    Priority::Admission => cpu.run_background(start, cost, hardware.cpu_share),
                     Priority::Background => {
                         cpu.run_background(start, cost, hardware.cpu_share)
                             + (jitter * BACKGROUND_JITTER_FACTOR).min(MAX_BACKGROUND_JITTER)

@@ -11,7 +11,7 @@ fn count_events(network: &Network, index: usize, is_counted: fn(&Event) -> bool)
 }
 
 fn is_chain_verification(job: &Job) -> bool {
-    matches!(job, Job::Verify(verification) if verification.priority == Priority::Chain)
+    matches!(job, Job::Verify(verification) if matches!(verification.priority, Priority::Chain | Priority::Admission))
 }
 
 #[test]
