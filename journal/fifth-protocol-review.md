@@ -57,7 +57,7 @@ These attacks followed the [rewrite of fetch scheduling](fetch-deadlines.md). No
 | P15 | The same without stake: eight relay subscribers per signer advertise the proxy. | 38 checkpoints in 300 s; none for 62 s | 353 | Fixed | `proxied_links.rs` |
 | P16 | 1,000 unstaked dials a second, while 250 older links claim a tip near the miner's | No checkpoint for 119 s of 240 s | At most 16 s with either alone | Fixed for up to 288 source addresses; [beyond that, a delay](shared-limits.md) | `link_churn.rs` |
 | P17 | 126 inbound links each hold a quarter of a frame, with a limit of 1 MiB per frame. | A dialed link is closed when it sends 512 KiB | It stays open beside 120 | Fixed | `crates/core/network/tests/links.rs` |
-| P18 | At 300 transfers a second, one unstaked link at a time announces a deposit's short id to the miner, and is replaced once it is asked. | Halt: the deposit is not final after 60 s | 2.7 s | **Open** | `claimed_ids.rs` |
+| P18 | At 300 transfers a second, one unstaked link at a time announces a deposit's short id to the miner, and is replaced once it is asked. | Halt: the deposit is not final after 60 s | 2.7 s | Fixed | `claimed_ids.rs` |
 | P19 | Blocks have 13,000 transactions. One member sends a node false leases, and 98 flood its quota for announcements. It has a link to an honest member. | Current at a staleness of 8.2 s | 0.04 s without the flood | Fixed | `dropped_certificates.rs` |
 | P20 | Against the first fix of P15, one staked key opens two direct links and an indirect one. | The node panics | None | Fixed | `proxied_links.rs` |
 | B6 | A signer misses 10 s of frames. For 5 s, a member answers its requests with a certified header and a wrong body. The round trip is 600 ms. | Halt: no block becomes final in the second minute | 100 blocks without the answers | Fixed | `certified_bodies.rs` |
