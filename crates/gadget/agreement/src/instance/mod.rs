@@ -309,7 +309,11 @@ impl Instance {
         }
         if view.is_active() {
             pacemaker.send_reports(view, rounds, eligible, outbox);
-            self.proposer.send_selection(view, pacemaker.get_cursor().awaited_round, outbox);
+            self.proposer.send_selection(
+                view,
+                (round, pacemaker.get_cursor().awaited_round),
+                outbox,
+            );
             // This voter's own disk is no reason to replace the proposer.
             let is_vote = |request: &_| {
                 matches!(request, InstanceRequest::Persist(_) | InstanceRequest::Vote(_))

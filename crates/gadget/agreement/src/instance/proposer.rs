@@ -1,6 +1,6 @@
 //! The proposer's choice of a new checkpoint. Rule A4.
 
-use std::{task::Poll, time::Duration};
+use std::{collections::BTreeSet, task::Poll, time::Duration};
 
 use pawl_certificate::{BlockId, Checkpoint, Hash, Signature};
 use pawl_finality::{BlockState, WorkChain};
@@ -26,6 +26,9 @@ const MAX_UPDATING_ROUND_CHANGES: u32 = 2;
 /// Upper bound on the `stake_updates` of a checkpoint.
 pub(super) const MAX_STAKE_UPDATES: usize = 16;
 
+/// A selection goes to the proposers of at most this many skipped rounds.
+const MAX_SELECTION_ROUNDS: usize = 8;
+
 #[derive(Debug, Default)]
 pub(super) struct Proposer {
     /// The block that rule I6 has selected.
@@ -37,14 +40,23 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    /// Sends the selected block to the proposer of `awaited_round`, once. Rule A12.
-    pub fn send_selection(&mut self, view: &View, awaited_round: u32, outbox: &mut Outbox) {
+    /// Sends the selected block to the proposers from `round` to `awaited_round`, once. A skipped one
+    /// gets it too: without the block it has no work, and would not join the timeouts. Rule A12.
+    pub fn send_selection(
+        &mut self,
+        view: &View,
+        (round, awaited_round): (u32, u32),
+        outbox: &mut Outbox,
+    ) {
         if let Some(block_hash) = self.selected_block
             && self.sent_selection.replace((awaited_round, block_hash))
                 != Some((awaited_round, block_hash))
         {
             let message = VoterMessage::Selection { height: view.height, block_hash };
-            outbox.send_to_others(view, &[view.get_proposer(awaited_round)], message);
+            let rounds = (round.min(awaited_round)..=awaited_round).take(MAX_SELECTION_ROUNDS);
+            let proposers =
+                BTreeSet::from_iter(rounds.chain([awaited_round]).map(|it| view.get_proposer(it)));
+            outbox.send_to_others(view, &Vec::from_iter(proposers), message);
         }
     }
 
