@@ -81,7 +81,8 @@ fn chain_with_150_second_blocks_defends_against_a_censor() {
     simulation.run_for(seconds(8 * 3600));
     let report = finish_run(simulation).report;
     let earlier_wait = report.compute_excess_wait(..start_us).max;
-    assert!(earlier_wait < 7200.0, "a deposit waited {earlier_wait} s before defense");
+    // Ten honest blocks.
+    assert!(earlier_wait < 5000.0, "a deposit waited {earlier_wait} s before defense");
     let wait = report.compute_excess_wait(start_us..start_us + 7 * 3_600_000_000).p99;
     // Honest miners find a block every 500 s, which gives a p99 of 2,300 s.
     assert!(wait < 3600.0, "the p99 wait is {wait} s");
