@@ -31,6 +31,11 @@ const REQUEST_TIME: Duration = Duration::from_millis(400);
 const MIN_LIMIT: usize = 16;
 /// About this many queues lie between an entry node and the last node.
 const PROPAGATION_QUEUE_COUNT: u32 = 12;
+/// From `MIN_AGED_RATE` transactions per second, a block takes none that is younger than
+/// `GOSSIP_TIME`. Otherwise each hop requests and verifies a part of each body, and the block's
+/// children wait for that (`journal/engine-cost.md`).
+const MIN_AGED_RATE: f64 = 4000.0;
+const GOSSIP_TIME: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LoadSample {
@@ -118,13 +123,14 @@ impl LoadMonitor {
     pub fn compute_selection_limits(&self, block_interval: Duration) -> SelectionLimits {
         let delay_s = self.estimate_capacity().map_or(0.0, |_| self.delay_s);
         let excess_delay = Duration::from_secs_f64(delay_s).saturating_sub(NORMAL_DELAY);
+        let gossip_time = GOSSIP_TIME * u32::from(self.transaction_rate >= MIN_AGED_RATE);
         SelectionLimits {
             max_count: self.compute_limit(
                 block_interval
                     .as_secs_f64()
                     .min(self.last_sample.block_rates.blocks_per_second.recip()),
             ),
-            min_age: PROPAGATION_QUEUE_COUNT * excess_delay,
+            min_age: gossip_time.max(PROPAGATION_QUEUE_COUNT * excess_delay),
         }
     }
 }
@@ -160,6 +166,12 @@ mod tests {
     }
 
     #[test]
+    fn blocks_wait_for_gossip_at_a_high_rate_also_without_a_delay() {
+        let limits = create_monitor(4100, Duration::ZERO).compute_selection_limits(BLOCK_INTERVAL);
+        assert_eq!(limits, SelectionLimits { min_age: GOSSIP_TIME, ..SelectionLimits::NONE });
+    }
+
+    #[test]
     fn long_steps_of_a_high_rate_are_no_saturation() {
         let delay = Duration::from_millis(250);
         assert!(create_monitor(4000, delay).is_saturated());
@@ -183,7 +195,7 @@ mod tests {
 
     #[test]
     fn nothing_is_limited_without_a_delay_or_at_a_low_rate() {
-        for monitor in [create_monitor(4000, Duration::ZERO), create_monitor(200, MAX_DELAY_SAMPLE)]
+        for monitor in [create_monitor(3900, Duration::ZERO), create_monitor(200, MAX_DELAY_SAMPLE)]
         {
             assert_eq!(monitor.compute_backlog_limit(), usize::MAX);
             assert_eq!(monitor.compute_selection_limits(BLOCK_INTERVAL), SelectionLimits::NONE);
