@@ -7,6 +7,7 @@ use pawl_chain::{
     Genesis, Parameters, Transaction,
     dag::{BlockStatus, is_window_complete, restore_window},
     ledger::{StateView, restore_ledger},
+    verifier::VerifiedBody,
 };
 use pawl_finality::{election::Handoff, pivot_time::PivotChain};
 use pawl_gadget::{
@@ -32,6 +33,8 @@ const SLICE_COST: Duration = Duration::from_millis(1);
 const PASS_COST: Duration = Duration::from_micros(200);
 /// A node that is further behind cannot tell which transactions apply, and mines none.
 const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
+/// The execution of this many transactions takes about two slices.
+const LARGE_BODY_LENGTH: usize = 1024;
 
 pub struct DagBackend {
     pub mirror: Mirror,
@@ -301,8 +304,13 @@ impl DagBackend {
         if self.mirror.store_block(context, &block, event)? == Ok(BlockStatus::Live) {
             self.block_sync.announce_mined_block(context, &hash, &block);
         }
-        // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
-        self.update_latest(context)
+        if transaction_count < LARGE_BODY_LENGTH {
+            // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
+            return self.update_latest(context);
+        }
+        // An execution would delay the announcement, and a concurrent block often undoes it.
+        let Mirror { ledger, mempool, .. } = &mut self.mirror;
+        mempool.observe_body(ledger, &VerifiedBody::from_trusted(block.transactions))
     }
 }
 
