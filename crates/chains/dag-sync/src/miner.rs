@@ -10,6 +10,10 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::Mirror;
 
+/// Hashing goes on while the engine is busy, for up to this long after a block is found. A longer
+/// delay means that mining was suspended.
+const MAX_HANDLING_DELAY: Duration = Duration::from_millis(500);
+
 pub(crate) struct Miner {
     rng: ChaCha8Rng,
     /// The same in all blocks of this process, so that other miners see its share (rule L16).
@@ -46,12 +50,18 @@ impl Miner {
         self.next_block_at
     }
 
+    /// Returns whether a block is due, and if so draws the next.
+    fn poll_block(&mut self, now: Duration) -> bool {
+        let Some(found_at) = self.next_block_at.filter(|time| *time <= now) else { return false };
+        self.draw_next_block(if now - found_at <= MAX_HANDLING_DELAY { found_at } else { now });
+        true
+    }
+
     /// Returns a block on the pivot tip if one is due.
     pub fn mine_block(&mut self, now: Duration, mirror: &mut Mirror) -> StoreResult<Option<Block>> {
-        if self.next_block_at.is_none_or(|deadline| now < deadline) {
+        if !self.poll_block(now) {
             return Ok(None);
         }
-        self.draw_next_block(now);
         let Mirror { dag, ledger, mempool, .. } = mirror;
         let template = dag.create_template()?;
         let identity = MinerIdentity { miner_tag: self.tag, seed: self.rng.random() };
@@ -69,5 +79,25 @@ impl Miner {
         };
         solve_work(&mut header, self.difficulty);
         Ok(Some(Block { header, transactions }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the blocks of 1,000 s at one per second, if the engine polls every `interval_ms`.
+    fn count_blocks(interval_ms: usize) -> usize {
+        let mut miner = Miner::new(1, Duration::ZERO, &mut ChaCha8Rng::seed_from_u64(0));
+        miner.set_hash_rate(Duration::ZERO, 1.0);
+        let times = (0..=1_000_000).step_by(interval_ms).map(Duration::from_millis);
+        times.map(|now| (0..).take_while(|_| miner.poll_block(now)).count()).sum()
+    }
+
+    #[test]
+    fn busy_engine_loses_no_block_and_a_suspension_causes_no_burst() {
+        assert!((900..1100).contains(&count_blocks(1)));
+        assert_eq!(count_blocks(400), count_blocks(1));
+        assert_eq!(count_blocks(100_000), 10);
     }
 }
