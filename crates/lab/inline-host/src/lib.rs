@@ -113,6 +113,16 @@ impl InlineEngine {
         self.run_due_work(now)
     }
 
+    pub fn get_oldest_deferred_job(&self) -> Option<&Job> {
+        self.deferred_jobs.first()
+    }
+
+    /// Completes only the oldest queued job, which must exist.
+    pub fn run_oldest_deferred_job(&mut self, now: Duration) -> Result<(), EngineError> {
+        let completion = self.runner.run_job(self.deferred_jobs.remove(0));
+        self.handle_input(now, Input::Completed(completion))
+    }
+
     /// Completes the queued jobs, and defers no more.
     pub fn resume_jobs(&mut self, now: Duration) -> Result<(), EngineError> {
         self.is_deferred = |_| false;

@@ -25,6 +25,11 @@ enum Concealment {
     DeadBlockReplay,
     /// It delays the frames between the nodes to the next multiple of this many seconds.
     Bursts(u64),
+    /// It answers each honest block with this many in place of two, once the signer has stored it.
+    Dilution(u64),
+    /// The miner's link has a delay of 10 s. The censor gives the miner its blocks only after this many
+    /// honest ones. Those form a chain, of which only the first holds the deposit.
+    Withholding(u64),
 }
 
 /// Returns a chain of `block_count` blocks with `body` that forks at the genesis.
@@ -94,7 +99,12 @@ fn measure_deposit_wait(
     // The censor mines its dead blocks in this time.
     network.run_for(330.0);
     let mut peers = RawPeers::new(&mut network);
-    let node_count = if matches!(concealment, Concealment::Bursts(_)) { 2 } else { 1 };
+    let (node_count, chain_length, answer_length) = match concealment {
+        Concealment::Bursts(_) => (2, 1, 2),
+        Concealment::Dilution(block_count) => (1, 1, block_count),
+        Concealment::Withholding(block_count) => (2, block_count, 2),
+        _ => (1, 1, 2),
+    };
     let links = Vec::from_iter((0..node_count).map(|it| peers.open_link(&mut network, it, None)));
     let body = vec![sign_batch(&network, 1 << 40).remove(0); DEAD_BODY_LENGTH];
     let dead_blocks = create_dead_chain(&network, dead_block_count, &body);
@@ -105,6 +115,10 @@ fn measure_deposit_wait(
     let (mut parent, start) = (network.engines[0].get_dag().get_tip(), network.now);
     let (depositor, mut submitted_at) = (AccountKey::derive_test_key(0).get_address(), None);
     let (mut mined_count, mut pending_count, mut including_count) = (0, 0, 0);
+    let (mut honest_count, mut side_block_at, mut withheld) = (0, 0, Vec::new());
+    if matches!(concealment, Concealment::Withholding(_)) {
+        network.link_delay = Duration::from_secs(10);
+    }
     network.events.clear();
     while network.now < start + Duration::from_secs(270) {
         links.iter().for_each(|link| link.send_message(&mut network, LinkMessage::Ping));
@@ -128,21 +142,29 @@ fn measure_deposit_wait(
             let Event::BlockMined { hash, .. } = event else { continue };
             let body = network.engines[1].get_dag().get_transactions(&hash).unwrap().unwrap();
             including_count += usize::from(body.contains(&network.create_transfer(0, 1)));
+            honest_count += 1;
+            if matches!(concealment, Concealment::Dilution(_)) {
+                network.run_for(0.06);
+            }
             let fork = parent;
-            for _ in 0..2 {
+            for _ in 0..answer_length {
                 let block = create_block(parent, &[], sign_batch(&network, mined_count));
                 (parent, mined_count) = (get_block_id(&block), mined_count + 1);
-                links
-                    .iter()
-                    .for_each(|it| publish_epoch(&mut network, *it, std::slice::from_ref(&block)));
+                publish_epoch(&mut network, links[0], std::slice::from_ref(&block));
+                withheld.extend(links.get(1).map(|link| (*link, block)));
+            }
+            let is_released = honest_count % chain_length == 0;
+            for (link, block) in withheld.extract_if(.., |_| is_released) {
+                publish_epoch(&mut network, link, &[block]);
             }
             // An honest block with transactions and without the dead blocks would be referenced.
-            let end = mined_count + if mined_count > 16 { batch_count } else { 0 };
+            let end = mined_count + if honest_count > 8 { batch_count } else { 0 };
             for nonce in mem::replace(&mut pending_count, end).max(mined_count)..end {
                 let batch = sign_batch(&network, nonce);
                 (2 - node_count..2).for_each(|index| submit_transfers(&mut network, index, &batch));
             }
-            if mined_count % 8 == 2 {
+            if is_released && honest_count > side_block_at {
+                side_block_at += 4;
                 let side_block = create_block(fork, &[dead_hash], Vec::new());
                 let epoch = [&dead_blocks[..], &[side_block]].concat();
                 for node_index in 0..node_count {
@@ -167,7 +189,11 @@ fn measure_deposit_wait(
             submitted_at = Some(network.now);
         }
     }
-    assert!(including_count > 100, "only {including_count} honest blocks include the deposit");
+    let min_count = 100 / chain_length as usize;
+    assert!(
+        including_count > min_count,
+        "only {including_count} honest blocks include the deposit"
+    );
     None
 }
 
@@ -190,4 +216,27 @@ fn deposit_becomes_final_although_replayed_dead_blocks_follow_each_honest_one() 
 #[test]
 fn deposit_becomes_final_although_unreferenced_honest_blocks_arrive_in_bursts() {
     assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Bursts(8)).is_some());
+}
+
+#[test]
+fn deposit_becomes_final_while_each_block_of_a_lagging_miner_is_displaced() {
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Withholding(1)).is_some());
+}
+
+#[test]
+#[ignore = "a transaction in one of four unreferenced honest blocks does not age (rule I1)"]
+fn open_defect_deposit_becomes_final_although_unreferenced_honest_blocks_form_chains() {
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Withholding(4)).is_some());
+}
+
+/// The censor has 75% of the blocks, and the next test's has 80%.
+#[test]
+fn deposit_becomes_final_although_three_blocks_follow_each_unreferenced_one() {
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Dilution(3)).is_some());
+}
+
+#[test]
+#[ignore = "a transaction in less than a quarter of the live blocks does not age (rule I1)"]
+fn open_defect_deposit_becomes_final_although_four_blocks_follow_each_unreferenced_one() {
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Dilution(4)).is_some());
 }
