@@ -73,3 +73,20 @@ fn stake_that_the_table_omits_does_not_raise_the_suspension_cap() {
     let seat_count = find_max_seats(&table, 20, 1);
     assert!(seat_count < 100, "{seat_count} seats; the table holds {}", table.sum_amounts());
 }
+
+/// On a Bitcoin-family chain a key shrinks when one of its outputs expires (B13), so C19 bounds no size.
+/// Each honest class has one key, and the attacker puts the same number of keys in each of its own classes.
+#[test]
+fn small_keys_in_many_size_classes_get_fewer_than_100_seats() {
+    let compute_amount = |class_index: u64| (4 + class_index % 4) << (class_index / 4);
+    let honest_amounts = Vec::from_iter((80..100).map(compute_amount));
+    let budget = honest_amounts.iter().sum::<u64>() / 4;
+    for first_class_index in [40, 60, 72] {
+        let amounts = (first_class_index..80).map(compute_amount);
+        let key_count = (budget / amounts.clone().sum::<u64>()) as usize;
+        let malicious_amounts = Vec::from_iter(amounts).repeat(key_count);
+        let table = create_table(&[&malicious_amounts[..], &honest_amounts].concat());
+        let seat_count = find_max_seats(&table, malicious_amounts.len(), 2000);
+        assert!(seat_count < 100, "{seat_count} seats from class {first_class_index} on");
+    }
+}

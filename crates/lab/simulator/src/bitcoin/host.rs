@@ -73,6 +73,8 @@ impl BitcoinSimulation {
         config.bootstrap_addresses =
             (0..self.machines.len()).take(BOOTSTRAP_ADDRESS_COUNT).map(compute_address).collect();
         config.outbound_peer_count = self.config.base.nodes[index].outbound_peer_count;
+        config.max_inbound_peer_count =
+            self.config.base.max_inbound_peer_count.unwrap_or(config.max_inbound_peer_count);
         (config.voter, config.unix_time_origin) = (self.config.base.voter.clone(), START_TIME);
         let open_signer = |key| Signer::open(key, Box::new(machine.disk.clone()), chain_id);
         let signer = machine.key.clone().map(open_signer).transpose()?;
