@@ -13,6 +13,8 @@ use crate::{network::*, raw_peers::*};
 
 /// The censor's accounts, whose next four transfers each outrank the deposit (L14).
 const SENDERS: std::ops::Range<u64> = 100..110;
+/// Further accounts, with one transfer each of which a body is full before the deposit.
+const FILLERS: std::ops::Range<u64> = 110..130;
 /// Together they hold seven eighths of `max_epoch_transactions`.
 const DEAD_BLOCK_COUNT: usize = 448;
 const DEAD_BODY_LENGTH: usize = 32;
@@ -30,6 +32,8 @@ enum Concealment {
     /// The miner's link has a delay of 10 s. The censor gives the miner its blocks only after this many
     /// honest ones. Those form a chain, of which only the first holds the deposit.
     Withholding(u64),
+    /// It fills all but one in this many honest blocks, and publishes its own once the signer has stored that one.
+    FullBlocks(u64),
 }
 
 /// Returns a chain of `block_count` blocks with `body` that forks at the genesis.
@@ -60,8 +64,16 @@ fn serve_headers(network: &mut Network, peers: &mut RawPeers, epoch: &[Block]) {
 }
 
 fn sign_batch(network: &Network, nonce: u64) -> Vec<Transaction> {
+    sign_transfers(network, SENDERS, nonce)
+}
+
+fn sign_transfers(
+    network: &Network,
+    senders: std::ops::Range<u64>,
+    nonce: u64,
+) -> Vec<Transaction> {
     let (chain_id, keys) =
-        (network.genesis.compute_chain_id(), SENDERS.map(AccountKey::derive_test_key));
+        (network.genesis.compute_chain_id(), senders.map(AccountKey::derive_test_key));
     Vec::from_iter(keys.map(|key| {
         let (recipient, memo) = (key.get_address(), String::new());
         let action = Action::Transfer { recipient, amount: Amount(1), memo };
@@ -91,7 +103,7 @@ fn measure_deposit_wait(
     parameters.limits.max_epoch_transactions = 1 << 14;
     parameters.limits.max_block_transaction_bytes = 8192;
     (network.genesis.parameters, network.link_delay) = (parameters, Duration::from_millis(50));
-    for address in SENDERS.map(|it| AccountKey::derive_test_key(it).get_address()) {
+    for address in SENDERS.chain(FILLERS).map(|it| AccountKey::derive_test_key(it).get_address()) {
         network.genesis.accounts.push(GenesisAccount { address, balance: Amount(1 << 40) });
     }
     network.add_node(|config| config.hash_rate = 0.0);
@@ -116,6 +128,7 @@ fn measure_deposit_wait(
     let (depositor, mut submitted_at) = (AccountKey::derive_test_key(0).get_address(), None);
     let (mut mined_count, mut pending_count, mut including_count) = (0, 0, 0);
     let (mut honest_count, mut side_block_at, mut withheld) = (0, 0, Vec::new());
+    let (mut fillers, mut filler_nonce) = (Vec::new(), 0);
     if matches!(concealment, Concealment::Withholding(_)) {
         network.link_delay = Duration::from_secs(10);
     }
@@ -143,12 +156,13 @@ fn measure_deposit_wait(
             let body = network.engines[1].get_dag().get_transactions(&hash).unwrap().unwrap();
             including_count += usize::from(body.contains(&network.create_transfer(0, 1)));
             honest_count += 1;
-            if matches!(concealment, Concealment::Dilution(_)) {
+            if matches!(concealment, Concealment::Dilution(_) | Concealment::FullBlocks(_)) {
                 network.run_for(0.06);
             }
             let fork = parent;
             for _ in 0..answer_length {
-                let block = create_block(parent, &[], sign_batch(&network, mined_count));
+                let body = [sign_batch(&network, mined_count), mem::take(&mut fillers)].concat();
+                let block = create_block(parent, &[], body);
                 (parent, mined_count) = (get_block_id(&block), mined_count + 1);
                 publish_epoch(&mut network, links[0], std::slice::from_ref(&block));
                 withheld.extend(links.get(1).map(|link| (*link, block)));
@@ -162,6 +176,14 @@ fn measure_deposit_wait(
             for nonce in mem::replace(&mut pending_count, end).max(mined_count)..end {
                 let batch = sign_batch(&network, nonce);
                 (2 - node_count..2).for_each(|index| submit_transfers(&mut network, index, &batch));
+            }
+            if let Concealment::FullBlocks(period) = concealment
+                && honest_count > 8
+                && honest_count % period != 0
+            {
+                fillers = sign_transfers(&network, FILLERS, filler_nonce);
+                filler_nonce += 1;
+                submit_transfers(&mut network, 1, &fillers);
             }
             if is_released && honest_count > side_block_at {
                 side_block_at += 4;
@@ -189,7 +211,10 @@ fn measure_deposit_wait(
             submitted_at = Some(network.now);
         }
     }
-    let min_count = 100 / chain_length as usize;
+    let min_count = match concealment {
+        Concealment::FullBlocks(period) | Concealment::Withholding(period) => 100 / period as usize,
+        _ => 100,
+    };
     assert!(
         including_count > min_count,
         "only {including_count} honest blocks include the deposit"
@@ -239,4 +264,15 @@ fn deposit_becomes_final_although_three_blocks_follow_each_unreferenced_one() {
 #[ignore = "a transaction in less than a quarter of the live blocks does not age (rule I1)"]
 fn open_defect_deposit_becomes_final_although_four_blocks_follow_each_unreferenced_one() {
     assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Dilution(4)).is_some());
+}
+
+#[test]
+fn deposit_becomes_final_although_a_flood_fills_every_second_unreferenced_block() {
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::FullBlocks(2)).is_some());
+}
+
+#[test]
+#[ignore = "a transaction in one of four unreferenced honest blocks does not age (rule I1)"]
+fn open_defect_deposit_becomes_final_although_a_flood_fills_three_of_four_unreferenced_blocks() {
+    assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::FullBlocks(4)).is_some());
 }
