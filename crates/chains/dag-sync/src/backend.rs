@@ -195,7 +195,7 @@ impl DagBackend {
                 if matches!(response, Response::Headers(_) | Response::ShortIds(_)) {
                     charge_quota(Quota::Announcements, cost);
                 }
-                self.block_sync.accept_response(connection, *id)
+                self.block_sync.accept_response(now, connection, *id)
             }
         };
         if is_accepted {

@@ -14,8 +14,8 @@ use pawl_gadget::{Event, GadgetGenesis, Priority, Verification};
 use pawl_store::{Store, StoreResult};
 
 use crate::{
-    Context, DagConfig, load_monitor::LoadMonitor, request_tracker::RequestTracker,
-    transaction_rate::TransactionRate,
+    Context, DagConfig, block_sync::PrefetchedBodies, load_monitor::LoadMonitor,
+    request_tracker::RequestTracker, transaction_rate::TransactionRate,
 };
 
 const MAX_MEMORY_FACTOR: usize = 5;
@@ -38,6 +38,7 @@ pub struct Mirror {
     pub mempool: Mempool,
     pub(crate) verifier: Verifier,
     pub(crate) load: LoadMonitor,
+    pub(crate) prefetched: PrefetchedBodies,
     pub(crate) requests: RequestTracker,
     pub(crate) transaction_rate: TransactionRate,
     store: Arc<dyn Store>,
@@ -73,6 +74,7 @@ impl Mirror {
             ledger: Ledger::open(store.clone(), genesis, &seated, factor * LATEST_STATE_BYTES)?,
             mempool: Mempool::open(store.clone(), factor * MEMPOOL_BYTES)?,
             verifier: Verifier::new(scheme, chain_id),
+            prefetched: PrefetchedBodies::default(),
             requests: RequestTracker::default(),
             transaction_rate: TransactionRate::new(config.max_transaction_push_rate, now),
             store,

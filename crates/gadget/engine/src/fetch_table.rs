@@ -24,7 +24,7 @@ const MAX_POSTPONEMENT: Duration = Duration::from_secs(10);
 /// Assumed for a link that has not delivered data yet.
 const INITIAL_RESPONSE_TIME: Duration = Duration::from_millis(500);
 /// Exceeds a round trip at the message delay of 30 s that promise P6 allows.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(65);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(65);
 const MAX_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
 /// How long a peer is not asked after a fetch from it failed.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
@@ -83,6 +83,13 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
 
     pub fn get_next_id(&self) -> RequestId {
         self.next_id
+    }
+
+    /// Returns an id that no other request of this table has.
+    pub fn allocate_id(&mut self) -> RequestId {
+        let id = self.next_id;
+        self.next_id = id.wrapping_add(1);
+        id
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -151,8 +158,7 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         state: T,
         retransmission: Option<Retransmission<M>>,
     ) -> RequestId {
-        let id = self.next_id;
-        self.next_id = id.wrapping_add(1);
+        let id = self.allocate_id();
         let history = self.histories.get(&connection);
         let (started_at, is_trusted) =
             history.map_or((now, false), |it| (it.last_started_at.unwrap_or(now), it.is_trusted));

@@ -38,7 +38,9 @@ pub use config::{GadgetConfig, GadgetGenesis};
 pub use context::Context;
 pub use engine::Gadget;
 pub use event::Event;
-pub use fetch_table::{Fetch, FetchTable, HEDGE_DELAY, MAX_DEFERRAL, RETRANSMIT_DELAY};
+pub use fetch_table::{
+    Fetch, FetchTable, HEDGE_DELAY, MAX_DEFERRAL, REQUEST_TIMEOUT, RETRANSMIT_DELAY,
+};
 pub use interface::{EngineError, Input, MAX_PRIORITY_TIME, Output};
 pub use job::{Completion, Job, JobRunner, Priority, Verdict, Verification};
 pub use message::{

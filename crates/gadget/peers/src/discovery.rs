@@ -172,7 +172,8 @@ impl Discovery {
         } else if now >= self.search_at {
             self.draw_probes(now, view);
         }
-        if now >= self.rotation_at {
+        // A distant node never has a lease, and takes longer than the interval to make use of a new peer.
+        if now >= self.rotation_at && !is_searching {
             self.rotation_at = now + ROTATION_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
             match self.rng.random_range(0..self.target_count) < self.members.count_persistent() {
                 true => self.members.remove_oldest(),

@@ -273,9 +273,17 @@ impl Downloader {
                     self.suspend_download(context.now, connection, Download { target, stage });
                 }
             }
-            // A rebuilt block does not replace another download. Its offer stays queued.
-            (Progress::Unverified(..), _) if self.downloads.get(connection).is_some() => {
-                offers.mark_unverified(connection, &target.get_hash());
+            // A rebuilt block neither replaces another download nor waits for its round trip.
+            (Progress::Unverified(received, body), _)
+                if self.downloads.get(connection).is_some() =>
+            {
+                match body.filter(|_| !self.verifications.has_source(connection)) {
+                    Some(body) => {
+                        let block = received.blocks[0].clone();
+                        self.verifications.start_verification(context, mirror, source, block, body);
+                    }
+                    None => offers.mark_unverified(connection, &target.get_hash()),
+                }
             }
             (Progress::Unverified(mut received, body), _) => {
                 if let Some(body) = body {

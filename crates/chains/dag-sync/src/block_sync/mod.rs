@@ -8,6 +8,7 @@ mod downloader;
 mod headers;
 mod offers;
 mod partial_bodies;
+mod prefetch;
 mod response;
 mod shared_table;
 mod verifications;
@@ -25,6 +26,8 @@ use pawl_gadget::{HEDGE_DELAY, MAX_RESPONSE_CERTIFICATES, RequestId};
 use pawl_peers::ConnectionId;
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
+pub(crate) use prefetch::PrefetchedBodies;
+use prefetch::Prefetcher;
 use verifications::BodyVerdict;
 
 use crate::{Announcement, Context, Mirror, Response};
@@ -47,6 +50,7 @@ struct NeededBlock {
 pub(crate) struct BlockSync {
     offers: OfferTable,
     downloader: Downloader,
+    prefetcher: Prefetcher,
     needed_blocks: VecDeque<NeededBlock>,
     /// Since when this node has held a certificate that it has not executed.
     behind_since: Option<Duration>,
@@ -94,6 +98,7 @@ impl BlockSync {
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.offers.remove_peer(connection);
+        self.prefetcher.remove_peer(connection);
         self.downloader.remove_peer(connection);
     }
 
@@ -150,8 +155,20 @@ impl BlockSync {
     }
 
     /// Returns whether a response with `id` should be queued for [`Self::handle_response`].
-    pub fn accept_response(&mut self, connection: ConnectionId, id: RequestId) -> bool {
-        self.downloader.downloads.accept_response(connection, id)
+    pub fn accept_response(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        id: RequestId,
+    ) -> bool {
+        let downloads = &mut self.downloader.downloads;
+        if downloads.accept_response(connection, id)
+            && let Some(fetch) = downloads.get(connection)
+        {
+            self.prefetcher.record_response_time(connection, now - fetch.requested_at);
+            return true;
+        }
+        self.prefetcher.has_request(connection, id)
     }
 
     pub fn handle_response(
@@ -161,6 +178,11 @@ impl BlockSync {
         request: (ConnectionId, RequestId),
         response: Response,
     ) -> StoreResult<()> {
+        if self.prefetcher.has_request(request.0, request.1) {
+            self.prefetcher.handle_response(context.now, &mut mirror.prefetched, request, response);
+            self.schedule_pass();
+            return Ok(());
+        }
         self.downloader.handle_response(context, mirror, &mut self.offers, request, response)
     }
 
@@ -197,6 +219,7 @@ impl BlockSync {
             offers.limit_short_ids(*connection);
             downloader.resume_download(context, mirror, offers, *connection)?;
         }
+        self.prefetcher.run_pass(context, mirror, offers, &mut downloader.downloads)?;
         self.needed_blocks.retain(|block| block.expires_at > now);
         let checkpoints = &context.checkpoints;
         if !checkpoints.is_halted() && !checkpoints.get_certificates().is_trusted() {
@@ -399,7 +422,7 @@ impl BlockSync {
         hash: Hash,
     ) -> StoreResult<Option<MissingPart>> {
         let Self { offers, downloader, .. } = self;
-        let is_blocked = downloader.downloads.get(connection).is_some()
+        let is_blocked = downloader.verifications.has_source(connection)
             && offers.get_offer(connection, &hash).is_some_and(|it| it.is_unverified);
         if is_blocked || downloader.verifications.is_pending(&hash) {
             return Ok(None);

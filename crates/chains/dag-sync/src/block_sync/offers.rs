@@ -82,14 +82,16 @@ impl Offer {
 
     /// Rule S4.
     fn rebuild_block(&mut self, mirror: &Mirror) -> StoreResult<Result<Block, MissingPart>> {
-        let (Some(header), Some(short_ids)) = (&self.header, &self.short_ids) else {
-            return Ok(Err(MissingPart::Past));
-        };
+        let Some(header) = &self.header else { return Ok(Err(MissingPart::Past)) };
         for dependency in header.iter_dependencies() {
             if !mirror.has_block(dependency)? {
                 return Ok(Err(MissingPart::Past));
             }
         }
+        if let Some(transactions) = mirror.prefetched.find_body(&self.block.hash) {
+            return Ok(Ok(Block { header: Header::clone(header), transactions }));
+        }
+        let Some(short_ids) = &self.short_ids else { return Ok(Err(MissingPart::Past)) };
         let find_prefix = |short_ids| {
             Vec::from_iter(
                 mirror.mempool.iter_by_short_ids(&mirror.dag, short_ids).map_while(|it| it),
@@ -170,6 +172,11 @@ impl OfferTable {
             count += offer.short_ids.as_ref().map_or(0, Vec::len);
             offer.short_ids.take_if(|ids| count > limit && !ids.is_empty());
         }
+    }
+
+    /// Yields all offers of `connection`, oldest first.
+    pub fn iter_offers(&self, connection: ConnectionId) -> impl Iterator<Item = &Offer> {
+        self.queues.get(&connection).into_iter().flatten()
     }
 
     pub fn get_offer(&self, connection: ConnectionId, hash: &Hash) -> Option<&Offer> {

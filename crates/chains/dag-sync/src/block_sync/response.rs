@@ -143,7 +143,10 @@ pub(super) fn receive_bodies(
 ) -> StoreResult<Progress> {
     let (mut bodies, mut blocks) = (bodies.into_iter(), VecDeque::new());
     while let Some((hash, header)) = headers.missing.pop_front() {
-        let body = if has_body(&header) { bodies.next() } else { Some(Vec::new()) };
+        let body = match has_body(&header) {
+            true => bodies.next().or_else(|| mirror.prefetched.find_body(&hash)),
+            false => Some(Vec::new()),
+        };
         if !headers.skip_stored_block(mirror, &hash)? {
             let Some(transactions) = body else {
                 headers.missing.push_front((hash, header));

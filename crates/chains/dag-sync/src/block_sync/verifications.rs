@@ -52,6 +52,11 @@ impl Verifications {
         self.pending.contains_key(hash)
     }
 
+    /// Returns whether a pending block came from `connection`.
+    pub fn has_source(&self, connection: ConnectionId) -> bool {
+        self.pending.values().any(|pending| pending.source.0 == connection)
+    }
+
     pub fn find_oldest_time(&self) -> Option<Duration> {
         self.pending.values().map(|pending| pending.started_at).min()
     }
