@@ -18,7 +18,8 @@ Problem: the rules of 43bdc43 stalled a signer after a large reorg, shut out an 
 The excuse has a limit because a majority miner can fill its own blocks, or load the signers, for ever.
 The block count is at least 2 because a deposit should be final after three honest blocks even with one block per delay. On such a chain a 10% miner can start defense by luck; with six blocks per delay it needs six in a row.
 One reorg is now evidence at 75% of the delay and not 50%. Thirty honest blocks of `handoff-reorg-small` take 36% ± 7% of its delay, so the old threshold failed about one run in twenty, by arithmetic.
-It costs nothing at worst, since 135 s and a further grace are less than the delay that one private fork always costs.
+That made the first attack of `staged_reorg` 127 s instead of 90 s, and was undone: the threshold is 50% again, and needs 192 blocks instead of 128.
+The forks of a 30-block reorg by a 70% miner hold 100 ± 15 blocks at any block rate, and 192 blocks take 96 s at the default one.
 
 ## Wrong guesses
 
@@ -92,7 +93,22 @@ The first test of this delayed requests by 8 s and handshakes not at all. With e
 - The first form of that repair let the certified download cancel the others, which then started again at once: a busy loop (seed 5162499).
 - A longer ping timeout changed nothing.
 - With a `max_epoch_blocks` of 8 or 16, one response held fewer blocks than were mined in its two round trips (seeds 6644861 and 6653133). A response now holds at least 256.
-- Still open: under `skip` at 30 s, most runs make nothing final; at 20 s all is. Each of its blocks has transactions that only a request brings, so the miner's tip is a delay old. Pushing bodies unasked would be needed.
+
+Under `skip` at 30 s, nothing became final. The first explanation, that each block has transactions which only a request brings, was wrong. A trace showed three causes:
+
+- The censor's blocks repeat all pending deposits, 82 kB/s in the end, and a download receives 1 MiB per round trip, or 17 kB/s. Short ids do not help, since their responses cover the same bytes.
+- A rebuilt block with one unverified signature waited for the round trip of its link's download.
+- The miner replaced a peer every two minutes, and lost that link's offers and outstanding requests. A new link takes it three minutes to use.
+
+| Attempt | Runs | Result |
+|---|---|---|
+| No request for headers that the link has announced | 2 | Nothing final. Not kept. |
+| 1,024 offers per link | 1 | At the tip for 20 s. Not kept. |
+| Bodies requested ahead from one link | 4 | One never, the others after up to 2,877 s |
+| Also verification beside the download, and requests ahead on each link | 2 | One stays at the tip; the other loses it at a rotation. |
+| Also no rotation without a lease (kept) | 4 | All final, after at most 1,097 s |
+
+Transactions that a signer first receives in a block are not relayed, so the miner's tip alternates between 30 and 90 s of age. Sending them with the announcement was not tried: a censor can exceed any limit on that.
 
 ## Block counts
 
@@ -125,3 +141,42 @@ Saturation now excuses lateness for a further 30 s, within the same limit of 60 
 ## Pairings again
 
 A second review gave the miner locks and the signer transfers with the same nonces, so only the miner's pairings were full. A signer cannot know that, so it now tracks a transaction that needs a pairing only in a referenced block, which honest miners execute whatever they hold.
+
+## Transactions that only a censor can consume
+
+A [fifth review](fifth-protocol-review.md) found a third way to make a transaction late that no honest block consumes, and gave each of two decoys one of them, so that no block was sufficient.
+Each earlier repair had closed one source of such transactions. This one also limits what any source achieves.
+
+| Option | Result |
+|---|---|
+| Track no transfer that depends on a pending one | Kept. It closes that source. |
+| Above an overdue base, ignore what only the mempool holds | Built, then replaced. It needs honest blocks to reference each other, which a censor can prevent. |
+| Above an overdue base, take the best block without a threshold (I8) | Kept, and not enough. A censor with many such transactions spends one per decoy, and the base is never overdue. |
+| Judge a block only by what could still take effect after it | Not built. It executes every tracked transaction after every candidate. |
+| Stop the age of an uncertain transaction at `D` (I2) | Kept. The next transfer of a funded sender cannot fail on any branch, so it alone has weight after `2D`. |
+
+The price is that the case of two decoys may cost two delays, where the replaced rule cost three quarters of one.
+
+## Honest blocks that no block references
+
+One side block with 500 dead ones cut the quota of every honest block, so W11 now limits the referenced transactions. The review then used up exactly that limit: no honest block could reference another,
+and a flood kept the deposit in the second half of each body, which is not tracked. Any fixed limit has this defect, since honest blocks inherit each other's past.
+
+| Option | Result |
+|---|---|
+| Track the whole template | Rejected by reasoning. A flood that differs between signer and miner would start defense. |
+| Track what any live side block holds | Rejected by reasoning. One block at the edge of W12 is never referenced, and stays live for a delay. |
+| Track the side blocks of the last four block intervals | Built. Frames in bursts of 8 s defeated it, and so did replayed dead blocks, which took the searched indexes. |
+| Let the age of every missing transaction run backward | Built. A Bitcoin deposit that floods mostly keep out of the template was then never evidence. |
+| Track side blocks while they are a third of the last live blocks | Built, and passed. By arithmetic, a censor with 70% that also orders the arrivals can dilute them. |
+| The same with a quarter, and a backward age only for these | Kept. It holds against a censor below 75%, and a miner needs 12.5% to sustain an age. |
+
+## Rounds under a balancing miner
+
+The test of `rebalance` passed only within its spread: 25 and 27 s had been seen against a limit of 20 s. The long waits were runs of failed rounds. A proposer in the half that lacked the honest block
+proposed nothing, and that half ran no timer, so each such round took 4 s. Signers now tell the proposer which block they would require, and it fetches that block (A12).
+
+## Pruned history
+
+Seeds 9004393 and 8085213 stalled a node of a version 1 chain whose missing checkpoints every peer had pruned. The product defect was that a node pruned before any snapshot could replace that history; it now waits (N1).
+A node without a retention still needs a peer that has all checkpoints, so the simulator now keeps one, as the manual demands of operators.
