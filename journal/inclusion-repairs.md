@@ -169,7 +169,11 @@ and a flood kept the deposit in the second half of each body, which is not track
 | Track the side blocks of the last four block intervals | Built. Frames in bursts of 8 s defeated it, and so did replayed dead blocks, which took the searched indexes. |
 | Let the age of every missing transaction run backward | Built. A Bitcoin deposit that floods mostly keep out of the template was then never evidence. |
 | Track side blocks while they are a third of the last live blocks | Built, and passed. By arithmetic, a censor with 70% that also orders the arrivals can dilute them. |
-| The same with a quarter, and a backward age only for these | Kept. It holds against a censor below 75%, and a miner needs 12.5% to sustain an age. |
+| The same with a quarter, and a backward age only for these | Built. A lagging miner's blocks form chains, and only the first of each holds the deposit. |
+| Also counting the descendants of a block that holds it | Kept. It holds against a censor below 75%, and a miner needs 12.5% to sustain an age. |
+
+With 80%, the review's censor still halts the deposit. The design to try next reserves half of each body for the oldest transactions that a block has named, and tracks the first half of those.
+It would need no share of blocks. It was not built, and it halves the flood that keeps a new deposit out of every block.
 
 ## Rounds under a balancing miner
 

@@ -51,8 +51,8 @@ pub use self::{
 };
 use crate::{Block, Parameters, Transaction, has_valid_work, transaction_map::TransactionMap};
 
-/// Upper bound on the blocks among which new side blocks are sought.
-const MAX_LIVE_ARRIVALS: usize = 64;
+/// Upper bound on the blocks among which new side blocks are sought: one per bit of a mask.
+const MAX_LIVE_ARRIVALS: usize = u64::BITS as usize;
 
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
 
 use pawl_certificate::{Hash, MAX_REFERENCES};
@@ -14,6 +14,8 @@ use crate::ledger::require_stored;
 /// A side block that is further below the tip is not new, so a small miner cannot save up many. The block
 /// of a miner with a round trip of 60 s is about 100 below.
 const MAX_NEW_BLOCK_DEPTH: u64 = 128;
+/// Upper bound on the new side blocks and their ancestors that one search visits.
+const MAX_NEW_BRANCH_BLOCKS: usize = 256;
 /// Number of most recent arrivals among which leaves are searched.
 const RECENT_BLOCKS: u64 = 1024;
 
@@ -66,19 +68,30 @@ impl Dag {
         self.collect_hashes(epoch.map(|(members, _)| members).unwrap_or_default())
     }
 
-    /// Returns, newest first, the last live arrivals that are unmerged descendants of the pivot block at
-    /// `base_height`, each with the number of live blocks that have arrived after it.
-    pub(crate) fn list_new_side_blocks(&self, base_height: u64) -> StoreResult<Vec<(Hash, usize)>> {
-        let (base_hash, mut blocks) = (self.get_pivot_hash(base_height)?, Vec::new());
+    /// Returns, newest first, the *new* side blocks and their unmerged ancestors. A new one is among the last
+    /// live arrivals, and descends from the pivot block at `base_height`. Bit `n` of a block's mask is set
+    /// if it is, or is an ancestor of, the new block after which `n` live ones have arrived.
+    pub(crate) fn list_new_side_blocks(&self, base_height: u64) -> StoreResult<Vec<(Hash, u64)>> {
+        let (base_hash, mut masks) = (self.get_pivot_hash(base_height)?, BTreeMap::new());
         for (later_count, &index) in self.live_arrivals.iter().enumerate() {
             if let Some(block) = self.records.get(index)?
-                && block.transaction_count > 0
                 && block.header.height + MAX_NEW_BLOCK_DEPTH >= self.state.tip.height
                 && block.pivot_merger.is_none()
                 && self.is_live(&block)?
                 && self.get_ancestor(&block.hash, base_height)? == base_hash
             {
-                blocks.push((block.hash, later_count));
+                masks.insert(index, 1_u64 << later_count);
+            }
+        }
+        let mut blocks = Vec::new();
+        for _ in 0..MAX_NEW_BRANCH_BLOCKS {
+            let Some((index, mask)) = masks.pop_last() else { break };
+            let block = self.get_record(index)?;
+            if self.get_record(block.parent)?.pivot_merger.is_none() {
+                *masks.entry(block.parent).or_default() |= mask;
+            }
+            if block.transaction_count > 0 {
+                blocks.push((block.hash, mask));
             }
         }
         Ok(blocks)

@@ -3,7 +3,7 @@
 //! It executes the block that this node would mine. A transaction that only seems to take effect would
 //! be late forever, since no honest block could consume it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use pawl_certificate::Address;
 use pawl_finality::inclusion::{ExcludedResource, Exclusion, Resource};
@@ -27,11 +27,20 @@ use crate::{
 
 /// Upper bound on the transactions of half a body.
 const MAX_COUNT: usize = MAX_BLOCK_TRANSACTION_BYTES / 2 / MIN_TRANSACTION_BYTES;
-/// A transaction in unreferenced blocks is excluded while they are one in this many of the newest blocks.
+/// A transaction in unreferenced branches is excluded while they have one in this many of the newest blocks.
 /// A censor with 70% cannot dilute the honest ones that far, and a miner with 10% cannot sustain that share.
-const NEW_BLOCK_SHARE_DIVISOR: usize = 4;
+const NEW_BLOCK_SHARE_DIVISOR: u32 = 4;
 /// The search in those blocks ends once an update has visited this many transactions.
 const MAX_SEARCH_COST: usize = 1 << 19;
+
+/// Returns whether, for some `n`, enough of the lowest `n` bits of `mask` are set.
+fn has_sufficient_share(mut mask: u64) -> bool {
+    (1..=mask.count_ones()).any(|count| {
+        let later_count = mask.trailing_zeros();
+        mask &= mask - 1;
+        count * NEW_BLOCK_SHARE_DIVISOR > later_count
+    })
+}
 
 /// Collects the `MAX_COUNT + 1` items with the least keys, in bounded memory.
 struct LeastItems<K, T> {
@@ -92,25 +101,22 @@ impl Mempool {
             }
         }
         // A censor can use up the limits on references (rule W11), but honest blocks keep coming.
-        // The number of blocks that hold each pending transaction, until it is listed.
-        let mut holder_counts = HashMap::<u64, Option<usize>>::new();
-        for (block, later_count) in dag.list_new_side_blocks(base_height)? {
+        // For each pending transaction, the new blocks whose branch holds it.
+        let mut masks = HashMap::<u64, u64>::new();
+        for (block, block_mask) in dag.list_new_side_blocks(base_height)? {
             if blocks.contains(&block) || exclusion.cost >= MAX_SEARCH_COST {
                 continue;
             }
-            let (quota, mut held) =
-                (load_quota(dag, &load_epoch(dag, &block)?, 0)?, HashSet::new());
+            let quota = load_quota(dag, &load_epoch(dag, &block)?, 0)?;
             for transaction in load_body(dag, &block)?.iter().take(quota) {
                 exclusion.cost += 1;
                 if let Some(entry) = pending.get_conflicting_entry(transaction)
-                    && let holder_count = holder_counts.entry(entry.sequence).or_insert(Some(0))
-                    && let Some(count) = holder_count
+                    && let mask = masks.entry(entry.sequence).or_default()
+                    && !has_sufficient_share(*mask)
                     && executor.check(transaction)?.is_ok()
-                    && held.insert(entry.sequence)
                 {
-                    *count += 1;
-                    if *count * NEW_BLOCK_SHARE_DIVISOR > later_count {
-                        *holder_count = None;
+                    *mask |= block_mask;
+                    if has_sufficient_share(*mask) {
                         oldest.insert_item(entry.sequence, (transaction.clone(), true));
                     }
                 }

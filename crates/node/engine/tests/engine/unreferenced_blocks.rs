@@ -249,8 +249,7 @@ fn deposit_becomes_final_while_each_block_of_a_lagging_miner_is_displaced() {
 }
 
 #[test]
-#[ignore = "a transaction in one of four unreferenced honest blocks does not age (rule I1)"]
-fn open_defect_deposit_becomes_final_although_unreferenced_honest_blocks_form_chains() {
+fn deposit_becomes_final_although_unreferenced_honest_blocks_form_chains() {
     assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Withholding(4)).is_some());
 }
 
