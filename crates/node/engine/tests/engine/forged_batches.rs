@@ -82,7 +82,7 @@ fn measure_deposit_wait(
             link.send_message(&mut network, message);
         }
         collect_messages(&mut network, STEP.as_secs_f64());
-        idle_time = complete_verifications(&mut network, idle_time + STEP);
+        idle_time = network.complete_verifications(MINER, idle_time + STEP / FORGERY_COST_FACTOR);
         let (ledger, depositor) = (network.engines[0].get_ledger(), deposit.get_body().sender);
         if ledger.get_account(&depositor, StateView::Final).unwrap().nonce == 1 {
             return Ok(network.now - start - STEP * DEPOSIT_STEP_INDEX as u32);
@@ -90,19 +90,6 @@ fn measure_deposit_wait(
     }
     let mirror = &network.engines[MINER].get_backend().mirror;
     Err(mirror.mempool.has_short_id(&mirror.dag, deposit.get_short_id().into()))
-}
-
-/// Completes the miner's jobs that fit in `available_time`, and returns the time spent on the next one.
-fn complete_verifications(network: &mut Network, mut available_time: Duration) -> Duration {
-    let engine = &mut network.engines[MINER];
-    while let Some(Job::Verify(job)) = engine.get_oldest_deferred_job() {
-        let Some(rest) = available_time.checked_sub(FORGERY_COST_FACTOR * job.cost) else {
-            return available_time;
-        };
-        available_time = rest;
-        engine.run_oldest_deferred_job(network.now).unwrap();
-    }
-    Duration::ZERO
 }
 
 #[test]
