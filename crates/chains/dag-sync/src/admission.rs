@@ -19,7 +19,7 @@ use crate::{
     transaction_relay::TransactionRelay,
 };
 
-/// While this many batches are queued, peers' transactions wait in the inbox. Each takes up to 20 ms
+/// While this many batches are queued, pushed transactions wait in the inbox. Each takes up to 20 ms
 /// to verify, which bounds the wait of a block that names its transactions.
 const MAX_QUEUED_BATCHES: usize = 16;
 
@@ -58,9 +58,14 @@ pub(crate) struct AdmissionQueue {
 }
 
 impl AdmissionQueue {
-    pub fn can_accept_batch(&self, connection: ConnectionId) -> bool {
-        self.batches.len() < MAX_QUEUED_BATCHES
+    fn has_room(&self, connection: ConnectionId, max_batch_count: usize) -> bool {
+        self.batches.len() < max_batch_count
             && self.batches.iter().all(|it| it.source != Source::Peer(connection))
+    }
+
+    /// Returns whether `connection` may be asked for a batch. Pushed batches take only half of that room.
+    pub fn can_request_batch(&self, connection: ConnectionId) -> bool {
+        self.has_room(connection, 2 * MAX_QUEUED_BATCHES)
     }
 
     /// Returns the number of transactions that wait for their verification or admission.
@@ -70,7 +75,8 @@ impl AdmissionQueue {
 
     /// Returns whether `message` may leave the inbox.
     pub fn is_ready(&self, connection: ConnectionId, message: &DagMessage) -> bool {
-        !matches!(message, DagMessage::Transactions(_)) || self.can_accept_batch(connection)
+        !matches!(message, DagMessage::Transactions(_))
+            || self.has_room(connection, MAX_QUEUED_BATCHES)
     }
 
     /// Checks `transactions` against the latest state, and starts the verification of the new ones.

@@ -209,7 +209,7 @@ impl TransactionFetcher {
         let mut partial_count = 0;
         for (&connection, peer) in peers {
             loop {
-                let is_idle = peer.requests.is_empty() && admission.can_accept_batch(connection);
+                let is_idle = peer.requests.is_empty() && admission.can_request_batch(connection);
                 let is_full = peer.announced_ids.len() >= MAX_MESSAGE_TRANSACTIONS;
                 if is_idle && !is_full && partial_count == MAX_PARTIAL_REQUESTS {
                     self.is_pass_needed = true;

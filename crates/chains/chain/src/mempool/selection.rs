@@ -62,7 +62,7 @@ impl State for SenderState<'_> {
 /// The next transaction of one sender. The greatest head has the least `order`.
 struct Head<'a> {
     /// Ends with the sequence number, so the order of the hash table decides nothing.
-    order: (u64, u64, u64),
+    order: (u64, bool, u64, u64),
     sender: &'a HashedAddress,
     queue: &'a SenderQueue,
     entry: &'a Entry,
@@ -174,17 +174,15 @@ pub(super) fn select_transactions<'a>(
 
     let body_capacity = body.free_bytes / MIN_TRANSACTION_BYTES;
     let is_limited = filter.max_count < pending.count_ready_transactions().min(body_capacity);
+    let is_random = is_limited || filter.is_sharded();
     let create_head = |sender: &'a HashedAddress, queue: &'a SenderQueue, nonce| {
         let entry =
             queue.get_entry(nonce).filter(|it| filter.accepts_transaction(sender, it.sequence))?;
-        let order = if is_limited {
-            // A sender without a backlog goes first. Concurrent blocks draw different senders.
-            (u64::from(nonce != queue.first_nonce), filter.draw_order(sender))
-        } else {
-            let position = if filter.is_sharded() { filter.draw_order(sender) } else { 0 };
-            (compute_rank(queue.account, nonce), position)
-        };
-        Some(Head { order: (order.0, order.1, entry.sequence), sender, queue, entry })
+        // In a limited block, a sender without a backlog goes first among equals.
+        let has_backlog = is_limited && nonce != queue.first_nonce;
+        let position = if is_random { filter.draw_order(sender) } else { 0 };
+        let order = (compute_rank(queue.account, nonce), has_backlog, position, entry.sequence);
+        Some(Head { order, sender, queue, entry })
     };
     let get_merged_nonce =
         |sender: &HashedAddress| state.merged.accounts.get(sender).map(|it| it.nonce);

@@ -19,9 +19,9 @@ const MIN_BODY_RATE: f64 = 512.0;
 const MAX_MEAN_WAIT: Duration = Duration::from_secs(1);
 /// That bound falls linearly to zero between these blocks per second, since rare blocks repeat little.
 const SHARDED_BLOCK_RATES: (f64, f64) = (2.0, 6.0);
-/// Every block takes a transaction that has waited this many times the mean. That bounds the wait
-/// also if a miner ignores its range, or forks on purpose.
-const DEADLINE_FACTOR: u32 = 4;
+/// Every block takes a transaction that has waited this long beyond the minimum age. That bounds the
+/// wait also if a miner ignores its range, or forks on purpose.
+const MAX_WAIT: Duration = Duration::from_secs(4);
 /// A full block is this many times as likely to take a sender of its shard as an overdue other one.
 const SHARD_WEIGHT: u64 = 32;
 /// Upper bound on `SelectionLimits::min_age`.
@@ -111,7 +111,7 @@ impl Sharding {
         if self.marks.back().is_none_or(|(time, _)| *time + MARK_INTERVAL <= now) {
             self.marks.push_back((now, next_sequence));
         }
-        let max_age = MAX_MIN_AGE + DEADLINE_FACTOR * MAX_MEAN_WAIT;
+        let max_age = MAX_MIN_AGE + MAX_WAIT;
         while self.marks.get(1).is_some_and(|(time, _)| *time + max_age <= now) {
             self.marks.pop_front();
         }
@@ -134,7 +134,6 @@ impl Sharding {
     ) -> ShardFilter {
         let (now, rates) = (dag.get_time(), dag.estimate_block_rates());
         let shard_count = compute_shard_count(rates, ready_count);
-        let mean_wait = Duration::from_secs_f64(shard_count / rates.blocks_per_second);
         let share = dag.compute_miner_share(miner.miner_tag);
         let width = ((share.end - share.start).max(1.0 / shard_count) * RING_LENGTH) as u64;
         let center = (share.start.midpoint(share.end) * RING_LENGTH) as u64;
@@ -146,7 +145,7 @@ impl Sharding {
             width,
             multiplier: miner.seed | 1,
             end_sequence: self.find_sequence(now, min_age),
-            overdue_sequence: self.find_sequence(now, min_age + DEADLINE_FACTOR * mean_wait),
+            overdue_sequence: self.find_sequence(now, min_age + MAX_WAIT),
         }
     }
 }

@@ -101,13 +101,11 @@ fn deposit_becomes_final_beside_small_accounts_and_few_forged_batches() {
 }
 
 #[test]
-#[ignore = "forged batches saturate the miner (rule S9), whose blocks then ignore the rank of L14"]
-fn open_defect_deposit_outranks_small_accounts_during_a_flood_of_forged_batches() {
+fn deposit_outranks_small_accounts_during_a_flood_of_forged_batches() {
     assert_eq!(measure_deposit_wait(3, 10_000, false).err(), None);
 }
 
 #[test]
-#[ignore = "forged batches fill the queue of verifications, so the miner requests no transaction (rule S3)"]
-fn open_defect_miner_requests_a_deposit_during_a_flood_of_forged_batches() {
+fn miner_requests_a_deposit_during_a_flood_of_forged_batches() {
     assert_eq!(measure_deposit_wait(3, 3000, true).err(), None);
 }
