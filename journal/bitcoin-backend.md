@@ -22,14 +22,17 @@ Figures are from the simulator with model nodes, unless they say otherwise.
 | Reading the code | A dead branch whose tip is invalid was not marked, and a probe exposed its valid part. | Mark every dead branch. |
 | Reading the driver | A peer could name 128 large blocks in one request to the node. The reply exceeded the driver's limit and ended the session. | Read a peer's blocks two at a time. |
 | Real nodes, killed | Nodes that had fetched the anchor's ancestors lost them all, since the first flush came after an hour. | Flush when the node has blocks that the mirror lacks. |
-| Review | A final-only node that had been public kept uncertified blocks, and nothing said so. | `is_final_only_ready` and an error in the log. Invalidating them was rejected: `reconsiderblock` on the first final one restores its descendants too. |
+| Review | A final-only node that had been public kept uncertified blocks, and nothing said so. | `is_final_only_ready` and an error in the log. They are also invalidated, and reconsidered once the last is final: `reconsiderblock` on the first restores its descendants too. |
 | Review | A flush had a timeout of 600 s, after which a second scan would start beside the first. A process that restarted within each hour never deleted a body. | No timeout, and a flush at each start. That replaced the special case for the anchor. |
 | Review | After a suspension of the machine, an expired lease counted as valid, since B3 read the monotonic clock. | Read the clock of leases. |
 | Review | Each sweep walked every inactive branch, one call per block. | The request names the heights of the roots. |
 | Review | One part of a block that did not exist held the only slot for large blocks. | A bound on the bytes of all parts, with eviction by trust and silence. |
-| Review | A miner can append `OP_NOP` to a legacy input, which hides its sender. | None. Finding the spent output would read a whole checkpoint's receipts per input. The guide forbids paying a watched address. |
+| Review | A miner can append `OP_NOP` to a legacy input, which hides its sender. | A table of each output's recipient. The address file names older outputs. |
 | 320 nodes, after a power loss | Nodes reported a reorg of 118 blocks: a batch of restored blocks ended in a stale sibling. | The pivot chain never shrinks during restoration. |
 | A planted bug that 150 seeds missed | The power loss of all machines left the border node running, and it supplied the lost blocks. | It stops too. Seed 0 then catches the bug. |
+| Review | A fetched body that the node rejected was the only copy. The later bodies stayed held, and the first was never requested again. | One copy per source, in order of arrival. Rejected and short responses do not restart the links' wait. |
+| Review | New links took their turns before an older one, by ascending id, and could starve its blocks. | Turns in order of arrival. |
+| CI under load | `genesis new --guard` took the survivors' last signature as an upper bound. The lost signer had been a quorum alone for 13 more blocks, so the true anchor was refused and an older one accepted. | `--last-certificate`. |
 | CI under load | A scenario's clock started before its nodes had loaded the history. | The start time is chosen after they are up. |
 
 ## Evidence of censorship
@@ -68,6 +71,60 @@ A small network has almost no stale blocks, the simulator's requests take 2 ms a
 
 Counting work needs no validation, so it now counts stored blocks. The p99 went from 20.3 to 4.0 s, and the tips changed 650 times.
 
+### Exclusion by outpoint, and by half a template
+
+| Attack | Cause | Fix |
+|---|---|---|
+| One stale block with 12 transactions of one first input started defense. | The age belonged to the outpoint, and passed from one transaction to the next. | It belongs to the transaction. |
+| 460 kB of a censor's transactions hid a deposit. | Only half of the template was tracked. | All of it is. |
+| An empty side block hid the honest blocks above it. | Only a child with transactions was probed. | Its descendants are. |
+
+### Fair probes
+
+The [fifth review](fifth-protocol-review.md) starved probes with a decoy that had five competitors: a probe gave up after four, and the decoy returned to the front of the queue.
+
+| Option | Outcome |
+|---|---|
+| No limit on competitors | Kept. Each costs the attacker a block, and is validated on the way. So every probe resolves its block. |
+| Round robin or FIFO | Not built. Invalid decoys can come faster than probes, and the queue's delay then grows until honest blocks are dead. |
+| Newest first | Removed. An attacker that withholds its blocks is always the newest. |
+| **A random block, alternating with the proposed one** | Chosen. A branch gets the share of the probes that it has of the unvalidated blocks, at any load, and the queue is gone. |
+
+The test with four invalid decoys per honest block also passed before, so only the argument above supports the random choice over the old order.
+
+Any proposer could start a probe by naming a stale block. With one every 3 s and a node that stalls for 300 ms, a block became final 18.9 s after the delay; defense had not started after 1,050 s.
+Subtracting that time from ages would have left the wait. A probe gives its block no pivot time, so it is of use only for a required block, which needs evidence. Probes now need evidence too, and the wait is below 5 s.
+
+### Support
+
+Two attacks from the same review, both confirmed at Litecoin's parameters:
+
+| Attack | Before | After |
+|---|---|---|
+| A censor ties the miner's branch, so a deposit is in one live block. It is in the worse half of the template, and a flood of 30 s per block pushes it out. | Not final after 40 honest blocks; final without the flood | Final |
+| The miner holds a conflict that it does not mine, and stale blocks name the signers' transaction. | One block starts defense | Two do not, and four do |
+
+Both came from counting blocks that *contain* the transaction, for as long as it stayed in the template. Support counts their descendants too, survives an absence, and decays with the stored blocks.
+The second attack cannot be ruled out: to a signer it equals a censored miner with the same share. A decay of 1/16 leaves a wide margin to the 30% of the fault model.
+Wrong guess: I first kept an absent transaction's support only while the template was large. Each honest block then reset it, and defense never started with 150 s blocks.
+
+FIGURES_150
+
+## Data that Litecoin's block hash does not cover
+
+Two nodes of Litecoin Core 0.21.2.1. One got an altered copy of each block, and then the original.
+
+| MWEB | Alteration | Result |
+|---|---|---|
+| Not active | The integration marker on any transaction | **Stored.** The original is a `duplicate`. The outputs count as peg-outs, so the node later marked a valid block that spent one invalid. pawl's receipts would have had no sender. |
+| Not active | An MWEB body or an extension block | Refused, and the original accepted |
+| Active | A moved or missing marker, an MWEB body, no extension block, or a bit of the extension's header | Refused, and the original accepted |
+| Active | One bit of an input's commitment | **`submitblock` never returns.** The node tries to connect the block in a loop, and had logged 46 MB when it was killed within a minute. |
+
+pawl removes stray markers. It cannot check a commitment without the extension block's state, and a public node has the same defect. Litecoin's later tests expect the node to discard such a copy and accept the original.
+Debian has 0.21.4 at most, so I could not find the first release that does; the check asks for 0.21.5.6, the newest that I found named as a fix for MWEB.
+Such a node still stores an altered *side* block, which then reaches the mirror. In the model, the signer never followed that branch and never executed its certificate, until B1 had discarded copies fetched again.
+
 ## The CPU beside a node
 
 The target is 30 ms/s for every node off peak. `perf` on small networks gave BLS 31% and the kernel 28%, and nothing else above 9%. `strace` showed 21 calls to the node per second, and 30 wakeups by a timer.
@@ -103,7 +160,29 @@ The 5.4 s come from one race at the peak: three blocks at one height within 0.7 
 Relaying on a valid header alone would shorten such races, but needs scrypt and the difficulty rules in pawl. It was not tried.
 A third of the peak's blocks are stale. Step 1 may add to that, since a node then lacks more of a block's transactions; no full-size run precedes it.
 
-The other four scenarios passed at their first complete run, with the code of the table's second row. The last 220 s of `litecoin-deep-fork` and of `litecoin-censor` shared the machines with the start of the next scenario.
+### Second series
+
+Side by side on a loaded machine, each change alone.
+
+| Attempt | Measure | Without | With | Kept |
+|---|---|---|---|---|
+| 5. A signature cache in the test networks' nodes. `-maxsigcachesize=1` had left two entries. | Mean time from a large block's first node to each of 11 others | 207 ms | 137, 127 ms | Yes |
+| 6. `TCP_QUICKACK` on RPC connections. Litecoin Core sets no `TCP_NODELAY`, so a block above 8 KiB waited 40 ms at each hop. | Median first hop of a large block, in consecutive runs | 53.7 ms | 11.8 ms | Yes |
+| 7. `submitblock`, the tip and `getblock` in one request; a batch of transactions shares a wakeup | Median signer, ms/s | 24.2, 24.7, 25.0 | 24.1, 24.4, 22.0 | Yes |
+| 8. `checkpoint_interval` of 1 s | Median signer, ms/s | 22.7, 23.4, 25.0 | 19.6, 21.9, 22.5 | No |
+| 9. `checkpoint_interval` of 1.25 s | Median signer, ms/s | 22.7, 23.4, 25.0 | 17.0, 20.2, 19.8 | Yes |
+
+| `checkpoint_interval` | Checkpoints, first seed | Median wait, s | p99 wait, s |
+|---|---|---|---|
+| 750 ms | 91 | 1.31, 1.56, 1.44 | 3.89, 3.88, 3.29 |
+| 1 s | 72 | 1.54, 1.72, 1.47 | 3.53, 3.02, 3.00 |
+| 1.25 s | 61 | 1.67, 1.79, 1.74 | 4.36, 3.07, 3.57 |
+
+Attempt 9 is a trade, and no saving per checkpoint: the profile had BLS at 37%, the kernel at 22%, and no other function above 2%. The p99 comes from gaps between blocks, which the interval hardly lengthens.
+
+FULL_SIZE
+
+The other four scenarios passed at their first complete run, with the code of "No probes of stale blocks". The last 220 s of `litecoin-deep-fork` and of `litecoin-censor` shared the machines with the start of the next scenario.
 9,600 seeds of `pawl simulate --bitcoin` passed on that code.
 
 ## Recovery
@@ -119,5 +198,4 @@ The other four scenarios passed at their first complete run, with the code of th
 
 - Blocks are sent whole. Compact blocks would need the mempool in pawl's process, and at 150 s intervals a block's transfer is a small part of the wait.
 - The unfinalized blocks' records are in memory. A pause of a day at 2 blocks per second has 170,000 of them; at 150 s it has 576.
-- `pawl deposits` does not know its network, so it accepts another network's addresses.
 - No snapshots: a new node replays every certificate.

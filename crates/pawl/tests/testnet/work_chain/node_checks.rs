@@ -53,6 +53,22 @@ fn check_settings(directory: &Path, launcher: &NodeLauncher, node: &WorkNode) {
     }
 }
 
+/// Debian's version predates the fixes for MWEB. The node has no peer, so it has only the main network's block 0.
+fn check_version(directory: &Path, launcher: &NodeLauncher, node: &WorkNode) {
+    let _node = start_work_node(launcher, node, &["-regtest=0"]);
+    let mut genesis = read_json(&directory.join("network/genesis.json"));
+    genesis["work_chain"] = json!(Network::Litecoin);
+    fs::write(directory.join("other.json"), genesis.to_string()).unwrap();
+    assert_refused(directory, "upgrade it to Litecoin Core 0.21.5.6", |config| {
+        (config.genesis_file, config.chain_id, config.signer) = ("other.json".into(), None, None);
+        config.data_directory = "other-data/version".into();
+        let work_chain = config.work_chain.as_mut().unwrap();
+        (work_chain.border_node, work_chain.final_only_node) = (None, None);
+        work_chain.enforcing_node.cookie_file =
+            Some(launcher.network_directory.join(&node.directory).join(".cookie"));
+    });
+}
+
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn wrong_node_is_refused_with_its_cause() {
@@ -127,6 +143,9 @@ fn wrong_node_is_refused_with_its_cause() {
     drop((pawl, processes));
 
     check_settings(directory, &launcher, node);
+    if is_litecoin() {
+        check_version(directory, &launcher, node);
+    }
 }
 
 #[test]
