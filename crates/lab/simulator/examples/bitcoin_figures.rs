@@ -43,7 +43,14 @@ fn main() {
         let window = outcome.defense_start.unwrap_or(duration / 20)..duration * 9 / 10;
         let window_us = window.start.as_micros() as u64..window.end.as_micros() as u64;
         let (start, wait) = (outcome.defense_start, outcome.report.compute_excess_wait(window_us));
-        format!("seed {seed}: defense from {start:.0?}, wait {wait:.1?} {:?}", outcome.errors)
+        let (early_wait, errors) = (
+            outcome.report.compute_excess_wait(0..window.start.as_micros() as u64),
+            outcome.errors,
+        );
+        format!(
+            "seed {seed}: defense from {start:.0?}, wait {wait:.1?}, longest before {:.1} {errors:?}",
+            early_wait.max
+        )
     };
     let lines: Vec<_> = (0..seed_count as u64).into_par_iter().map(run_seed).collect();
     println!("{}", lines.join("\n"));
