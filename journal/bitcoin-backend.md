@@ -32,6 +32,7 @@ Figures are from the simulator with model nodes, unless they say otherwise.
 | A planted bug that 150 seeds missed | The power loss of all machines left the border node running, and it supplied the lost blocks. | It stops too. Seed 0 then catches the bug. |
 | Review | A fetched body that the node rejected was the only copy. The later bodies stayed held, and the first was never requested again. | One copy per source, in order of arrival. Rejected and short responses do not restart the links' wait. |
 | Review | New links took their turns before an older one, by ascending id, and could starve its blocks. | Turns in order of arrival. |
+| Review | A miner whose members had no relay slot for it got no transactions. | It asks them for their templates in turn. Sending a template to each new subscriber would let a flood of subscriptions use up that traffic. |
 | CI under load | `genesis new --guard` took the survivors' last signature as an upper bound. The lost signer had been a quorum alone for 13 more blocks, so the true anchor was refused and an older one accepted. | `--last-certificate`. |
 | CI under load | A scenario's clock started before its nodes had loaded the history. | The start time is chosen after they are up. |
 

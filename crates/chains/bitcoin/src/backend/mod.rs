@@ -181,7 +181,7 @@ impl BitcoinBackend {
     ) {
         let quota = match message {
             BitcoinMessage::Transactions(_) => Quota::Transactions,
-            BitcoinMessage::Request { .. } => Quota::Requests,
+            BitcoinMessage::Request { .. } | BitcoinMessage::GetTemplate => Quota::Requests,
             _ => Quota::Announcements,
         };
         let is_within_share =

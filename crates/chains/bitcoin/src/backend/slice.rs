@@ -40,7 +40,8 @@ impl BitcoinBackend {
         while cost < SLICE_COST
             && let Some((connection, message)) = self.inbox.pop_front()
         {
-            let is_request = matches!(message, BitcoinMessage::Request { .. });
+            let is_request =
+                matches!(message, BitcoinMessage::Request { .. } | BitcoinMessage::GetTemplate);
             cost += if is_request { SLICE_COST } else { message.estimate_cost() };
             if context.peers.get(connection).is_some() {
                 self.handle_message(context, connection, message)?;
@@ -88,6 +89,7 @@ impl BitcoinBackend {
             BitcoinMessage::Transactions(list) => {
                 self.transactions.add_transactions(Source::Peer(connection), list)
             }
+            BitcoinMessage::GetTemplate => self.transactions.send_template(context, connection),
             BitcoinMessage::StakeProof(proof) => {
                 let (peers, cost) = (&mut context.peers, VERIFICATION_COST);
                 if self.stake_proofs.is_new(&self.stakes, &proof)

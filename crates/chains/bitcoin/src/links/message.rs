@@ -50,6 +50,8 @@ pub enum BitcoinMessage {
     ),
     /// A proof that the sender has verified.
     StakeProof(StakeProof),
+    /// Asks for the transactions of the receiver's template, as [`Self::Transactions`].
+    GetTemplate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

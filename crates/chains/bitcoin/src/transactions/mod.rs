@@ -17,6 +17,7 @@ pub(crate) use displaced::DisplacedTransactions;
 use indexmap::IndexMap;
 use outbound::OutboundQueues;
 use pawl_certificate::Hash;
+use pawl_gadget::{count_bytes, estimate_response_cost};
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 use queue::{Queued, TransactionQueue};
@@ -24,8 +25,8 @@ use recent_set::RecentSet;
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
-    Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source, mirror::Mirror,
-    nodes::Sessions,
+    BitcoinMessage, Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source,
+    mirror::Mirror, nodes::Sessions,
 };
 
 const OWN_NODE: Source = Source::Node(NodeRole::Enforcing);
@@ -52,6 +53,8 @@ pub(crate) struct TransactionRelay {
     /// Whether the border node's template has been requested in its session. It holds the best of the
     /// transactions that the node announced earlier.
     has_border_template: bool,
+    /// The member that was last asked for its template.
+    last_polled_link: Option<ConnectionId>,
     for_border: TransactionQueue,
     pub for_peers: OutboundQueues,
     pub template: TemplateTracker,
@@ -68,6 +71,7 @@ impl TransactionRelay {
             holders: BTreeMap::new(),
             is_read_next: false,
             has_border_template: false,
+            last_polled_link: None,
             for_border: TransactionQueue::default(),
             for_peers: OutboundQueues::default(),
             template: TemplateTracker::default(),
@@ -163,6 +167,33 @@ impl TransactionRelay {
         self.for_peers.queue_transactions(context, &entries);
     }
 
+    /// Asks the next of the members that have no relay slot for this node, and so send it no transaction.
+    fn poll_member(&mut self, context: &mut Context) {
+        let members = context
+            .peers
+            .iter()
+            .filter(|(_, it)| it.is_trusted && it.carries_blocks() && !it.is_relay);
+        let last = self.last_polled_link;
+        self.last_polled_link = members.map(|(id, _)| id).min_by_key(|id| (Some(*id) <= last, *id));
+        if let Some(connection) = self.last_polled_link {
+            context.peers.send(connection, BitcoinMessage::GetTemplate);
+        }
+    }
+
+    /// Answers [`BitcoinMessage::GetTemplate`].
+    pub fn send_template(&mut self, context: &mut Context, connection: ConnectionId) {
+        if !context.peers.charge_quota(context.now, connection, Quota::Requests, Duration::ZERO) {
+            return;
+        }
+        let mut queue = TransactionQueue::default();
+        queue.extend(self.template.get_transactions().iter().cloned().map(Queued::new));
+        for message in queue.into_messages() {
+            let cost = estimate_response_cost(count_bytes(&message));
+            context.peers.charge_quota(context.now, connection, Quota::Requests, cost);
+            context.peers.send(connection, message);
+        }
+    }
+
     /// The template is read only if `is_synchronized`: the node's tip is that of `mirror`.
     pub fn run_step(
         &mut self,
@@ -227,6 +258,7 @@ impl TransactionRelay {
                 let is_defending = context.checkpoints.get_election().get_context().is_defending();
                 let stale = self.template.set_template(mirror, template, is_defending)?;
                 self.relay_transactions(context, stale);
+                self.poll_member(context);
             }
             _ => {}
         }

@@ -66,12 +66,6 @@ impl OutboundQueues {
 
     /// Empties the queue of `connection`.
     pub fn take_messages(&mut self, connection: ConnectionId) -> Vec<BitcoinMessage> {
-        let (mut queue, mut messages) =
-            (self.queues.remove(&connection).unwrap_or_default(), Vec::new());
-        while !queue.is_empty() {
-            let batch = queue.take_batch().into_iter().map(|entry| entry.transaction);
-            messages.push(BitcoinMessage::Transactions(batch.collect()));
-        }
-        messages
+        self.queues.remove(&connection).unwrap_or_default().into_messages()
     }
 }

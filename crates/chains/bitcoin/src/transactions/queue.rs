@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use pawl_certificate::Hash;
 
-use crate::{RawTransaction, links::MAX_MESSAGE_TRANSACTIONS};
+use crate::{BitcoinMessage, RawTransaction, links::MAX_MESSAGE_TRANSACTIONS};
 
 /// More than the largest transaction that nodes relay.
 const CAPACITY_BYTES: usize = 1 << 20;
@@ -55,6 +55,15 @@ impl TransactionQueue {
 
     pub fn into_transactions(self) -> Vec<RawTransaction> {
         self.entries.into_iter().map(|entry| entry.transaction).collect()
+    }
+
+    pub fn into_messages(mut self) -> Vec<BitcoinMessage> {
+        let mut messages = Vec::new();
+        while !self.is_empty() {
+            let batch = self.take_batch().into_iter().map(|entry| entry.transaction);
+            messages.push(BitcoinMessage::Transactions(batch.collect()));
+        }
+        messages
     }
 
     /// Drops `entry` if it exceeds the capacity.

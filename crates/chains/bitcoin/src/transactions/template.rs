@@ -40,6 +40,7 @@ pub(crate) struct Displaced {
 pub(crate) struct TemplateTracker {
     poll_at: Duration,
     parent_hash: Hash,
+    transactions: Vec<RawTransaction>,
     entries: BTreeMap<Hash, Entry>,
     /// The transactions that have support, and have left the template. A reorg or a fall in fees can return them.
     absent_entries: BTreeMap<Hash, Entry>,
@@ -87,6 +88,7 @@ impl TemplateTracker {
             (mem::take(&mut self.entries), Vec::new(), 0);
         let mut branch_sizes = BranchSizes::new(&mirror.tree);
         self.displaced.transactions.clear();
+        self.transactions.clone_from(&transactions);
         for raw in transactions {
             let Ok(transaction) = BlockTransaction::decode(&mut &raw.0[..]) else { continue };
             let (hash, old_entry) = (transaction.hash, old_entries.remove(&transaction.hash));
@@ -116,6 +118,10 @@ impl TemplateTracker {
         self.absent_entries.append(&mut old_entries);
         self.absent_entries.retain(|_, entry| entry.support.count_blocks(&mirror.tree) > 0);
         Ok(stale)
+    }
+
+    pub(super) fn get_transactions(&self) -> &[RawTransaction] {
+        &self.transactions
     }
 
     pub fn count_transactions(&self) -> usize {
