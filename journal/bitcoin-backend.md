@@ -109,7 +109,14 @@ Both came from counting blocks that *contain* the transaction, for as long as it
 The second attack cannot be ruled out: to a signer it equals a censored miner with the same share. A decay of 1/16 leaves a wide margin to the 30% of the fault model.
 Wrong guess: I first kept an absent transaction's support only while the template was large. Each honest block then reset it, and defense never started with 150 s blocks.
 
-FIGURES_150
+The price is a later start of defense against a real censor of 70%:
+
+| Block interval | Defense starts, before | After | p99 wait in defense, after |
+|---|---|---|---|
+| 0.5 s, with a delay of 180 s | 35 to 55 s | 44 to 54 s | 7.9 to 11.0 s |
+| 150 s | 811 to 6,333 s | 1,971 to 27,365 s | 1,349 to 2,352 s |
+
+With 150 s blocks the censor lets some honest blocks pass meanwhile. The longest wait before defense was 1,589 to 5,327 s.
 
 ## Data that Litecoin's block hash does not cover
 
@@ -154,7 +161,7 @@ At full size, on the same 12 machines:
 | No probes of stale blocks | 25.1 | 35.0 | 4.0 s |
 | Step 2 | 24.4 | 35.6 | 5.4 s |
 
-So the target is met by the median and missed by the busiest node. In the last run 8 of the 12 machines had no node above 30, and the worst had 11 to 17% of its time stolen by the hypervisor. Its median went from 23.6 to 31.5 between the runs.
+So the target was met by the median and missed by the busiest node. In the last run 8 of the 12 machines had no node above 30, and the worst had 11 to 17% of its time stolen by the hypervisor. Its median went from 23.6 to 31.5 between the runs.
 Before finality starts a signer uses about 13 ms/s, so agreement is nearly half of the cost.
 
 The 5.4 s come from one race at the peak: three blocks at one height within 0.7 s, then two at each of the next two heights, and no certificate for 4.5 s. Each hop submits a block and reads it back before it relays it (B1).
@@ -181,7 +188,13 @@ Side by side on a loaded machine, each change alone.
 
 Attempt 9 is a trade, and no saving per checkpoint: the profile had BLS at 37%, the kernel at 22%, and no other function above 2%. The p99 comes from gaps between blocks, which the interval hardly lengthens.
 
-FULL_SIZE
+At full size, with attempts 5 to 7 and 9 and the ordered functions of the release build, on 12 other machines of the same kind (commit c476d92):
+
+| Median signer | Busiest node | Wait, p99 | Stale blocks at the peak | Largest node |
+|---|---|---|---|---|
+| 18.2 ms/s | 23.9 ms/s | 3.7 s | 9 of 112 | 28.0 MiB |
+
+All three targets are met, in one run. These machines had at most 3% of their time stolen, so a part of the busiest node's gain is theirs; the median's 25% agrees with the attempts above.
 
 The other four scenarios passed at their first complete run, with the code of "No probes of stale blocks". The last 220 s of `litecoin-deep-fork` and of `litecoin-censor` shared the machines with the start of the next scenario.
 9,600 seeds of `pawl simulate --bitcoin` passed on that code.
