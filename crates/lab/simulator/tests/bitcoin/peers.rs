@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_bitcoin::{BitcoinMessage, NodeRole, RawBlock, RawTransaction, Request, Response};
-use pawl_bitcoin_model::{BlockBuilder, create_payment};
+use pawl_bitcoin_model::BlockBuilder;
 use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_sim::{
     Config, Medium, NodeConfig,
@@ -184,27 +184,4 @@ fn expect_finality_beside_members_that_hold_parts(member_count: usize) {
 fn members_that_hold_parts_do_not_cancel_the_fetch_from_an_unstaked_miner() {
     // The parts of five members exceed the limit.
     [2, 5].into_iter().for_each(expect_finality_beside_members_that_hold_parts);
-}
-
-/// A flood of subscriptions has the same effect as the limit of zero.
-#[test]
-fn miner_without_a_relay_slot_gets_the_transactions_of_its_members() {
-    let mut config = create_config(seconds(10), 1);
-    for (machine, node) in config.base.nodes.iter_mut().enumerate() {
-        // A signer's only persistent peer is a member.
-        (node.block_rate, node.outbound_peer_count) =
-            if machine == 4 { (2.0, 4) } else { (0.0, 1) };
-    }
-    (config.base.max_inbound_peer_count, config.base.traffic.deposits_per_second) = (Some(0), 0.0);
-    let mut simulation = BitcoinSimulation::new(config);
-    simulation.run_for(seconds(60));
-    let block_hash = simulation.get_node(0, NodeRole::Enforcing).get_active_hash(2).unwrap();
-    let payment =
-        create_payment((simulation.list_transactions(&block_hash)[0].hash, 0), Vec::new());
-    let raw = RawTransaction::encode(&payment);
-    let hash =
-        simulation.call_node(0, NodeRole::Enforcing, |node| node.send_transaction(&raw)).unwrap();
-    simulation.run_for(seconds(10));
-    let block = simulation.get_gadget(0).unwrap().get_backend().find_mining_block(&hash).unwrap();
-    assert!(block.is_some(), "the transaction is not mined after 10 s");
 }

@@ -22,7 +22,6 @@ fn miner_with_a_relay_slot_gets_the_deposits() {
 }
 
 #[test]
-#[ignore = "a member sends no transaction to a peer without a relay slot"]
-fn open_defect_miner_without_a_relay_slot_gets_the_deposits() {
+fn miner_without_a_relay_slot_gets_the_deposits() {
     expect_all_deposits_to_become_final(0);
 }
