@@ -16,6 +16,8 @@ use crate::{BitcoinMessage, Context, ledger::Stakes};
 const MAX_PROOF_BYTES: usize = 32 << 10;
 /// A proof that no checkpoint has applied is relayed again after this long.
 const RELAY_INTERVAL: Duration = Duration::from_secs(10);
+/// Of peers' proofs that await their verdict, for trusted links and for the others: 2 MiB each.
+const MAX_PENDING_PROOFS: usize = 64;
 pub(crate) const VERIFICATION_COST: Duration = PAIRING_COST.saturating_mul(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -72,6 +74,8 @@ pub(crate) struct ProofVerdict {
     proof: StakeProof,
     sender: Option<ConnectionId>,
     is_valid: bool,
+    /// A clone of one of [`StakeProofs::pending_slots`].
+    _slot: Option<Arc<()>>,
 }
 
 struct HeldProof {
@@ -84,12 +88,19 @@ struct HeldProof {
 pub(crate) struct StakeProofs {
     scheme: Arc<dyn SignatureScheme>,
     proofs: BTreeMap<PublicKey, HeldProof>,
+    /// By whether the sender is trusted. Each pending proof holds a clone.
+    pending_slots: [Arc<()>; 2],
     now: Duration,
 }
 
 impl StakeProofs {
     pub fn new(scheme: Arc<dyn SignatureScheme>) -> Self {
-        Self { scheme, proofs: BTreeMap::new(), now: Duration::ZERO }
+        Self {
+            scheme,
+            proofs: BTreeMap::new(),
+            pending_slots: [Arc::new(()), Arc::new(())],
+            now: Duration::ZERO,
+        }
     }
 
     /// Returns whether `proof` would be kept if it is valid.
@@ -102,18 +113,29 @@ impl StakeProofs {
             && count_bytes(proof) <= MAX_PROOF_BYTES
     }
 
-    /// The caller has charged [`VERIFICATION_COST`] to `sender`.
+    /// The caller has charged [`VERIFICATION_COST`] to `sender`. Drops a peer's proof beyond
+    /// [`MAX_PENDING_PROOFS`]; an honest peer sends it again.
     pub fn verify_proof(
         &self,
         context: &mut Context,
         sender: Option<ConnectionId>,
         proof: StakeProof,
     ) {
+        let slot =
+            sender.map(|it| self.pending_slots[usize::from(context.peers.is_trusted(it))].clone());
+        if slot.as_ref().is_some_and(|slot| Arc::strong_count(slot) > MAX_PENDING_PROOFS + 1) {
+            return;
+        }
         let (scheme, chain_id) = (self.scheme.clone(), context.checkpoints.get_chain_id());
         context.start_verification(Verification::new(
             Priority::Chain,
             VERIFICATION_COST,
-            move || ProofVerdict { is_valid: proof.is_valid(&*scheme, &chain_id), proof, sender },
+            move || ProofVerdict {
+                is_valid: proof.is_valid(&*scheme, &chain_id),
+                proof,
+                sender,
+                _slot: slot,
+            },
         ));
     }
 
@@ -123,7 +145,7 @@ impl StakeProofs {
         stakes: &Stakes,
         verdict: ProofVerdict,
     ) {
-        let ProofVerdict { proof, sender, is_valid } = verdict;
+        let ProofVerdict { proof, sender, is_valid, .. } = verdict;
         if is_valid && self.is_new(stakes, &proof) {
             let (key, now) = (proof.get_update().public_key, context.now);
             self.proofs.insert(key, HeldProof { proof, verified_at: now, relay_at: now });
