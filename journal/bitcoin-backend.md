@@ -117,6 +117,7 @@ The price is a later start of defense against a real censor of 70%:
 | 150 s | 811 to 6,333 s | 1,971 to 27,365 s | 1,349 to 2,352 s |
 
 With 150 s blocks the censor lets some honest blocks pass meanwhile. The longest wait before defense was 1,589 to 5,327 s.
+`litecoin-censor` with 18 processes on one machine, the real delay and the interval of 1.25 s had a p99 of 9.2 s in defense, and a longest wait of 37.1 s before it. It was not repeated at full size.
 
 ## Data that Litecoin's block hash does not cover
 
