@@ -1,0 +1,73 @@
+//! Members that answer slowly must not stop the prefetch from an honest distant link (rule S7).
+
+use std::{collections::VecDeque, time::Duration};
+
+use pawl_certificate::{Amount, BlockId, Hash};
+use pawl_chain::{AccountKey, Action};
+use pawl_engine::*;
+
+use crate::{network::*, raw_peers::*};
+
+const BODY_LENGTH: u64 = 300;
+/// With it a body has 84 kB.
+const MEMO_BYTES: usize = 128;
+const RESPONSE_STEP_COUNT: u64 = 12;
+
+/// Returns how many pivot blocks node 1 lacks after 150 s. Its round trip to node 0, which signs, is 20 s.
+///
+/// A miner gives node 0 two blocks a second, whose transfers no mempool admits. `member_count` members with
+/// three seats each connect to node 1 later, claim a tip that does not exist, and refuse each request after 6 s.
+fn measure_block_lag(member_count: usize) -> u64 {
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(5);
+    network.genesis.stakes[0].amount.0 *= 96;
+    let parameters = &mut network.genesis.parameters;
+    (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 180_000);
+    network.add_node(|config| config.hash_rate = 0.0);
+    network.add_node(|_| {});
+    network.run_for(5.0);
+    network.link_delay = Duration::from_secs(10);
+    let mut peers = RawPeers::new(&mut network);
+    let miner_link = peers.open_link(&mut network, 0, None);
+    let links = Vec::from_iter((1..=member_count).map(|it| peers.open_link(&mut network, 1, Some(it))));
+    let (chain_id, sender) = (network.genesis.compute_chain_id(), AccountKey::derive_test_key(50));
+    let (recipient, memo) = (sender.get_address(), "m".repeat(MEMO_BYTES));
+    let action = Action::Transfer { recipient, amount: Amount(1), memo };
+    let mut refusals = VecDeque::new();
+    for step_index in 0..300 {
+        let nonces = step_index * BODY_LENGTH..(step_index + 1) * BODY_LENGTH;
+        let body = nonces.map(|nonce| sender.sign_transaction(&chain_id, nonce, action.clone()));
+        let block = create_block(network.engines[0].get_dag().get_tip(), &[], body.collect());
+        publish_epoch(&mut network, miner_link, &[block]);
+        let tip = BlockId { height: (1 << 20) + step_index, hash: Hash([1; 32]) };
+        let status = LinkMessage::Status(PeerStatus { tip, ..peers.hello.status });
+        links.iter().for_each(|link| link.send_message(&mut network, status.clone()));
+        for (link, message) in collect_messages(&mut network, 0.5) {
+            if let Message::Chain(DagMessage::Request { id, .. }) = message {
+                refusals.push_back((step_index + RESPONSE_STEP_COUNT, link, id));
+            }
+        }
+        while let Some((_, link, id)) = refusals.pop_front_if(|it| it.0 <= step_index) {
+            let response = Response::Unavailable;
+            link.send_message(&mut network, DagMessage::Response { id, response });
+        }
+    }
+    let [height, distant_height] = [0, 1].map(|it| network.engines[it].get_dag().get_tip().height);
+    height - distant_height
+}
+
+/// A block takes one and a half round trips, in which 60 more are found.
+const MAX_LAG: u64 = 80;
+
+#[test]
+fn distant_node_follows_beside_three_slow_members() {
+    let lag = measure_block_lag(3);
+    assert!(lag < MAX_LAG, "node 1 lacks {lag} blocks");
+}
+
+#[test]
+#[ignore = "only the four newest distant links prefetch (rule S7)"]
+fn open_defect_distant_node_follows_beside_four_slow_members() {
+    let lag = measure_block_lag(4);
+    assert!(lag < MAX_LAG, "node 1 lacks {lag} blocks");
+}
