@@ -29,7 +29,8 @@ fn measure_block_lag(member_count: usize) -> u64 {
     network.link_delay = Duration::from_secs(10);
     let mut peers = RawPeers::new(&mut network);
     let miner_link = peers.open_link(&mut network, 0, None);
-    let links = Vec::from_iter((1..=member_count).map(|it| peers.open_link(&mut network, 1, Some(it))));
+    let links =
+        Vec::from_iter((1..=member_count).map(|it| peers.open_link(&mut network, 1, Some(it))));
     let (chain_id, sender) = (network.genesis.compute_chain_id(), AccountKey::derive_test_key(50));
     let (recipient, memo) = (sender.get_address(), "m".repeat(MEMO_BYTES));
     let action = Action::Transfer { recipient, amount: Amount(1), memo };
