@@ -119,7 +119,7 @@ impl NodeConfig {
             stake: 0,
             block_rate: 0.0,
             site: 0,
-            outbound_peer_count: 3,
+            outbound_peer_count: 4,
             clock_drift_ppm: 0,
             retention: None,
         }

@@ -56,7 +56,7 @@ impl EngineConfig {
             advertised_address,
             bootstrap_addresses: Vec::new(),
             hash_rate: 0.0,
-            outbound_peer_count: 3,
+            outbound_peer_count: 4,
             max_inbound_peer_count: 32,
             transaction_batch_delay: Duration::from_millis(200),
             transaction_push_count: 2,
