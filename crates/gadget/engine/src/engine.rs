@@ -6,7 +6,8 @@ use pawl_agreement::{Voter, VoterCompletion, VoterTiming};
 use pawl_certificate::encode;
 use pawl_finality::{BlockState, signer_policy::SignerPolicy};
 use pawl_peers::{
-    ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peers, Quota, SignedAddressRecord,
+    ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peer, Peers, Quota,
+    SignedAddressRecord,
 };
 use pawl_signer::{GuardState, SignRequest, SignResponse};
 use pawl_status::{ChangeState, Status};
@@ -31,6 +32,7 @@ use crate::{
     state_root::StateHasher,
     status::{StatusSource, find_attested_height},
     store_identity::check_identity,
+    tip_queue::TipQueue,
 };
 
 /// Time between rounds of periodic work, normally and while links are being opened.
@@ -53,6 +55,7 @@ pub struct Gadget<B: ChainBackend> {
     backend: B,
     links: LinkManager,
     certificate_sync: CertificateSync<B::Message>,
+    tip_queue: TipQueue,
     finalizer: Finalizer,
     history: History<B::Message>,
     signing: Option<Signing>,
@@ -122,6 +125,7 @@ impl<B: ChainBackend> Gadget<B> {
             backend,
             links,
             certificate_sync: CertificateSync::new(),
+            tip_queue: TipQueue::default(),
             history,
             initial_time_origin: config.unix_time_origin,
             tick_at: now,
@@ -393,7 +397,12 @@ impl<B: ChainBackend> Gadget<B> {
                     links.handle_message(now, connection, message, &mut context.peers, view)?
                 {
                     sync.handle_status(context, connection, &status)?;
-                    if !history.advance_sync(context, true)? {
+                    if history.advance_sync(context, true)? {
+                        return Ok(());
+                    }
+                    if context.peers.get(connection).is_some_and(Peer::is_vote_link) {
+                        self.tip_queue.push_tip(connection, status.tip);
+                    } else {
                         let input = ChainInput::PeerTip { connection, tip: status.tip };
                         backend.handle_input(context, input)?;
                     }
@@ -534,6 +543,9 @@ impl<B: ChainBackend> Gadget<B> {
         let Self { context, backend, links, signing, .. } = self;
         self.certificate_sync.schedule_pass();
         backend.handle_input(context, ChainInput::Tick)?;
+        if let Some((connection, tip)) = self.tip_queue.pop_due_tip(context.now) {
+            backend.handle_input(context, ChainInput::PeerTip { connection, tip })?;
+        }
         let required_signers =
             signing.as_ref().map(|it| it.list_required_signers(&context.checkpoints));
         let view = &LinkView(&context.checkpoints, backend);
@@ -594,6 +606,7 @@ impl<B: ChainBackend> Gadget<B> {
                 }
                 (LinkChange::Closed(connection), _) => {
                     sync.remove_peer(connection);
+                    self.tip_queue.remove_peer(connection);
                     self.history.remove_peer(connection);
                     backend.handle_input(context, ChainInput::LinkClosed(connection))?;
                 }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use borsh::BorshSerialize;
-use pawl_peers::{ConnectionId, LinkMessage};
+use pawl_peers::{ConnectionId, LinkMessage, Peer};
 use tracing::debug;
 
 use crate::{Context, Message, RequestId};
@@ -67,11 +67,19 @@ pub struct FetchTable<T, M> {
     histories: BTreeMap<ConnectionId, PeerHistory>,
     next_id: RequestId,
     deadline: Option<Duration>,
+    /// Before this time no further vote link is overdue.
+    vote_link_turn_at: Duration,
 }
 
 impl<T, M> Default for FetchTable<T, M> {
     fn default() -> Self {
-        Self { fetches: BTreeMap::new(), histories: BTreeMap::new(), next_id: 0, deadline: None }
+        Self {
+            fetches: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            next_id: 0,
+            deadline: None,
+            vote_link_turn_at: Duration::ZERO,
+        }
     }
 }
 
@@ -337,7 +345,8 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
 
     /// Returns the available links of `candidates` to ask for data that this node has lacked since
     /// `missing_since`: all that are overdue, and the first other one in turn unless it is deferred by
-    /// these or by `hedge_times`, which is indexed by [`pawl_peers::Peer::is_trusted`].
+    /// these or by `hedge_times`, which is indexed by [`Peer::is_trusted`]. Vote links become overdue in
+    /// turn, one per [`MAX_DEFERRAL`].
     pub fn select_peers(
         &mut self,
         context: &Context<M>,
@@ -347,8 +356,17 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
     ) -> Vec<ConnectionId> {
         let now = context.now;
         let available = Vec::from_iter(candidates.filter(|id| self.is_available(now, *id)));
-        let (mut selected, waiting): (Vec<_>, Vec<_>) =
-            available.into_iter().partition(|id| self.is_overdue(context, *id, missing_since));
+        let is_vote_link = |id| context.peers.get(id).is_some_and(Peer::is_vote_link);
+        let vote_links = available.iter().copied().filter(|id| is_vote_link(*id));
+        let vote_link = vote_links.min_by_key(|id| self.get_turn_order(context, *id));
+        let vote_link = vote_link.filter(|_| self.has_reached(now, self.vote_link_turn_at));
+        let (mut selected, waiting): (Vec<_>, Vec<_>) = available.into_iter().partition(|id| {
+            (!is_vote_link(*id) || vote_link == Some(*id))
+                && self.is_overdue(context, *id, missing_since)
+        });
+        if vote_link.is_some_and(|id| selected.contains(&id)) {
+            self.vote_link_turn_at = now + MAX_DEFERRAL;
+        }
         if let Some(next) = waiting.into_iter().min_by_key(|id| self.get_turn_order(context, *id)) {
             let is_trusted = context.peers.is_trusted(next);
             if selected.iter().all(|id| is_trusted && !context.peers.is_trusted(*id))

@@ -119,6 +119,11 @@ impl Peer {
         self.is_relay || self.own_subscription.finality
     }
 
+    /// Returns whether this is a link between signers on which this node follows no blocks.
+    pub fn is_vote_link(&self) -> bool {
+        self.is_trusted && self.signer.is_some() && !self.carries_blocks()
+    }
+
     /// Returns `ping_times`, unless a message has arrived since the first ping.
     pub(crate) fn get_ping_times(&self) -> Option<(Duration, Duration)> {
         self.ping_times.filter(|times| times.0 > self.last_received_at)

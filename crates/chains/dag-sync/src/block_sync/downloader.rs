@@ -441,6 +441,7 @@ impl Downloader {
         if !is_certified {
             self.downloads.postpone_link(now, connection, skipped_response_count);
         }
+        headers.waiting_since += now - headers.verifying_since.take().unwrap_or(now);
         if mirror.has_block(&target.get_hash())? {
             return Ok(Progress::Complete);
         }
@@ -457,12 +458,15 @@ impl Downloader {
             let request = Stage::request_epochs(mirror, target.get_hash(), Some(headers.last))?;
             return Ok(Progress::Continue(request));
         };
+        // No link could shorten this wait, so it makes none overdue.
+        if self.verifications.is_pending(first_hash) {
+            headers.verifying_since = Some(now);
+            return Ok(Progress::Deferred(headers));
+        }
         let requested_at = self.find_request_time(context, connection, first_hash);
         let overdue_at = requested_at
-            .map(|it| self.downloads.get_overdue_time(connection, it.min(headers.received_at)));
-        if self.verifications.is_pending(first_hash)
-            || overdue_at.is_some_and(|time| !self.wakeups.has_reached(now, connection, time))
-        {
+            .map(|it| self.downloads.get_overdue_time(connection, it.min(headers.waiting_since)));
+        if overdue_at.is_some_and(|time| !self.wakeups.has_reached(now, connection, time)) {
             return Ok(Progress::Deferred(headers));
         }
         let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));

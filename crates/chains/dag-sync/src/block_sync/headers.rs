@@ -38,8 +38,10 @@ pub(super) struct CheckedHeaders {
     pub dependencies: Vec<Hash>,
     /// Whether short ids have resolved to another body than the header's.
     pub has_wrong_short_ids: bool,
-    /// When the headers arrived. Their bodies have waited since.
-    pub received_at: Duration,
+    /// When the headers arrived, plus the time for which this node was verifying the next missing body.
+    pub waiting_since: Duration,
+    /// Since when it is verifying that body.
+    pub verifying_since: Option<Duration>,
     /// How many full responses the blocks would fill that other links have stored meanwhile, and that
     /// have not postponed this one yet (rule S7).
     pub skipped_response_count: f64,
@@ -125,7 +127,8 @@ pub(super) fn check_headers(
         missing,
         dependencies,
         has_wrong_short_ids: false,
-        received_at: now,
+        waiting_since: now,
+        verifying_since: None,
         skipped_response_count: 0.0,
     }))
 }
