@@ -25,6 +25,7 @@ pub mod signer_files;
 mod start_context;
 mod startup;
 mod suspend;
+mod time_slice;
 mod timer;
 mod timestamp;
 mod work_chain_config;
