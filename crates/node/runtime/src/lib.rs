@@ -25,7 +25,6 @@ pub mod signer_files;
 mod start_context;
 mod startup;
 mod suspend;
-mod time_slice;
 mod timer;
 mod timestamp;
 mod work_chain_config;

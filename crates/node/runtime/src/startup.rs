@@ -37,7 +37,6 @@ use crate::{
     remote_signer::RemoteGuard,
     signer_files::open_signer,
     suspend::SuspensionClock,
-    time_slice::shorten_time_slice,
 };
 
 /// Outside test networks. A mistyped unit, such as `6m` for months, would delete history for good.
@@ -81,9 +80,6 @@ pub(crate) fn run_event_loop<C: HostedChain>(
     crate::allocator::set_allocator_thresholds();
     pawl_chain::enable_fork_join(available_parallelism().map_or(1, NonZero::get));
     initialize_logging(&config.log);
-    if config.signer.is_some() {
-        shorten_time_slice();
-    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The loop yields by elapsed time. Tokio's budget would interrupt a broadcast after 128 writes.
     runtime.block_on(tokio::task::unconstrained(async {
