@@ -26,7 +26,7 @@ const DRAIN_COLLECTOR_COUNT: u32 = 16;
 pub(crate) struct Term {
     pub committee_hash: Hash,
     own_index: Option<MemberIndex>,
-    pub schedule: ProposerSchedule,
+    schedule: ProposerSchedule,
 }
 
 impl Term {

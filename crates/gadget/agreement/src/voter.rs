@@ -254,8 +254,6 @@ impl Voter {
             self.vote_log.enter_term(committee);
             self.participation = ParticipationTracker::default();
         }
-        let term = self.source.term.as_mut().expect("it was just set");
-        term.schedule.enter_height(height, environment.certificates)?;
         if let Some(record) = self.startup.get_record().filter(|record| record.height == height) {
             let view = &self.source.create_view(environment, self.get_state());
             self.instance.restore_votes(view, record);

@@ -91,10 +91,7 @@ fn network_that_its_own_votes_overload_returns_to_one_collector() {
 fn measure_faulty_run(faulty_count: u32, fault: fn(&mut Network, Vec<usize>)) -> Duration {
     let mut network = Network::with_equal_seats(30, 1);
     network.expect_checkpoints(15, to_seconds(30));
-    let mut schedule = network.signers.schedule.clone();
-    let node = network.nodes.iter().max_by_key(|it| it.certificates.get_newest().height).unwrap();
-    schedule.enter_height(16, &node.certificates).unwrap();
-    let get_proposer = |round| usize::from(schedule.get_proposer(17, round));
+    let get_proposer = |round| network.signers.get_proposer(17, round);
     let proposers = Vec::from_iter((0..faulty_count).map(get_proposer));
     network.expect_checkpoints(1, to_seconds(5));
     fault(&mut network, proposers);
@@ -110,17 +107,6 @@ fn each_faulty_proposer_of_a_run_costs_the_same_few_round_trips() {
         let wait = measure_faulty_run(6, fault);
         assert!(wait < to_millis(1000 + 6 * 600), "{wait:?}");
     }
-}
-
-#[test]
-fn no_height_meets_two_proposers_of_a_silent_third() {
-    let mut network = Network::with_equal_seats(100, 1);
-    network.partitioned.extend(0..33);
-    network.expect_checkpoints(60, to_seconds(120));
-    let rounds = Vec::from_iter(network.certificates[8..].iter().map(|it| it.checkpoint.round));
-    assert_eq!(rounds.iter().max(), Some(&1), "{rounds:?}");
-    let is_silent = |height, round| network.signers.get_proposer(height, round) < 33;
-    assert!((9..=60).any(|height| is_silent(height, 0) && is_silent(height, 1)));
 }
 
 #[test]

@@ -93,10 +93,8 @@ impl Session {
     /// Returns the index of the key that proposes in `round` of the engine's height.
     fn find_proposer(&self, round: u32) -> usize {
         let context = self.engine.get_election().get_context();
-        let (mut schedule, height) =
-            (ProposerSchedule::new(&context.committee), context.parent.height + 1);
-        schedule.enter_height(height, self.engine.get_certificates()).unwrap();
-        let member = schedule.get_proposer(height, round);
+        let member = ProposerSchedule::new(&context.committee)
+            .get_proposer(context.parent.height + 1, round);
         let public_key = context.committee.get_member(member).unwrap().public_key;
         (0..=KEY_COUNT).find(|index| get_key(*index).get_public_key() == public_key).unwrap()
     }
