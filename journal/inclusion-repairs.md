@@ -172,8 +172,11 @@ and a flood kept the deposit in the second half of each body, which is not track
 | The same with a quarter, and a backward age only for these | Built. A lagging miner's blocks form chains, and only the first of each holds the deposit. |
 | Also counting the descendants of a block that holds it | Kept. It holds against a censor below 75%, and a miner needs 12.5% to sustain an age. |
 
-With 80%, the review's censor still halts the deposit. The design to try next reserves half of each body for the oldest transactions that a block has named, and tracks the first half of those.
-It would need no share of blocks. It was not built, and it halves the flood that keeps a new deposit out of every block.
+**Still open:** a censor with 80% halts the deposit, and so does one with 69% whose flood fills three of four honest blocks. Both are forms of the flood that fills every block, at half to three quarters of its size.
+No threshold separates them from a small miner whose blocks cannot be referenced. Two designs would need none, and were not built:
+
+- Each body starts with the oldest transactions that a block has named, and signers track those. A transaction must then keep its position in the mempool across a reorg, which it does not.
+- Half of the templates, at random, use half of each limit of W11, and signers track every block that could be referenced alone. A fixed choice fails, because the censor can meet any limit exactly.
 
 ## Rounds under a balancing miner
 

@@ -27,8 +27,6 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BODIES: usize = 16;
 /// Upper bound on the cached bodies of one link, apart from one. No request is sent if its response may not fit.
 const WINDOW_BYTES: usize = 16 << 20;
-/// Upper bound on the links that prefetch. The newest go first, so the rotation of peers (rule S2) changes them.
-const MAX_LINKS: usize = 4;
 
 struct PendingRequest {
     /// The hash and the transactions root of each block.
@@ -52,16 +50,9 @@ impl PrefetchedBodies {
         self.0.get(hash).map(|body| body.transactions.clone())
     }
 
-    /// Returns the size of a further response of `connection` that fits its window and all windows together.
     fn count_free_bytes(&self, connection: ConnectionId) -> usize {
-        let (mut own_bytes, mut total_bytes) = (0, 0);
-        for body in self.0.values() {
-            own_bytes += body.byte_count * usize::from(body.source == connection);
-            total_bytes += body.byte_count;
-        }
-        WINDOW_BYTES
-            .saturating_sub(own_bytes)
-            .min((MAX_LINKS * WINDOW_BYTES).saturating_sub(total_bytes))
+        let bodies = self.0.values().filter(|body| body.source == connection);
+        WINDOW_BYTES.saturating_sub(bodies.map(|body| body.byte_count).sum())
     }
 }
 
@@ -123,7 +114,7 @@ impl Prefetcher {
         }
     }
 
-    /// Drops what is stored or has expired, and sends at most one request to each trusted distant link.
+    /// Drops what is stored or has expired, and sends at most one request to each distant relay peer.
     pub fn run_pass(
         &mut self,
         context: &mut Context,
@@ -137,16 +128,18 @@ impl Prefetcher {
         }
         self.next_pass_at = now + REQUEST_INTERVAL;
         for hash in Vec::from_iter(mirror.prefetched.0.keys().copied()) {
-            if mirror.prefetched.0[&hash].expires_at <= now || mirror.has_block(&hash)? {
+            let CachedBody { source, expires_at, .. } = mirror.prefetched.0[&hash];
+            if expires_at <= now || !self.links.contains_key(&source) || mirror.has_block(&hash)? {
                 mirror.prefetched.0.remove(&hash);
             }
         }
-        let links = self.links.iter_mut().rev().filter(|(id, link)| {
-            link.min_response_time >= DISTANT_RESPONSE_TIME
-                && context.peers.is_trusted(**id)
-                && (offers.has_offers(**id) || downloads.get(**id).is_some())
-        });
-        for (&connection, link) in Vec::from_iter(links.take(MAX_LINKS)) {
+        for (&connection, link) in &mut self.links {
+            // This node chooses its few relay peers (rule S2), so no other peer can take a window.
+            let is_relay_peer =
+                context.peers.get(connection).is_some_and(|it| it.own_subscription.relay);
+            if !is_relay_peer || link.min_response_time < DISTANT_RESPONSE_TIME {
+                continue;
+            }
             link.requests.retain(|_, request| now < request.expires_at);
             if link.requests.len() * link.response_bytes
                 >= mirror.prefetched.count_free_bytes(connection)

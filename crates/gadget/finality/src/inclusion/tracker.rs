@@ -34,9 +34,8 @@ pub(super) enum Position {
     Excluded { time: Duration, is_certain: bool, is_transient: bool },
     /// Consumed by this pivot block.
     Consumed(BlockId),
-    /// Missing from the updates after `since`, which had no room for it. The age is suspended, or runs
-    /// backward if the entry was transient.
-    Suspended { since: Duration, is_transient: bool },
+    /// Missing, since this time, from updates that had no room for it. The age is suspended.
+    Suspended(Duration),
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +48,8 @@ pub(super) struct Entry {
     max_increase: Interval,
     /// The part of `lateness` that arose under overload, and is no evidence.
     pub excused_time: Duration,
+    /// The part of `age` that arose while the entry was transient. It runs backward during a suspension.
+    transient_time: Duration,
     /// That of the consuming block, or zero.
     pivot_time: Duration,
     /// Decides which entries a full tracker keeps. A sender cannot predict it.
@@ -149,7 +150,7 @@ impl Entry {
     }
 
     fn is_suspended(&self) -> bool {
-        matches!(self.position, Position::Suspended { .. })
+        matches!(self.position, Position::Suspended(_))
     }
 }
 
@@ -197,6 +198,9 @@ impl Tracker {
         let (now, capacity) = (observation.now, chain.get_block_capacity());
         for entry in self.entries.values_mut().filter(|entry| entry.is_aging(observation)) {
             entry.age.extend(observation.elapsed);
+            if matches!(entry.position, Position::Excluded { is_transient: true, .. }) {
+                entry.transient_time += observation.elapsed.duration;
+            }
         }
         let first_new_index = self.follow_pivot_chain(chain, observation.base_height)?;
         let mut read_count = 0;
@@ -242,11 +246,12 @@ impl Tracker {
 
     fn insert_entry(&mut self, resource: Resource, now: Duration, age: Duration) -> &mut Entry {
         self.entries.entry(resource).or_insert_with(|| Entry {
-            position: Position::Suspended { since: now, is_transient: false },
+            position: Position::Suspended(now),
             age: Interval { duration: age, block_count: 0 },
             lateness: Interval::default(),
             max_increase: Interval::default(),
             excused_time: Duration::ZERO,
+            transient_time: Duration::ZERO,
             pivot_time: Duration::ZERO,
             priority: BuildHasherDefault::<DefaultHasher>::new().hash_one((resource, now)) as u32,
         })
@@ -312,10 +317,10 @@ impl Tracker {
         };
         self.entries.retain(|resource, entry| {
             let pivot_time = match entry.position {
-                Position::Suspended { since, is_transient } => {
-                    if is_transient {
-                        entry.reduce_age(observation.elapsed.duration);
-                    }
+                Position::Suspended(since) => {
+                    let decrease = entry.transient_time.min(observation.elapsed.duration);
+                    entry.transient_time -= decrease;
+                    entry.reduce_age(decrease);
                     return may_return(resource, since);
                 }
                 Position::Consumed(block) if block.height <= base_height => return false,
@@ -324,9 +329,7 @@ impl Tracker {
             };
             entry.pivot_time = pivot_time.unwrap_or_default();
             if pivot_time.is_none() {
-                let is_transient =
-                    matches!(entry.position, Position::Excluded { is_transient: true, .. });
-                entry.position = Position::Suspended { since: now, is_transient };
+                entry.position = Position::Suspended(now);
                 return may_return(resource, now);
             }
             entry.update_lateness(observation, is_overloaded);
