@@ -20,6 +20,8 @@ The block count is at least 2 because a deposit should be final after three hone
 One reorg is now evidence at 75% of the delay and not 50%. Thirty honest blocks of `handoff-reorg-small` take 36% ± 7% of its delay, so the old threshold failed about one run in twenty, by arithmetic.
 That made the first attack of `staged_reorg` 127 s instead of 90 s, and was undone: the threshold is 50% again, and needs 192 blocks instead of 128.
 The forks of a 30-block reorg by a 70% miner hold 100 ± 15 blocks at any block rate, and 192 blocks take 96 s at the default one.
+That model was wrong for processes: on a loaded machine, 3 of 24 runs of `handoff-reorg-small` had evidence. Its delay is 7 s, and spreading the forks adds a second or two to the lateness.
+The threshold now adds `2M` for that, which is 4 s, and changes nothing at the default rate.
 
 ## Wrong guesses
 

@@ -53,7 +53,8 @@ impl Thresholds {
                 block_count: limit_count(|it| it.min_block_count, 1),
             },
             single_lateness: Interval {
-                duration: (delay * defense.lateness_percent / 100).max(margin),
+                // A reorg costs its depth, and the time in which the two forks reach every node.
+                duration: delay * defense.lateness_percent / 100 + 2 * margin,
                 block_count: limit_count(|it| it.lateness_block_count, SINGLE_LATENESS_DELAYS),
             },
             max_late_time: delay.max(margin) * defense.late_delay_count,
