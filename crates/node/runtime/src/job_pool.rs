@@ -1,25 +1,17 @@
 //! Runs the engine's jobs on threads that start on demand and end when idle.
 
 use std::{
-    collections::VecDeque,
-    future::pending,
-    num::NonZero,
-    panic::resume_unwind,
-    sync::Arc,
-    thread::available_parallelism,
-    time::{Duration, Instant},
+    collections::VecDeque, future::pending, num::NonZero, panic::resume_unwind, sync::Arc,
+    thread::available_parallelism, time::Duration,
 };
 
-use pawl_engine::{Completion, Job, JobRunner, PAIRING_COST, Priority, Verification};
+use pawl_engine::{Completion, Job, JobRunner, PAIRING_COST, Priority};
 use tokio::task::JoinSet;
 
 /// A verification up to this cost runs on the event loop, which saves two thread wakeups.
 const MAX_INLINE_COST: Duration = Duration::from_micros(500);
 /// The same for votes and certificates, of which a few a second each need one pairing.
 const MAX_INLINE_VOTE_COST: Duration = PAIRING_COST;
-/// Inline chain verifications take at most one part in this many of the event loop's time, after a burst.
-const INLINE_TIME_DIVISOR: u32 = 50;
-const INLINE_BURST_COST: Duration = Duration::from_millis(10);
 /// Upper bound on the threads per priority. Eight verify more transfers than the engine can execute.
 const MAX_VERIFICATION_THREADS: usize = 8;
 
@@ -46,8 +38,6 @@ pub(crate) struct JobPool {
     queues: [JobQueue; 6],
     running_jobs: JoinSet<(JobClass, Completion)>,
     inline_completions: VecDeque<Completion>,
-    /// When the inline chain verifications so far are within their share of the time.
-    inline_debt_end: Instant,
 }
 
 impl JobPool {
@@ -61,7 +51,6 @@ impl JobPool {
             queues: [1, 1, thread_count, thread_count, thread_count, 1].map(create_queue),
             running_jobs: JoinSet::new(),
             inline_completions: VecDeque::new(),
-            inline_debt_end: Instant::now(),
         }
     }
 
@@ -69,7 +58,9 @@ impl JobPool {
         let class = match &job {
             Job::Persist => JobClass::Persist,
             Job::Sign(_) => JobClass::Sign,
-            Job::Verify(verification) if self.reserve_inline_time(verification, Instant::now()) => {
+            Job::Verify(verification)
+                if verification.cost <= get_inline_limit(verification.priority) =>
+            {
                 return self.inline_completions.push_back(self.runner.run_job(job));
             }
             Job::Verify(verification) => match verification.priority {
@@ -81,20 +72,6 @@ impl JobPool {
         };
         self.queues[class as usize].waiting_jobs.push_back(job);
         self.start_next_job(class);
-    }
-
-    /// Returns whether `verification` runs on the event loop.
-    fn reserve_inline_time(&mut self, verification: &Verification, now: Instant) -> bool {
-        if verification.priority == Priority::Vote {
-            return verification.cost <= MAX_INLINE_VOTE_COST;
-        }
-        let debt_end = self.inline_debt_end.max(now) + INLINE_TIME_DIVISOR * verification.cost;
-        let is_inline = verification.cost <= MAX_INLINE_COST
-            && debt_end <= now + INLINE_TIME_DIVISOR * INLINE_BURST_COST;
-        if is_inline {
-            self.inline_debt_end = debt_end;
-        }
-        is_inline
     }
 
     /// Cancel-safe.
@@ -121,25 +98,18 @@ impl JobPool {
     }
 }
 
+fn get_inline_limit(priority: Priority) -> Duration {
+    if priority == Priority::Vote { MAX_INLINE_VOTE_COST } else { MAX_INLINE_COST }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::RwLock;
 
+    use pawl_engine::Verification;
     use pawl_store::MemoryStore;
 
     use super::*;
-
-    #[test]
-    fn small_verifications_leave_the_event_loop_once_they_exceed_their_share() {
-        let mut pool = JobPool::new(JobRunner::new(Arc::new(MemoryStore::default()), None));
-        let verification = Verification::new(Priority::Chain, MAX_INLINE_COST, || ());
-        let start = Instant::now();
-        let times = (0..10_000).map(|index| start + Duration::from_millis(index));
-        let inline_count =
-            times.filter(|now| pool.reserve_inline_time(&verification, *now)).count();
-        // The burst, and 2% of 10 s.
-        assert_eq!(inline_count, 20 + 399);
-    }
 
     #[test]
     fn votes_and_syncs_complete_while_chain_verification_is_saturated() {
