@@ -1,4 +1,4 @@
-//! Members that answer slowly must not stop the prefetch from an honest distant link (rule S7).
+//! A node must follow the blocks of an honest distant link, whatever other peers send (rule S7).
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -67,8 +67,52 @@ fn distant_node_follows_beside_three_slow_members() {
 }
 
 #[test]
-#[ignore = "only the four newest distant links prefetch (rule S7)"]
-fn open_defect_distant_node_follows_beside_four_slow_members() {
+fn distant_node_follows_beside_four_slow_members() {
     let lag = measure_block_lag(4);
     assert!(lag < MAX_LAG, "node 1 lacks {lag} blocks");
+}
+
+/// Returns how many pivot blocks node 0, which signs, lacks after 150 s. Node 1 mines, has no stake, and has a
+/// round trip of 30 s. One account gives it 300 transfers a second, and node 0 conflicting ones, so only the
+/// bodies bring them. With `is_dialed`, node 0 has the miner as
+/// a bootstrap address, and otherwise the miner accepts no connection.
+fn measure_signer_lag(is_dialed: bool) -> u64 {
+    let mut network = Network::with_fake_signatures();
+    let parameters = &mut network.genesis.parameters;
+    (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 180_000);
+    network.add_node(|config| {
+        config.hash_rate = 0.0;
+        config.bootstrap_addresses.extend(is_dialed.then(|| get_address(1)));
+    });
+    network.add_node(|config| {
+        config.hash_rate = 2.0 * DIFFICULTY as f64;
+        config.advertised_address = get_address(if is_dialed { 1 } else { 199 });
+    });
+    network.run_for(5.0);
+    network.link_delay = Duration::from_secs(15);
+    let mut peers = RawPeers::new(&mut network);
+    let links = [0, 1].map(|index| peers.open_link(&mut network, index, None));
+    for step_index in 0..1500 {
+        for (link, amount) in links.into_iter().zip(1..) {
+            let nonces = step_index * 30..(step_index + 1) * 30;
+            let transfers = Vec::from_iter(nonces.map(|it| network.create_transfer(it, amount)));
+            link.send_message(&mut network, DagMessage::Transactions(transfers));
+        }
+        collect_messages(&mut network, 0.1);
+    }
+    let [signer_height, height] = [0, 1].map(|it| network.engines[it].get_dag().get_tip().height);
+    height - signer_height
+}
+
+#[test]
+fn signer_follows_a_distant_miner_that_it_has_dialed() {
+    let lag = measure_signer_lag(true);
+    assert!(lag < 130, "the signer lacks {lag} blocks");
+}
+
+#[test]
+#[ignore = "a node prefetches only from the peers that it has chosen (rule S7)"]
+fn open_defect_signer_follows_a_distant_miner_that_accepts_no_connection() {
+    let lag = measure_signer_lag(false);
+    assert!(lag < 130, "the signer lacks {lag} blocks");
 }
