@@ -22,6 +22,7 @@ I meant to remove that again, since it takes a generated file and a tracer, unle
 | Peak, MiB | Unordered | Ordered |
 |---|---|---|
 | `deep-fork`: the median node that does not sign | 31.6 | 20.3 |
+| `hour`: the largest node that does not sign, whose limit is 32 | 32.2 | 21.1 |
 | `deep-fork`: the restored node, whose limit is 32 | 39.2 | 30.1 |
 
 The saving is in shared pages, so a machine with many nodes gains it once.

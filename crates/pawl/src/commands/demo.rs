@@ -9,6 +9,8 @@ use std::{
 
 use anyhow::{Context, bail};
 use indicatif::ProgressBar;
+use pawl_api::methods::GetDag;
+use pawl_client::Client;
 use pawl_testnet::{
     hosts::Hosts,
     layout::generate_seed,
@@ -129,13 +131,20 @@ async fn send_idle_traffic(manifest: &Manifest) -> anyhow::Result<()> {
     }
 }
 
+/// Returns the URL of a node that has refused the fork, if any. Only the pool's peers hear of it.
+async fn select_page_url(manifest: &Manifest) -> anyhow::Result<&str> {
+    for node in &manifest.nodes {
+        let request = GetDag { height: None, limit: Some(1), allow_stale: Some(true) };
+        if !Client::new(&node.rpc_url)?.call(request).await?.refused_forks.is_empty() {
+            return Ok(&node.rpc_url);
+        }
+    }
+    Ok(&manifest.nodes[0].rpc_url)
+}
+
 async fn run_demo(run: &mut Run, directory: &Path, keeps_running: bool) -> anyhow::Result<bool> {
     let mut stop_signal = Box::pin(listen_for_stop_signal()?);
     let plan = run.get_plan();
-    let url = &run.get_network().manifest.nodes
-        [plan.get_scenario().get_group_range("exchange").start]
-        .rpc_url;
-    let address_line = format!("A node's web page and JSON-RPC: {url}/");
     println!("Starting {} node processes in {}", plan.nodes.len(), directory.display());
     let bar = ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
     bar.enable_steady_tick(Duration::from_millis(100));
@@ -148,7 +157,9 @@ async fn run_demo(run: &mut Run, directory: &Path, keeps_running: bool) -> anyho
     let report = check_run(&[directory.to_owned()], directory)?;
     print_result(&report, directory)?;
     if keeps_running {
-        println!("\n{address_line}\nThe network keeps running. Ctrl-C stops it.");
+        let url = select_page_url(&run.get_network().manifest).await?;
+        println!("\nA node's web page and JSON-RPC: {url}/");
+        println!("The network keeps running. Ctrl-C stops it.");
         tokio::select! {
             () = stop_signal => {}
             result = send_idle_traffic(&run.get_network().manifest) => result?,
