@@ -275,8 +275,7 @@ impl DagBackend {
                 break;
             }
         }
-        let is_downloading = self.block_sync.is_downloading_blocks();
-        self.transactions.request_transactions(context, &mut self.mirror, is_downloading);
+        self.transactions.request_transactions(context, &mut self.mirror);
         if self.is_mining_suspended || self.mirror.mempool.is_recovering() {
             Ok(())
         } else {

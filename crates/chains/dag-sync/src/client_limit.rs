@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-/// A sender with fewer unfinalized transactions is admitted up to `FLOOR_FACTOR` times the limit.
-const FLOOR_TRANSACTION_COUNT: u64 = 2;
-const FLOOR_FACTOR: usize = 16;
+/// A sender with 0 or 1 unfinalized transactions is admitted up to this many times the limit. A flood
+/// from few senders thus leaves room for a first transaction also while the limit falls.
+const FLOOR_FACTORS: [usize; 2] = [64, 16];
 /// The floor exceeds the limit by no more, since a load from millions of senders is all within it.
 const MAX_FLOOR_EXCESS: usize = 1 << 15;
 /// Each doubling of a sender's unfinalized transactions closes one of this many parts of the limit
@@ -44,8 +44,8 @@ impl ClientLimit {
         Backlog { count, limit }: Backlog,
         unfinalized_count: u64,
     ) -> Result<(), Duration> {
-        let threshold = if unfinalized_count < FLOOR_TRANSACTION_COUNT {
-            limit.saturating_mul(FLOOR_FACTOR).min(limit.saturating_add(MAX_FLOOR_EXCESS))
+        let threshold = if let Some(factor) = FLOOR_FACTORS.get(unfinalized_count as usize) {
+            limit.saturating_mul(*factor).min(limit.saturating_add(MAX_FLOOR_EXCESS))
         } else {
             let level = (unfinalized_count.max(1).ilog2() as usize).min(PRIORITY_LEVEL_COUNT / 2);
             limit - limit / PRIORITY_LEVEL_COUNT * level
@@ -77,6 +77,13 @@ mod tests {
             [u64::MAX, 1024, 2, 1].map(find_threshold),
             [1600, 2200, 3100, 35_968].map(Some)
         );
+    }
+
+    #[test]
+    fn first_transaction_of_a_sender_is_admitted_after_second_ones_are_refused() {
+        let (mut limit, backlog) = (ClientLimit::default(), Backlog { count: 1600, limit: 100 });
+        let results = [0, 1].map(|it| limit.check_transaction(Duration::ZERO, backlog, it).is_ok());
+        assert_eq!(results, [true, false]);
     }
 
     #[test]

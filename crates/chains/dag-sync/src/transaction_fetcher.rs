@@ -137,13 +137,6 @@ impl TransactionFetcher {
         }
     }
 
-    pub fn postpone_pass(&mut self, now: Duration) {
-        if self.next_pass_at <= now {
-            // A zero `pass_interval` must postpone too.
-            self.next_pass_at = now + self.pass_interval.max(Duration::from_millis(1));
-        }
-    }
-
     pub fn add_announced_ids(
         &mut self,
         now: Duration,

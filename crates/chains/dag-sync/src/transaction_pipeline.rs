@@ -160,16 +160,7 @@ impl TransactionPipeline {
         Ok(cost)
     }
 
-    /// Requests announced transactions, unless they would delay a block that `is_downloading`.
-    pub fn request_transactions(
-        &mut self,
-        context: &mut Context,
-        mirror: &mut Mirror,
-        is_downloading: bool,
-    ) {
-        if is_downloading && mirror.load.is_saturated() {
-            self.fetcher.postpone_pass(context.now);
-        }
+    pub fn request_transactions(&mut self, context: &mut Context, mirror: &mut Mirror) {
         self.fetcher.run_pass(context, mirror, &self.admission);
     }
 

@@ -55,8 +55,8 @@ impl Default for Overload {
             deposits_per_second: 400.0,
             burst_factor: 15.0,
             burst: Duration::from_secs(8)..Duration::from_secs(14),
-            // At 70 µs a deposit, the backlog needs 42 s after the burst.
-            duration: Duration::from_secs(90),
+            // At 65 µs a deposit, the nodes need until second 45 for the backlog.
+            duration: Duration::from_secs(58),
         }
     }
 }

@@ -289,7 +289,7 @@ impl Mempool {
     /// Restricts new blocks while this node is saturated. Rule S11.
     pub fn set_selection_limits(&mut self, now: Duration, limits: SelectionLimits) {
         self.sharding.advance_time(now, self.pool.get_pending().get_next_sequence());
-        self.sharding.set_limits(now, limits);
+        self.sharding.set_limits(limits);
     }
 
     /// Returns the transactions for a block on `template`, within the limits of a body. Rule L16.

@@ -27,6 +27,9 @@ use crate::{
 /// The size of a transfer without a memo. No transaction is shorter.
 pub(super) const MIN_TRANSACTION_BYTES: usize = 151;
 
+/// A limited block is this many times as likely to take a sender without a backlog. Rule S11.
+const NEW_QUEUE_WEIGHT: u64 = 256;
+
 /// The state on which a new body executes. An account without pending transactions reads as empty,
 /// which changes the outcome of no pending transaction and spares a read for each recipient.
 pub(super) struct SenderState<'a> {
@@ -62,7 +65,7 @@ impl State for SenderState<'_> {
 /// The next transaction of one sender. The greatest head has the least `order`.
 struct Head<'a> {
     /// Ends with the sequence number, so the order of the hash table decides nothing.
-    order: (u64, bool, u64, u64),
+    order: (u128, u64, u64),
     sender: &'a HashedAddress,
     queue: &'a SenderQueue,
     entry: &'a Entry,
@@ -178,10 +181,15 @@ pub(super) fn select_transactions<'a>(
     let create_head = |sender: &'a HashedAddress, queue: &'a SenderQueue, nonce| {
         let entry =
             queue.get_entry(nonce).filter(|it| filter.accepts_transaction(sender, it.sequence))?;
-        // In a limited block, a sender without a backlog goes first among equals.
-        let has_backlog = is_limited && nonce != queue.first_nonce;
+        let rank = u128::from(compute_rank(queue.account, nonce));
         let position = if is_random { filter.draw_order(sender) } else { 0 };
-        let order = (compute_rank(queue.account, nonce), has_backlog, position, entry.sequence);
+        let order = if is_limited {
+            // A lottery, since a few senders of a better rank could fill every limited block.
+            let weight = if nonce == queue.first_nonce { NEW_QUEUE_WEIGHT } else { 1 };
+            (rank * u128::from(position / weight), 0, entry.sequence)
+        } else {
+            (rank, position, entry.sequence)
+        };
         Some(Head { order, sender, queue, entry })
     };
     let get_merged_nonce =

@@ -5,7 +5,7 @@
 //! blocks. A miner knows its own blocks at once, and repeats nothing of its own range. Its *shard* is
 //! that range, widened as far as the concurrency of blocks allows, which shortens the wait.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::Address;
 
@@ -17,8 +17,10 @@ const TARGET_REPEAT_COUNT: f64 = 0.5;
 const MIN_BODY_RATE: f64 = 512.0;
 /// Upper bound on the mean time until a block has a given sender in its shard.
 const MAX_MEAN_WAIT: Duration = Duration::from_secs(1);
-/// That bound falls linearly to zero between these blocks per second, since rare blocks repeat little.
-const SHARDED_BLOCK_RATES: (f64, f64) = (2.0, 6.0);
+/// Blocks count as rare up to the first of these blocks per second, and as frequent from the second.
+const FREQUENT_BLOCK_RATES: (f64, f64) = (2.0, 6.0);
+/// Frequent blocks take this part of their limit, since each long one delays many others.
+const FREQUENT_BLOCK_FRACTION: f64 = 0.5;
 /// Every block takes a transaction that has waited this long beyond the minimum age. That bounds the
 /// wait also if a miner ignores its range, or forks on purpose.
 const MAX_WAIT: Duration = Duration::from_secs(4);
@@ -26,8 +28,6 @@ const MAX_WAIT: Duration = Duration::from_secs(4);
 const SHARD_WEIGHT: u64 = 32;
 /// Upper bound on `SelectionLimits::min_age`.
 const MAX_MIN_AGE: Duration = Duration::from_secs(2);
-/// It falls by at most one part in this many of the elapsed time.
-const MIN_AGE_DECAY_DIVISOR: u32 = 4;
 /// The resolution of a transaction's age.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 /// The length of the ring in the unit of a sender's position.
@@ -57,7 +57,6 @@ pub struct MinerIdentity {
 
 pub(super) struct Sharding {
     limits: SelectionLimits,
-    limits_set_at: Duration,
     /// The mempool's next sequence number at recent times, oldest first.
     marks: VecDeque<(Duration, u64)>,
 }
@@ -77,33 +76,28 @@ pub(super) struct ShardFilter {
 
 impl Default for Sharding {
     fn default() -> Self {
-        Self {
-            limits: SelectionLimits::NONE,
-            limits_set_at: Duration::ZERO,
-            marks: VecDeque::new(),
-        }
+        Self { limits: SelectionLimits::NONE, marks: VecDeque::new() }
     }
+}
+
+/// Returns 0 for rare blocks, which repeat too little to be sharded, up to 1 for frequent ones.
+fn compute_frequency_weight(rates: BlockRates) -> f64 {
+    let (min_rate, full_rate) = FREQUENT_BLOCK_RATES;
+    ((rates.blocks_per_second - min_rate) / (full_rate - min_rate)).clamp(0.0, 1.0)
 }
 
 /// Returns the ratio of the ring to a shard.
 fn compute_shard_count(rates: BlockRates, ready_count: usize) -> f64 {
-    let (BlockRates { blocks_per_second, concurrent_block_count }, (min_rate, full_rate)) =
-        (rates, SHARDED_BLOCK_RATES);
-    let wait_fraction = ((blocks_per_second - min_rate) / (full_rate - min_rate)).min(1.0);
+    let BlockRates { blocks_per_second, concurrent_block_count } = rates;
     (concurrent_block_count / TARGET_REPEAT_COUNT)
-        .min(blocks_per_second * MAX_MEAN_WAIT.as_secs_f64() * wait_fraction)
+        .min(blocks_per_second * MAX_MEAN_WAIT.as_secs_f64() * compute_frequency_weight(rates))
         .min(blocks_per_second * ready_count as f64 / MIN_BODY_RATE)
         .max(1.0)
 }
 
 impl Sharding {
-    /// The age falls slowly, or the next few blocks would all take the same released transactions.
-    pub fn set_limits(&mut self, now: Duration, limits: SelectionLimits) {
-        let max_decrease =
-            (now - mem::replace(&mut self.limits_set_at, now)) / MIN_AGE_DECAY_DIVISOR;
-        let min_age =
-            limits.min_age.clamp(self.limits.min_age.saturating_sub(max_decrease), MAX_MIN_AGE);
-        self.limits = SelectionLimits { min_age, ..limits };
+    pub fn set_limits(&mut self, limits: SelectionLimits) {
+        self.limits = SelectionLimits { min_age: limits.min_age.min(MAX_MIN_AGE), ..limits };
     }
 
     /// Records that the transactions below `next_sequence` arrived by `now`.
@@ -139,8 +133,9 @@ impl Sharding {
         let center = (share.start.midpoint(share.end) * RING_LENGTH) as u64;
         let SelectionLimits { max_count, min_age } = self.limits;
         let copy_count = 1.0 + rates.concurrent_block_count / shard_count;
+        let fraction = 1.0 - (1.0 - FREQUENT_BLOCK_FRACTION) * compute_frequency_weight(rates);
         ShardFilter {
-            max_count: (max_count as f64 * copy_count) as usize,
+            max_count: (max_count as f64 * copy_count * fraction) as usize,
             start: center.wrapping_sub(width / 2),
             width,
             multiplier: miner.seed | 1,
@@ -183,17 +178,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn minimum_age_is_bounded_and_falls_slowly() {
+    fn minimum_age_is_bounded() {
         let mut sharding = Sharding::default();
+        sharding.set_limits(SelectionLimits { min_age: Duration::MAX, ..SelectionLimits::NONE });
         // One transaction arrives per mark.
-        let mut count_excluded = |sequence: u64, min_age| {
-            let now = MARK_INTERVAL * sequence as u32;
-            sharding.advance_time(now, sequence);
-            sharding.set_limits(now, SelectionLimits { min_age, ..SelectionLimits::NONE });
-            sequence.saturating_sub(sharding.find_sequence(now, sharding.limits.min_age))
-        };
-        assert_eq!((0..=50).map(|it| count_excluded(it, Duration::MAX)).max(), Some(20));
-        let counts = Vec::from_iter((51..=130).map(|it| count_excluded(it, Duration::ZERO)));
-        assert_eq!([counts[39], counts[79]], [10, 0]);
+        (0..=50).for_each(|index| sharding.advance_time(MARK_INTERVAL * index, index.into()));
+        assert_eq!(sharding.find_sequence(MARK_INTERVAL * 50, sharding.limits.min_age), 30);
     }
 }

@@ -79,12 +79,6 @@ impl BlockSync {
         self.downloader.verifications.find_oldest_time()
     }
 
-    /// Returns whether a download waits for headers, bodies or their verification.
-    pub fn is_downloading_blocks(&self) -> bool {
-        let mut fetches = self.downloader.downloads.iter();
-        fetches.any(|(_, fetch)| !matches!(fetch.state.stage, Stage::Transactions { .. }))
-    }
-
     pub fn get_refused_forks(&self) -> &[RefusedFork] {
         self.offers.get_refused_forks()
     }

@@ -134,13 +134,11 @@ fn miner_requests_a_deposit_during_a_flood_of_forged_batches() {
 }
 
 #[test]
-#[ignore = "forged batches saturate the miner (rule S9), and 16 transfers then fill a block (rule S11)"]
-fn open_defect_few_rich_accounts_do_not_fill_the_blocks_during_a_flood_of_forged_batches() {
+fn few_rich_accounts_do_not_fill_the_blocks_during_a_flood_of_forged_batches() {
     assert_eq!(measure_deposit_wait(3, Attack::RichAccounts).err(), None);
 }
 
 #[test]
-#[ignore = "a saturated node requests no transaction while any link owes it headers (rule S3)"]
-fn open_defect_miner_requests_a_deposit_beside_an_open_download_and_forged_batches() {
+fn miner_requests_a_deposit_beside_an_open_download_and_forged_batches() {
     assert_eq!(measure_deposit_wait(3, Attack::OpenDownload).err(), None);
 }
