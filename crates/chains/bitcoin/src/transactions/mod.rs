@@ -14,7 +14,7 @@ use std::{
 };
 
 pub(crate) use displaced::DisplacedTransactions;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 use outbound::OutboundQueues;
 use pawl_certificate::Hash;
 use pawl_gadget::{count_bytes, estimate_response_cost};
@@ -53,8 +53,8 @@ pub(crate) struct TransactionRelay {
     /// Whether the border node's template has been requested in its session. It holds the best of the
     /// transactions that the node announced earlier.
     has_border_template: bool,
-    /// The member that was last asked for its template.
-    last_polled_link: Option<ConnectionId>,
+    /// The members to ask for their templates, in the order of their turns. A new link comes last.
+    polled_links: IndexSet<ConnectionId>,
     for_border: TransactionQueue,
     pub for_peers: OutboundQueues,
     pub template: TemplateTracker,
@@ -71,7 +71,7 @@ impl TransactionRelay {
             holders: BTreeMap::new(),
             is_read_next: false,
             has_border_template: false,
-            last_polled_link: None,
+            polled_links: IndexSet::new(),
             for_border: TransactionQueue::default(),
             for_peers: OutboundQueues::default(),
             template: TemplateTracker::default(),
@@ -173,9 +173,11 @@ impl TransactionRelay {
             .peers
             .iter()
             .filter(|(_, it)| it.is_trusted && it.carries_blocks() && !it.is_relay);
-        let last = self.last_polled_link;
-        self.last_polled_link = members.map(|(id, _)| id).min_by_key(|id| (Some(*id) <= last, *id));
-        if let Some(connection) = self.last_polled_link {
+        let members = BTreeSet::from_iter(members.map(|(connection, _)| connection));
+        self.polled_links.retain(|connection| members.contains(connection));
+        self.polled_links.extend(members);
+        if let Some(connection) = self.polled_links.shift_remove_index(0) {
+            self.polled_links.insert(connection);
             context.peers.send(connection, BitcoinMessage::GetTemplate);
         }
     }
