@@ -108,8 +108,10 @@ Under `skip` at 30 s, nothing became final. The first explanation, that each blo
 | 1,024 offers per link | 1 | At the tip for 20 s. Not kept. |
 | Bodies requested ahead from one link | 4 | One never, the others after up to 2,877 s |
 | Also verification beside the download, and requests ahead on each link | 2 | One stays at the tip; the other loses it at a rotation. |
-| Also no rotation without a lease (kept) | 4 | All final, after at most 1,097 s |
+| Also no rotation without a lease | 4 | All final, after at most 1,097 s |
+| The same, ahead only from chosen peers, so that no other can take a window (kept) | 6 | Five final, after up to 3,910 s; one not after 3,600 s |
 
+**The target is still missed.** The miner now mines near the tip, but defense starts late. The likely cause was not traced: a signer needs two round trips for the dead blocks that the miner references, and the block is dead by then.
 Transactions that a signer first receives in a block are not relayed, so the miner's tip alternates between 30 and 90 s of age. Sending them with the announcement was not tried: a censor can exceed any limit on that.
 
 ## Block counts
