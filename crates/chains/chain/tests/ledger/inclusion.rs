@@ -306,7 +306,9 @@ fn transaction_that_no_block_consumes_delays_an_honest_block_only_until_the_base
     signer.mine_empty_blocks(15);
     assert_ne!(signer.monitor.get_selected_block(), Some(honest));
     assert_eq!(signer.check_block(honest, 0), Err(Objection::Premature));
+    let decoy = signer.add_side_block(2, &signer.create_transfers(3, 1));
     signer.mine_empty_blocks(6);
+    assert_eq!(signer.check_block(decoy, 0), Err(Objection::BetterBlock));
     assert_eq!(signer.monitor.get_selected_block(), Some(honest));
     assert_eq!(signer.check_block(honest, 0), Ok(()));
 }
