@@ -139,6 +139,9 @@ impl BitcoinSimulation {
         }
         let builder = BlockBuilder { transactions, ..self.start_block(parent) };
         let (id, block) = self.finish_block(builder, true);
+        if !is_censor {
+            self.outcome.coverage.increment("honest_blocks");
+        }
         self.miners.censor_tips.extend(is_censor.then_some((machine, id)));
         if kind == MachineKind::RacingCensor {
             return;

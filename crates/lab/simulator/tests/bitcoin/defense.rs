@@ -73,16 +73,23 @@ fn chain_with_150_second_blocks_finalizes_each_block_at_the_delay() {
 fn chain_with_150_second_blocks_defends_against_a_censor() {
     let mut simulation = BitcoinSimulation::new(create_slow_config(0.7));
     // Defense starts only once a deposit is late, which took from 0.6 to 7 hours in 12 seeds.
-    let start = (0..24).find_map(|_| {
-        simulation.run_for(seconds(3600));
+    let mut honest_counts = vec![0];
+    let mut run_minute = || {
+        simulation.run_for(seconds(60));
+        honest_counts.push(simulation.get_outcome().coverage.get_count("honest_blocks"));
         simulation.get_outcome().defense_start
-    });
+    };
+    let start = (0..24 * 60).find_map(|_| run_minute());
     let start_us = start.expect("defense has started within a day").as_micros() as u64;
-    simulation.run_for(seconds(8 * 3600));
+    (0..8 * 60).for_each(|_| _ = run_minute());
     let report = finish_run(simulation).report;
-    let earlier_wait = report.compute_excess_wait(..start_us).max;
-    // Ten honest blocks.
-    assert!(earlier_wait < 5000.0, "a deposit waited {earlier_wait} s before defense");
+    // A limit in seconds would fail whenever the honest miners are unlucky.
+    for &(sent_us, wait_s) in report.excess_waits.iter().filter(|it| it.0 < start_us) {
+        let sent_s = sent_us as f64 / 1e6;
+        let [first, last] = [(sent_s / 60.0).floor(), ((sent_s + wait_s) / 60.0).ceil()];
+        let count = honest_counts[last as usize] - honest_counts[first as usize];
+        assert!(count <= 10, "a deposit waited for {count} honest blocks before defense");
+    }
     let wait = report.compute_excess_wait(start_us..start_us + 7 * 3_600_000_000).p99;
     // Honest miners find a block every 500 s, which gives a p99 of 2,300 s.
     assert!(wait < 3600.0, "the p99 wait is {wait} s");
