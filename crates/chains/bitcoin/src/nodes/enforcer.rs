@@ -111,9 +111,12 @@ impl Enforcer {
     /// outstanding request can change that (rule B6).
     pub fn has_active_block(&self, mirror: &Mirror, height: u64) -> bool {
         let tree = &mirror.tree;
-        let is_pivot =
-            |block: BlockId| block.height < tree.get_checkpoint().height || tree.is_pivot(block);
-        self.state.common.is_some_and(|common| common.height >= height && is_pivot(common))
+        // A node that has lost blocks may be on a side branch, until the certificates are executed.
+        let find_fork = |block: BlockId| match block.height < tree.get_checkpoint().height {
+            true => Some(block),
+            false => tree.find_block(&block.hash).map(|it| tree.list_side_path(it.hash).0),
+        };
+        self.state.common.and_then(find_fork).is_some_and(|fork| fork.height >= height)
             && !self.prober.is_probing()
             && matches!(self.state.submission, None | Some(Submission::Certified(_)))
     }

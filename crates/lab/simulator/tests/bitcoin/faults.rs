@@ -1,6 +1,6 @@
 //! Crashes of pawl and of its nodes.
 
-use pawl_bitcoin::NodeRole;
+use pawl_bitcoin::{NodeRequest, NodeRole};
 use pawl_sim::{
     Medium, Partition,
     bitcoin::{BitcoinAction::*, BitcoinSimulation, NodeDisk},
@@ -146,4 +146,29 @@ fn restoring_a_chain_with_stale_blocks_is_no_reorg() {
     simulation.run_for(seconds(2));
     assert!(simulation.get_node(0, ENFORCING).get_tip().height > 400);
     assert_eq!(count_reorgs(&simulation), reorg_count);
+}
+
+/// Lost blocks above the base are submitted again only once the certificates are executed.
+#[test]
+fn node_that_restarts_on_a_stale_block_executes_the_certificate_below_it() {
+    let mut config = create_config(seconds(30), 0);
+    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    config.base.traffic.deposits_per_second = 0.0;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(6));
+    let (machine, role) = (3, NodeRole::Enforcing);
+    let first = simulation.push_block(simulation.get_node(machine, role).get_tip(), true);
+    simulation.run_for(seconds(20));
+    simulation.push_block(first, true);
+    simulation.run_for(seconds(1));
+    simulation.call_node(machine, role, |node| node.execute_request(NodeRequest::Flush));
+    let tip = (0..3).fold(first, |parent, _| simulation.push_block(parent, true));
+    simulation.run_for(seconds(2));
+    simulation.apply_action(KillNode { machine, role });
+    simulation.run_for(seconds(10));
+    assert_eq!(get_status(&simulation, 0).finalized_hash, first.hash);
+    simulation.apply_action(StartNode { machine, role, disk: NodeDisk::Flushed });
+    simulation.run_for(seconds(5));
+    assert_eq!(get_status(&simulation, machine).finalized_hash, first.hash);
+    assert_eq!(simulation.get_node(machine, role).get_tip(), tip);
 }
