@@ -33,6 +33,7 @@ Figures are from the simulator with model nodes, unless they say otherwise.
 | Review | A fetched body that the node rejected was the only copy. The later bodies stayed held, and the first was never requested again. | One copy per source, in order of arrival. Rejected and short responses do not restart the links' wait. |
 | Review | New links took their turns before an older one, by ascending id, and could starve its blocks. | Turns in order of arrival. |
 | Review | A miner whose members had no relay slot for it got no transactions. | It asks them for their templates in turn. Sending a template to each new subscriber would let a flood of subscriptions use up that traffic. |
+| Campaign, 2 of 1,200 seeds | A node that had lost blocks was on a side branch above an unexecuted certificate. Its lost blocks waited for that certificate, which waited for the node to be on the pivot chain. | It is enough that the node's branch forks above the checkpoint's block. |
 | CI under load | `genesis new --guard` took the survivors' last signature as an upper bound. The lost signer had been a quorum alone for 13 more blocks, so the true anchor was refused and an older one accepted. | `--last-certificate`. |
 | CI under load | A scenario's clock started before its nodes had loaded the history. | The start time is chosen after they are up. |
 
@@ -117,6 +118,7 @@ The price is a later start of defense against a real censor of 70%:
 | 150 s | 811 to 6,333 s | 1,971 to 27,365 s | 1,349 to 2,352 s |
 
 With 150 s blocks the censor lets some honest blocks pass meanwhile. The longest wait before defense was 1,589 to 5,327 s.
+A displaced transaction lost its age while its support was below 3. Suspending the age instead cut that wait's median over 28 seeds from about 2,900 to 1,930 s, and defense starts after 2,843 to 13,240 s in the six.
 `litecoin-censor` with 18 processes on one machine, the real delay and the interval of 1.25 s had a p99 of 9.2 s in defense, and a longest wait of 37.1 s before it. It was not repeated at full size.
 
 ## Data that Litecoin's block hash does not cover

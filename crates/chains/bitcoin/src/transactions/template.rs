@@ -32,7 +32,7 @@ struct Entry {
 #[derive(Default)]
 pub(crate) struct Displaced {
     pub transactions: Vec<(Hash, Resource)>,
-    /// Whether the template is large enough to have left out some.
+    /// Whether some may be left out for the size of the template, or for too little support.
     pub is_truncated: bool,
 }
 
@@ -87,7 +87,7 @@ impl TemplateTracker {
         let (mut old_entries, mut stale, mut byte_count) =
             (mem::take(&mut self.entries), Vec::new(), 0);
         let mut branch_sizes = BranchSizes::new(&mirror.tree);
-        self.displaced.transactions.clear();
+        self.displaced = Displaced::default();
         self.transactions.clone_from(&transactions);
         for raw in transactions {
             let Ok(transaction) = BlockTransaction::decode(&mut &raw.0[..]) else { continue };
@@ -103,9 +103,11 @@ impl TemplateTracker {
                 true => 2,
                 false => EVIDENCE_BLOCK_COUNT,
             };
-            if entry.support.count_blocks(&mirror.tree) >= min_block_count {
+            let block_count = entry.support.count_blocks(&mirror.tree);
+            if block_count >= min_block_count {
                 self.displaced.transactions.extend(get_resource(&transaction).map(|it| (hash, it)));
             }
+            self.displaced.is_truncated |= (1..min_block_count).contains(&block_count);
             self.entries.insert(hash, entry);
             if has_new_parent
                 && entry.miss_count.is_power_of_two()
@@ -114,7 +116,7 @@ impl TemplateTracker {
                 stale.push((hash, raw));
             }
         }
-        self.displaced.is_truncated = byte_count > BLOCK_BYTES / 2;
+        self.displaced.is_truncated |= byte_count > BLOCK_BYTES / 2;
         self.absent_entries.append(&mut old_entries);
         self.absent_entries.retain(|_, entry| entry.support.count_blocks(&mirror.tree) > 0);
         Ok(stale)
