@@ -15,6 +15,7 @@ const MAX_INLINE_COST: Duration = Duration::from_micros(500);
 /// Returns how many pivot blocks the signer lacks after 40 s.
 ///
 /// Node 0 signs, and verifies bodies and records on one thread. Node 1 mines, and gets 300 transfers a second.
+/// Node 0 gets conflicting ones, so it must verify each body.
 /// Each second, one of the unstaked links that opened at the start sends `message_count` messages of forged
 /// records, and closes.
 fn measure_block_lag(message_count: usize) -> u64 {
@@ -32,13 +33,15 @@ fn measure_block_lag(message_count: usize) -> u64 {
     let mut peers = RawPeers::new(&mut network);
     let mut links =
         Vec::from_iter((0..STEP_COUNT / 50).map(|_| peers.open_link(&mut network, 0, None)));
-    let entry_link = peers.open_link(&mut network, 1, None);
+    let entry_links = [0, 1].map(|index| peers.open_link(&mut network, index, None));
     let mut forged = network.create_address_record(1, get_node_id(200), get_address(200));
     let mut idle_time = Duration::ZERO;
     for step_index in 0..STEP_COUNT {
-        let nonces = step_index * TRANSFERS_PER_STEP..(step_index + 1) * TRANSFERS_PER_STEP;
-        let transfers = Vec::from_iter(nonces.map(|nonce| network.create_transfer(nonce, 1)));
-        entry_link.send_message(&mut network, DagMessage::Transactions(transfers));
+        for (link, amount) in entry_links.into_iter().zip(1..) {
+            let nonces = step_index * TRANSFERS_PER_STEP..(step_index + 1) * TRANSFERS_PER_STEP;
+            let transfers = Vec::from_iter(nonces.map(|it| network.create_transfer(it, amount)));
+            link.send_message(&mut network, DagMessage::Transactions(transfers));
+        }
         if step_index % 50 == 0 {
             let link = links.pop().unwrap();
             for _ in 0..message_count {
