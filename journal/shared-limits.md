@@ -42,6 +42,18 @@ So sources count too, although [an earlier entry](peer-trust.md) rejected that b
 
 One rank per link starved the relay slots, for which an old link applies again and again. Each subscription now draws its own.
 
+## The debt of a new link
+
+A new link inherited its quota's debt up to a cap, so that its wait was short. The cap made the quota no bound: each new link waited 0.4 s and then sent one batch of forged transactions, and a link that
+had closed was charged nothing. 33 links a second saturated a miner (`forged_batches.rs`). Links that had been idle also got a whole burst each, one after another, since a closed link no longer counted as busy (`forged_records.rs`).
+
+| Attempt | Result |
+|---|---|
+| No cap | The forged batches fail. But 100 old links that each used a burst left 80 s of debt to a new miner (`inherited_debt.rs`), and a signer trailed a flooded miner by 129 blocks. |
+| Closed links count as busy, and only the cap for transactions is raised, to 30 s (chosen) | All of those tests pass. |
+
+Prepaying each message would bound the total exactly, but the cost of a request or a batch is known only afterwards.
+
 ## Proxies
 
 In P15 a link through the attacker's address replaced the direct one. Refusing every link whose dialed address is not the advertised one would need an exception for bootstrap addresses, which members

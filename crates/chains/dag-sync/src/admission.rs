@@ -22,6 +22,8 @@ use crate::{
 /// While this many batches are queued, pushed transactions wait in the inbox. Each takes up to 20 ms
 /// to verify, which bounds the wait of a block that names its transactions.
 const MAX_QUEUED_BATCHES: usize = 16;
+/// A batch that fails is verified again one by one, which takes 4.4 times as long in all.
+const FORGED_BATCH_COST_FACTOR: u32 = 5;
 
 /// Identifies one call of [`crate::DagBackend::submit_transactions`].
 pub type SubmissionId = u64;
@@ -160,14 +162,15 @@ impl AdmissionQueue {
         if let Source::Peer(connection) = source {
             // Rule S9. New transactions are free while this node has the capacity for them.
             let free_count = if mirror.load.is_saturated() { 0 } else { added.len() };
-            let cost = cost.saturating_sub(NEW_TRANSFER_COST * free_count as u32);
-            context.peers.charge_quota(context.now, connection, Quota::Transactions, cost);
+            let mut cost = cost.saturating_sub(NEW_TRANSFER_COST * free_count as u32);
             relay.queue_transactions(context, mirror, &added, Some(connection));
             let mut errors = results.filter_map(Result::err);
             if let Some(error) = errors.find(|error| matches!(error, TransactionError::Invalid(_)))
             {
                 PeerError::Transaction(error).close_link(context, connection);
+                cost *= FORGED_BATCH_COST_FACTOR;
             }
+            context.peers.charge_quota(context.now, connection, Quota::Transactions, cost);
         } else {
             relay.queue_client_transactions(context, mirror, &added);
             if source == Source::Client {

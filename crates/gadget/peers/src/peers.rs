@@ -15,6 +15,9 @@ use crate::{
     quota::Quotas, refusals::Refusals,
 };
 
+/// Work for a trusted link that has closed before this many others counts as untrusted.
+const MAX_CLOSED_TRUSTED_LINKS: usize = 256;
+
 /// A change that other parts of the engine must hear of.
 pub enum LinkChange {
     /// This node or its peer has subscribed to blocks and transactions on a link.
@@ -38,6 +41,8 @@ pub struct Peers<M> {
     flushable_links: Vec<ConnectionId>,
     /// Of the untrusted and the trusted links, so that no number of the former slows the latter.
     quotas: [Quotas; 2],
+    /// Newest first.
+    closed_trusted_links: VecDeque<ConnectionId>,
     changes: VecDeque<LinkChange>,
     outputs: VecDeque<LinkOutput<M>>,
 }
@@ -53,6 +58,7 @@ impl<M> Default for Peers<M> {
             flushable_links: Vec::new(),
             refusals: Refusals::default(),
             quotas: Default::default(),
+            closed_trusted_links: VecDeque::new(),
             changes: VecDeque::new(),
             outputs: VecDeque::new(),
         }
@@ -124,6 +130,7 @@ impl<M: WireMessage> Peers<M> {
 
     /// Counts `cost` of this node's time against a peer, and returns whether the peer was still within
     /// its share. One peer may use all of `quota`; once it is exhausted, the busy peers get equal parts.
+    /// Work for a link that has since closed still uses up the quota.
     pub fn charge_quota(
         &mut self,
         now: Duration,
@@ -131,9 +138,12 @@ impl<M: WireMessage> Peers<M> {
         quota: Quota,
         cost: Duration,
     ) -> bool {
-        self.links.get(&connection).is_some_and(|peer| {
-            self.quotas[usize::from(peer.is_trusted)].charge_link(now, connection, quota, cost)
-        })
+        let Some(peer) = self.links.get(&connection) else {
+            let was_trusted = self.closed_trusted_links.contains(&connection);
+            self.quotas[usize::from(was_trusted)].charge_total(now, quota, cost);
+            return false;
+        };
+        self.quotas[usize::from(peer.is_trusted)].charge_link(now, connection, quota, cost)
     }
 
     /// Records that a dial of `endpoint.address` has reached `endpoint.node_id`.
@@ -225,6 +235,10 @@ impl<M: WireMessage> Peers<M> {
         self.relay_links.remove(&connection);
         self.leases.remove_link(connection);
         self.quotas[usize::from(peer.is_trusted)].remove_link(connection);
+        if peer.is_trusted {
+            self.closed_trusted_links.truncate(MAX_CLOSED_TRUSTED_LINKS - 1);
+            self.closed_trusted_links.push_front(connection);
+        }
         self.changes.push_back(LinkChange::Closed(connection));
         let Some(signer) = peer.signer else { return };
         let links = self.signer_links.entry(signer).or_default();

@@ -1,6 +1,9 @@
 //! Divides the time that a node spends on messages among its peers (rule S9).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use crate::ConnectionId;
 
@@ -9,6 +12,10 @@ pub const PAIRING_COST: Duration = Duration::from_micros(1200);
 /// A peer counts as busy for this long after its debt ends. Otherwise links that take turns would
 /// each be charged for fewer competing links than they have.
 const BUSY_RETENTION: Duration = Duration::from_secs(30);
+/// Closed links that were busy count too, until the busy ones number all open links or this many.
+const MIN_COUNTED_LINKS: usize = 32;
+/// A new link may send one batch after its wait, and a forged one takes up to 150 ms.
+const MAX_TOTAL_TRANSACTION_DEBT: Duration = Duration::from_secs(30);
 
 /// A kind of work with a share of its own, so that a flood of one kind does not starve another.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +49,8 @@ impl Quota {
 #[derive(Default)]
 pub(crate) struct Quotas {
     links: BTreeMap<ConnectionId, QuotaDeadlines>,
+    /// Those of the links that have closed, newest first.
+    closed_links: VecDeque<QuotaDeadlines>,
     total: QuotaDeadlines,
 }
 
@@ -52,7 +61,22 @@ impl Quotas {
     }
 
     pub fn remove_link(&mut self, connection: ConnectionId) {
-        self.links.remove(&connection);
+        if let Some(deadlines) = self.links.remove(&connection) {
+            self.closed_links.push_front(deadlines);
+            self.closed_links.truncate(self.links.len().max(MIN_COUNTED_LINKS));
+        }
+    }
+
+    /// Counts `cost` against `quota`, and against no link.
+    pub fn charge_total(&mut self, now: Duration, quota: Quota, cost: Duration) {
+        let (share_divisor, burst) = quota.get_limits();
+        // A new link starts with the total debt, so its cap bounds that link's wait.
+        let max_total_debt = match quota {
+            Quota::Transactions => MAX_TOTAL_TRANSACTION_DEBT,
+            _ => 2 * share_divisor * burst,
+        };
+        let total = &mut self.total.0[quota as usize];
+        *total = (now.max(*total) + share_divisor * cost).min(now + max_total_debt);
     }
 
     /// See [`crate::Peers::charge_quota`].
@@ -72,15 +96,40 @@ impl Quotas {
         let mut busy_count = 1;
         if self.total.0[index] >= now + max_debt {
             let others = self.links.iter().filter(|(other, _)| **other != connection);
-            let busy = others.filter(|(_, deadlines)| deadlines.0[index] + BUSY_RETENTION > now);
-            busy_count += busy.count() as u32;
+            let others = others.map(|(_, deadlines)| deadlines).chain(&self.closed_links);
+            let busy = others.filter(|deadlines| deadlines.0[index] + BUSY_RETENTION > now);
+            busy_count += busy.take(self.links.len().max(MIN_COUNTED_LINKS) - 1).count() as u32;
         }
-        // A new link starts with the total debt, so its cap bounds that link's wait.
-        let total = &mut self.total.0[index];
-        *total = (now.max(*total) + share_divisor * cost).min(now + 2 * max_debt);
+        self.charge_total(now, quota, cost);
         let deadlines = self.links.get_mut(&connection).expect("the link was just found");
         let own = &mut deadlines.0[index];
         *own = now.max(*own) + share_divisor * busy_count * cost;
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_that_reconnect_after_each_message_stay_within_the_share() {
+        const LINK_COUNT: u64 = 100;
+        let (mut quotas, cost) = (Quotas::default(), Duration::from_millis(50));
+        let mut links = Vec::from_iter((0..LINK_COUNT).map(ConnectionId));
+        links.iter().for_each(|link| quotas.add_link(*link));
+        let mut used_time = Duration::ZERO;
+        for now in (0..3000).map(|index| Duration::from_millis(100 * index)) {
+            for link in &mut links {
+                if quotas.charge_link(now, *link, Quota::Transactions, cost) {
+                    used_time += cost;
+                    quotas.remove_link(*link);
+                    link.0 += LINK_COUNT;
+                    quotas.add_link(*link);
+                }
+            }
+        }
+        // Half of 300 s, and at most one message of each link.
+        assert!((140..=155).contains(&used_time.as_secs()), "the links used {used_time:?}");
     }
 }

@@ -68,8 +68,7 @@ fn signer_follows_the_miner_beside_forged_records_that_use_half_a_thread() {
 }
 
 #[test]
-#[ignore = "each link gets a whole burst (rule S9), and each body waits behind 4,096 records"]
-fn open_defect_signer_follows_the_miner_while_each_link_sends_a_burst_of_forged_records() {
+fn signer_follows_the_miner_while_each_link_sends_a_burst_of_forged_records() {
     let lag = measure_block_lag(26);
     assert!(lag < 10, "the signer lacks {lag} blocks");
 }

@@ -87,11 +87,10 @@ fn miner_is_fetched_under_1000_dials_a_second_beside_competing_claims() {
 }
 
 #[test]
-#[ignore = "prints the figures of docs/security.md"]
-fn print_stalls_under_dials() {
-    for dial_rate in [0, 100, 300, 1000] {
-        // Seed 1 is the miner's, and would give the signer its instance id.
-        let stalls = [2, 3, 4, 5, 6].map(|seed| measure_stall(dial_rate, true, 65_536, 300, seed));
-        println!("{dial_rate} dials/s: {stalls:.1?}");
-    }
+#[ignore = "a campaign: simulates 25 minutes with 1,000 dials a second"]
+fn run_campaign_of_dials_from_distinct_sources() {
+    // Seed 1 is the miner's, and would give the signer its instance id.
+    let mut stalls = [2, 3, 4, 5, 6].map(|seed| measure_stall(1000, true, 65_536, 300, seed));
+    stalls.sort();
+    assert!(stalls[2] < Duration::from_secs(240), "no checkpoint for {stalls:.1?}");
 }
