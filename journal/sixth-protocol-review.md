@@ -27,7 +27,7 @@ Only P26 mines, and only P26 and B8 need stake. P26 and P28 need a long delay on
 |---|---|---|---|---|---|
 | P21 | 33 new links a second each send the miner 512 forged transfers. 10,000 accounts of one unit have a transfer pending. | Halt: a deposit stays in the mempool for 120 s | 3.4 s with 10 links a second | Fixed | `forged_batches.rs` |
 | P22 | The same flood, while the signer relays short ids only | Halt: the miner has not requested the deposit after 40 s | 3.4 s | Fixed | `forged_batches.rs` |
-| P23 | Each second, one link that opened early sends the signer 1,664 forged address records, and closes. | At 300 transfers a second, the signer lacks 130 blocks after 90 s | It follows with 384 records | Open | `forged_records.rs` |
+| P23 | Each second, one link that opened early sends the signer 1,664 forged address records, and closes. | At 300 transfers a second, the signer lacks 130 blocks after 90 s | It follows with 384 records | Fixed | `forged_records.rs` |
 | P24 | P21 after its fix, with 16 accounts that outrank the depositor | Halt: the deposit stays in the mempool for 40 s | 3.6 s | Fixed; a lottery, whose wait is a stated limit | `forged_batches.rs` |
 | P25 | P22 after its fix. One more link claims a tip, and stays silent. | Halt: the miner has not requested the deposit after 40 s | 3.6 s | Fixed | `forged_batches.rs` |
 | P26 | Four members connect to a node with a round trip of 20 s, and refuse each request after 6 s. | The node lacks 267 of 300 blocks of 84 kB | 60 beside three members | Fixed | `distant_links.rs` |
@@ -47,7 +47,7 @@ So peers without stake could saturate a node, and each rule for a saturated node
 - No transaction was requested while any link owed headers (P25).
 - Bodies and address records shared one queue of verifications (P23).
 
-**P23.** The test began to pass with the fix of P25, because gossip then brought the bodies' transactions. It now gives the signer conflicting ones, and then left it 63 blocks behind after 40 s.
+**P23.** The test began to pass with the fix of P25, because gossip then brought the bodies' transactions. It now gives the signer conflicting ones, which left it 63 blocks behind after 40 s until closed links counted toward the quota.
 
 **P26, P28.** The four newest distant links were the ones that prefetch. Now only a node's own relay peers are, so a miner that no signer dials gets 1 MiB per round trip.
 
