@@ -79,7 +79,15 @@ The floor is 3.5 s without any computation, and a run has only about 300 blocks 
 While the isolation ran, the collector also verified the sum of the shares of the parent certificate's signers, which costs one pairing. On 32 cores the p99 of the malice window was 8.3 s with it and 7.2 s without (one run each).
 The guess was that the same members send invalid shares at each height. The attacker draws a behavior for each message, so a third of each certificate is malicious, and a real attacker can do the same. It was not committed.
 
+### Failed: a proven proposer for round 1
+
+Commit 44f58627 gives round 1 to the proposer of the newest recent checkpoint from round 0, so that a height seldom meets two faulty proposers. In virtual time, no height with a silent third then goes past round 1.
+With 1,000 nodes on 24 idle cores and a 15 s delay, the malice window's p99 was 6.2, 6.6 and 10.8 s without it, and 6.6, 6.4 and 10.1 s with it, alternating. That build also had paced dials and a fourth relay link.
+The slowest heights are the first after the malice begins. Every recent proposer has then just succeeded, and no collector has excluded anyone yet. It would also have changed rule A3 under running networks.
+
+[The load of a restart](restart-load.md) has the later attempts on the restart.
+
 | Not built | Why |
 |---|---|
-| A restarted signer spreads its dials over 20 s | Handshakes are a small part of the restart's profile, and a half-linked proposer is skipped by only some members. |
+| A shorter timer for the proposal than for the quorums, which need isolation | It saves an estimated 0.25 s per silent proposer, far less than runs differ. |
 | Verifying shares in batches as they arrive | It overlaps at most the 0.2 s over which they arrive, and on a machine of its own the isolation takes about 40 ms on eight threads (estimated). |

@@ -149,7 +149,7 @@ None has the later changes to admission and to the idle cost.
 
 **`split-votes`.** The mean wait for the next pivot block rose from about 0.9 s in other scenarios to 3.0 s, and the signers held 12 tips where 0.2.0 had 7. The scenario delays every block that a signer receives.
 Blocks now reach the other miners through members, so that delay looked like the cause. That was a guess. In the simulator, with signers 0 to 5 s late, flooding gives a p99 of 7.3 s and the relay through members 7.9 s,
-so the relay explains only a small part there. 870a6be lowers it to 7.6 s. The full size was not run again, and the rest of the cause is unknown.
+so the relay explains only a small part there. 870a6be lowers it to 7.6 s. [The cause](member-relay.md#the-cause-of-the-split-votes-regression) was the relay after all.
 
 ### `peak-attack`, 13 machines
 
@@ -164,3 +164,16 @@ The floor is the wait for the next pivot block, whose p99 was 8.2 s at 0.6 publi
 - **Wrong guess:** a block takes the capacity of one nominal interval, so with 70% of the blocks withheld the miners would take less than the load. The change gained nothing and was dropped.
 - The order of the history's submissions showed the cause. The busiest sender's transfers were accepted up to 60 s late, and the longest gaps ended at entry nodes of one machine.
   Admission now reads only the node's own queue delay, and the load generator retried at the same node while it held all later nonces of that sender.
+
+### `standard` with a 20 s delay, 32 cores
+
+Three alternating runs of 43bdc43 and 32af55e, with the command of `docs/performance.md`. Release 0.2.0 runs its relays at a lower priority.
+
+| Measure | Release 0.2.0 | 32af55e |
+|---|---|---|
+| Wait, p99 | 6.5 s (6.4 to 7.0) | 5.3 s (4.9 to 6.6) |
+| Wait off peak, p99 | 3.5 s (3.0 to 5.3) | 3.1 s (2.8 to 3.3) |
+| Pivot wait, p99 | 5.4 s (5.0 to 5.6) | 3.5 s (3.5 to 3.8) |
+| CPU off peak, median signer | 27.0 ms/s (26.9 to 30.3) | 18.3 ms/s (16.2 to 19.0) |
+| CPU off peak, median other node | 7.2 ms/s (7.1 to 7.5) | 5.2 ms/s (4.7 to 5.4) |
+| Memory, largest node that does not sign | 25.0 MiB (24.8 to 25.1) | 29.3 MiB (28.8 to 29.6) |

@@ -52,7 +52,35 @@ In the simulator, with 30 signers among 100 nodes, the same lag and a 20 s delay
 | Subscribers and untrusted links (chosen) | 5.03 | 7.6 |
 | Every relay link | 5.03 | 7.3 |
 
-The figures on processes predate this change, which adds frames between nodes that do not sign. The full-size run was not repeated.
+The figures on processes above predate this change, which adds frames between nodes that do not sign.
+
+### The cause of the `split-votes` regression
+
+That change was not enough. Of a node's three links two went to members, and the third did so three times in ten. With 0.7 links per node among themselves, the other nodes formed only small trees,
+so nearly every block reached a miner through a lagging member. Miners forked, and the pivot chain grew at half its rate. The simulator's case above did not show it.
+
+One run each of 248 processes with 75 lagging signers, on 5 cores that builds also used. The count of pivot blocks does not depend on that load as the waits do.
+
+| Outbound links | Pivot blocks | All blocks | Mean wait for a pivot block |
+|---|---|---|---|
+| 3 | 59 | 213 | 2.0 s |
+| 3, and a bootstrap node that is no member counts as an untrusted link (not kept) | 58 | 188 | 2.0 s |
+| 4, with that change | 108 | 214 | 1.2 s |
+
+Four links are the default now. The last two rows ran side by side: the fourth link raised a signer's CPU time from 14.0 to 15.2 ms/s, and another node's from 4.3 to 5.3, with 14% more blocks.
+Drawing the third link only among nodes that do not sign would connect them too, but by paths of about the square root of their number. It was not built.
+
+1,000 nodes on 32 idle cores with a 30 s delay, three alternating runs; `docs/attacks.md` has the command. The new build had the short time slice of [restart-load.md](restart-load.md).
+
+| Measure | 43bdc43 | Four links |
+|---|---|---|
+| Wait while blocks lag, p99 | 7.3, 8.0, 7.2 s | 8.2, 7.6, 7.3 s |
+| Wait while votes lag too, p99 | 28.3, 27.2, 28.7 s | 25.1, 26.1, 25.3 s |
+| Longest time without a checkpoint | 15.2, 14.3, 14.3 s | 12.8, 14.6, 14.0 s |
+| CPU of a signer | 28.6, 25.9, 27.1 ms/s | 24.2, 23.0, 25.0 ms/s |
+| CPU of another node | 7.1, 6.6, 6.8 ms/s | 5.6, 5.9, 6.1 ms/s |
+
+While votes lag, a height is four delays of 3.1 s, and the slowest deposit waits for two heights, the block lag and a block.
 
 ## Links between members
 
