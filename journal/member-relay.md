@@ -39,6 +39,18 @@ Wrong guess: the first figures had a p99 of 8 s in every variant, and I bisected
 | Flooding | 29 | 29.5 | 8.1 | 5.5 | 6.5 | 1.8 |
 | Members | 37 | 24.7 | 6.9 | 3.7 | 4.6 | 1.9 |
 
+Medians and ranges of those runs:
+
+| Measure | Flooding | Members |
+|---|---|---|
+| Wait before the peak, p99 | 5.5 s (5.3 to 9.4) | 3.7 s (3.7 to 6.2) |
+| Wait after the kill, p99 | 6.3 s (5.0 to 6.5) | 5.0 s (4.6 to 5.1) |
+| CPU off peak, median node that does not sign | 8.9 ms/s (8.1 to 9.5) | 6.8 ms/s (6.7 to 6.9) |
+| CPU off peak, median signer | 30.7 ms/s (29.5 to 31.0) | 24.4 ms/s (23.8 to 24.7) |
+| Sent after the kill, median node that does not sign | 60 KiB/s (53 to 64) | 23 KiB/s (18 to 24) |
+| Sent after the kill, median signer | 92 KiB/s (74 to 103) | 213 KiB/s (193 to 225) |
+| Memory, largest node that does not sign | 27.3 MiB (27.2 to 30.4) | 29.4 MiB (29.4 to 29.8) |
+
 The cost is the members' upload, which more than doubles at peak. It is bounded by `max_inbound_peer_count`.
 
 A second cost showed late: miners now depend on the members for their blocks. In the full-size `split-votes`, where only the signers receive blocks up to 5 s late, the p99 wait rose from 9.0 to 18.3 s, with 12 distinct tips instead of 7.

@@ -51,6 +51,8 @@ fn members_with_false_tips_do_not_keep_another_from_being_asked() {
                 asked_links.insert(connection);
             }
         }
+        // Up to three are relay peers. The others take turns (rule S7).
+        assert!(asked_links.len() as u64 <= 4 + seconds / 2, "{asked_links:?} after {seconds} s");
     }
     assert_eq!(asked_links.len(), MEMBER_COUNT, "{asked_links:?}");
 }
