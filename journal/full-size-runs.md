@@ -177,3 +177,9 @@ Three alternating runs of 43bdc43 and 32af55e, with the command of `docs/perform
 | CPU off peak, median signer | 27.0 ms/s (26.9 to 30.3) | 18.3 ms/s (16.2 to 19.0) |
 | CPU off peak, median other node | 7.2 ms/s (7.1 to 7.5) | 5.2 ms/s (4.7 to 5.4) |
 | Memory, largest node that does not sign | 25.0 MiB (24.8 to 25.1) | 29.3 MiB (28.8 to 29.6) |
+
+### `deep-fork` after the functions were ordered
+
+One run of 4aaeb2c with the scenario's own times, but 30 signers and 46 other nodes, on 5 shared cores. The restored node peaked at 31.1 MiB; with 1,000 nodes, earlier code had 35.0 MiB.
+The p99 wait was 8.4 s, and 2.6 s for the deposits after the release. While the pool withholds, 0.6 blocks a second are public, so the p99 gap between them is 7.7 s. That gap is the wait, and it hides a difference of 0.6 s between single runs.
+The run exits 1 only because it has fewer nodes than the 100 refusals that the scenario expects.

@@ -92,6 +92,13 @@ Drawing the third link only among nodes that do not sign would connect them too,
 | CPU of a signer | 28.6, 25.9, 27.1 ms/s | 24.2, 23.0, 25.0 ms/s |
 | CPU of another node | 7.1, 6.6, 6.8 ms/s | 5.6, 5.9, 6.1 ms/s |
 
+With 1,000 other transfers a second, 20 signers and 20 other nodes on 5 cores of a busy machine, alternating, seeds 1 to 3. The earlier 31.6 and 40.0 s were of 100 signers and a 180 s delay, which was not run again.
+
+| Measure | 43bdc43 | 4aaeb2c |
+|---|---|---|
+| Wait while blocks lag, p99 | 8.2, 12.2, 16.7 s | 10.4, 9.0, 8.9 s |
+| Wait while votes lag too, p99 | 30.7, 31.6, 30.2 s | 28.4, 30.1, 26.1 s |
+
 While votes lag, a height is four delays of 3.1 s, and the slowest deposit waits for two heights, the block lag and a block.
 
 ## Links between members
