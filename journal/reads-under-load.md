@@ -39,6 +39,18 @@ to keep a page as new as `pawl_getTransaction`. But the turn after a checkpoint 
 Indexes on random keys cost a page write per row. With them, SQLite had not credited 10 million transfers after 280 s; without them it took 50 s.
 PostgreSQL misses the target narrowly after those three attempts. Several connections would need another way to commit rows and cursor together.
 
+Four further attempts kept the indexes, on a busy machine, alternating. None reaches 100,000 a second, and none was kept.
+
+| Attempt | Before | After |
+|---|---|---|
+| SQLite, a million transfers: pages of 16 KiB, which only a new file can get | 34,000, 28,000, 44,000 | 47,000, 42,000, 59,000 |
+| A checkpoint of the log every 262,144 pages | The same | 36,000, 36,000, 47,000 |
+| A memory-mapped file | The same | 30,000, 38,000, 46,000 |
+| PostgreSQL, 500,000 transfers: `COPY`, which cannot skip a row that exists | 32,000, 25,000, 30,000 | 37,000, 45,000, 36,000 |
+
+The larger pages gain a third. Their cost for small transactions and for large tables was not measured.
+With the defaults, 2 cores and a live network at 35,000 a second, SQLite kept up for a million credits, and then wrote 19,000 a second for 40 s, while that network was overloaded.
+
 ## The start with 10 million credits
 
 SQLite credited after 0.03 to 0.08 s. PostgreSQL took 2.1 to 3.9 s, although the rows are counted in the background. The cause was `count(*) WHERE id > last_id` in each transaction:
