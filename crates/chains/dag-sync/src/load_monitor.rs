@@ -31,10 +31,10 @@ const REQUEST_TIME: Duration = Duration::from_millis(400);
 const MIN_LIMIT: usize = 16;
 /// About this many queues lie between an entry node and the last node.
 const PROPAGATION_QUEUE_COUNT: u32 = 12;
-/// From `MIN_BUSY_RATE` transactions per second, a block takes none that is younger than
+/// From `MIN_AGED_RATE` transactions per second, a block takes none that is younger than
 /// `GOSSIP_TIME`. Otherwise each hop requests and verifies a part of each body, and the block's
 /// children wait for that (`journal/engine-cost.md`).
-const MIN_BUSY_RATE: f64 = 4000.0;
+const MIN_AGED_RATE: f64 = 4000.0;
 const GOSSIP_TIME: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Default)]
@@ -83,11 +83,6 @@ impl LoadMonitor {
         update_average(&mut self.execution_rate, execution_count, RATE_AVERAGING_TIME);
     }
 
-    /// Returns whether at least `MIN_BUSY_RATE` transactions enter per second.
-    pub fn is_chain_busy(&self) -> bool {
-        self.transaction_rate >= MIN_BUSY_RATE
-    }
-
     pub fn is_saturated(&self) -> bool {
         self.delay_s > TARGET_DELAY.as_secs_f64()
     }
@@ -128,7 +123,7 @@ impl LoadMonitor {
     pub fn compute_selection_limits(&self, block_interval: Duration) -> SelectionLimits {
         let delay_s = self.estimate_capacity().map_or(0.0, |_| self.delay_s);
         let excess_delay = Duration::from_secs_f64(delay_s).saturating_sub(NORMAL_DELAY);
-        let gossip_time = GOSSIP_TIME * u32::from(self.is_chain_busy());
+        let gossip_time = GOSSIP_TIME * u32::from(self.transaction_rate >= MIN_AGED_RATE);
         SelectionLimits {
             max_count: self.compute_limit(
                 block_interval

@@ -1,8 +1,7 @@
-//! Requests bodies ahead of a download that waits for a distant peer, or that trails a busy chain (rule S7).
+//! Requests bodies ahead of a download that waits for a distant peer (rule S7).
 //!
 //! A download has one outstanding request, and so receives 1 MiB per round trip. With a round trip of a
 //! minute, a miner could keep this node from the tip with blocks of a hundred transactions.
-//! At 200 ms, bodies with 35,000 transactions a second would do so.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -28,12 +27,6 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BODIES: usize = 16;
 /// Upper bound on the cached bodies of one link, apart from one. No request is sent if its response may not fit.
 const WINDOW_BYTES: usize = 16 << 20;
-/// A download that lacks this many blocks of a busy chain has a backlog.
-const MIN_BACKLOG_BLOCKS: usize = 8;
-/// A backlog is requested body by body. The responses to these requests fit the peer's send queue.
-const MAX_BACKLOG_REQUESTS: usize = 4;
-/// No request for a backlog is sent while this many bodies are cached: with the responses, 32 MiB.
-const MAX_BACKLOG_BODIES: usize = 12;
 
 struct PendingRequest {
     /// The hash and the transactions root of each block.
@@ -121,8 +114,7 @@ impl Prefetcher {
         }
     }
 
-    /// Drops what is stored or has expired, fills the window of the longest backlog, and sends at most
-    /// one request to each distant relay peer.
+    /// Drops what is stored or has expired, and sends at most one request to each distant relay peer.
     pub fn run_pass(
         &mut self,
         context: &mut Context,
@@ -131,13 +123,10 @@ impl Prefetcher {
         downloads: &mut DownloadTable,
     ) -> StoreResult<()> {
         let now = context.now;
-        let backlog_link = find_backlog_link(context, mirror, downloads);
-        let is_due = now >= self.next_pass_at;
-        if is_due {
-            self.next_pass_at = now + REQUEST_INTERVAL;
-        } else if backlog_link.is_none() {
+        if now < self.next_pass_at {
             return Ok(());
         }
+        self.next_pass_at = now + REQUEST_INTERVAL;
         for hash in Vec::from_iter(mirror.prefetched.0.keys().copied()) {
             let CachedBody { source, expires_at, .. } = mirror.prefetched.0[&hash];
             if expires_at <= now || !self.links.contains_key(&source) || mirror.has_block(&hash)? {
@@ -145,27 +134,20 @@ impl Prefetcher {
             }
         }
         for (&connection, link) in &mut self.links {
-            link.requests.retain(|_, request| now < request.expires_at);
             // This node chooses its few relay peers (rule S2), so no other peer can take a window.
-            let is_distant = link.min_response_time >= DISTANT_RESPONSE_TIME
-                && context.peers.get(connection).is_some_and(|it| it.own_subscription.relay);
-            let (request_count, body_count) = if is_distant {
-                (usize::from(is_due), MAX_REQUEST_BODIES)
-            } else if backlog_link == Some(connection)
-                && mirror.prefetched.0.len() < MAX_BACKLOG_BODIES
-            {
-                (MAX_BACKLOG_REQUESTS.saturating_sub(link.requests.len()), 1)
-            } else {
+            let is_relay_peer =
+                context.peers.get(connection).is_some_and(|it| it.own_subscription.relay);
+            if !is_relay_peer || link.min_response_time < DISTANT_RESPONSE_TIME {
                 continue;
-            };
-            if request_count == 0
-                || link.requests.len() * link.response_bytes
-                    >= mirror.prefetched.count_free_bytes(connection)
+            }
+            link.requests.retain(|_, request| now < request.expires_at);
+            if link.requests.len() * link.response_bytes
+                >= mirror.prefetched.count_free_bytes(connection)
             {
                 continue;
             }
             let blocks = link.select_blocks(mirror, offers, downloads, connection)?;
-            for blocks in blocks.chunks(body_count).take(request_count).map(<[_]>::to_vec) {
+            if !blocks.is_empty() {
                 let id = downloads.allocate_id();
                 let request = Request::Bodies { hashes: blocks.iter().map(|it| it.0).collect() };
                 context.peers.send(connection, DagMessage::Request { id, request });
@@ -175,26 +157,6 @@ impl Prefetcher {
         }
         Ok(())
     }
-}
-
-/// Returns the trusted link or relay peer whose download has the longest backlog.
-fn find_backlog_link(
-    context: &Context,
-    mirror: &Mirror,
-    downloads: &DownloadTable,
-) -> Option<ConnectionId> {
-    if !mirror.load.is_chain_busy() {
-        return None;
-    }
-    let count_missing = |(connection, stage): (ConnectionId, &Stage)| {
-        let Stage::Bodies { headers, .. } = stage else { return None };
-        let peer = context.peers.get(connection)?;
-        (peer.is_trusted || peer.own_subscription.relay)
-            .then_some((headers.missing.len(), connection))
-    };
-    let stages = downloads.iter().map(|(connection, fetch)| (connection, &fetch.state.stage));
-    let (block_count, connection) = stages.filter_map(count_missing).max()?;
-    (block_count >= MIN_BACKLOG_BLOCKS).then_some(connection)
 }
 
 impl Link {
