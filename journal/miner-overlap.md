@@ -34,3 +34,29 @@ so the deferral needs a bound that it cannot influence: the transaction's age.
 
 At 2 blocks/s, removing a quarter of the copies costs 2.5 s of the p99 wait, and the wait is what users see. Option 2 gained 3% there for 0.3 s. So sharding is off below 4 blocks/s,
 and at the standard rate the answer to overlap is that a copy is cheap ([transfer-cost.md](transfer-cost.md)).
+
+## Ranges by block share
+
+Option 2 failed at 16 nodes in four sites: blocks took 0.6 to 1 s, so the halvings put a transfer into every shard before its first block had spread. A limited block ignored the shards altogether.
+
+With a rate `h` at which blocks take a transfer, it waits `1/h` and is in `1 + hd` blocks. A rising `h` only adds copies for the same p99 wait, so the rate should be constant, with one late deadline.
+Only option 3 beats that trade, because a miner knows its own blocks at once. Its two objections fell: constant miner tags give the shares, and the deadline bounds what a censor's range loses.
+
+*Slow blocks* is 16 processes in four sites on two cores, with 10 blocks/s, 600 skewed transfers a second and a further 0.6 s of lag on every block message. Each figure is one run.
+
+| Design | Copies | Wait, p99 | Refused transfers |
+|---|---|---|---|
+| Option 2, two seeds | 4.09 and 3.83 | 11.3 and 13.1 s | 1,239 and 811 |
+| A constant rate from the concurrency of blocks, at a random position | 2.70 | 7.7 s | 0 |
+| The same around the miner's own range | 2.07 | 7.4 s | 0 |
+
+In `miners_with_constant_tags_repeat_less_than_anonymous_ones` (ten miners, 10 blocks/s, `d` = 0.8 s), the ranges alone lowered the copies from 1.94 to 1.48.
+In the first model at 20 blocks/s and 0.5 s, the copies fell from 1.84 to 1.58, and the p99 wait for the first block rose from 2.4 to 3.5 s. Both were measured with a deadline of four mean waits.
+
+Rejected:
+
+- **A shard sized by the arrival rate over the ready transactions.** It gave 1.3 to 1.4 copies in the 15-fold burst, but takes any backlog for slow blocks. The p99 wait after a start rose from 1.4 to 2.2 s.
+- **An age from the sender's last progress.** 1.31 copies instead of 1.41, on two seeds. It would give up the bound on a transaction's wait.
+- **A deadline of four mean waits.** 1.50 copies in the burst, against 1.38 with a constant 4 s (four seeds).
+- **A minimum age from the timestamps of received blocks.** No gain: 1.31 copies with it, and 1.32 to 1.33 without. A trace showed that lagging miners caused few of the copies, because their blocks were already limited.
+- **Shards at 2 and 3 blocks/s.** Not built, for the reason above. A busy chain with seconds of block lag at those rates still has 6 to 7 copies.

@@ -29,3 +29,12 @@ A spanning tree with repair was not built. Blocks take the shortest paths and wo
 
 Gossip, announced blocks and epochs share one table of outstanding requests, and a body in verification can be found by short id. On 12 saturated processes at 20 blocks/s,
 a node received about as many transactions as the entry nodes admitted. A fork below the checkpoint is still refused by one locator: a pool with 209 full blocks served no body.
+
+## Links that withhold a transaction in turns
+
+A review kept a deposit from a miner for over 60 s without stake: each new link announced its short id, was asked first, and never answered. A link's own deferral now ends after 3 s, and a new link is asked last.
+
+The same could be done by sending the deposit after an invalid transaction, since the rest of that batch was dropped while other copies were ignored. The batch is now verified to its end, except for pairings.
+That makes a forged batch 4.4 times as expensive as a valid one. Requesting the dropped rest from every link was considered, but a new link could win each race again.
+
+Forged batches then showed two more ways to stop a miner's requests: pushed batches held all 16 slots, and a silent link kept the pause for downloads on. Requests now have 16 slots of their own, and the pause is gone.
