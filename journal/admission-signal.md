@@ -109,3 +109,81 @@ It now tries two other nodes first, if they have no current retry hint. Without 
 In the burst, the four signers have 11 links and the others 4 to 7. With 45% of their time spent on announcements and the inclusion rules, they process half as many transfers as the others mine, and no signal
 of a miner shows that. Over 6 seeds, the worst one had normal waits from second 70 and 2.6 copies. At most two gossip batches for a saturated node gave 56 s and 1.9. No gossip request while a block downloads gave 55 s and 1.6, and was kept.
 A seventh schedule still took until second 67.
+
+## Blocks before gossip
+
+A node that lagged verified one block at a time, and each waited behind all queued batches of gossip. The pause of gossip and the slow decay of the minimum age had treated the symptoms.
+Batches now have threads of their own. The simulator gives a block's job half of the core that the foreground leaves, as two threads would get.
+
+A second fault inflated the capacity: a reorg's undone transactions were not subtracted across updates, so one node counted 82,802 executions of 51,840 transfers.
+
+The 15-fold burst, with traffic until second 58. The rows with four seeds build on each other, but their seeds and other commits differ.
+
+| Design | Seeds | Normal waits from second | Longest gap, s | Copies |
+|---|---|---|---|---|
+| Before | 10 | 45.5 to 52.2 | 3.0 to 8.2 | 1.37 to 1.73 |
+| [Ranges by block share](miner-overlap.md), with limits that allow for slow blocks | 4 | 49.2 to 53.3 | 3.4 to 7.5 | 1.54 to 2.25 |
+| Also separate threads for batches | 4 | 45.2 to 51.0 | 3.0 to 4.4 | 1.38 to 1.64 |
+| Also without the pause and the decay | 4 | 45.1 to 46.3 | 2.2 to 3.7 | 1.47 to 1.55 |
+| Final: also a constant deadline, half the block limit, and the draw by rank | 16 | 45.9 to 48.0 | 2.1 to 4.7 | 1.28 to 1.42 |
+
+The test's traffic now ends at second 58 instead of 90. Second 42 is out of reach: the 48,800 deposits up to its last window take 65 µs each on a twelfth of a core, which is 38 s of CPU, and nearly all arrive after second 8.
+Longer gossip batches, a window on all requests and a smaller floor each left the 65 µs unchanged.
+
+## Floods with the allowance for copies
+
+Multiplying the block limit by the expected copies made floods worse: longer blocks spread more slowly. On a busy machine, deposits waited 13 to 17 s, against 6 to 7 s before.
+A sweep on a machine without other work ran ten floods at once. Each cell is one run: the median and the longest wait, in seconds. The host was contended during the second column.
+
+| Design | 10,000/s | 30,000/s |
+|---|---|---|
+| No allowance, shared threads | 2.8; 4.8 | 5.8; 9.5 |
+| The allowance | 3.7; 5.8 | 6.3; 12.2 |
+| The allowance, and a target delay of 50 ms | 2.8; 4.1 | 4.2; 7.6 |
+| The same without the pause and the decay | 1.7; 2.6 | 4.8; 10.8 |
+| The same, and a floor of 64 times the limit for first transactions only | 1.8; 3.5 | 3.3; 6.1 |
+| The allowance, no pause or decay, and half the block limit | 2.0; 4.0 | 3.4; 7.5 |
+
+Half the block limit and the higher floor were kept. The lower target delay also halves the backlog limit, and so refuses clients of a node that keeps up. The longest waits were mostly refusals of the deposit itself, while the limit was at its lowest.
+
+The final code against the earlier one, side by side on two cores each, at a load average of 70 to 110:
+
+| Offered per second | Build | Final per second | Longest wait, s |
+|---|---|---|---|
+| 10,000 | Earlier | 1,279, 1,784, 1,400 | 6.9, 7.8, 7.8 |
+| 10,000 | Final | 1,577, 1,179, 1,141 | 9.2, 3.9, 6.1 |
+| 30,000 | Earlier | 1,512, 1,119, 1,315 | 7.3, 9.6, 13.0 |
+| 30,000 | Final | 1,239, 1,366, 1,033 | 5.6, 5.1, 6.4 |
+
+The medians of the rate are 6 and 16% lower, within the spread of either build. Release 0.2.0 finalized at most 68 a second at 30,000, and a deposit waited 40 s or more.
+
+## The order of a limited block
+
+A random order let 10,000 accounts of one unit keep out a deposit of 10⁶ units. The strict order of ranks let 16 richer accounts do so, since a limited block can be that short. A draw weighted by the rank passes both tests.
+
+## Slow heights
+
+The suspected regression did not reproduce: the wait follows the CPU that the 17 nodes get. They need about 1.9 cores at the peak. Before any change here, they gave 27 to 32 s on two cores, and 17.7 to 20.7 s on four.
+The build that had given 17.5 to 23 s was not rerun.
+
+A height takes 10.5 s there, since the proposal and three votes each lag by 2.6 s. A deposit that just misses a checkpoint waits 18.4 s, plus the time from the last pivot block to the cutoff, which is up to 6 s.
+So the 22 s depend on where the window of 6 s falls among the checkpoints, also with little traffic.
+
+| Attempt | Cores | Wait of the last deposits, p99, s | Refused transfers |
+|---|---|---|---|
+| Before | 2 | 28.0 | 10,886 |
+| No limit at all, beside that run | 2 | 23.5 | 0 |
+| Limits that allow for slow blocks, and separate threads; the cores also ran builds | 2 | 31.2, 35.8 | 7,624, 3,622 |
+| Before | 4 | 20.7, 19.1, 17.7 | 2,617, 3,062, 423 |
+| Final, alternating with those | 4 | 18.9, 22.3, 19.8 | 238, 543, 0 |
+
+The backlog had counted transactions whose blocks were still spreading, so nodes refused clients from a queue delay of 25 ms. The allowance removes most refusals, and does not shorten the wait.
+In the run of 22.3 s, the first deposit that missed its checkpoint was sent only 0.2 s before the pivot block. Release 0.2.0 took 48 to 61 s.
+With 100 transfers a second, three runs gave 17.4, 21.4 and 22.2 s.
+
+## Runs that failed on the final code
+
+- The flood of 30,000 a second with a fixed bound of 900 final transfers a second gave 833, 1,320, 1,219, 459 and 953. The earlier build gave 1,517 and 414.
+  The runs of 459 and 414 were on the same virtual core, each while the other build passed on another; the machine was busy.
+- The repeated pivot under a censor with 65% failed in one of six runs, on two cores: no checkpoint fell in its window, and 10,008 transfers were refused. Its logs were lost, and two more runs of that seed passed.
+  A saturated signer excuses lateness for 30 s (rule I3), which would explain it, but that is not confirmed.

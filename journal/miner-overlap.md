@@ -60,3 +60,6 @@ Rejected:
 - **A deadline of four mean waits.** 1.50 copies in the burst, against 1.38 with a constant 4 s (four seeds).
 - **A minimum age from the timestamps of received blocks.** No gain: 1.31 copies with it, and 1.32 to 1.33 without. A trace showed that lagging miners caused few of the copies, because their blocks were already limited.
 - **Shards at 2 and 3 blocks/s.** Not built, for the reason above. A busy chain with seconds of block lag at those rates still has 6 to 7 copies.
+
+On the final code, two pairs side by side gave 1.70 and 2.00 copies, against 3.67 and 3.90 for option 2. The p99 waits were 7.9 and 7.7 s, against 6.8 and 7.3 s.
+Those cores ran nothing else. So the shorter wait in the table above holds only where CPU is short; otherwise the halved copies cost up to a second.
