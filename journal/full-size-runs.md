@@ -167,7 +167,7 @@ The floor is the wait for the next pivot block, whose p99 was 8.2 s at 0.6 publi
 
 ### `standard` with a 20 s delay, 32 cores
 
-Three alternating runs of 43bdc43 and 32af55e, with the command of `docs/performance.md`. Release 0.2.0 runs its relays at a lower priority.
+Three alternating runs of 43bdc43 and 32af55e, with the command of `docs/performance.md`, but the peak from 60 to 100 s. Release 0.2.0 runs its relays at a lower priority.
 
 | Measure | Release 0.2.0 | 32af55e |
 |---|---|---|
@@ -183,3 +183,20 @@ Three alternating runs of 43bdc43 and 32af55e, with the command of `docs/perform
 One run of 4aaeb2c with the scenario's own times, but 30 signers and 46 other nodes, on 5 shared cores. The restored node peaked at 31.1 MiB; with 1,000 nodes, earlier code had 35.0 MiB.
 The p99 wait was 8.4 s, and 2.6 s for the deposits after the release. While the pool withholds, 0.6 blocks a second are public, so the p99 gap between them is 7.7 s. That gap is the wait, and it hides a difference of 0.6 s between single runs.
 The run exits 1 only because it has fewer nodes than the 100 refusals that the scenario expects.
+
+### The two benchmarks with four relay links
+
+4aaeb2c with the default release profile, on one idle machine with 32 cores. `signer-faults` alternated with 43bdc43, in whose second run the host's other tenants took 413 CPU-seconds.
+
+| `signer-faults` | 43bdc43 | 4aaeb2c |
+|---|---|---|
+| Wait, p99 | 8.5, 10.2, 7.4 s | 5.9, 5.5, 7.1 s |
+| Before the kill | 3.2, 7.3, 3.7 s | 4.1, 4.3, 3.2 s |
+| 99 seats dead | 9.3, 10.5, 6.2 s | 5.7, 4.6, 6.0 s |
+| Their restart | 7.7, 9.7, 6.0 s | 6.1, 6.0, 5.6 s |
+| 99 malicious seats | 6.2, 11.0, 7.9 s | 6.0, 5.5, 8.3 s |
+| CPU of a signer | 28.2, 28.1, 28.2 ms/s | 22.8, 23.4, 22.8 ms/s |
+
+`standard` ran only on 4aaeb2c, with the peak from 40 to 80 s: 6.3, 6.4 and 8.0 s, and off peak 20.7 and 6.5 ms/s. **That is worse than 32af55e's** 5.3 s, 18.3 and 5.2 ms/s, and about equal to 43bdc43's wait.
+The machine and the peak's time differ, so the cause is not established. The fourth relay link is the likely one: it cost a node that does not sign the same quarter in [a side-by-side run](member-relay.md#the-cause-of-the-split-votes-regression), and 2,000 nodes leave the cores no slack at peak.
+In every run the slowest deposits met a height that began 65 to 70 s in, soon after the first of the peak's deposits became final.
