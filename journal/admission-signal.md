@@ -187,3 +187,5 @@ With 100 transfers a second, three runs gave 17.4, 21.4 and 22.2 s.
   The runs of 459 and 414 were on the same virtual core, each while the other build passed on another; the machine was busy.
 - The repeated pivot under a censor with 65% failed in one of six runs, on two cores: no checkpoint fell in its window, and 10,008 transfers were refused. Its logs were lost, and two more runs of that seed passed.
   A saturated signer excuses lateness for 30 s (rule I3), which would explain it, but that is not confirmed.
+
+`overload-rate` finalized 1,277, 870 and 1,557 a second on the final code. The earlier build gave 1,092 beside the last of those runs.
