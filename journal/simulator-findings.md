@@ -96,5 +96,7 @@ Seeds 9,000,000 to 9,099,999 ran on the product code of 25f6ee1, in a release bu
 |---|---|---|---|
 | 9000333, 9023101, 9040225 | `UnsyncedVote` | A signer with an old guard repeated an earlier Prepare, and the check exempted only the last. The first seed was traced. | All three pass with the corrected check. |
 | 9079066 | `Stall` | A signer with a quorum of its own required its own block, and its disk was replaced before anyone had fetched it. The bound on lost disks omitted the final checkpoint's required block. | The bound is corrected. |
-| 9004393 | `Stall` | As 8085213: every node that had the checkpoints pruned them. | Open in the simulator |
+| 9004393 | `Stall` | As 8085213: every node that had the checkpoints pruned them. | [Addressed](inclusion-repairs.md#pruned-history); the seed now takes another course |
 | 9078261 | `Freshness` | A node that waited for a snapshot's manifest stayed current at checkpoint 0 for 5.7 s under a false lease. | [Fixed](leases.md#a-false-lease-must-meet-a-certificate) |
+
+On the product code of 4055ec9f, 2,300 seeds from 11,002,600 and from 12,000,000 on, and 240 with `--bitcoin`, had no failure. Neither had 2,600 and 520 on five builds of the 90 minutes before it.
