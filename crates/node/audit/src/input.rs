@@ -214,6 +214,6 @@ fn check_signer_list(list: StrictJson) -> Option<String> {
     list.try_for_each_element(add_index).ok()?;
     match indexes.into_iter().collect::<Option<Vec<_>>>() {
         Some(indexes) => SignerSet::from_indexes(&indexes).err().map(|error| error.to_string()),
-        None => Some("a signer index is not an unsigned 64-bit integer".into()),
+        None => Some("a signer index is out of range, or not an integer".into()),
     }
 }
