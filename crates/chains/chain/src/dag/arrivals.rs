@@ -2,7 +2,9 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-/// The miners' shares are those of this many blocks: 16 KiB.
+use super::record::Index;
+
+/// The miners' shares are those of this many blocks: 20 KiB.
 const SHARE_BLOCK_COUNT: usize = 512;
 /// The rates are those of up to this many blocks, and are unknown below a quarter of them.
 const RATE_BLOCK_COUNT: usize = 32;
@@ -15,6 +17,7 @@ pub struct BlockRates {
 }
 
 pub(super) struct Arrival {
+    pub index: Index,
     pub time: Duration,
     pub miner_tag: u32,
     /// That of the pivot tip after the arrival.
@@ -30,6 +33,11 @@ impl Arrivals {
             self.0.pop_front();
         }
         self.0.push_back(arrival);
+    }
+
+    /// Yields the blocks, newest first.
+    pub fn iter_newest_indexes(&self) -> impl Iterator<Item = Index> {
+        self.0.iter().rev().map(|arrival| arrival.index)
     }
 
     /// Divides 0 to 1 among the miners in the order of their tags, by their shares of the blocks, and

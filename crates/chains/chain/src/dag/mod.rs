@@ -22,7 +22,6 @@ mod window;
 
 use std::{
     cell::{Cell, RefCell},
-    collections::VecDeque,
     sync::Arc,
     time::Duration,
 };
@@ -50,9 +49,6 @@ pub use self::{
     window::{is_window_complete, restore_window},
 };
 use crate::{Block, Parameters, Transaction, has_valid_work, transaction_map::TransactionMap};
-
-/// Upper bound on the blocks among which new side blocks are sought: one per bit of a mask.
-const MAX_LIVE_ARRIVALS: usize = u64::BITS as usize;
 
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -155,8 +151,6 @@ pub struct Dag {
     /// No unmerged block has a lower index. A scan from here skips the rows that were deleted before.
     min_unmerged_index: Cell<Index>,
     live_arrival_count: u64,
-    /// The last [`MAX_LIVE_ARRIVALS`] blocks that were live on arrival, newest first.
-    live_arrivals: VecDeque<Index>,
 }
 
 impl Dag {
@@ -236,11 +230,9 @@ impl Dag {
         self.bodies.insert_body(self.now, index, &block.transactions, &mut self.pending)?;
         let insertion = if is_live {
             self.live_arrival_count += 1;
-            self.live_arrivals.truncate(MAX_LIVE_ARRIVALS - 1);
-            self.live_arrivals.push_front(index);
             let reorg_depth = self.add_live_block(index)?;
             let (miner_tag, tip_height) = (header.miner_tag, self.state.tip.height);
-            self.arrivals.record_arrival(Arrival { time: self.now, miner_tag, tip_height });
+            self.arrivals.record_arrival(Arrival { index, time: self.now, miner_tag, tip_height });
             Insertion { status: BlockStatus::Live, reorg_depth }
         } else {
             self.set_unmerged(index, true);

@@ -82,7 +82,6 @@ impl Dag {
             discard: DiscardProgress::default(),
             min_unmerged_index: 0.into(),
             live_arrival_count: 0,
-            live_arrivals: Default::default(),
         };
         if is_new {
             dag.records.put(0, Record::create_genesis(chain_id));

@@ -73,7 +73,7 @@ impl Dag {
     /// if it is, or is an ancestor of, the new block after which `n` live ones have arrived.
     pub(crate) fn list_new_side_blocks(&self, base_height: u64) -> StoreResult<Vec<(Hash, u64)>> {
         let (base_hash, mut masks) = (self.get_pivot_hash(base_height)?, BTreeMap::new());
-        for (later_count, &index) in self.live_arrivals.iter().enumerate() {
+        for (later_count, index) in (0..u64::BITS).zip(self.arrivals.iter_newest_indexes()) {
             if let Some(block) = self.records.get(index)?
                 && block.header.height + MAX_NEW_BLOCK_DEPTH >= self.state.tip.height
                 && block.pivot_merger.is_none()
