@@ -174,24 +174,16 @@ impl Downloader {
         };
         self.wakeups.wake_link(connection, Duration::ZERO);
         // Links that were asked for short ids at one time may exceed the limit together.
-        let (stage, response) = match (stage, response) {
+        let progress = match (stage, response) {
             (Stage::Bodies { headers, partial: None, .. }, Response::ShortIds(_))
                 if !self.admits_partial_bodies(context, connection) =>
             {
-                let progress =
-                    receive_bodies(mirror, &mut self.shared, headers, Vec::new(), false)?;
-                return self.apply_progress(
-                    context,
-                    mirror,
-                    offers,
-                    (connection, target),
-                    progress,
-                );
+                receive_bodies(mirror, &mut self.shared, headers, Vec::new(), false)?
             }
-            other => other,
+            (stage, response) => {
+                check_response(context.now, mirror, &mut self.shared, target, stage, response)?
+            }
         };
-        let progress =
-            check_response(context.now, mirror, &mut self.shared, target, stage, response)?;
         self.apply_progress(context, mirror, offers, (connection, target), progress)
     }
 

@@ -455,18 +455,9 @@ impl BlockSync {
         offer: &Offer,
         part: MissingPart,
     ) -> Duration {
-        let is_related = |hash: &Hash| {
-            *hash == offer.block.hash
-                || offer
-                    .header
-                    .as_ref()
-                    .is_some_and(|it| it.iter_dependencies().any(|it| it == hash))
-        };
-        let dependencies = offer.header.iter().flat_map(|header| header.iter_dependencies());
-        if dependencies
-            .chain([&offer.block.hash])
-            .any(|it| self.downloader.shared.blocks.contains(it))
-        {
+        let dependencies = || offer.header.iter().flat_map(|header| header.iter_dependencies());
+        let related_hashes = || dependencies().chain([&offer.block.hash]);
+        if related_hashes().any(|hash| self.downloader.shared.blocks.contains(hash)) {
             return Duration::MAX;
         }
         self.downloader.downloads.find_hedge_time(is_trusted, |other| {
@@ -476,7 +467,8 @@ impl BlockSync {
             };
             let may_bring_past = !matches!(other.stage, Stage::Transactions { .. })
                 && other_height.abs_diff(offer.block.height) <= OVERLAP_HEIGHT_RANGE;
-            (part == MissingPart::Past && may_bring_past) || is_related(&other.target.get_hash())
+            (part == MissingPart::Past && may_bring_past)
+                || related_hashes().any(|hash| *hash == other.target.get_hash())
         })
     }
 
