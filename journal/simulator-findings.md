@@ -100,3 +100,11 @@ Seeds 9,000,000 to 9,099,999 ran on the product code of 25f6ee1, in a release bu
 | 9078261 | `Freshness` | A node that waited for a snapshot's manifest stayed current at checkpoint 0 for 5.7 s under a false lease. | [Fixed](leases.md#a-false-lease-must-meet-a-certificate) |
 
 On the product code of 4055ec9f, 2,300 seeds from 11,002,600 and from 12,000,000 on, and 240 with `--bitcoin`, had no failure. Neither had 2,600 and 520 on five builds of the 90 minutes before it.
+
+## Tests that depended on a random stream
+
+| Test | Failure | What was done |
+|---|---|---|
+| `chain_with_150_second_blocks_defends_against_a_censor` | New random draws made defense start after its limit of 4.5 hours. It started after 0.6 to 7 hours in 12 seeds, and 3 of them missed the limit. | The limit was raised to a day, which was wrong. It is 4.5 hours again, and the test's seed passes. The other seeds were not run again. |
+| The same | A new limit of 5,000 s on the wait before defense failed with 7,074 s, in a period with few honest blocks. | It counts ten actual honest blocks instead. |
+| `stopped_node_replaces_its_history` | It compared two nodes at one instant, and failed when the miner's tag took a random draw. | The tag was drawn from a copy of the generator, which only hid that. The test now stops mining first, and passes with either stream. |

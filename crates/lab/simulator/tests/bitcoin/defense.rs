@@ -72,15 +72,14 @@ fn chain_with_150_second_blocks_finalizes_each_block_at_the_delay() {
 #[test]
 fn chain_with_150_second_blocks_defends_against_a_censor() {
     let mut simulation = BitcoinSimulation::new(create_slow_config(0.7));
-    // Defense starts only once a deposit is late, which took from 0.6 to 7 hours in 12 seeds.
     let mut honest_counts = vec![0];
     let mut run_minute = || {
         simulation.run_for(seconds(60));
         honest_counts.push(simulation.get_outcome().coverage.get_count("honest_blocks"));
         simulation.get_outcome().defense_start
     };
-    let start = (0..24 * 60).find_map(|_| run_minute());
-    let start_us = start.expect("defense has started within a day").as_micros() as u64;
+    let start = (0..270).find_map(|_| run_minute());
+    let start_us = start.expect("defense has started within 4.5 hours").as_micros() as u64;
     (0..8 * 60).for_each(|_| _ = run_minute());
     let report = finish_run(simulation).report;
     // A limit in seconds would fail whenever the honest miners are unlucky.
