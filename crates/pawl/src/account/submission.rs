@@ -32,6 +32,12 @@ pub struct WaitOptions {
     timeout: TimeoutOptions,
 }
 
+impl WaitOptions {
+    pub fn requires_finality(&self) -> bool {
+        self.wait == WaitLevel::Final
+    }
+}
+
 #[derive(clap::Args)]
 pub struct SendOptions {
     /// Use this nonce. Repeating a command with the same nonce cannot take effect twice

@@ -144,7 +144,7 @@ pub async fn run(
 
 /// Runs `command` on a Bitcoin-family chain.
 async fn run_with_wallet(command: Command, node: &NodeOptions, staker: Staker<'_>) -> Result<()> {
-    let (hash, wait) = match command {
+    let (hash, stake, wait) = match command {
         Command::Owner => return staker.print_owner().await,
         Command::Show { address: None, stake_file } => return staker.show_stake(&stake_file).await,
         Command::Show { .. } => {
@@ -158,19 +158,22 @@ async fn run_with_wallet(command: Command, node: &NodeOptions, staker: Staker<'_
                 options.nonce.is_none(),
                 "this chain has no nonces; repeat the command with the same --output"
             );
-            let hash = staker.lock_stake(amount, &registration_file, &lock).await?;
-            (hash, (!lock.before_genesis).then_some(options.wait))
+            let stake = staker.lock_stake(amount, &registration_file, &lock).await?;
+            (stake.transaction_hash, Some(stake), (!lock.before_genesis).then_some(options.wait))
         }
         Command::Renew { stake_file, lock, wait } => {
-            (staker.renew_stake(&stake_file, &lock).await?, (!lock.before_genesis).then_some(wait))
+            let stake = staker.renew_stake(&stake_file, &lock).await?;
+            (stake.transaction_hash, Some(stake), (!lock.before_genesis).then_some(wait))
         }
         Command::Withdraw { stake_file, wait } => {
-            (staker.withdraw_stake(&stake_file).await?, Some(wait))
+            (staker.withdraw_stake(&stake_file).await?, None, Some(wait))
         }
     };
     node.print_result(&serde_json::json!({ "transaction_hash": hash }), &hash.to_string())?;
-    match wait {
-        Some(wait) => wait_for_relayed_transaction(node, hash, &wait).await,
+    let Some(wait) = wait else { return Ok(()) };
+    wait_for_relayed_transaction(node, hash, &wait).await?;
+    match stake.filter(|_| wait.requires_finality()) {
+        Some(stake) => staker.require_counted(&stake).await,
         None => Ok(()),
     }
 }

@@ -1,6 +1,7 @@
 //! What the commands `stake` and `genesis` do on a Bitcoin-family chain.
 
 pub mod genesis;
+mod lock_transactions;
 pub mod recovery;
 pub mod stake;
 mod wallet;

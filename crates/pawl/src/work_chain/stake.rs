@@ -7,21 +7,29 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{FeeRate, OutPoint, Transaction, consensus::encode::serialize_hex};
-use pawl_api::work_chain::{GetLockedStake, GetWorkChain, LockedStake};
+use pawl_api::{
+    ErrorCode, TransactionStatus,
+    methods::GetTransaction,
+    work_chain::{GetLockedStake, GetWorkChain, LockedStake},
+};
 use pawl_bitcoin::{GenesisStake, StakeLock, StakeOutput, StakeOwner, convert_hash};
-use pawl_bitcoin_driver::{CallError, NodeHash};
+use pawl_bitcoin_driver::NodeHash;
 use pawl_certificate::{Amount, Hash, StakeRegistration};
 use pawl_node::{STANDARD_ERROR, signer_files::write_private_file};
-use serde::{Deserialize, de::IgnoredAny};
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
 
-use super::{StakeFile, WorkNodeOptions, find_output, wallet::Wallet};
+use super::{
+    StakeFile, WorkNodeOptions, find_output, lock_transactions::LockTransactions, wallet::Wallet,
+};
 use crate::account::{NodeOptions, RegistrationFile};
 
 const DAY: Duration = Duration::from_secs(86_400);
 /// A longer lock is more likely a typing error than a wish, and nothing can shorten it.
 const MAX_LOCK_DURATION: Duration = DAY.saturating_mul(5 * 366);
-/// `RPC_VERIFY_ERROR` for spent inputs, and `RPC_VERIFY_ALREADY_IN_CHAIN`.
-const MINED_CODES: [i32; 2] = [-25, -27];
+/// A node may lack a checkpoint for this long after another one has reported it.
+const MAX_STALENESS: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What `lock` and `renew` take on a Bitcoin-family chain.
 #[derive(clap::Args)]
@@ -42,6 +50,13 @@ pub struct Staker<'a> {
     wallet: Wallet,
     pawl: &'a NodeOptions,
     fee_rate: Option<FeeRate>,
+}
+
+/// What the finality layer makes of one stake output.
+struct CountedStake {
+    key_stake: Option<LockedStake>,
+    /// The units that count and until when, or why none do.
+    description: Result<String, &'static str>,
 }
 
 fn format_time(unix_seconds: u32) -> String {
@@ -86,9 +101,18 @@ impl<'a> Staker<'a> {
         );
         let lock_time =
             (UNIX_EPOCH.elapsed()? + duration).as_secs().try_into().context("--duration")?;
-        if options.before_genesis {
-            return Ok(lock_time);
+        if !options.before_genesis {
+            self.check_eligibility(registration, amount, duration).await?;
         }
+        Ok(lock_time)
+    }
+
+    async fn check_eligibility(
+        &self,
+        registration: &StakeRegistration,
+        amount: Amount,
+        duration: Duration,
+    ) -> Result<()> {
         let (client, network) = (self.pawl.create_pool()?, self.wallet.get_network());
         let chain = client.call(GetWorkChain {}).await.context(
             "--rpc-url must be a pawl node beside this chain; before the genesis exists, pass --before-genesis",
@@ -122,22 +146,21 @@ impl<'a> Staker<'a> {
             "stake that is locked for less than {} is never drawn; choose a longer --duration",
             humantime::format_duration(Duration::from_secs(min_duration.as_secs() + 1))
         );
-        Ok(lock_time)
+        Ok(())
     }
 
-    /// Returns the hash of the transaction that creates the stake output.
     pub async fn lock_stake(
         &self,
         amount: Amount,
         registration_file: &Path,
         options: &LockOptions,
-    ) -> Result<Hash> {
+    ) -> Result<GenesisStake> {
         let RegistrationFile { owner: address, registration } =
             RegistrationFile::load(registration_file)?;
         if options.output.exists() {
             let is_same =
                 |stake: &GenesisStake| stake.registration == registration && stake.amount == amount;
-            return self.repeat_lock(&options.output, |file| Ok(is_same(&file.stake))).await;
+            return self.repeat_lock(options, |file| Ok(is_same(&file.stake))).await;
         }
         let lock_time = self.check_lock(&registration, amount, options).await?;
         let keys = self.wallet.list_owner_keys().await?;
@@ -159,7 +182,11 @@ impl<'a> Staker<'a> {
     }
 
     /// Moves the coins of an ended lock into a new one, for the same key.
-    pub async fn renew_stake(&self, stake_file: &Path, options: &LockOptions) -> Result<Hash> {
+    pub async fn renew_stake(
+        &self,
+        stake_file: &Path,
+        options: &LockOptions,
+    ) -> Result<GenesisStake> {
         let stake = StakeFile::load(stake_file)?.stake;
         if options.output.exists() {
             let is_renewal = |file: &StakeFile| {
@@ -170,7 +197,7 @@ impl<'a> Staker<'a> {
                     .iter()
                     .any(|it| convert_hash(it.previous_output.txid) == stake.transaction_hash))
             };
-            return self.repeat_lock(&options.output, is_renewal).await;
+            return self.repeat_lock(options, is_renewal).await;
         }
         self.require_spendable(&stake).await.context(
             "an absolute lock cannot be extended; to keep seats without a gap, `pawl stake lock` other coins for the same key",
@@ -228,55 +255,112 @@ impl<'a> Staker<'a> {
     }
 
     /// Writes `file` before it sends anything, so that no failure loses the coins.
-    async fn send_lock(&self, file: &StakeFile, path: &Path) -> Result<Hash> {
+    async fn send_lock(&self, file: &StakeFile, path: &Path) -> Result<GenesisStake> {
+        let transactions = LockTransactions::new(&self.wallet.client, file)?;
+        transactions.check_acceptance().await?;
         write_private_file(path, (serde_json::to_string_pretty(file)? + "\n").as_bytes())?;
         STANDARD_ERROR.write_line(format_args!(
             "Created {}. It holds no secret; keep it to withdraw the stake after {}.",
             path.display(),
             format_time(file.stake.lock.lock_time)
         ));
-        self.send_transactions(file, path).await
+        transactions.send_transactions(path).await.map(|()| file.stake.clone())
     }
 
     async fn repeat_lock(
         &self,
-        path: &Path,
+        options: &LockOptions,
         is_same: impl Fn(&StakeFile) -> Result<bool>,
-    ) -> Result<Hash> {
+    ) -> Result<GenesisStake> {
+        let path = &options.output;
         let file = StakeFile::load(path)?;
         ensure!(
             is_same(&file)?,
             "{} records another stake; choose a new file with --output",
             path.display()
         );
+        let transactions = LockTransactions::new(&self.wallet.client, &file)?;
+        if transactions.is_payment_unsent().await? {
+            transactions.check_acceptance().await?;
+            let GenesisStake { registration, amount, lock, .. } = &file.stake;
+            let duration =
+                Duration::from_secs(lock.lock_time.into()).saturating_sub(UNIX_EPOCH.elapsed()?);
+            if !options.before_genesis {
+                self.check_eligibility(registration, *amount, duration).await.with_context(
+                    || {
+                        format!(
+                            "the node lacks the payment of {}, which is not sent again",
+                            path.display()
+                        )
+                    },
+                )?;
+            }
+        }
         STANDARD_ERROR.write_line(format_args!(
             "{} exists, so its stake, which is locked until {}, is sent again and nothing more is paid.",
             path.display(),
             format_time(file.stake.lock.lock_time)
         ));
-        self.send_transactions(&file, path).await
+        transactions.send_transactions(path).await.map(|()| file.stake.clone())
     }
 
-    async fn send_transactions(&self, file: &StakeFile, path: &Path) -> Result<Hash> {
-        let describe_retry =
-            || format!("the stake of {} may not be sent; repeat the command", path.display());
-        for transaction in &file.transactions {
-            match self.wallet.client.call::<IgnoredAny>("sendrawtransaction", [transaction]).await {
-                Err(CallError::Refused { code, .. }) if MINED_CODES.contains(&code) => {}
-                result => drop(result.with_context(describe_retry)?),
+    /// Fails unless `stake`, whose transaction is final, counts.
+    pub async fn require_counted(&self, stake: &GenesisStake) -> Result<()> {
+        let deadline = Instant::now() + MAX_STALENESS;
+        loop {
+            let is_last_attempt = Instant::now() >= deadline;
+            match self.fetch_counted_stake(stake).await.map(|it| it.description) {
+                Ok(Ok(_)) => return Ok(()),
+                _ if !is_last_attempt => sleep(POLL_INTERVAL).await,
+                Ok(Err(cause)) => bail!(
+                    "the coins are locked until {}, but do not count as stake: {cause}",
+                    format_time(stake.lock.lock_time)
+                ),
+                Err(error) => {
+                    return Err(error.context(
+                        "the lock is final, but no node says whether it counts; repeat the command",
+                    ));
+                }
             }
         }
-        if find_output(&self.wallet.client, &file.stake)
-            .await
-            .with_context(describe_retry)?
-            .is_none()
-        {
-            bail!(
-                "the stake of {} is withdrawn, or the wallet has spent its coins elsewhere; choose a new file with --output",
-                path.display()
-            );
-        }
-        Ok(file.stake.transaction_hash)
+    }
+
+    async fn fetch_counted_stake(&self, stake: &GenesisStake) -> Result<CountedStake> {
+        let GenesisStake { transaction_hash, output_index, lock, .. } = *stake;
+        let client = self.pawl.create_pool()?;
+        // This is read first, so that the key's stake includes a transaction that it shows as final.
+        let transaction = client.call(GetTransaction { transaction_hash }).await;
+        let (key_stake, chain) = tokio::try_join!(
+            client.call(GetLockedStake { public_key: stake.registration.public_key }),
+            client.call(GetWorkChain {})
+        )?;
+        let mut outputs = key_stake.iter().flat_map(|it| &it.outputs);
+        let output = outputs
+            .find(|it| (it.transaction_hash, it.output_index) == (transaction_hash, output_index));
+        let end_time = lock.lock_time.saturating_sub((chain.lock_margin_ms / 1000) as u32);
+        let description = match (output, transaction) {
+            _ if key_stake.as_ref().is_some_and(|it| it.is_excluded) => {
+                Err("its key has signed twice")
+            }
+            (Some(output), _) if output.staked_amount.0 > 0 => {
+                Ok(format!("{} units, until {}", output.staked_amount, format_time(end_time)))
+            }
+            (Some(_), _) => {
+                Err("the lock ends within stake.lock_time, or its key stayed suspended")
+            }
+            (None, _) if find_output(&self.wallet.client, stake).await?.is_none() => {
+                Err("the output is spent, or was never sent")
+            }
+            (None, Ok(info)) if info.status == TransactionStatus::Final => Err(
+                "when it became final, the lock ended within stake.lock_time, or was below minimum_stake",
+            ),
+            (None, Ok(_)) => Err("the output is not final yet"),
+            (None, Err(error)) if error.has_code(ErrorCode::NotFound) => Err(
+                "the pawl node has not seen the output, or it precedes the anchor and is not in the genesis",
+            ),
+            (None, Err(error)) => return Err(error.into()),
+        };
+        Ok(CountedStake { key_stake, description })
     }
 
     /// Shows the output as the wallet's node sees it, and its key's stake if a pawl node answers.
@@ -300,42 +384,23 @@ impl<'a> Staker<'a> {
             format!("Locked until  {}", format_time(lock.lock_time)),
             format!("State         {state}"),
         ];
-        let client = self.pawl.create_pool()?;
-        let answers = tokio::try_join!(
-            client.call(GetLockedStake { public_key }),
-            client.call(GetWorkChain {})
-        );
+        let answers = self.fetch_counted_stake(&stake).await;
         match &answers {
-            Ok((key_stake, chain)) => {
-                lines.extend(describe_key_stake(&stake, key_stake.as_ref(), chain.lock_margin_ms))
-            }
+            Ok(counted_stake) => lines.extend(describe_key_stake(counted_stake)),
             Err(error) => lines.push(format!("Counted       unknown: {error}")),
         }
         let value = serde_json::json!({
             "stake": stake,
             "confirmations": confirmations,
             "is_spendable": is_spendable,
-            "key": answers.ok().and_then(|(key_stake, _)| key_stake),
+            "key": answers.ok().and_then(|it| it.key_stake),
         });
         self.pawl.print_result(&value, &lines.join("\n"))
     }
 }
 
-fn describe_key_stake(
-    stake: &GenesisStake,
-    key_stake: Option<&LockedStake>,
-    margin_ms: u64,
-) -> Vec<String> {
-    let mut outputs = key_stake.iter().flat_map(|it| &it.outputs);
-    let output = outputs.find(|it| {
-        (it.transaction_hash, it.output_index) == (stake.transaction_hash, stake.output_index)
-    });
-    let end_time = stake.lock.lock_time.saturating_sub((margin_ms / 1000) as u32);
-    let counted = match output {
-        None => "no; the output is not final, or is spent".into(),
-        Some(output) if output.staked_amount.0 == 0 => "no longer".into(),
-        Some(output) => format!("{} units, until {}", output.staked_amount, format_time(end_time)),
-    };
+fn describe_key_stake(CountedStake { key_stake, description }: &CountedStake) -> Vec<String> {
+    let counted = description.clone().unwrap_or_else(|cause| format!("no; {cause}"));
     let describe_key = |key: &LockedStake| {
         let state = match key {
             LockedStake { is_excluded: true, .. } => "; excluded for double signing",
@@ -344,7 +409,10 @@ fn describe_key_stake(
         };
         format!("Key's stake   {} units, {} seats{state}", key.amount, key.seats)
     };
-    [format!("Counted       {counted}")].into_iter().chain(key_stake.map(describe_key)).collect()
+    [format!("Counted       {counted}")]
+        .into_iter()
+        .chain(key_stake.as_ref().map(describe_key))
+        .collect()
 }
 
 fn convert_stake(stake: &GenesisStake) -> StakeOutput {

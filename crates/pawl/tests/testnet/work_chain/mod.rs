@@ -8,3 +8,4 @@ mod node_checks;
 mod operator;
 mod recovery;
 mod scenarios;
+mod stake_refusals;

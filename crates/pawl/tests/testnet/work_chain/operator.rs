@@ -45,7 +45,7 @@ pub fn assert_refused(directory: &Path, node: &WorkNode, arguments: &str, expect
 }
 
 /// Creates `NAME/keystore.json`, its guard and `NAME.json`, its registration.
-fn register_key(directory: &Path, name: &str, owner: &str) -> BlsSecretKey {
+pub fn register_key(directory: &Path, name: &str, owner: &str) -> BlsSecretKey {
     let (key, path) = (BlsSecretKey::from_seed(&rand::random()), directory.join(name));
     create_signer_files(
         &key,
@@ -63,7 +63,7 @@ fn register_key(directory: &Path, name: &str, owner: &str) -> BlsSecretKey {
 }
 
 /// Starts pawl beside `node`, with its peer port at `port` and its RPC at the next one.
-fn start_pawl(
+pub fn start_pawl(
     directory: &Path,
     name: &str,
     node: &WorkNode,
@@ -194,7 +194,7 @@ fn stakers_launch_a_network_join_it_leave_it_and_recover_it() {
     run_with_wallet(
         directory,
         &node,
-        &format!("{lock} --output short.json --amount 50000000 --duration 4s"),
+        &format!("{lock} --output short.json --amount 50000000 --duration 12s"),
         0,
     );
     let get_stake = || call_pawl(&late_url, GetLockedStake { public_key }).ok().flatten();
@@ -220,7 +220,7 @@ fn stakers_launch_a_network_join_it_leave_it_and_recover_it() {
         get_stake().is_some_and(|stake| stake.amount.0 == 100_000_000)
     });
     let renew = format!(
-        "stake renew --rpc-url {url} --stake-file short.json --output renewed.json --duration 4s"
+        "stake renew --rpc-url {url} --stake-file short.json --output renewed.json --duration 12s"
     );
     run_with_wallet(directory, &node, &renew, 0);
     assert!(show("short.json").contains("spent"));

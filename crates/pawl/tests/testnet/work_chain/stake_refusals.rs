@@ -1,0 +1,124 @@
+//! `pawl stake lock` strands no coins, and succeeds only for a lock that counts.
+
+use std::{fs, path::Path, time::Duration};
+
+use pawl_api::methods::GetStatus;
+use pawl_bitcoin_driver::identify_network;
+use pawl_testnet::{
+    ports::{PortRange, reserve_ports},
+    process::Process,
+    work_chain::{WorkNode, ensure_wallet, miner::run_miner},
+};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use super::{fixture::*, operator::*};
+use crate::support::*;
+
+const LOCK: &str = "stake lock --before-genesis --registration-file first.json --amount 500000000 --duration 60days";
+
+fn mine_blocks(node: &WorkNode, count: u32) {
+    let address = call_node(node, "getnewaddress", json!(["", "bech32"]));
+    call_node(node, "generatetoaddress", json!([count, address]));
+}
+
+fn count_pending(node: &WorkNode) -> Value {
+    call_node(node, "getmempoolinfo", json!([]))["size"].clone()
+}
+
+/// Starts a node whose wallet has one mature coin, and registers the key `first`.
+fn start_wallet(directory: &Path, arguments: &[&str]) -> (PortRange, WorkNode, Process) {
+    let ports = reserve_ports(5).unwrap();
+    let node = WorkNode::new("wallet".into(), "wallet".into(), ports.base_port + 2, 1);
+    let process = start_work_node(&create_launcher(directory), &node, arguments);
+    RUNTIME.block_on(async { ensure_wallet(&node.create_client(), None).await.unwrap() });
+    fs::write(directory.join("password.txt"), "password").unwrap();
+    register_key(directory, "first", run_with_wallet(directory, &node, "stake owner", 0).trim());
+    mine_blocks(&node, 101);
+    (ports, node, process)
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn lock_at_the_highest_fee_rate_is_complete_or_pays_nothing() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, node, _process) = start_wallet(directory.path(), &[]);
+    // The length of each signature decides whether a transaction exceeds the node's limit.
+    for index in 0..8 {
+        let arguments = format!("{LOCK} --fee-rate 10000 --output {index}.json");
+        let mut command = create_command(directory.path(), &arguments);
+        let output = command.env("PAWL_WORK_CHAIN_URL", node.get_rpc_url()).output().unwrap();
+        assert_eq!(count_pending(&node), 2 * u8::from(output.status.success()), "{output:?}");
+        mine_blocks(&node, 1);
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn nothing_is_paid_for_a_lock_that_the_node_would_refuse() {
+    let _slot = acquire_network_slot();
+    for (arguments, payment_count) in
+        [(&["-datacarrier=0", "-acceptnonstdtxn=0"][..], 0), (&[], 24)]
+    {
+        let directory = TempDir::new().unwrap();
+        let (_ports, node, _process) = start_wallet(directory.path(), arguments);
+        for _ in 0..payment_count {
+            let address = call_node(&node, "getnewaddress", json!(["", "bech32"]));
+            let balance = call_node(&node, "getbalance", json!([]));
+            call_node(&node, "sendtoaddress", json!([address, balance, "", "", true]));
+        }
+        assert_refused(directory.path(), &node, LOCK, "would refuse the lock");
+        assert_eq!(count_pending(&node), payment_count);
+        assert!(!directory.path().join("stake.json").exists());
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn repeated_command_completes_a_lock_whose_payment_is_sent() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, node, _process) = start_wallet(directory.path(), &["-limitancestorcount=3"]);
+    for _ in 0..2 {
+        let address = call_node(&node, "getnewaddress", json!(["", "bech32"]));
+        call_node(&node, "sendtoaddress", json!([address, 49.9]));
+    }
+    assert_refused(directory.path(), &node, LOCK, "repeat the command to complete the lock");
+    mine_blocks(&node, 1);
+    run_with_wallet(directory.path(), &node, LOCK, 0);
+    assert_eq!(count_pending(&node), 1);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn lock_that_becomes_final_too_late_to_count_is_an_error() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (directory, (ports, node, _process)) =
+        (directory.path(), start_wallet(directory.path(), &[]));
+    run_with_wallet(directory, &node, LOCK, 0);
+    mine_blocks(&node, 2);
+    let new = "genesis new --name test --stake-file stake.json --confirmation-delay 500ms --term-length 4 \
+               --set is_test_network=true --set block_interval=100ms --set stake.lock_time=1h --anchor-height 102";
+    run_with_wallet(directory, &node, new, 0);
+    let _signer = start_pawl(directory, "first", &node, ports.base_port, None);
+    let url = format!("http://127.0.0.1:{}", ports.base_port + 1);
+    wait_until("finality has started", || {
+        call_pawl(&url, GetStatus {}).is_ok_and(|it| it.checkpoint_height > 0)
+    });
+    let lock = format!(
+        "stake lock --rpc-url {url} --registration-file first.json --output late.json --amount 100000000 --duration 3602s"
+    );
+    std::thread::scope(|scope| {
+        let command =
+            scope.spawn(|| assert_refused(directory, &node, &lock, "do not count as stake"));
+        wait_until("the lock is sent", || count_pending(&node) == 2);
+        std::thread::sleep(Duration::from_secs(4));
+        let network = RUNTIME.block_on(async { identify_network(&node.create_client()).await });
+        let miner =
+            RUNTIME.spawn(run_miner(node.create_client(), network.unwrap(), 10.0, |_| Ok(())));
+        command.join().unwrap();
+        miner.abort();
+    });
+    let show = format!("stake show --rpc-url {url} --stake-file late.json");
+    let text = run_with_wallet(directory, &node, &show, 0);
+    assert!(text.contains("no; when it became final, the lock ended within"), "{text}");
+}
