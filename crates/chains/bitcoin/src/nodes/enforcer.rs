@@ -51,6 +51,8 @@ struct SessionState {
     /// The newest block of the active chain that the mirror has. `None` while that is being found.
     common: Option<BlockId>,
     submission: Option<Submission>,
+    /// Whether the outstanding request sets or removes an invalid mark. The node may then switch to any branch.
+    is_marking: bool,
     /// Blocks that the node has stored and the mirror has yet to read, with their source.
     imports: VecDeque<(Hash, Source)>,
     /// Certified or required blocks whose copy in the mirror the node has discarded.
@@ -118,6 +120,7 @@ impl Enforcer {
         };
         self.state.common.and_then(find_fork).is_some_and(|fork| fork.height >= height)
             && !self.prober.is_probing()
+            && !self.state.is_marking
             && matches!(self.state.submission, None | Some(Submission::Certified(_)))
     }
 
@@ -132,12 +135,17 @@ impl Enforcer {
     pub fn run_step(&mut self, step: &mut Step) -> StoreResult<()> {
         self.last_step_at = step.context.now;
         if let Some((request, response)) = step.sessions.take_response(ROLE, Lane::Chain) {
+            self.state.is_marking = false;
             self.handle_response(step, request, response)?;
             step.certified.update_base(step.context, step.mirror)?;
         }
         if step.sessions.is_idle(ROLE, Lane::Chain)
             && let Some(request) = self.select_request(step)?
         {
+            self.state.is_marking = matches!(
+                request,
+                NodeRequest::InvalidateBlock(_) | NodeRequest::ReconsiderBlock(_)
+            );
             step.sessions.send_request(ROLE, Lane::Chain, request);
         }
         self.flusher.run_step(step, self.is_synchronized(step.mirror));

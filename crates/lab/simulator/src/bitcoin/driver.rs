@@ -24,6 +24,10 @@ pub(super) struct NodeProcess {
     /// The number of sessions so far. The newest is open if `is_connected`.
     session: u64,
     is_connected: bool,
+    /// The height of the newest executed pivot block when the newest `InvalidateBlock` was sent.
+    executed_height_at_invalidation: Option<u64>,
+    /// The time that `InvalidateBlock` takes beyond that of any request.
+    invalidation_delay: Duration,
 }
 
 impl NodeProcess {
@@ -39,6 +43,8 @@ impl NodeProcess {
             start_count: 0,
             session: 0,
             is_connected: false,
+            executed_height_at_invalidation: None,
+            invalidation_delay: Duration::ZERO,
         }
     }
 
@@ -111,8 +117,25 @@ impl BitcoinSimulation {
         }
     }
 
+    fn get_executed_height(&self, machine: usize) -> Option<u64> {
+        self.get_gadget(machine).map(|it| it.get_checkpoints().get_executed().pivot_height)
+    }
+
+    /// Makes each `InvalidateBlock` of the enforcing node of `machine` take `delay` longer.
+    pub fn set_invalidation_delay(&mut self, machine: usize, delay: Duration) {
+        let node = self.machines[machine].nodes.entry(NodeRole::Enforcing);
+        node.and_modify(|it| it.invalidation_delay = delay);
+    }
+
     pub(super) fn send_command(&mut self, machine: usize, command: NodeCommand) {
-        let time = self.now + self.rng.random_range(MIN_REQUEST_TIME..MAX_REQUEST_TIME);
+        let mut time = self.now + self.rng.random_range(MIN_REQUEST_TIME..MAX_REQUEST_TIME);
+        let executed_height = self.get_executed_height(machine);
+        if matches!(command.request, NodeRequest::InvalidateBlock(_))
+            && let Some(node) = self.machines[machine].nodes.get_mut(&command.role)
+        {
+            node.executed_height_at_invalidation = executed_height;
+            time += node.invalidation_delay;
+        }
         self.queue.push(time, Task::RunCommand { machine, command });
     }
 
@@ -128,6 +151,14 @@ impl BitcoinSimulation {
         self.outcome.messages.increment("node_requests");
         match request {
             NodeRequest::InvalidateBlock(_) => {
+                // Rule B6. The node may now switch to any branch that forks above the earlier height.
+                if role == NodeRole::Enforcing
+                    && node.executed_height_at_invalidation != self.get_executed_height(machine)
+                {
+                    let message =
+                        format!("machine {machine} executed a checkpoint during an invalidation");
+                    self.report_error("Enforcement", message);
+                }
                 self.outcome.coverage.increment("blocks_invalidated")
             }
             NodeRequest::ReconsiderBlock(_) => {

@@ -239,3 +239,16 @@ fn proposals_that_name_stale_blocks_stop_no_pivot_time() {
         "a block became final after {age:?}; defense: {is_defending}"
     );
 }
+
+/// The simulator reports a checkpoint that is executed while `InvalidateBlock` is outstanding.
+#[test]
+fn slow_invalidation_delays_the_execution_of_checkpoints() {
+    let mut config = create_config(seconds(18), 2);
+    set_miners(&mut config, Duration::from_millis(500), 0.7);
+    config.base.nodes[5].block_rate = 0.0;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.set_invalidation_delay(5, seconds(3));
+    simulation.run_for(seconds(150));
+    assert!(get_status(&simulation, 5).is_defending);
+    assert!(finish_run(simulation).coverage.get_count("blocks_invalidated") > 0);
+}
