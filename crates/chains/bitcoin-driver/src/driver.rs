@@ -4,12 +4,17 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     net::SocketAddr,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use pawl_bitcoin::{Network, NodeCommand, NodeEvent, NodeReport, NodeRole, convert_hash};
+use pawl_bitcoin::{
+    Network, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeRole, convert_hash,
+};
 use pawl_certificate::BlockId;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -22,13 +27,20 @@ use tracing::{error, info, warn};
 
 use crate::{
     CallError, PeerConnection, RpcClient, execute_request,
-    node_check::{check_chain, check_isolation, check_own_peer, list_other_peers},
+    invalidation::list_mweb_transactions,
+    node_check::{
+        check_chain, check_own_peer, check_settings, check_tip_serialization, list_other_peers,
+    },
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a persistent failure is logged.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval while the node may have other peers, or no peer connection would show its restart.
+const SHORT_HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A node counts as isolated this long after its last other peer. `-addnode` dials again after 60 s.
+const ISOLATION_DELAY: Duration = Duration::from_secs(65);
 /// The health check takes no lock that block validation holds, so only a stalled node exceeds this.
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A setting is wrong once this many consecutive attempts say so. One attempt can still find the
@@ -61,7 +73,7 @@ pub struct Driver {
     events: mpsc::Receiver<NodeEvent>,
     /// The newest session of the enforcing node that [`Self::wait_for_event`] has returned.
     enforcing_session: u64,
-    /// The newest of those in which miners may be served.
+    /// That session while miners may be served in it, and otherwise 0.
     admitted_session: watch::Sender<u64>,
     tasks: JoinSet<SetupError>,
 }
@@ -84,7 +96,16 @@ impl Driver {
             driver.commands.insert(endpoint.role, sender);
             let (events, user_agent) = (event_sender.clone(), user_agent.clone());
             let admitted_session = driver.admitted_session.subscribe();
-            let link = NodeLink { endpoint, network, anchor, user_agent, events, admitted_session };
+            let other_peer_time = Mutex::default();
+            let link = NodeLink {
+                endpoint,
+                network,
+                anchor,
+                user_agent,
+                events,
+                admitted_session,
+                other_peer_time,
+            };
             driver.tasks.spawn(link.run_sessions(commands));
         }
         driver
@@ -95,10 +116,10 @@ impl Driver {
         drop(self.commands[&command.role].send(command));
     }
 
-    /// Reports that the enforcing node has caught up. Only then does the driver become its peer, without
+    /// Reports whether the enforcing node has caught up. Only then is the driver its peer, without
     /// which it gives miners no template on a tip that may conflict with a certificate.
-    pub fn admit_miners(&self) {
-        let session = self.enforcing_session;
+    pub fn admit_miners(&self, is_admitted: bool) {
+        let session = if is_admitted { self.enforcing_session } else { 0 };
         self.admitted_session
             .send_if_modified(|admitted| std::mem::replace(admitted, session) != session);
     }
@@ -125,35 +146,47 @@ struct NodeLink {
     user_agent: String,
     events: mpsc::Sender<NodeEvent>,
     admitted_session: watch::Receiver<u64>,
+    /// When the node last had a peer other than pawl.
+    other_peer_time: Mutex<Option<Instant>>,
+}
+
+/// The state of pawl's connection to the node's peer port.
+#[derive(Default)]
+struct PeerState {
+    is_connected: AtomicBool,
+    /// Whether any session has had that connection.
+    was_connected: AtomicBool,
 }
 
 impl NodeLink {
     async fn run_sessions(self, mut commands: mpsc::UnboundedReceiver<NodeCommand>) -> SetupError {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
         let (start_time, mut log_time) = (Instant::now(), Instant::now());
-        let (mut session, mut misconfigured_count, mut was_peer) = (0, 0, false);
+        let (mut session, mut misconfigured_count, peer) = (0, 0, PeerState::default());
+        let is_setup = || {
+            !peer.was_connected.load(Ordering::Relaxed)
+                && (role == NodeRole::Enforcing
+                    || start_time.elapsed() < OPTIONAL_NODE_SETUP_PERIOD)
+        };
         loop {
-            let mut result = self.check_node().await;
+            let mut result = self.check_node(session == 0 && is_setup()).await;
             if result.is_ok() {
                 session += 1;
                 info!(?role, node = %client, "work-chain node connected");
                 self.send_report(NodeReport::Connected { session }).await;
-                let is_peer = AtomicBool::new(false);
+                let is_isolated = self.report_isolation(true).await;
                 let Err(error) = tokio::select! {
-                    result = self.forward_announcements(session, &is_peer) => result,
+                    result = self.maintain_connection(session, &peer, is_setup) => result,
                     result = self.execute_commands(session, &mut commands) => result,
-                    result = self.check_health(&is_peer) => result,
+                    result = self.check_health(&peer.is_connected, is_isolated) => result,
                 };
                 warn!(?role, error = error.to_string(), "work-chain node disconnected");
                 self.send_report(NodeReport::Disconnected).await;
-                was_peer |= is_peer.into_inner();
+                peer.is_connected.store(false, Ordering::Relaxed);
                 (result, log_time) = (Err(error), Instant::now() + RETRY_INTERVAL);
             }
-            let is_setup = !was_peer
-                && (role == NodeRole::Enforcing
-                    || start_time.elapsed() < OPTIONAL_NODE_SETUP_PERIOD);
             match result {
-                Err(CallError::Misconfigured(reason)) if is_setup => {
+                Err(CallError::Misconfigured(reason)) if is_setup() => {
                     misconfigured_count += 1;
                     if misconfigured_count == SETUP_ATTEMPT_COUNT {
                         return SetupError { role, reason };
@@ -169,23 +202,74 @@ impl NodeLink {
         }
     }
 
-    async fn check_node(&self) -> Result<(), CallError> {
+    /// Unless `is_start`, a fault is an error only if it rules out a session, which enforcement needs.
+    async fn check_node(&self, is_start: bool) -> Result<(), CallError> {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
-        check_chain(client, role, self.network, self.anchor).await?;
-        match role {
-            NodeRole::Border => Ok(()),
-            NodeRole::Enforcing | NodeRole::FinalOnly => {
-                check_isolation(client, &self.user_agent).await
+        if !is_start {
+            self.disconnect_other_peers().await?;
+        }
+        check_chain(client, role, self.network).await?;
+        match check_settings(client, role, self.anchor, &self.user_agent).await {
+            Err(CallError::Misconfigured(reason)) if !is_start => {
+                error!(
+                    ?role,
+                    reason, "a work-chain node has failed a check; enforcement continues"
+                );
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Waits until the admission of miners in `session` equals `expected`. Only the enforcing node has any.
+    async fn wait_for_admission(&self, session: u64, expected: bool) {
+        let is_enforcing = self.endpoint.role == NodeRole::Enforcing;
+        let is_expected = |admitted: &u64| (!is_enforcing || *admitted == session) == expected;
+        // The sender outlives this task.
+        drop(self.admitted_session.clone().wait_for(is_expected).await);
+    }
+
+    /// Is the node's peer while miners are admitted. A failure to connect ends the session only if `is_setup`.
+    async fn maintain_connection(
+        &self,
+        session: u64,
+        peer: &PeerState,
+        is_setup: impl Fn() -> bool,
+    ) -> Result<Infallible, CallError> {
+        let (role, mut log_time) = (self.endpoint.role, Instant::now());
+        loop {
+            self.wait_for_admission(session, true).await;
+            match self.open_connection().await {
+                Ok(connection) => {
+                    peer.was_connected.store(true, Ordering::Relaxed);
+                    peer.is_connected.store(true, Ordering::Relaxed);
+                    tokio::select! {
+                        result = self.forward_announcements(connection) => return result,
+                        () = self.wait_for_admission(session, false) => {}
+                    }
+                    peer.is_connected.store(false, Ordering::Relaxed);
+                }
+                // Other peers can take all of the node's connection slots.
+                Err(error) if is_setup() && self.is_isolated() => return Err(error),
+                Err(error) => {
+                    if Instant::now() >= log_time {
+                        log_time = Instant::now() + FAILURE_LOG_INTERVAL;
+                        warn!(
+                            ?role,
+                            error = error.to_string(),
+                            "cannot become a work-chain node's peer"
+                        );
+                    }
+                    sleep(RETRY_INTERVAL).await;
+                }
             }
         }
     }
 
-    async fn open_connection(&self, session: u64) -> Result<PeerConnection, CallError> {
+    async fn open_connection(&self) -> Result<PeerConnection, CallError> {
         let NodeEndpoint { role, ref client, peer_address } = self.endpoint;
-        if role == NodeRole::Enforcing {
-            // The sender outlives this task.
-            drop(self.admitted_session.clone().wait_for(|admitted| *admitted == session).await);
-        }
+        // An empty node has passed this check with block 0, which has only one serialization.
+        check_tip_serialization(client, role).await?;
         let connection = PeerConnection::connect(peer_address, self.network, &self.user_agent);
         let connection = connection.await.map_err(|error| {
             CallError::Misconfigured(format!(
@@ -204,11 +288,8 @@ impl NodeLink {
 
     async fn forward_announcements(
         &self,
-        session: u64,
-        is_peer: &AtomicBool,
+        mut connection: PeerConnection,
     ) -> Result<Infallible, CallError> {
-        let mut connection = self.open_connection(session).await?;
-        is_peer.store(true, Ordering::Relaxed);
         self.send_report(NodeReport::BlockAnnounced(None)).await;
         loop {
             let announcement = connection.wait_for_announcement().await.map_err(|error| {
@@ -230,8 +311,17 @@ impl NodeLink {
         commands: &mut mpsc::UnboundedReceiver<NodeCommand>,
     ) -> Result<Infallible, CallError> {
         let execute_command = async |NodeCommand { lane, request, .. }| {
+            let invalidated_hash = match request {
+                NodeRequest::InvalidateBlock(hash) => Some(hash),
+                _ => None,
+            };
             let response = execute_request(&self.endpoint.client, self.network, request).await?;
             self.send_report(NodeReport::Response { lane, response }).await;
+            if let Some(hash) = invalidated_hash
+                && let Ok(hashes) = list_mweb_transactions(&self.endpoint.client, hash).await
+            {
+                self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
+            }
             Ok::<_, CallError>(())
         };
         let mut calls = FuturesUnordered::new();
@@ -247,23 +337,47 @@ impl NodeLink {
     }
 
     /// Also reports a possible change of the tip, which a node announces only if it gains work.
-    async fn check_health(&self, is_peer: &AtomicBool) -> Result<Infallible, CallError> {
+    async fn check_health(
+        &self,
+        is_peer: &AtomicBool,
+        mut is_isolated: bool,
+    ) -> Result<Infallible, CallError> {
         let client = self.endpoint.client.clone().with_timeout(HEALTH_CHECK_TIMEOUT);
         loop {
-            sleep(HEALTH_CHECK_INTERVAL).await;
+            let interval = match is_isolated && is_peer.load(Ordering::Relaxed) {
+                true => HEALTH_CHECK_INTERVAL,
+                false => SHORT_HEALTH_CHECK_INTERVAL,
+            };
+            sleep(interval).await;
             let peer_count: usize = client.call("getconnectioncount", ()).await?;
-            if peer_count > is_peer.load(Ordering::Relaxed).into()
-                && self.endpoint.role != NodeRole::Border
-            {
+            if peer_count > is_peer.load(Ordering::Relaxed).into() {
                 self.disconnect_other_peers().await?;
             }
+            is_isolated = self.report_isolation(is_isolated).await;
             self.send_report(NodeReport::BlockAnnounced(None)).await;
         }
     }
 
-    /// Fails if there was one, so that the next session reconciles the node with the certificates.
+    fn is_isolated(&self) -> bool {
+        let time = *self.other_peer_time.lock().expect("no holder panics");
+        time.is_none_or(|time| time.elapsed() >= ISOLATION_DELAY)
+    }
+
+    /// Returns [`Self::is_isolated`], and reports it unless it equals `reported_value`.
+    async fn report_isolation(&self, reported_value: bool) -> bool {
+        let is_isolated = self.is_isolated();
+        if is_isolated != reported_value {
+            self.send_report(NodeReport::IsolationChanged { is_isolated }).await;
+        }
+        is_isolated
+    }
+
+    /// The session continues, and returns the node to the certified chain.
     async fn disconnect_other_peers(&self) -> Result<(), CallError> {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
+        if role == NodeRole::Border {
+            return Ok(());
+        }
         let peers = list_other_peers(client, &self.user_agent).await?;
         let Some(peer) = peers.first() else { return Ok(()) };
         error!(
@@ -271,8 +385,9 @@ impl NodeLink {
             address = peer.addr,
             "disconnecting a peer that can feed the node any fork; let only pawl reach its peer port"
         );
+        *self.other_peer_time.lock().expect("no holder panics") = Some(Instant::now());
         let parameters = peers.iter().map(|peer| json!({ "nodeid": peer.id }));
         client.call_batch::<IgnoredAny>("disconnectnode", parameters).await?;
-        Err(CallError::Unavailable(format!("{client} had other peers")))
+        Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 mod connector;
 mod driver;
+mod invalidation;
 mod node_check;
 mod peer_connection;
 mod requests;

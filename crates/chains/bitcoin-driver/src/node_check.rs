@@ -1,7 +1,5 @@
 //! Checks that a node is on the expected chain and has the settings that its role needs.
 
-use std::time::Duration;
-
 use pawl_bitcoin::{Network, NodeRole};
 use pawl_certificate::BlockId;
 use serde::{Deserialize, de::IgnoredAny};
@@ -9,9 +7,6 @@ use tracing::warn;
 
 use crate::{CallError, NodeHash, RpcClient, requests::HexBytes};
 
-/// A node that is in initial block download and loads no block for this long is not reindexing.
-const IMPORT_STALL_TIMEOUT: Duration = Duration::from_secs(5);
-const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// 0.21.5.6. The block hash does not cover all of an MWEB input, and 0.21.2 hangs for good on a copy of a block
 /// in which one is altered. Only the node has the state that tells such a copy from the original.
 const MIN_LITECOIN_VERSION: u32 = 210_506;
@@ -19,8 +14,6 @@ const MIN_LITECOIN_VERSION: u32 = 210_506;
 #[derive(Deserialize)]
 struct ChainInfo {
     blocks: u64,
-    headers: u64,
-    bestblockhash: NodeHash,
     initialblockdownload: bool,
     pruned: bool,
 }
@@ -56,11 +49,11 @@ pub async fn identify_network(client: &RpcClient) -> Result<Network, CallError> 
     })
 }
 
+/// Checks what a session needs: with any of these faults, its calls would damage the node or the mirror.
 pub(crate) async fn check_chain(
     client: &RpcClient,
     role: NodeRole,
     network: Network,
-    anchor: BlockId,
 ) -> Result<(), CallError> {
     let actual = identify_network(client).await?;
     require(actual == network, || {
@@ -77,17 +70,33 @@ pub(crate) async fn check_chain(
             )
         },
     )?;
-    let mut info: ChainInfo = client.call("getblockchaininfo", ()).await?;
+    check_import(client).await?;
+    check_tip_serialization(client, role).await
+}
+
+/// Checks the other requirements of `role`. A session can enforce the certificates without them.
+pub(crate) async fn check_settings(
+    client: &RpcClient,
+    role: NodeRole,
+    anchor: BlockId,
+    user_agent: &str,
+) -> Result<(), CallError> {
+    let info: ChainInfo = client.call("getblockchaininfo", ()).await?;
     if role == NodeRole::Enforcing {
         require(!info.pruned, || {
             format!(
                 "{client} is pruned, so it cannot serve old blocks; restart it with -prune=0 -reindex"
             )
         })?;
-        info = wait_for_import(client, info).await?;
+        require(!info.initialblockdownload, || {
+            format!(
+                "{client} stays in initial block download, in which it serves no miner; restart it \
+                 with -maxtipage=1000000000 -minimumchainwork=0"
+            )
+        })?;
     }
     if role != NodeRole::FinalOnly {
-        check_relay_settings(client, &network_info, info.bestblockhash).await?;
+        check_relay_settings(client).await?;
     }
     if role != NodeRole::Border && info.blocks >= anchor.height {
         let NodeHash(hash) = client.call("getblockhash", [anchor.height]).await?;
@@ -100,6 +109,9 @@ pub(crate) async fn check_chain(
             )
         })?;
     }
+    if role != NodeRole::Border {
+        check_isolation(client, user_agent).await?;
+    }
     Ok(())
 }
 
@@ -109,41 +121,51 @@ fn is_version_supported(network: Network, version: u32) -> bool {
         || version >= MIN_LITECOIN_VERSION
 }
 
-/// Waits while the node reindexes or imports blocks. With the required settings, nothing else keeps
-/// it in initial block download, in which it gives no mining template.
-async fn wait_for_import(client: &RpcClient, mut info: ChainInfo) -> Result<ChainInfo, CallError> {
-    let mut stall_duration = Duration::ZERO;
-    while info.initialblockdownload {
-        require(stall_duration < IMPORT_STALL_TIMEOUT, || {
-            format!(
-                "{client} stays in initial block download, in which it serves no miner; restart it \
-                 with -maxtipage=1000000000 -minimumchainwork=0"
-            )
-        })?;
-        tokio::time::sleep(IMPORT_POLL_INTERVAL).await;
-        let progress = (info.blocks, info.headers);
-        info = client.call("getblockchaininfo", ()).await?;
-        let has_progress = progress != (info.blocks, info.headers);
-        stall_duration =
-            if has_progress { Duration::ZERO } else { stall_duration + IMPORT_POLL_INTERVAL };
+/// Fails while the node reindexes. It would write a submitted block over those that it has yet to read.
+/// A node is in initial block download throughout an import, and loads its mempool afterwards.
+async fn check_import(client: &RpcClient) -> Result<(), CallError> {
+    #[derive(Deserialize)]
+    struct MempoolInfo {
+        loaded: bool,
     }
-    Ok(info)
+    let MempoolInfo { loaded } = client.call("getmempoolinfo", ()).await?;
+    if !loaded && client.call::<ChainInfo>("getblockchaininfo", ()).await?.initialblockdownload {
+        return Err(CallError::Unavailable(format!("{client} is reindexing or importing blocks")));
+    }
+    Ok(())
 }
 
-async fn check_relay_settings(
+async fn check_relay_settings(client: &RpcClient) -> Result<(), CallError> {
+    let info: NetworkInfo = client.call("getnetworkinfo", ()).await?;
+    require(info.localrelay, || format!("{client} relays no transactions; remove -blocksonly"))?;
+    require(info.networkactive, || format!("{client} accepts no peer; remove -networkactive=0"))
+}
+
+/// pawl reads no block from a final-only node.
+pub(crate) async fn check_tip_serialization(
     client: &RpcClient,
-    info: &NetworkInfo,
-    tip: NodeHash,
+    role: NodeRole,
+) -> Result<(), CallError> {
+    if role == NodeRole::FinalOnly {
+        return Ok(());
+    }
+    let tip: NodeHash = client.call("getbestblockhash", ()).await?;
+    let bytes: HexBytes = client.call("getblock", (tip, 0)).await?;
+    check_block_size(client, tip, bytes.0.len()).await
+}
+
+/// Checks that `byte_count`, the size in which the node has returned the block `hash`, is its full size.
+pub(crate) async fn check_block_size(
+    client: &RpcClient,
+    hash: NodeHash,
+    byte_count: usize,
 ) -> Result<(), CallError> {
     #[derive(Deserialize)]
     struct BlockInfo {
         size: usize,
     }
-    require(info.localrelay, || format!("{client} relays no transactions; remove -blocksonly"))?;
-    require(info.networkactive, || format!("{client} accepts no peer; remove -networkactive=0"))?;
-    let BlockInfo { size } = client.call("getblock", (tip, 1)).await?;
-    let bytes: HexBytes = client.call("getblock", (tip, 0)).await?;
-    require(bytes.0.len() == size, || {
+    let BlockInfo { size } = client.call("getblock", (hash, 1)).await?;
+    require(byte_count == size, || {
         format!("{client} returns incomplete blocks; remove -rpcserialversion")
     })
 }
@@ -175,7 +197,7 @@ pub(crate) async fn check_own_peer(
     Ok(())
 }
 
-pub(crate) async fn check_isolation(client: &RpcClient, user_agent: &str) -> Result<(), CallError> {
+async fn check_isolation(client: &RpcClient, user_agent: &str) -> Result<(), CallError> {
     let other_peers = list_other_peers(client, user_agent).await?;
     let advice = "pawl must be its only peer; restart it with -connect=0 and without -addnode, and \
                   let only pawl reach its peer port";

@@ -10,19 +10,23 @@ use pawl_certificate::{BlockId, Hash};
 use serde::{Deserialize, Serialize, Serializer, de::IgnoredAny};
 use serde_json::json;
 
-use crate::{CallError, RpcClient};
+use crate::{
+    CallError, RpcClient, invalidation::invalidate_descendants, node_check::check_block_size,
+};
 
 /// `RPC_INVALID_ADDRESS_OR_KEY`, with which a node reports an unknown block.
 const NOT_FOUND_CODE: i32 = -5;
 /// In coins per 1,000 bytes. Zero means no limit, but Litecoin then allows an MWEB transaction only
 /// the fee for its MWEB weight, and so refuses each peg-in and peg-out.
 const LITECOIN_MAX_FEE_RATE: u32 = 10_000;
+/// A node closes the connection of a request above 32 MiB. Blocks are in hexadecimal, and their calls add to that.
+const MAX_SUBMITTED_BYTES: usize = (16 << 20) - (64 << 10);
 const TIP_METHOD: &str = "getblockchaininfo";
 /// The results of `submitblock`, other than null, after which the node has the block.
 const STORED_RESULTS: [&str; 2] = ["duplicate", "inconclusive"];
 
 /// A block or transaction hash as a node writes it, without `0x`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(from = "HexBytes<[u8; 32]>")]
 pub struct NodeHash(pub Hash);
 
@@ -92,7 +96,24 @@ pub async fn execute_request(
             NodeResponse::Headers(get_headers(client, &heights).await?)
         }
         NodeRequest::GetBlocks(hashes) => {
-            NodeResponse::Blocks(get_raw_items(client, "getblock", hashes, RawBlock).await?)
+            let blocks = get_raw_items(client, "getblock", hashes, RawBlock).await?;
+            for block in blocks.iter().flatten() {
+                check_serialization(client, block).await?;
+            }
+            NodeResponse::Blocks(blocks)
+        }
+        NodeRequest::SubmitBlocks(blocks)
+            if blocks.iter().map(|block| block.0.len()).sum::<usize>() > MAX_SUBMITTED_BYTES =>
+        {
+            let mut results = Vec::new();
+            for block in &blocks {
+                results.push(submit_block(client, block).await?);
+            }
+            NodeResponse::Submitted { results, tip: get_tip(client).await? }
+        }
+        NodeRequest::ImportBlock(block) if block.0.len() > MAX_SUBMITTED_BYTES => {
+            let result = submit_block(client, &block).await?;
+            NodeResponse::Imported { result, tip: get_tip(client).await?, block: None }
         }
         NodeRequest::SubmitBlocks(blocks) => {
             let calls = blocks.iter().map(create_submission).chain([(TIP_METHOD, json!([]))]);
@@ -106,13 +127,20 @@ pub async fn execute_request(
             let read = ("getblock", json!([NodeHash(block.compute_hash().unwrap_or_default()), 0]));
             let calls = vec![create_submission(&block), (TIP_METHOD, json!([])), read];
             let mut replies = client.call_methods(calls).await?;
-            NodeResponse::Imported {
-                result: convert_submit_result(replies.take_result()?),
-                tip: replies.take_result::<TipInfo>()??.into(),
-                block: replies.take_result::<HexBytes>()?.ok().map(|it| RawBlock(it.into())),
+            let result = convert_submit_result(replies.take_result()?);
+            let tip = replies.take_result::<TipInfo>()??.into();
+            let block = replies.take_result::<HexBytes>()?.ok().map(|it| RawBlock(it.into()));
+            if let Some(block) = &block {
+                check_serialization(client, block).await?;
             }
+            NodeResponse::Imported { result, tip, block }
         }
-        NodeRequest::InvalidateBlock(hash) => mark_block(client, "invalidateblock", hash).await?,
+        NodeRequest::InvalidateBlock(hash) => match invalidate_descendants(client, hash).await {
+            Ok(()) | Err(CallError::Refused { .. }) => {
+                mark_block(client, "invalidateblock", hash).await?
+            }
+            Err(error) => return Err(error),
+        },
         NodeRequest::ReconsiderBlock(hash) => mark_block(client, "reconsiderblock", hash).await?,
         NodeRequest::ListBranches { min_tip_height, root_heights } => {
             NodeResponse::Branches(list_branches(client, min_tip_height, root_heights).await?)
@@ -160,6 +188,36 @@ async fn get_raw_items<T>(
     let parameters = hashes.into_iter().map(|hash| (NodeHash(hash), 0));
     let results = client.call_batch::<HexBytes>(method, parameters).await?;
     Ok(results.into_iter().map(|result| Some(create_item(result.ok()?.into()))).collect())
+}
+
+/// Fails if the node has returned `block` without its witnesses or its extension block.
+async fn check_serialization(client: &RpcClient, block: &RawBlock) -> Result<(), CallError> {
+    match block.compute_hash().filter(|_| block.may_be_stripped()) {
+        Some(hash) => check_block_size(client, NodeHash(hash), block.0.len()).await,
+        None => Ok(()),
+    }
+}
+
+async fn submit_block(client: &RpcClient, block: &RawBlock) -> Result<SubmitResult, CallError> {
+    let byte_count = block.0.len();
+    if byte_count > MAX_SUBMITTED_BYTES {
+        return Ok(SubmitResult::Rejected(format!(
+            "the block has {byte_count} bytes, and submitblock takes at most {MAX_SUBMITTED_BYTES}"
+        )));
+    }
+    client
+        .call_methods(vec![create_submission(block)])
+        .await?
+        .take_result()
+        .map(convert_submit_result)
+}
+
+pub(crate) async fn get_parent_hash(
+    client: &RpcClient,
+    hash: NodeHash,
+) -> Result<NodeHash, CallError> {
+    let HexBytes(bytes) = client.call("getblockheader", (hash, false)).await?;
+    Ok(NodeHash(RawHeader(bytes).get_parent_hash()))
 }
 
 fn create_submission(block: &RawBlock) -> (&'static str, serde_json::Value) {
@@ -210,9 +268,8 @@ async fn list_branches(
         let tip = BlockId { height: entry.height, hash: entry.hash.0 };
         let mut root = tip;
         while root.height > root_height {
-            let HexBytes(bytes) =
-                client.call("getblockheader", (NodeHash(root.hash), false)).await?;
-            root = BlockId { height: root.height - 1, hash: RawHeader(bytes).get_parent_hash() };
+            let NodeHash(hash) = get_parent_hash(client, NodeHash(root.hash)).await?;
+            root = BlockId { height: root.height - 1, hash };
         }
         branches.push(Branch { root, tip });
     }

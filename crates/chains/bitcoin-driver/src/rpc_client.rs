@@ -30,8 +30,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// Shorter than the node's default `-rpcservertimeout`, at which it closes an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Four times the hexadecimal form of the largest block.
-const MAX_RESPONSE_BYTES: usize = 64 << 20;
+/// Holds, in hexadecimal, two of Litecoin's largest blocks (26 MB) or 64 of its largest standard transactions (840 kB).
+const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// `RPC_IN_WARMUP`: the node is still loading its block index.
 const WARMUP_CODE: i32 = -28;
 

@@ -17,6 +17,11 @@ const MWEB_FLAG: u8 = 8;
 /// Follows the last transaction of a block that has an extension block.
 const EXTENSION_PREFIX: &[u8] = &[1];
 
+/// The start of the coinbase output that commits to the witnesses (BIP 141).
+const WITNESS_COMMITMENT_PREFIX: &[u8] = &[0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
+/// The start of the integrating transaction's output that commits to the extension block.
+const EXTENSION_COMMITMENT_PREFIX: &[u8] = &[0x58, 0x20];
+
 /// Converts a block or transaction hash to the byte order in which a node displays it.
 pub fn convert_hash(hash: impl BitcoinHash<Bytes = [u8; 32]>) -> Hash {
     let mut bytes = hash.to_byte_array();
@@ -79,6 +84,24 @@ impl RawBlock {
             transactions.push(BlockTransaction::new(body, marker == Marker::Integration));
         })?;
         Ok(transactions)
+    }
+
+    /// Returns whether the block seems to commit to witnesses or to an extension block that it lacks.
+    /// Before those are active, a whole block can have such a commitment too.
+    pub fn may_be_stripped(&self) -> bool {
+        let (mut lacks_witnesses, mut lacks_extension) = (None, false);
+        let result = self.visit_transactions(|body, marker, _| {
+            let has_output = |prefix| {
+                body.output.iter().any(|it| it.script_pubkey.as_bytes().starts_with(prefix))
+            };
+            lacks_witnesses.get_or_insert_with(|| {
+                has_output(WITNESS_COMMITMENT_PREFIX)
+                    && body.input.iter().all(|it| it.witness.is_empty())
+            });
+            lacks_extension =
+                marker != Marker::Integration && has_output(EXTENSION_COMMITMENT_PREFIX);
+        });
+        result.is_err() || lacks_witnesses == Some(true) || lacks_extension
     }
 
     /// Rule B1. The block hash does not cover the marker of the integrating transaction. Before MWEB is active,

@@ -136,6 +136,11 @@ pub enum NodeReport {
     /// A request failed or timed out, or the node closed the connection. No further report of the
     /// session follows. The node may have restarted, and lost blocks.
     Disconnected,
+    /// `is_isolated` is false from when an enforcing or final-only node has another peer, until that
+    /// peer is no longer expected to dial again. It is true at the start of a session.
+    IsolationChanged {
+        is_isolated: bool,
+    },
     /// The node's tip may have changed. The hash is that of the new tip, if the node has announced one.
     BlockAnnounced(Option<Hash>),
     /// The node announced these transactions, by their hashes without witnesses.

@@ -4,11 +4,11 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use pawl_api::Status;
-use pawl_bitcoin::{BitcoinBackend, BitcoinConfig, BitcoinMessage, NodeEvent, NodeRole};
+use pawl_bitcoin::{BitcoinBackend, BitcoinConfig, BitcoinMessage, NodeEvent};
 use pawl_bitcoin_driver::{Driver, SetupError};
 use pawl_certificate::Bls;
 use pawl_disk::DiskStore;
-use pawl_gadget::{ChainBackend, EngineError, Gadget, Input, Output};
+use pawl_gadget::{EngineError, Gadget, Input, Output};
 use pawl_rpc::RpcServer;
 
 use crate::{
@@ -104,12 +104,7 @@ impl HostedChain for BitcoinNode {
         while let Some(command) = self.gadget.poll_command() {
             self.driver.send_command(command);
         }
-        let (backend, checkpoints) = (self.gadget.get_backend(), self.gadget.get_checkpoints());
-        if backend.get_node_tip(NodeRole::Enforcing) == Some(backend.get_tip())
-            && (!checkpoints.is_behind() || checkpoints.is_halted())
-        {
-            self.driver.admit_miners();
-        }
+        self.driver.admit_miners(self.gadget.get_backend().may_serve_miners());
         let output = self.gadget.poll_output();
         match (&mut self.monitor, &output) {
             (Some(monitor), Some(output)) => monitor.observe_output(output),

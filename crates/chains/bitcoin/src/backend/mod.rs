@@ -22,7 +22,7 @@ use crate::{
     ledger::{Execution, Stakes},
     links::{BlockRelay, Downloader},
     mirror::Mirror,
-    nodes::{Enforcer, Feeder, HistoryReader, Sessions},
+    nodes::{Enforcer, Feeder, HistoryReader, MinerAdmission, Sessions},
     stake_proofs::StakeProofs,
     transactions::{DisplacedTransactions, TransactionRelay},
 };
@@ -56,6 +56,7 @@ pub struct BitcoinBackend {
     border: Feeder,
     final_only: Feeder,
     history: HistoryReader,
+    miner_admission: MinerAdmission,
     certified: CertifiedBlocks,
     candidates: Candidates,
     downloader: Downloader,
@@ -97,6 +98,7 @@ impl BitcoinBackend {
                 border: Feeder::new(NodeRole::Border),
                 final_only: Feeder::new(NodeRole::FinalOnly),
                 history: HistoryReader::default(),
+                miner_admission: MinerAdmission::new(now),
                 certified: CertifiedBlocks::new(now),
                 candidates: Candidates::default(),
                 downloader: Downloader::default(),
@@ -155,6 +157,11 @@ impl BitcoinBackend {
         }
     }
 
+    /// Returns whether the enforcing node may give miners a template (rule B19).
+    pub fn may_serve_miners(&self) -> bool {
+        self.miner_admission.is_admitted()
+    }
+
     /// Returns whether the final-only node is connected, and its tip is final.
     pub fn is_final_only_ready(&self) -> StoreResult<bool> {
         self.final_only.get_resolved_tip().map_or(Ok(false), |tip| self.is_final(&tip.hash))
@@ -198,7 +205,10 @@ impl BitcoinBackend {
         self.sessions.set_session(role, session);
         self.transactions.reset_session(role);
         match role {
-            NodeRole::Enforcing => self.enforcer.reset_session(&mut self.mirror),
+            NodeRole::Enforcing => {
+                self.enforcer.reset_session(&mut self.mirror);
+                self.miner_admission.reset_session();
+            }
             NodeRole::Border => self.border = Feeder::new(role),
             NodeRole::FinalOnly => self.final_only = Feeder::new(role),
         }
@@ -364,6 +374,11 @@ impl ChainBackend for BitcoinBackend {
                 self.set_session(role, Some(session));
             }
             NodeReport::Disconnected => self.set_session(role, None),
+            NodeReport::IsolationChanged { is_isolated } => match role {
+                NodeRole::Enforcing => self.enforcer.reset_sweeper(),
+                NodeRole::FinalOnly => self.final_only.has_other_peers = !is_isolated,
+                NodeRole::Border => {}
+            },
             NodeReport::BlockAnnounced(hash) => match role {
                 NodeRole::Enforcing => self.enforcer.handle_announcement(hash),
                 NodeRole::Border => self.border.handle_announcement(hash),

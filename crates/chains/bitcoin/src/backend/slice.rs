@@ -56,6 +56,8 @@ impl BitcoinBackend {
             self.transactions.template.record_reorg();
         }
         let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
+        let step = create_step!(self, context);
+        self.miner_admission.run_step(step, is_synchronized);
         self.delete_blocks(is_synchronized)?;
         self.transactions.run_step(context, &mut self.sessions, &self.mirror, is_synchronized)?;
         self.mirror.write_changes()

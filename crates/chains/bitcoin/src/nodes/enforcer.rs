@@ -90,6 +90,11 @@ impl Enforcer {
         mirror.tree.set_clock_running(false);
     }
 
+    /// Has the node's branches listed again, since another peer may have added some.
+    pub fn reset_sweeper(&mut self) {
+        self.state.sweeper = Sweeper::default();
+    }
+
     pub fn handle_announcement(&mut self, hash: Option<Hash>) {
         self.state.locator.record_announcement(hash);
     }

@@ -31,6 +31,8 @@ pub(crate) struct Feeder {
     retry_at: Duration,
     /// Only the final-only node has any.
     hidden_blocks: HiddenBlocks,
+    /// Whether another peer can give the final-only node a block at any moment.
+    pub has_other_peers: bool,
     /// Only the border node is read.
     reader: Option<BorderReader>,
 }
@@ -45,6 +47,7 @@ impl Feeder {
             read_blocks: Vec::new(),
             retry_at: Duration::ZERO,
             hidden_blocks: HiddenBlocks::default(),
+            has_other_peers: false,
             reader: (role == NodeRole::Border).then(BorderReader::default),
         }
     }
@@ -57,9 +60,10 @@ impl Feeder {
         self.locator.get_tip()
     }
 
-    /// Returns the node's tip, unless it has hidden blocks that may return.
+    /// Returns the node's tip, unless it has other peers, or hidden blocks that may return.
     pub fn get_resolved_tip(&self) -> Option<BlockId> {
-        self.get_node_tip().filter(|tip| self.hidden_blocks.is_resolved(*tip))
+        self.get_node_tip()
+            .filter(|tip| !self.has_other_peers && self.hidden_blocks.is_resolved(*tip))
     }
 
     /// Takes the result of a [`HistoryReader::queue_read`].

@@ -7,6 +7,7 @@ mod final_only;
 mod flusher;
 mod history;
 mod locator;
+mod miner_admission;
 mod probe;
 mod session;
 mod sweeper;
@@ -15,6 +16,7 @@ pub(crate) use border::BorderReader;
 pub(crate) use enforcer::Enforcer;
 pub(crate) use feeder::Feeder;
 pub(crate) use history::{HistoryReader, Recipient};
+pub(crate) use miner_admission::MinerAdmission;
 pub(crate) use probe::ProbeRequest;
 pub(crate) use session::Sessions;
 

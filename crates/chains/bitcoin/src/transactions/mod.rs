@@ -31,7 +31,8 @@ use crate::{
 
 const OWN_NODE: Source = Source::Node(NodeRole::Enforcing);
 const MAX_ANNOUNCED_HASHES: usize = 1 << 15;
-const MAX_HASHES_PER_READ: usize = 128;
+/// The driver's limit on a response holds this many of the largest standard transactions.
+const MAX_HASHES_PER_READ: usize = 64;
 /// The estimated time in which the node checks one transaction, and each of its bytes.
 const VALIDATION_COST: Duration = Duration::from_micros(100);
 const VALIDATION_BYTE_COST: Duration = Duration::from_nanos(400);

@@ -1,7 +1,9 @@
 //! pawl beside unmodified nodes. These tests need `litecoind` on `PATH`. With `PAWL_BITCOIND=FILE`
 //! they run against that Bitcoin Core or Bitcoin Knots node instead.
 
+mod cluster;
 mod contract;
+mod enforcement;
 mod exchange;
 mod fixture;
 mod node_checks;
