@@ -110,8 +110,8 @@ impl Manifest {
 /// Records how much of the log is durable, which tells a truncated, stale or missing log file from
 /// the torn end that a crash leaves.
 ///
-/// It is overwritten within one sector after each sync, and is itself synced only when the store
-/// closes. After a power loss it may therefore be too low, but never too high.
+/// It is overwritten within one sector and synced after each sync of the log, before that is
+/// acknowledged. So damage to an acknowledged batch never passes for a torn end.
 pub(super) struct SyncMarker {
     file: File,
     pub position: LogPosition,
@@ -137,11 +137,9 @@ impl SyncMarker {
         position: LogPosition,
     ) -> StoreResult<()> {
         self.position = position;
-        directory
-            .access_file(SYNC_MARKER_NAME, |_| self.file.write_all_at(&encode_file(&position), 0))
-    }
-
-    pub fn sync_file(&self, directory: &Directory) -> StoreResult<()> {
-        directory.access_file(SYNC_MARKER_NAME, |_| self.file.sync_data())
+        directory.access_file(SYNC_MARKER_NAME, |_| {
+            self.file.write_all_at(&encode_file(&position), 0)?;
+            self.file.sync_data()
+        })
     }
 }

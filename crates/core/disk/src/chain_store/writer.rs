@@ -166,14 +166,11 @@ impl Writer {
         }
     }
 
-    /// Waits for the current flush, cancels merges, and makes the sync marker durable.
+    /// Waits for the current flush, cancels merges, and deletes the obsolete files.
     pub fn close_files(&self) {
         self.compactor.cancel_merges();
         self.join_threads();
-        // `run_operation` logs an error, and the next open repeats both steps.
-        let _ = self.shared.run_operation(|| {
-            self.compactor.delete_obsolete_files()?;
-            self.marker.lock().sync_file(&self.shared.source.directory)
-        });
+        // `run_operation` logs an error, and the next open repeats the deletion.
+        let _ = self.shared.run_operation(|| self.compactor.delete_obsolete_files());
     }
 }
