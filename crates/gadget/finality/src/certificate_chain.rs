@@ -101,6 +101,11 @@ impl CertificateBatch {
     }
 }
 
+/// Returns the conflict that has halted the node of `store`, if any.
+pub fn load_conflict(store: &dyn Store) -> StoreResult<Option<Conflict>> {
+    store.load(Table::Metadata, CONFLICT_KEY)
+}
+
 /// Adds the rows with which a chain resumes from `handoff`, between the terms of `records`.
 pub fn write_restored_chain(
     handoff: &Certificate,
@@ -147,7 +152,7 @@ impl CertificateChain {
             genesis_checkpoint: Checkpoint::create_genesis(chain_id, genesis_committee.get_hash()),
             newest_certificate: store.load(Table::Certificates, &height.to_be_bytes())?,
             newest_committee: genesis_committee.clone(),
-            conflict: store.load(Table::Metadata, CONFLICT_KEY)?,
+            conflict: load_conflict(&*store)?,
             proven_height: 0,
             first_retained_height: load_first_retained_height(&*store)?,
             evidence_terms: u64::MAX,

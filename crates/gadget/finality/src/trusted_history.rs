@@ -59,6 +59,13 @@ impl fmt::Display for ExpiredHistory {
     }
 }
 
+/// Returns the last trusted checkpoint that a peer has served, and its oldest known ancestor.
+pub fn load_search_progress(
+    store: &dyn Store,
+) -> StoreResult<Option<(CheckpointId, CheckpointId)>> {
+    store.load(Table::Metadata, PROGRESS_KEY)
+}
+
 fn create_hash_key(height: u64) -> Vec<u8> {
     [HASH_KEY_PREFIX, &height.to_be_bytes()].concat()
 }
@@ -78,7 +85,7 @@ impl TrustedHistory {
         trusted: CheckpointId,
         own: CheckpointId,
     ) -> StoreResult<Self> {
-        let progress = store.load::<(CheckpointId, CheckpointId)>(Table::Metadata, PROGRESS_KEY)?;
+        let progress = load_search_progress(&*store)?;
         let progress = progress.filter(|(stored, _)| *stored == trusted);
         let oldest_ancestor = progress.map_or(trusted, |(_, ancestor)| ancestor);
         let mut history = Self { store, trusted, oldest_ancestor, own };

@@ -89,7 +89,9 @@ pub fn recover_chain(
         }
         None => Vec::new(),
     };
-    let (mut double_signers, has_conflict) = (Vec::new(), request.conflict.is_some());
+    // Only the option forfeits stake, so that the genesis does not depend on the survivor's directory.
+    let has_conflict = request.conflict.is_some() || replay.has_conflict()?;
+    let mut double_signers = Vec::new();
     loop {
         let context = replay.get_context();
         let height = context.parent.height + 1;
@@ -133,11 +135,18 @@ pub fn recover_chain(
         ),
         (None, None) => {}
     }
-    let stored_child = replay
-        .load_certificate(last.height + 1)?
-        .map(|it| CheckpointId::from_checkpoint(&it.checkpoint));
-    let mut abandoned_checkpoints =
-        Vec::from_iter(stored_child.into_iter().chain(open_claims.iter().map(|it| it.checkpoint)));
+    let later_checkpoint = replay.find_later_checkpoint(last.height)?;
+    if let Some(checkpoint) = later_checkpoint.filter(|_| request.checkpoint.is_none()) {
+        bail!(
+            "the data directory records checkpoint {checkpoint}, but lacks the history that leads to it; use the directory of a node that \
+             has caught up, or abandon the checkpoint with --checkpoint {}:{}",
+            last.height,
+            last.hash
+        );
+    }
+    let mut abandoned_checkpoints = Vec::from_iter(
+        later_checkpoint.into_iter().chain(open_claims.iter().map(|it| it.checkpoint)),
+    );
     abandoned_checkpoints.dedup();
     if let Some(evidence) = request.conflict {
         double_signers =

@@ -7,9 +7,14 @@ use pawl_api::RecoveredEntry;
 use pawl_certificate::{Bls, Certificate, Checkpoint, Hash};
 use pawl_chain::{Block, Genesis, compute_transactions_root, dag::Dag};
 use pawl_dag_sync::{DagBackend, DagConfig, create_gadget_genesis};
-use pawl_finality::{election::HeightContext, retention::load_first_retained_height};
+use pawl_finality::{
+    certificate_chain::load_conflict,
+    election::HeightContext,
+    retention::load_first_retained_height,
+    trusted_history::{CheckpointId, load_search_progress},
+};
 use pawl_gadget::Replica;
-use pawl_store::{Store, Table};
+use pawl_store::{Store, Table, decode_value};
 use rand::SeedableRng;
 
 pub struct Replay {
@@ -59,6 +64,24 @@ impl Replay {
     /// The result is not verified.
     pub fn load_certificate(&self, height: u64) -> Result<Option<Certificate>> {
         Ok(self.source_store.load(Table::Certificates, &height.to_be_bytes())?)
+    }
+
+    /// Returns whether the source store holds two conflicting certificates.
+    pub fn has_conflict(&self) -> Result<bool> {
+        Ok(load_conflict(&*self.source_store)?.is_some())
+    }
+
+    /// Returns a checkpoint above `height` that the source store records as certified. It need not
+    /// be the next: snapshot sync and the search from a trusted checkpoint store later ones.
+    pub fn find_later_checkpoint(&self, height: u64) -> Result<Option<CheckpointId>> {
+        let mut rows =
+            self.source_store.scan(Table::Certificates, &(height + 1).to_be_bytes(), 1)?;
+        if let Some((key, value)) = rows.pop() {
+            let certificate: Certificate = decode_value(Table::Certificates, &key, &value)?;
+            return Ok(Some(CheckpointId::from_checkpoint(&certificate.checkpoint)));
+        }
+        let progress = load_search_progress(&*self.source_store)?;
+        Ok(progress.map(|(trusted, _)| trusted).filter(|trusted| trusted.height > height))
     }
 
     /// Executes the next checkpoint, and returns it with the transactions that took effect.
