@@ -1,7 +1,8 @@
 //! Locks a data directory, and makes the creation of its store atomic.
 //!
 //! While a store is created or migrated, a marker file declares its files incomplete. So a store
-//! with a missing file is damaged, and is never taken for a new one.
+//! with a missing file is damaged, and is never taken for a new one. Files are deleted only if they
+//! hold no row, or if the files that remain hold their rows.
 
 use std::{
     fs::{self, File},
@@ -14,24 +15,30 @@ use rusqlite::Connection;
 use rustix::fs::{Mode, OFlags, fstatvfs, openat};
 
 use crate::{
-    chain_store::{FORMAT_VERSION, is_store_file},
+    chain_store::{FORMAT_VERSION, is_row_file, is_store_file},
     directory::{DirectoryLock, lock_directory},
     sync_directory,
 };
 
 /// The store of format version 1. Beside a later store, it is a placeholder.
 pub(crate) const DATABASE_NAME: &str = "chain.sqlite";
-const DATABASE_FILE_NAMES: [&str; 3] = [DATABASE_NAME, "chain.sqlite-wal", "chain.sqlite-shm"];
+const DATABASE_LOG_NAMES: [&str; 2] = ["chain.sqlite-wal", "chain.sqlite-shm"];
+const TEMPORARY_PLACEHOLDER_NAME: &str = "chain.sqlite.tmp";
 /// One page. A database with a table has at least two.
 const PLACEHOLDER_BYTES: u64 = 512;
 const INCOMPLETE_MARKER_NAME: &str = "chain.incomplete";
-/// Declares that the database's files are obsolete.
+/// Declares that the store is complete, and that the placeholder may not have replaced the database.
 const MIGRATED_MARKER_NAME: &str = "chain.migrated";
+pub(crate) const TWO_STORES_MESSAGE: &str = "it holds both a current store and release 0.1.0's \
+    chain.sqlite. Each may have accepted transactions that the other lacks: move chain.sqlite* to a \
+    directory of its own, and run a node on each until they are final";
 
 #[derive(PartialEq, Eq)]
 pub(crate) enum Content {
     Empty,
     Database,
+    /// A database and a complete copy of it. Release 0.1.0 may have written to the database since.
+    CopiedDatabase,
     Store,
 }
 
@@ -44,6 +51,42 @@ fn convert_error(path: &Path, error: &io::Error) -> StoreError {
     StoreError::from_io(format_args!("data_directory {}", path.display()), error)
 }
 
+fn read_database_size(directory: &Path) -> io::Result<Option<u64>> {
+    match fs::metadata(directory.join(DATABASE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => Ok(Some(result?.len())),
+    }
+}
+
+/// Returns what a node would open in `directory`. It changes nothing, and needs no lock.
+pub(crate) fn read_content(directory: &Path) -> StoreResult<Content> {
+    classify_files(directory).map_err(|error| convert_error(directory, &error))
+}
+
+fn classify_files(directory: &Path) -> io::Result<Content> {
+    let is_incomplete = fs::exists(directory.join(INCOMPLETE_MARKER_NAME))?;
+    let has_store = !is_incomplete && !list_files(directory, is_store_file)?.is_empty();
+    match (has_store, read_database_size(directory)?) {
+        (false, None) if count_row_bytes(directory)? == 0 => Ok(Content::Empty),
+        (false, None | Some(PLACEHOLDER_BYTES)) => Err(io::Error::other(
+            "it holds no complete store: it is the output of an interrupted or failed `pawl backup`, \
+             or files were deleted. Restore a complete backup, or start with an empty \
+             data_directory, so that the node fetches the chain from its peers",
+        )),
+        (false, Some(_)) => Ok(Content::Database),
+        (true, None | Some(..=PLACEHOLDER_BYTES)) => Ok(Content::Store),
+        (true, Some(_)) if fs::exists(directory.join(MIGRATED_MARKER_NAME))? => {
+            Ok(Content::CopiedDatabase)
+        }
+        (true, Some(_)) => Err(io::Error::other(TWO_STORES_MESSAGE)),
+    }
+}
+
+/// Returns the total size of the files that hold rows. It is 0 for a newly created store.
+fn count_row_bytes(directory: &Path) -> io::Result<u64> {
+    list_files(directory, is_row_file)?.iter().map(|path| Ok(path.metadata()?.len())).sum()
+}
+
 impl DataDirectory {
     /// Creates the directory if it is missing.
     pub fn lock(path: &Path) -> StoreResult<Self> {
@@ -54,49 +97,48 @@ impl DataDirectory {
 
     /// Deletes what an interrupted creation or migration left, and returns what remains.
     pub fn recover_content(&self) -> StoreResult<Content> {
+        let content = read_content(&self.path)?;
         self.run_operation(|| {
             self.delete_marked_files(INCOMPLETE_MARKER_NAME, is_store_file)?;
-            self.delete_marked_files(MIGRATED_MARKER_NAME, |name| {
-                DATABASE_FILE_NAMES.contains(&name)
-            })?;
-            let has_store = !list_files(&self.path, is_store_file)?.is_empty();
-            match (has_store, self.read_database_size()?) {
-                (false, None | Some(PLACEHOLDER_BYTES)) => Ok(Content::Empty),
-                (false, Some(_)) => Ok(Content::Database),
-                (true, None | Some(..=PLACEHOLDER_BYTES)) => Ok(Content::Store),
-                (true, Some(_)) => Err(io::Error::other(format!(
-                    "it holds both a current store and release 0.1.0's {DATABASE_NAME}. Each may \
-                     have accepted transactions that the other lacks: move {DATABASE_NAME}* to a \
-                     directory of its own, and run a node on each until they are final"
-                ))),
+            if content == Content::Store && fs::exists(self.path.join(MIGRATED_MARKER_NAME))? {
+                self.replace_database_files()?;
             }
+            // Without the copy, the marker describes nothing.
+            if content != Content::CopiedDatabase {
+                self.delete_marked_files(MIGRATED_MARKER_NAME, |_| false)?;
+            }
+            Ok(content)
         })
     }
 
-    fn read_database_size(&self) -> io::Result<Option<u64>> {
-        match fs::metadata(self.path.join(DATABASE_NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => Ok(Some(result?.len())),
-        }
+    /// Deletes the files of a store whose creation has begun and is not committed.
+    pub fn abort_creation(&self) -> StoreResult<()> {
+        self.run_operation(|| self.delete_marked_files(INCOMPLETE_MARKER_NAME, is_store_file))
     }
 
-    /// Writes an empty database with the current format version, unless it exists. Release 0.1.0
-    /// refuses that, and would otherwise start with an empty history beside the store.
+    /// Atomically replaces the database, whose rows the store must hold, by an empty one with the
+    /// current format version. Release 0.1.0 refuses that, and would otherwise start with an empty
+    /// history beside the store.
     pub fn create_placeholder(&self) -> StoreResult<()> {
-        self.run_operation(|| {
-            if self.read_database_size()? == Some(PLACEHOLDER_BYTES) {
-                return Ok(());
-            }
-            let path = self.path.join(DATABASE_NAME);
-            File::create(&path)?;
+        self.run_operation(|| self.replace_database_files())
+    }
+
+    fn replace_database_files(&self) -> io::Result<()> {
+        if read_database_size(&self.path)? != Some(PLACEHOLDER_BYTES) {
+            let path = self.path.join(TEMPORARY_PLACEHOLDER_NAME);
+            let file = File::create(&path)?;
             let statements = format!(
-                "PRAGMA journal_mode = OFF; PRAGMA page_size = {PLACEHOLDER_BYTES};
-                 PRAGMA user_version = {FORMAT_VERSION};"
+                "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
+                 PRAGMA page_size = {PLACEHOLDER_BYTES}; PRAGMA user_version = {FORMAT_VERSION};"
             );
-            let result =
-                Connection::open(path).and_then(|database| database.execute_batch(&statements));
-            result.map_err(io::Error::other)
-        })
+            Connection::open(&path)
+                .and_then(|database| database.execute_batch(&statements))
+                .map_err(io::Error::other)?;
+            file.sync_all()?;
+            fs::rename(path, self.path.join(DATABASE_NAME))?;
+            sync_directory(&self.path)?;
+        }
+        self.delete_marked_files(MIGRATED_MARKER_NAME, |name| DATABASE_LOG_NAMES.contains(&name))
     }
 
     /// Opens the locked directory again. The result does not share its lock.
@@ -117,7 +159,7 @@ impl DataDirectory {
         })
     }
 
-    /// Declares the store complete and the database, if any, obsolete, in one atomic step.
+    /// Declares the store complete, and then replaces the database, if any, by the placeholder.
     pub fn commit_creation(&self) -> StoreResult<()> {
         self.run_operation(|| {
             fs::rename(
@@ -126,7 +168,7 @@ impl DataDirectory {
             )?;
             sync_directory(&self.path)
         })?;
-        self.recover_content().map(drop)
+        self.create_placeholder()
     }
 
     /// If the file `marker_name` exists, deletes the files that `is_marked` selects, and then it.

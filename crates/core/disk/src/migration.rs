@@ -9,8 +9,8 @@ use tracing::info;
 
 use crate::{
     DiskStore,
-    chain_store::{TableLoader, estimate_store_bytes},
-    data_directory::{Content, DATABASE_NAME, DataDirectory},
+    chain_store::estimate_store_bytes,
+    data_directory::{Content, DATABASE_NAME, DataDirectory, TWO_STORES_MESSAGE},
 };
 
 const DATABASE_VERSION: u32 = 1;
@@ -89,21 +89,25 @@ pub fn migrate_data_directory(
     verify_rows: impl FnOnce(&dyn StoreReader) -> StoreResult<()>,
 ) -> StoreResult<()> {
     let directory = Arc::new(DataDirectory::lock(data_directory)?);
-    if directory.recover_content()? != Content::Database {
-        return Ok(());
-    }
     let path = data_directory.join(DATABASE_NAME);
-    info!(path = %path.display(), "migrating the chain store");
     let subject = format!("data_directory file {}", path.display());
+    match directory.recover_content()? {
+        Content::Empty | Content::Store => return Ok(()),
+        Content::CopiedDatabase => {
+            require_copied_rows(&path, &directory)
+                .map_err(|error| error.into_store_error(subject))?;
+            return directory.create_placeholder();
+        }
+        Content::Database => info!(path = %path.display(), "migrating the chain store"),
+    }
     let result = copy_database(&path, &directory).map_err(|error| error.into_store_error(subject));
     let result = result.and_then(|store| verify_rows(&store));
     if let Err(error) = result {
         // Frees the space of the copy.
-        directory.recover_content()?;
+        directory.abort_creation()?;
         return Err(error);
     }
     directory.commit_creation()?;
-    directory.create_placeholder()?;
     info!("chain store migrated");
     Ok(())
 }
@@ -115,9 +119,29 @@ fn find_table(name: &str) -> Option<Table> {
 /// For each table, the keys whose rows are outdated, and their values. `None` deletes the key.
 type LoggedValues = BTreeMap<Table, BTreeMap<Vec<u8>, Option<Vec<u8>>>>;
 
-fn copy_database(path: &Path, directory: &Arc<DataDirectory>) -> Result<DiskStore, CopyError> {
+fn open_database(path: &Path) -> rusqlite::Result<Connection> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
+    Ok(connection)
+}
+
+/// Fails unless the store in `directory` has every row of the database at `path`.
+fn require_copied_rows(path: &Path, directory: &Arc<DataDirectory>) -> Result<(), CopyError> {
+    let (connection, store) = (open_database(path)?, DiskStore::open_locked(directory.clone())?);
+    let mut logged_values = read_write_log(&connection)?;
+    let subject = format!("data_directory {}", directory.path.display());
+    for table in TABLE_NAMES.into_iter().filter_map(find_table) {
+        let values = logged_values.remove(&table).unwrap_or_default();
+        visit_table(&connection, table, values, |key, value| {
+            let is_copied = store.get(table, key)?.as_deref() == Some(value);
+            is_copied.then_some(()).ok_or_else(|| StoreError::io(&subject, TWO_STORES_MESSAGE))
+        })?;
+    }
+    Ok(())
+}
+
+fn copy_database(path: &Path, directory: &Arc<DataDirectory>) -> Result<DiskStore, CopyError> {
+    let connection = open_database(path)?;
     let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
     let schema_count: u32 =
         connection.query_row("SELECT count(*) FROM sqlite_schema", [], |row| row.get(0))?;
@@ -151,7 +175,8 @@ fn copy_database(path: &Path, directory: &Arc<DataDirectory>) -> Result<DiskStor
             return Ok(());
         }
         info!(?table, "copying a table");
-        copy_table(&connection, table, logged_values.remove(&table).unwrap_or_default(), loader)
+        let values = logged_values.remove(&table).unwrap_or_default();
+        visit_table(&connection, table, values, |key, value| loader.add_row(key, value))
     })
 }
 
@@ -170,15 +195,15 @@ fn estimate_copy_bytes(connection: &Connection, values: &LoggedValues) -> Result
     Ok(estimate_store_bytes(row_count, byte_count))
 }
 
-/// Passes the rows of `table` to `loader`, with `logged_values` applied.
-fn copy_table(
+/// Passes the rows of `table` to `visit_row`, with `logged_values` applied.
+fn visit_table(
     connection: &Connection,
     table: Table,
     logged_values: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
-    loader: &mut TableLoader,
+    mut visit_row: impl FnMut(&[u8], &[u8]) -> StoreResult<()>,
 ) -> Result<(), CopyError> {
     let mut add_row = |(key, value): (Vec<u8>, Option<Vec<u8>>)| {
-        value.map_or(Ok(()), |value| loader.add_row(&key, &value))
+        value.map_or(Ok(()), |value| visit_row(&key, &value))
     };
     let mut statement =
         connection.prepare(&format!("SELECT key, value FROM [{table:?}] ORDER BY key"))?;

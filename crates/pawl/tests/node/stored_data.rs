@@ -6,7 +6,9 @@ mod file_damage;
 use std::{collections::BTreeMap, fs, process::Command};
 
 use file_damage::{Damage, DirectoryImage, get_trial_count};
+use pawl_certificate::Certificate;
 use pawl_disk::{DiskStore, migrate_data_directory};
+use pawl_finality::{certificate_chain::Conflict, trusted_history::CheckpointId};
 use pawl_store::{Batch, Store, StoreError, StoreReader, Table, Write};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
@@ -303,6 +305,46 @@ fn migration_completes_after_a_kill_at_any_step() {
     assert!(DirectoryImage::read_files(&directory) == ambiguous);
 }
 
+/// Leaves the files of a migration that was killed after it had copied all rows.
+fn interrupt_migration(fixture: &Fixture) {
+    let (directory, mut image) = (fixture.get_path("data"), None);
+    migrate_data_directory(&directory, |_| {
+        image = Some(DirectoryImage::read_files(&directory));
+        Ok(())
+    })
+    .unwrap();
+    image.unwrap().write_files(&directory);
+}
+
+#[test]
+fn backup_refuses_the_copy_of_an_abandoned_migration() {
+    let fixture = extract_fixture();
+    interrupt_migration(&fixture);
+    fixture.expect_failure("backup --config node.toml backup", "it has no chain store");
+    fs::rename(fixture.get_path("data/chain.incomplete"), fixture.get_path("data/chain.migrated"))
+        .unwrap();
+    fixture.expect_failure("backup --config node.toml backup", "it has no chain store");
+    fs::remove_file(fixture.get_path("data/chain.migrated")).unwrap();
+    fixture.expect_failure("backup --config node.toml backup", "holds both");
+    assert!(!fixture.get_path("backup").exists());
+}
+
+#[test]
+fn database_that_changed_after_its_migration_is_kept() {
+    let fixture = extract_fixture();
+    interrupt_migration(&fixture);
+    fs::rename(fixture.get_path("data/chain.incomplete"), fixture.get_path("data/chain.migrated"))
+        .unwrap();
+    let path = fixture.get_path("data/chain.sqlite");
+    let statement = "INSERT INTO Certificates (key, value) VALUES (x'0000000000000100', x'00')";
+    rusqlite::Connection::open(&path).unwrap().execute(statement, []).unwrap();
+    let database_bytes = fs::read(&path).unwrap();
+    let error = migrate_data_directory(&fixture.get_path("data"), |_| Ok(())).unwrap_err();
+    assert!(error.to_string().contains("holds both"), "{error}");
+    fixture.expect_failure("node --config node.toml", "holds both");
+    assert!(fs::read(&path).unwrap() == database_bytes);
+}
+
 #[test]
 fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records() {
     let fixture = extract_fixture();
@@ -335,6 +377,47 @@ fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records(
     fixture.run_pawl("key export-guard second-export.json");
     fixture.run_pawl("key renew-guard recovery/genesis.json");
     assert_eq!(fixture.start_node().wait_for_checkpoint(2).chain_id.to_string(), chain_id.trim());
+}
+
+#[test]
+fn recovery_is_not_proven_if_the_data_directory_records_another_checkpoint() {
+    let fixture = extract_fixture();
+    fixture.run_pawl("key export-guard export.json");
+    let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
+    let command = format!("genesis recover --guard export.json --time {time}");
+    let read_report = |options: &str| {
+        let output = fixture.create_command(&format!("{command} {options}")).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let report = read_report("--output-directory unchanged");
+    assert!(report.contains("PROVEN"), "{report}");
+    let point = report.lines().find_map(|line| line.strip_prefix("Recovery point: ")).unwrap();
+
+    let directory = fixture.get_path("data");
+    let store = DiskStore::open(&directory).unwrap();
+    let own: Certificate =
+        <dyn Store>::load(&store, Table::Certificates, &1_u64.to_be_bytes()).unwrap().unwrap();
+    drop(store);
+    let (image, mut other) = (DirectoryImage::read_files(&directory), own.clone());
+    other.checkpoint.height = 1000;
+    let other_id = CheckpointId::from_checkpoint(&other.checkpoint);
+    let [mut handoff, mut search, mut conflict] = [(); 3].map(|()| Batch::default());
+    handoff.put(Table::Certificates, &1000_u64.to_be_bytes(), &other);
+    search.put(Table::Metadata, b"trusted_history/v1/progress", &(other_id, other_id));
+    let evidence = Conflict { own, other, committee: Default::default() };
+    conflict.put(Table::Metadata, b"certificate_chain/v1/conflict", &evidence);
+    for (name, batch) in [("conflict", conflict), ("handoff", handoff), ("search", search)] {
+        image.write_files(&directory);
+        DiskStore::open(&directory).unwrap().write(batch).unwrap();
+        if name != "conflict" {
+            fixture.expect_failure(&command, "at height 1000, but lacks the history");
+        }
+        let report = read_report(&format!("--output-directory {name} --checkpoint {point}"));
+        assert!(
+            report.contains("RESTS ON TRUST") && !report.contains("PROVEN"),
+            "{name}: {report}"
+        );
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io,
-    path::Path,
+    path::{self, Path},
     sync::Arc,
 };
 
@@ -16,12 +16,15 @@ use pawl_store::{Store, StoreError, StoreResult, Table};
 use rustix::fs::OFlags;
 
 use super::{
-    DiskStore, MEMTABLE_BYTES,
+    DiskStore,
     files::{Directory, FileId},
     manifest::{Manifest, SyncMarker},
     run::Run,
 };
-use crate::data_directory::DataDirectory;
+use crate::{
+    data_directory::{Content, DataDirectory, read_content},
+    sync_directory,
+};
 
 /// A read can overlap a write of the sync marker, so one error alone shows no damage.
 const MAX_ATTEMPTS_PER_MANIFEST: u32 = 3;
@@ -32,21 +35,38 @@ const VERIFIED_ROW_COUNT: usize = 64;
 /// of the copy. The copy has all batches that were written before the call.
 pub fn back_up_store(source: &Path, target: &Path) -> StoreResult<()> {
     let source = Directory::open_unlocked(source)?;
-    if source.list_files()?.is_empty() {
+    if read_content(&source.path)? != Content::Store {
         let message = "it has no chain store; start its node once, which creates or migrates it";
         return Err(StoreError::io(source.path.display(), message));
     }
     if fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(StoreError::io(target.display(), "expected a new or empty directory"));
     }
-    let target = Arc::new(DataDirectory::lock(target)?);
+    let target = Arc::new(create_target(target)?);
     target.begin_creation()?;
     let result = copy_store(&source, &target);
     if result.is_err() {
         // The error of the copy is the one to report.
-        let _ = target.recover_content();
+        let _ = target.abort_creation();
     }
     result
+}
+
+/// Locks `target` with only the placeholder in it, which a node refuses. A missing `target` is
+/// renamed into position, so that no interruption leaves an empty directory under that name.
+fn create_target(target: &Path) -> StoreResult<DataDirectory> {
+    let convert_error = |error| StoreError::from_io(target.display(), &error);
+    let absolute_path = path::absolute(target).map_err(convert_error)?;
+    if let Some(parent) = absolute_path.parent().filter(|_| !target.exists()) {
+        let temporary_path = parent.join(format!(".pawl-backup-{:016x}", rand::random::<u64>()));
+        DataDirectory::lock(&temporary_path)?.create_placeholder()?;
+        fs::rename(temporary_path, target)
+            .and_then(|()| sync_directory(parent))
+            .map_err(convert_error)?;
+    }
+    let directory = DataDirectory::lock(target)?;
+    directory.create_placeholder()?;
+    Ok(directory)
 }
 
 fn copy_store(source: &Directory, target: &Arc<DataDirectory>) -> StoreResult<()> {
@@ -62,11 +82,10 @@ fn copy_store(source: &Directory, target: &Arc<DataDirectory>) -> StoreResult<()
             return Err(error);
         }
     }
-    let store = DiskStore::open_files(target.clone(), MEMTABLE_BYTES)?;
+    let store = DiskStore::open_locked(target.clone())?;
     verify_rows(&store)?;
     drop(store);
-    target.commit_creation()?;
-    target.create_placeholder()
+    target.commit_creation()
 }
 
 /// Reads every row, which verifies its checksum.

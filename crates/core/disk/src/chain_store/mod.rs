@@ -1,8 +1,8 @@
 //! The chain store: an append-only log, indexed by a memtable and by immutable sorted runs.
 //!
-//! A batch is one record of the log, and a sync is one `fdatasync`. Large values, such as bodies and
-//! receipts, stay in the log file that received them. Threads exist only while a large batch is
-//! written, a memtable is flushed or runs are merged.
+//! A batch is one record of the log, and a sync is one `fdatasync` of the log and one of the sync
+//! marker. Large values, such as bodies and receipts, stay in the log file that received them.
+//! Threads exist only while a large batch is written, a memtable is flushed or runs are merged.
 //! `journal/chain-store.md` has the alternatives and their measurements.
 
 mod backup;
@@ -48,7 +48,11 @@ use crate::data_directory::{Content, DataDirectory};
 const MEMTABLE_BYTES: RangeInclusive<usize> = 512 << 10..=64 << 20;
 
 pub(crate) fn is_store_file(name: &str) -> bool {
-    manifest::FILE_NAMES.contains(&name) || FileId::parse_name(name).is_some()
+    manifest::FILE_NAMES.contains(&name) || is_row_file(name)
+}
+
+pub(crate) fn is_row_file(name: &str) -> bool {
+    FileId::parse_name(name).is_some()
 }
 
 /// A [`Store`] in a data directory that it locks.
@@ -88,7 +92,7 @@ impl DiskStore {
                 create_files(&Directory::new(&data_directory)?, &Manifest::create_empty())?;
                 data_directory.commit_creation()?;
             }
-            Content::Database => {
+            Content::Database | Content::CopiedDatabase => {
                 let subject = format!("the format version of {}", data_directory.path.display());
                 return Err(StoreError::mismatch(subject, 1, FORMAT_VERSION));
             }
@@ -106,7 +110,12 @@ impl DiskStore {
     ) -> Result<Self, E> {
         data_directory.begin_creation()?;
         bulk_load::load_tables(Directory::new(&data_directory)?, load_table)?;
-        Ok(Self::open_files(data_directory, MEMTABLE_BYTES)?)
+        Ok(Self::open_locked(data_directory)?)
+    }
+
+    /// Opens the store's files in `data_directory`, whatever its markers declare.
+    pub(crate) fn open_locked(data_directory: Arc<DataDirectory>) -> StoreResult<Self> {
+        Self::open_files(data_directory, MEMTABLE_BYTES)
     }
 
     fn open_files(

@@ -4,7 +4,7 @@ mod traced_disk;
 
 use std::{fs, path::Path};
 
-use pawl_disk::{DiskStore, SqliteGuardStore, migrate_data_directory};
+use pawl_disk::{DiskStore, SqliteGuardStore, back_up_store, migrate_data_directory};
 use pawl_signer::GuardStore;
 use pawl_store::{Batch, Entry, MemoryStore, Store, StoreReader, Table};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -74,6 +74,56 @@ fn chain_store_keeps_a_prefix_with_all_synced_batches() {
         }
     }
     assert!(lossy_image_count > 500, "lossy_image_count={lossy_image_count}");
+}
+
+#[test]
+fn damage_to_the_last_synced_batch_is_reported_after_a_power_loss() {
+    const LOG_NAME: &str = "chain-00000000.segment";
+    for seed in 0..24 {
+        let disk = TracedDisk::new(&CrashImage::default(), seed);
+        let mut store = DiskStore::open(disk.get_path()).unwrap();
+        store.write(create_batch(0)).unwrap();
+        // A start also makes the batches durable that it finds.
+        if seed % 2 == 0 {
+            drop(store);
+            store = DiskStore::open(disk.get_path()).unwrap();
+        }
+        store.sync().unwrap();
+        disk.acknowledge_writes(1);
+        let mut image = disk.take_images().pop().unwrap();
+        image.files.get_mut(LOG_NAME).unwrap()[20] ^= 1;
+        let result = DiskStore::open(image.create_directory().path());
+        assert!(result.is_err_and(|error| error.is_corruption()), "seed={seed}");
+    }
+}
+
+#[test]
+fn interrupted_backup_opens_complete_or_not_at_all() {
+    let source = CrashImage::default().create_directory();
+    let (store, _) = open_store(source.path());
+    (0..40).for_each(|index| store.write(create_batch(index)).unwrap());
+    store.wait_for_compaction();
+    let mut refused_count = 0;
+    for seed in 0..5 {
+        let disk = TracedDisk::new(&CrashImage::default(), seed);
+        back_up_store(source.path(), disk.get_path()).unwrap();
+        disk.acknowledge_writes(1);
+        // Until the first rename, the directory is as empty as its creator left it.
+        let is_started = |image: &CrashImage| {
+            image.files.keys().any(|name| name != "chain.lock" && !name.ends_with(".tmp"))
+        };
+        for image in disk.take_images().into_iter().filter(is_started) {
+            let directory = image.create_directory();
+            match DiskStore::open(directory.path()) {
+                Ok(copy) => assert!(list_accounts(&copy) == list_accounts(&store)),
+                Err(error) => {
+                    assert_eq!(image.acknowledged_count, 0, "{error}");
+                    refused_count += 1;
+                }
+            }
+        }
+    }
+    assert!(refused_count >= 25, "refused_count={refused_count}");
 }
 
 #[test]

@@ -10,6 +10,8 @@ use std::{
 use pawl_disk::{DiskStore, back_up_store};
 use pawl_store::{Batch, Store, StoreReader, Table};
 
+use crate::file_damage::DirectoryImage;
+
 const KEY_COUNT: u64 = 50;
 
 /// Batch `index` adds one row, and overwrites one with a value that stays in the log.
@@ -79,4 +81,32 @@ fn damaged_or_missing_source_and_used_target_are_refused() {
     fs::write(&largest_path, bytes).unwrap();
     assert!(get_error(&target).contains("checksum"));
     assert!(!target.join("chain.manifest").exists());
+    assert!(DiskStore::open(&target).is_err(), "the failed backup opens as an empty store");
+}
+
+/// Release 0.3.0 wrote the marker `chain.incomplete` first, and the placeholder last.
+#[test]
+fn interrupted_backup_of_release_0_3_0_is_refused_and_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = ["source", "target"].map(|name| directory.path().join(name));
+    write_batch(&DiskStore::open(&source).unwrap(), 0);
+    fs::remove_file(source.join("chain.sqlite")).unwrap();
+    fs::write(source.join("chain.incomplete"), "").unwrap();
+    let image = DirectoryImage::read_files(&source);
+    for result in [back_up_store(&source, &target), DiskStore::open(&source).map(drop)] {
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("no complete store"), "{error}");
+    }
+    assert!(DirectoryImage::read_files(&source) == image);
+}
+
+#[test]
+fn placeholder_without_a_store_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    write_batch(&DiskStore::open(directory.path()).unwrap(), 0);
+    let mut image = DirectoryImage::read_files(directory.path());
+    image.0.retain(|name, _| name == "chain.sqlite");
+    image.write_files(directory.path());
+    let error = DiskStore::open(directory.path()).map(drop).unwrap_err().to_string();
+    assert!(error.contains("no complete store"), "{error}");
 }
