@@ -12,7 +12,7 @@ use crate::{
     ChainBackend, CheckpointChain, Context, EngineError, GadgetConfig, GadgetGenesis, Message,
     SnapshotMessage, count_bytes, estimate_response_cost,
     pruner::Pruner,
-    snapshot::{PageVerdict, Restorer, SnapshotSync, answer_request},
+    snapshot::{PageVerdict, Restorer, SnapshotSync, answer_request, end_initial_sync},
 };
 
 /// A dialed peer that has pruned the next checkpoint is replaced, once it had this long to name others.
@@ -35,6 +35,9 @@ impl<M: BorshSerialize + Clone> History<M> {
         let open_restorer =
             |retention| Restorer::open(config, genesis, retention, checkpoints).map(Box::new);
         let restorer = config.retention.filter(|_| has_snapshots).map(open_restorer).transpose()?;
+        if restorer.is_none() {
+            end_initial_sync(&*config.store)?;
+        }
         Ok(Self { pruner: config.retention.map(Pruner::new), restorer, unserved_height: None })
     }
 

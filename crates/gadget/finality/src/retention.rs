@@ -57,17 +57,35 @@ pub fn delete_history(
     for table in [Receipts, ReceiptChunks, TransactionIndex, StakeTables, Accumulator] {
         store.clear_table(table)?;
     }
-    let mut next_height = 0_u64;
-    while next_height < end_height {
-        let rows = store.scan(Certificates, &next_height.to_be_bytes(), CERTIFICATES_PER_BATCH)?;
+    delete_rows(store, Certificates, end_height, |height| {
+        is_certificate_kept(height, term_length, trusted_height)
+    })
+}
+
+/// Deletes all certificates below `end_height`, and the records of the terms before that height's.
+pub fn delete_handoffs(store: &dyn Store, end_height: u64, term_length: u64) -> StoreResult<()> {
+    delete_rows(store, Table::Certificates, end_height, |_| false)?;
+    delete_rows(store, Table::Committees, end_height.saturating_sub(1) / term_length, |_| false)
+}
+
+/// Deletes the rows of `table`, whose keys are big-endian integers, below `end_key` unless `is_kept`.
+fn delete_rows(
+    store: &dyn Store,
+    table: Table,
+    end_key: u64,
+    is_kept: impl Fn(u64) -> bool,
+) -> StoreResult<()> {
+    let mut next_key = 0_u64;
+    while next_key < end_key {
+        let rows = store.scan(table, &next_key.to_be_bytes(), CERTIFICATES_PER_BATCH)?;
         let mut batch = Batch::default();
-        next_height = end_height;
-        for (key, _) in rows {
-            let height = u64::from_be_bytes(decode_value(Certificates, &key, &key)?);
-            if height < end_height && !is_certificate_kept(height, term_length, trusted_height) {
-                batch.delete(Certificates, &key);
+        next_key = end_key;
+        for (key_bytes, _) in rows {
+            let key = u64::from_be_bytes(decode_value(table, &key_bytes, &key_bytes)?);
+            if key < end_key && !is_kept(key) {
+                batch.delete(table, &key_bytes);
             }
-            next_height = height + 1;
+            next_key = key + 1;
         }
         store.write(batch)?;
     }

@@ -6,7 +6,7 @@ use pawl_sim::{Scale, Scenario, Signatures, run_campaign};
 const REGRESSION_SEEDS: &[u64] = &[
     36, 40, 42, 118, 124, 145, 244, 410, 1203, 1317, 2379, 3212, 11366, 15907, 62442, 91879, 97338,
     107018, 152211, 158292, 175034, 221040, 3055286, 5161085, 5162499, 6622925, 6644861, 6653133,
-    8012087, 8048910, 9079066,
+    8012087, 8048910, 9079066, 31067193, 31077297,
 ];
 
 fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) -> pawl_sim::Campaign {

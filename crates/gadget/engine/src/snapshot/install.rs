@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashSet};
 
 use pawl_certificate::Hash;
 use pawl_finality::{
-    certificate_chain::write_restored_chain,
-    retention::{delete_history, save_first_retained_height},
+    certificate_chain::{CertificateChain, write_restored_chain},
+    retention::{delete_handoffs, delete_history, save_first_retained_height},
 };
 use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table, Write, decode_value};
 use tracing::info;
@@ -17,6 +17,8 @@ use super::{Archive, ArchivedSnapshot, Manifest};
 use crate::{ChainBackend, GadgetConfig, state_root::write_restored_root};
 
 const INSTALLATION_KEY: &[u8] = b"snapshot/v1/installation";
+/// During an installation, the height of the trusted checkpoint if the replaced history is not linked to it.
+const UNLINKED_HEIGHT_KEY: &[u8] = b"snapshot/v1/unlinked_trusted_height";
 const SCAN_ROW_COUNT: usize = 4096;
 
 /// Returns the index of the chunk's table, and its rows.
@@ -31,6 +33,7 @@ fn load_chunk(store: &dyn Store, hash: &Hash) -> StoreResult<(usize, Vec<Entry>)
 /// Returns false, and changes nothing, if the backend cannot continue from this snapshot.
 pub(crate) fn install_snapshot<B: ChainBackend>(
     config: &GadgetConfig,
+    chain: &CertificateChain,
     manifest: &Manifest,
 ) -> StoreResult<bool> {
     let (store, mut first_keys) = (&*config.store, BTreeMap::new());
@@ -43,6 +46,9 @@ pub(crate) fn install_snapshot<B: ChainBackend>(
     }
     let mut batch = Batch::default();
     batch.put(Table::Metadata, INSTALLATION_KEY, manifest);
+    if !chain.is_trusted() {
+        batch.put(Table::Metadata, UNLINKED_HEIGHT_KEY, &chain.get_trusted_height());
+    }
     store.write(batch)?;
     complete_installation::<B>(config).map(|()| true)
 }
@@ -70,7 +76,11 @@ pub(crate) fn complete_installation<B: ChainBackend>(config: &GadgetConfig) -> S
     delete_other_chunks(store, &HashSet::from_iter(manifest.chunk_hashes.iter().copied()))?;
     let record = &manifest.election.committee;
     let trusted_height = config.trusted_checkpoint.map_or(0, |it| it.height);
-    delete_history(store, height, record.last_height - height, trusted_height)?;
+    let term_length = record.last_height - height;
+    delete_history(store, height, term_length, trusted_height)?;
+    if let Some(end_height) = store.load(Table::Metadata, UNLINKED_HEIGHT_KEY)? {
+        delete_handoffs(store, end_height, term_length)?;
+    }
 
     let (Manifest { handoff, election, chunk_hashes, .. }, mut batch) =
         (&manifest, Batch::default());
@@ -84,6 +94,7 @@ pub(crate) fn complete_installation<B: ChainBackend>(config: &GadgetConfig) -> S
     );
     archive.finish_snapshot(chunk_hashes.clone(), &mut batch);
     save_first_retained_height(height + 1, &mut batch);
+    batch.delete(Table::Metadata, UNLINKED_HEIGHT_KEY);
     batch.delete(Table::Metadata, INSTALLATION_KEY);
     store.write(batch)
 }

@@ -1,6 +1,7 @@
 //! Snapshots of the final state: their storage, their exchange and their installation. Rules N2 to N5.
 
 mod archive;
+mod comparison;
 mod install;
 mod manifest;
 mod restorer;
@@ -10,6 +11,6 @@ mod sync;
 pub(crate) use archive::{Archive, ArchivedSnapshot};
 pub(crate) use install::complete_installation;
 pub use manifest::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};
-pub(crate) use restorer::Restorer;
+pub(crate) use restorer::{Restorer, end_initial_sync};
 pub(crate) use serve::answer_request;
 pub(crate) use sync::{PageVerdict, SnapshotSync};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use pawl_certificate::{Certificate, Checkpoint};
-use pawl_store::{Batch, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreResult, Table};
 use tracing::warn;
 
 use super::{SnapshotSync, install::install_snapshot};
@@ -13,7 +13,22 @@ use crate::{
     RequestId, pruner::MIN_RETAINED_TERMS,
 };
 
-const INITIAL_SYNC_KEY: &[u8] = b"snapshot/v1/is_initial_sync";
+/// The row `v1` is ignored, because release 0.3.0 left it set on nodes that had caught up.
+const INITIAL_SYNC_KEY: &[u8] = b"snapshot/v2/is_initial_sync";
+
+/// For a node without a [`Restorer`], which does not record when it has caught up.
+pub(crate) fn end_initial_sync(store: &dyn Store) -> StoreResult<()> {
+    if store.load(Table::Metadata, INITIAL_SYNC_KEY)? != Some(true) {
+        return Ok(());
+    }
+    save_initial_sync(store, false)
+}
+
+fn save_initial_sync(store: &dyn Store, is_initial_sync: bool) -> StoreResult<()> {
+    let mut batch = Batch::default();
+    batch.put(Table::Metadata, INITIAL_SYNC_KEY, &is_initial_sync);
+    store.write(batch)
+}
 
 pub(crate) struct Restorer<M> {
     config: GadgetConfig,
@@ -63,9 +78,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
 
     fn set_initial_sync(&mut self, is_initial_sync: bool) -> StoreResult<()> {
         self.is_initial_sync = is_initial_sync;
-        let mut batch = Batch::default();
-        batch.put(Table::Metadata, INITIAL_SYNC_KEY, &is_initial_sync);
-        self.config.store.write(batch)
+        save_initial_sync(&*self.config.store, is_initial_sync)
     }
 
     /// Returns whether the history may be deleted at the Unix time `time`.
@@ -106,16 +119,20 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         &mut self,
         context: &mut Context<M>,
     ) -> Result<Option<(CheckpointChain, Certificate)>, EngineError> {
+        let Some(sync) = &self.sync else { return Ok(None) };
+        if let Some((trusted, own)) = self.config.trusted_checkpoint.zip(sync.foreign_checkpoint) {
+            return Err(EngineError::UntrustedHistory { trusted, own });
+        }
+        // The wall clock only starts the search. Certified time decides what is deleted.
+        let is_replaceable = self.is_replaceable(&context.checkpoints, sync.get_certified_time());
         // The result of a running job belongs to the state that an installation replaces.
         let sync = self.sync.as_mut().filter(|_| !context.checkpoints.is_computing_state_root());
         let Some(sync) = sync else { return Ok(None) };
-        let Some(manifest) = sync.take_snapshot(&context.checkpoints)? else { return Ok(None) };
-        let Checkpoint { height, time_ms, .. } = manifest.handoff.checkpoint;
-        // The wall clock only starts the search. Certified time decides what is deleted.
-        if !self.is_replaceable(&context.checkpoints, Duration::from_millis(time_ms)) {
+        let Some(manifest) = sync.take_snapshot(&context.checkpoints, is_replaceable)? else {
             return Ok(None);
-        }
-        if !install_snapshot::<B>(&self.config, &manifest)? {
+        };
+        let height = manifest.get_height();
+        if !install_snapshot::<B>(&self.config, &context.checkpoints.certificates, &manifest)? {
             warn!(height, "the snapshot is too close to the start of protocol version 3");
             return Ok(None);
         }

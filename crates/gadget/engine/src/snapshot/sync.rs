@@ -1,13 +1,15 @@
 //! Downloads a snapshot. Rules N3 and N4.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use borsh::BorshSerialize;
-use pawl_certificate::{Certificate, Committee, CommitteeRecord, Hash, SignatureScheme};
+use pawl_certificate::{
+    Certificate, Checkpoint, Committee, CommitteeRecord, Hash, SignatureScheme,
+};
 use pawl_finality::trusted_history::CheckpointId;
 use pawl_peers::ConnectionId;
 use pawl_store::{Batch, Store, StoreResult, Table};
@@ -15,6 +17,7 @@ use tracing::info;
 
 use super::{
     Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse,
+    comparison::{Comparison, compare_certificate},
     install::delete_other_chunks,
     manifest::{MAX_REQUEST_CHUNKS, ManifestError},
 };
@@ -42,6 +45,38 @@ struct Download {
     manifest: Box<Manifest>,
     /// A requested chunk moves to the back, so that another peer is asked if it does not arrive.
     missing_hashes: VecDeque<Hash>,
+    /// The newest verified checkpoint that follows the snapshot.
+    newest_checkpoint: Checkpoint,
+}
+
+/// What a request is for.
+enum Purpose {
+    /// The peer's certificate at this height of the stored history (rule N8).
+    Comparison(u64),
+    /// The trusted checkpoint, which has this height.
+    TrustedCheckpoint(u64),
+    /// A page that starts at this committee.
+    Manifest(Arc<Committee>),
+    Chunks(Vec<Hash>),
+    /// A certificate whose time may show that the stored history is older than the retention (rule N7).
+    CertifiedTime {
+        height: u64,
+        committee_hash: Hash,
+    },
+}
+
+impl Purpose {
+    fn create_request(&self) -> SnapshotRequest {
+        match self {
+            Self::Comparison(height)
+            | Self::TrustedCheckpoint(height)
+            | Self::CertifiedTime { height, .. } => SnapshotRequest::Checkpoint { height: *height },
+            Self::Manifest(trusted) => {
+                SnapshotRequest::Manifest { trusted_term: trusted.get_record().term }
+            }
+            Self::Chunks(hashes) => SnapshotRequest::Chunks(hashes.clone()),
+        }
+    }
 }
 
 pub(crate) struct SnapshotSync<M> {
@@ -56,10 +91,17 @@ pub(crate) struct SnapshotSync<M> {
     manifest_count: u32,
     has_unused_chunks: bool,
     download: Option<Download>,
-    /// With `trusted_committee` at the time of the request.
-    fetches: FetchTable<(SnapshotRequest, Option<Arc<Committee>>), M>,
-    /// The links whose page is being verified.
-    verifying_links: BTreeSet<ConnectionId>,
+    fetches: FetchTable<Purpose, M>,
+    /// For each link that has answered a comparison, the height of the next, or 0 if none follows.
+    comparison_heights: BTreeMap<ConnectionId, u64>,
+    /// The links that have served `trusted_checkpoint`.
+    confirming_links: BTreeSet<ConnectionId>,
+    /// A stored checkpoint that a peer has contradicted, and that is not linked to `trusted_checkpoint`.
+    pub foreign_checkpoint: Option<CheckpointId>,
+    /// The link whose page is being verified. It may have closed.
+    verifying_link: Option<ConnectionId>,
+    /// At most one for each open link, with the committee at which it starts.
+    waiting_pages: VecDeque<(ConnectionId, Arc<Committee>, ManifestPage)>,
     /// When the first request was sent.
     started_at: Option<Duration>,
     /// `None` before the first request.
@@ -83,8 +125,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         next_id: RequestId,
     ) -> StoreResult<Self> {
         let executed_height = checkpoints.get_executed().height;
-        let trusted_checkpoint = config.trusted_checkpoint.filter(|it| it.height > executed_height);
-        let trusted_committee = match trusted_checkpoint {
+        let trusted_checkpoint = config.trusted_checkpoint;
+        let trusted_committee = match trusted_checkpoint.filter(|it| it.height > executed_height) {
             None => Some(checkpoints.get_committee().clone()),
             Some(_) if checkpoints.is_below_trusted_checkpoint() => None,
             Some(trusted) => checkpoints.certificates.get_committee(trusted.height)?,
@@ -101,7 +143,11 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             has_unused_chunks: executed_height == 0,
             download: None,
             fetches: FetchTable::with_next_id(next_id),
-            verifying_links: BTreeSet::new(),
+            comparison_heights: BTreeMap::new(),
+            confirming_links: BTreeSet::new(),
+            foreign_checkpoint: None,
+            verifying_link: None,
+            waiting_pages: VecDeque::new(),
             started_at: None,
             progress_at: None,
         })
@@ -121,6 +167,14 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.fetches.remove_peer(connection);
+        self.comparison_heights.remove(&connection);
+        self.confirming_links.remove(&connection);
+        self.waiting_pages.retain(|(sender, ..)| *sender != connection);
+    }
+
+    /// Returns the newest verified time of the snapshot's history, or zero without a manifest.
+    pub fn get_certified_time(&self) -> Duration {
+        Duration::from_millis(self.download.as_ref().map_or(0, |it| it.newest_checkpoint.time_ms))
     }
 
     pub fn is_progressing(&self, now: Duration) -> bool {
@@ -131,7 +185,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     pub fn describe_progress(&self) -> String {
         match &self.download {
             None => "looking for a snapshot".into(),
-            Some(Download { manifest, missing_hashes }) => format!(
+            Some(Download { manifest, missing_hashes, .. }) => format!(
                 "fetching the snapshot of checkpoint {}: {} of {} chunks remain",
                 manifest.get_height(),
                 missing_hashes.len(),
@@ -148,12 +202,17 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         delete_other_chunks(&*self.store, &checkpoints.get_snapshot_archive().collect_hashes())
     }
 
-    /// Returns the manifest once all its chunks are stored, unless the node has executed its height.
+    /// Returns the manifest once all its chunks are stored and the history `is_replaceable`, unless the
+    /// node has executed its height.
     pub fn take_snapshot(
         &mut self,
         checkpoints: &CheckpointChain,
+        is_replaceable: bool,
     ) -> StoreResult<Option<Box<Manifest>>> {
         self.download.take_if(|it| it.manifest.get_height() <= checkpoints.get_executed().height);
+        if !is_replaceable {
+            return Ok(None);
+        }
         if let Some(download) = self.download.as_mut().filter(|it| it.missing_hashes.is_empty()) {
             // The node may since have deleted a snapshot of its own that shared a chunk.
             download.missing_hashes = list_missing_chunks(&*self.store, &download.manifest)?;
@@ -168,14 +227,16 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         }
         self.fetches.check_timeouts(context);
         let now = context.now;
+        // A request for a pruned certificate resets `certified_height`.
+        let peers = context.peers.iter();
         let mut peers =
-            Vec::from_iter(context.peers.iter().map(|(id, peer)| (id, peer.certified_height)));
+            Vec::from_iter(peers.map(|(id, it)| (id, it.certified_height.max(it.status_height))));
         peers.sort_by_key(|(connection, _)| self.fetches.get_turn_order(context, *connection));
         let mut request_count =
             self.fetches.iter().filter(|(_, it)| now < it.requested_at + SLOT_TIMEOUT).count();
-        let executed_height = context.checkpoints.get_executed().height;
         for (connection, peer_height) in peers {
-            if self.verifying_links.contains(&connection)
+            if self.verifying_link == Some(connection)
+                || self.waiting_pages.iter().any(|(sender, ..)| *sender == connection)
                 || !self.fetches.is_available(now, connection)
             {
                 continue;
@@ -183,19 +244,20 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             let is_overdue =
                 self.started_at.is_some_and(|it| self.fetches.is_overdue(context, connection, it));
             if (is_overdue || request_count < MAX_PARALLEL_REQUESTS)
-                && let Some(request) = self.select_request(executed_height, peer_height, is_overdue)
+                && let Some(purpose) =
+                    self.select_request(&context.checkpoints, connection, peer_height, is_overdue)
             {
                 request_count += 1;
                 self.started_at.get_or_insert(now);
                 self.progress_at.get_or_insert(now);
                 self.fetches.start_fetch(context, connection);
-                let create_message = |id| {
-                    Message::Snapshot(SnapshotMessage::Request { id, request: request.clone() })
-                };
+                let request = purpose.create_request();
+                let create_message =
+                    |id| Message::Snapshot(SnapshotMessage::Request { id, request });
                 self.fetches.send_request(
                     context,
                     connection,
-                    (request.clone(), self.trusted_committee.clone()),
+                    purpose,
                     RETRANSMIT_DELAY,
                     create_message,
                 );
@@ -206,10 +268,12 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     /// Returns what to ask of a peer that claims `peer_height`.
     fn select_request(
         &mut self,
-        executed_height: u64,
+        checkpoints: &CheckpointChain,
+        connection: ConnectionId,
         peer_height: u64,
         is_overdue: bool,
-    ) -> Option<SnapshotRequest> {
+    ) -> Option<Purpose> {
+        let executed_height = checkpoints.get_executed().height;
         let is_ahead = |height: u64, term_count| {
             peer_height >= height.saturating_add(self.term_length.saturating_mul(term_count))
         };
@@ -218,22 +282,33 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         if is_ahead(self.manifest_height, 2)
             && (executed_height == 0 || is_ahead(executed_height, MIN_RETAINED_TERMS))
         {
-            return Some(match &self.trusted_committee {
-                Some(committee) => {
-                    SnapshotRequest::Manifest { trusted_term: committee.get_record().term }
-                }
-                None => SnapshotRequest::Checkpoint { height: self.trusted_checkpoint?.height },
+            let first_height = checkpoints.get_certified_height().min(peer_height);
+            let height = self.comparison_heights.get(&connection).copied().unwrap_or(first_height);
+            if height > 0 && executed_height > 0 && !checkpoints.is_at_snapshot() {
+                return Some(Purpose::Comparison(height));
+            }
+            // The record that signed the trusted checkpoint does not commit to it, unlike later ones.
+            let is_usable = |committee: &&Arc<Committee>| {
+                self.confirming_links.contains(&connection)
+                    || self.trusted_checkpoint.is_none_or(|it| !committee.covers_height(it.height))
+            };
+            return Some(match self.trusted_committee.as_ref().filter(is_usable) {
+                Some(committee) => Purpose::Manifest(committee.clone()),
+                None => Purpose::TrustedCheckpoint(self.trusted_checkpoint?.height),
             })
-            .filter(|_| is_overdue || self.verifying_links.is_empty());
+            .filter(|_| is_overdue || self.verifying_link.is_none());
         }
-        let missing_hashes = &mut self
-            .download
-            .as_mut()
-            .filter(|_| peer_height > self.manifest_height)?
-            .missing_hashes;
+        let Download { missing_hashes, newest_checkpoint: newest, .. } =
+            self.download.as_mut().filter(|_| peer_height > self.manifest_height)?;
+        if missing_hashes.is_empty() {
+            let height = peer_height.min(checkpoints.certificates.find_term_end(newest.height + 1));
+            let committee_hash = newest.next_committee_hash;
+            return (height > newest.height)
+                .then_some(Purpose::CertifiedTime { height, committee_hash });
+        }
         let hashes = Vec::from_iter(missing_hashes.iter().take(MAX_REQUEST_CHUNKS).copied());
         missing_hashes.rotate_left(hashes.len());
-        (!hashes.is_empty()).then_some(SnapshotRequest::Chunks(hashes))
+        Some(Purpose::Chunks(hashes))
     }
 
     pub fn handle_response(
@@ -246,28 +321,89 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         if matches!(response, SnapshotResponse::Chunks(_)) {
             self.fetches.record_response_time(context.now, connection, id);
         }
-        let Some((request, trusted)) = self.fetches.take_fetch(connection, id) else {
-            return Ok(());
-        };
-        match (request, response) {
+        let Some(purpose) = self.fetches.take_fetch(connection, id) else { return Ok(()) };
+        match (purpose, response) {
+            (Purpose::Comparison(height), SnapshotResponse::Unavailable) => {
+                // A peer that has pruned `height` keeps the handoff before it.
+                let handoff_height = height - height % self.term_length;
+                let next_height = if handoff_height < height { handoff_height } else { 0 };
+                self.comparison_heights.insert(connection, next_height);
+            }
             (_, SnapshotResponse::Unavailable) => {
                 self.fetches.record_failure(context.now, connection)
             }
-            (SnapshotRequest::Checkpoint { .. }, SnapshotResponse::Checkpoint(checkpoint)) => {
+            (Purpose::Comparison(height), SnapshotResponse::Checkpoint(checkpoint))
+                if checkpoint.0.checkpoint.height == height =>
+            {
+                self.comparison_heights.insert(connection, 0);
+                self.check_consistency(context, connection, &checkpoint.0)?;
+            }
+            (Purpose::TrustedCheckpoint(_), SnapshotResponse::Checkpoint(checkpoint)) => {
                 self.receive_trusted_checkpoint(context, connection, *checkpoint)?;
             }
-            (SnapshotRequest::Manifest { .. }, SnapshotResponse::Manifest(page)) => {
-                let trusted = trusted.expect("the request has named the committee's term");
-                self.start_verification(context, connection, trusted, page);
+            (Purpose::Manifest(trusted), SnapshotResponse::Manifest(page)) => {
+                self.queue_page(context, connection, trusted, page);
             }
-            (SnapshotRequest::Chunks(hashes), SnapshotResponse::Chunks(chunks)) => {
+            (Purpose::Chunks(hashes), SnapshotResponse::Chunks(chunks)) => {
                 self.receive_chunks(context, connection, &hashes, chunks)?;
+            }
+            (
+                Purpose::CertifiedTime { height, committee_hash },
+                SnapshotResponse::Checkpoint(checkpoint),
+            ) if checkpoint.0.checkpoint.height == height => {
+                self.receive_later_checkpoint(context, connection, committee_hash, *checkpoint);
             }
             _ => context
                 .peers
                 .disconnect(connection, "a snapshot response does not match its request"),
         }
         Ok(())
+    }
+
+    /// Returns whether the peer's `certificate` is consistent with the stored history. Rule N8.
+    fn check_consistency(
+        &mut self,
+        context: &mut Context<M>,
+        connection: ConnectionId,
+        certificate: &Certificate,
+    ) -> StoreResult<bool> {
+        let (chain, height) =
+            (&mut context.checkpoints.certificates, certificate.checkpoint.height);
+        match compare_certificate(chain, &*self.scheme, certificate)? {
+            Comparison::Consistent => return Ok(true),
+            Comparison::OtherCommittee if height > self.term_length => {
+                let handoff_height = chain.find_term_end(height) - self.term_length;
+                self.comparison_heights.insert(connection, handoff_height);
+                return Ok(false);
+            }
+            Comparison::OtherCommittee | Comparison::Invalid => {}
+            Comparison::Conflicting(own) if !chain.is_trusted() => {
+                self.foreign_checkpoint = Some(own)
+            }
+            Comparison::Conflicting(_) => drop(chain.add_certificate(certificate.clone())?),
+        }
+        context.peers.disconnect(connection, format!("its history differs at height {height}"));
+        Ok(false)
+    }
+
+    fn receive_later_checkpoint(
+        &mut self,
+        context: &mut Context<M>,
+        connection: ConnectionId,
+        committee_hash: Hash,
+        (certificate, record): (Certificate, CommitteeRecord),
+    ) {
+        let committee = Committee::new(record).ok().filter(|it| it.get_hash() == committee_hash);
+        let Some(certificate) =
+            committee.and_then(|it| certificate.verify(&*self.scheme, &it).ok())
+        else {
+            return context.peers.disconnect(connection, "invalid certificate after the snapshot");
+        };
+        if let Some(Download { newest_checkpoint, .. }) = &mut self.download
+            && newest_checkpoint.height < certificate.checkpoint.height
+        {
+            *newest_checkpoint = certificate.into_inner().checkpoint;
+        }
     }
 
     fn receive_trusted_checkpoint(
@@ -286,10 +422,12 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             context.peers.disconnect(connection, "its history lacks trusted_checkpoint");
             return Ok(());
         };
+        self.confirming_links.insert(connection);
+        if self.trusted_committee.is_some() {
+            return Ok(());
+        }
         // Rule U6. Certificate sync then reports the expiry.
-        if self.trusted_committee.is_some()
-            || context.checkpoints.certificates.is_expired(checkpoint, committee.get_record())
-        {
+        if context.checkpoints.certificates.is_expired(checkpoint, committee.get_record()) {
             self.fetches.record_failure(context.now, connection);
             return Ok(());
         }
@@ -312,33 +450,63 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         self.store.write(batch)
     }
 
-    fn start_verification(
+    fn queue_page(
         &mut self,
         context: &mut Context<M>,
         connection: ConnectionId,
         trusted: Arc<Committee>,
         page: ManifestPage,
     ) {
-        if !self.verifying_links.is_empty()
+        if self.verifying_link.is_some()
             && !self.started_at.is_some_and(|it| self.fetches.is_overdue(context, connection, it))
         {
             return;
         }
-        let (scheme, cost) = (self.scheme.clone(), PAIRING_COST * (page.handoffs.len() as u32 + 1));
-        self.verifying_links.insert(connection);
-        context.start_verification(Verification::new(Priority::Chain, cost, move || {
-            let result = page.verify(&*scheme, trusted);
-            PageVerdict(connection, page, result)
-        }));
+        self.waiting_pages.push_back((connection, trusted, page));
+        self.start_verification(context);
+    }
+
+    /// Verifies the first waiting page that claims a later committee or snapshot than the known ones.
+    /// With one verification outstanding, copies of a page and pages of closed links cost no pairing.
+    fn start_verification(&mut self, context: &mut Context<M>) {
+        while self.verifying_link.is_none()
+            && let Some((connection, trusted, page)) = self.waiting_pages.pop_front()
+        {
+            let trusted_term = self.trusted_committee.as_ref().map(|it| it.get_record().term);
+            if page.handoffs.last().map(|(_, record)| record.term) <= trusted_term
+                && page.manifest.as_ref().is_none_or(|it| it.get_height() <= self.manifest_height)
+            {
+                self.fetches.record_failure(context.now, connection);
+                continue;
+            }
+            let (scheme, cost) =
+                (self.scheme.clone(), PAIRING_COST * (page.handoffs.len() as u32 + 1));
+            self.verifying_link = Some(connection);
+            context.start_verification(Verification::new(Priority::Chain, cost, move || {
+                let result = page.verify(&*scheme, trusted);
+                PageVerdict(connection, page, result)
+            }));
+        }
     }
 
     pub fn handle_verdict(
         &mut self,
         context: &mut Context<M>,
+        verdict: PageVerdict,
+    ) -> StoreResult<()> {
+        // The verdict may be for a job of an earlier sync.
+        self.verifying_link.take_if(|connection| *connection == verdict.0);
+        self.schedule_pass();
+        self.apply_verdict(context, verdict)?;
+        self.start_verification(context);
+        Ok(())
+    }
+
+    fn apply_verdict(
+        &mut self,
+        context: &mut Context<M>,
         PageVerdict(connection, page, result): PageVerdict,
     ) -> StoreResult<()> {
-        self.verifying_links.remove(&connection);
-        self.schedule_pass();
         let committee = match result {
             Ok(committee) => committee,
             Err(error) => {
@@ -346,6 +514,12 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 return Ok(());
             }
         };
+        let root_certificate = page.manifest.as_ref().map(|it| &it.root_certificate);
+        for certificate in page.handoffs.iter().map(|it| &it.0).chain(root_certificate) {
+            if !self.check_consistency(context, connection, certificate)? {
+                return Ok(());
+            }
+        }
         let get_term = |it: &Arc<Committee>| it.get_record().term;
         let is_newer = Some(get_term(&committee)) > self.trusted_committee.as_ref().map(get_term);
         if is_newer {
@@ -370,7 +544,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         self.manifest_count += 1;
         let (chunk_count, missing_count) = (manifest.chunk_hashes.len(), missing_hashes.len());
         info!(height = self.manifest_height, chunk_count, missing_count, "fetching a snapshot");
-        self.download = Some(Download { manifest, missing_hashes });
+        let newest_checkpoint = manifest.root_certificate.checkpoint.clone();
+        self.download = Some(Download { manifest, missing_hashes, newest_checkpoint });
         Ok(())
     }
 

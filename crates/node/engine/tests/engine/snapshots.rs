@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{Address, Amount, Hash, hash_value};
+use pawl_certificate::{Address, Amount, Certificate, Hash, hash_value};
 use pawl_chain::GenesisAccount;
 use pawl_engine::*;
 use pawl_status::FinalityState;
 use pawl_store::{MemoryStore, Store, StoreReader, Table};
 
-use crate::network::*;
+use crate::{network::*, raw_peers::*};
 
 const TERM_LENGTH: u64 = 8;
 
@@ -336,4 +336,191 @@ fn altered_chunk_costs_the_link_and_a_restart_keeps_the_others() {
     );
     let certificate = network.engines[0].get_certificates().get_certificate(77).unwrap().unwrap();
     assert_eq!(root.ok(), certificate.checkpoint.state_root);
+}
+
+#[test]
+fn start_without_a_retention_ends_the_initial_sync() {
+    let set_long_retention =
+        |config: &mut EngineConfig| config.retention = Some(Duration::from_secs(3600));
+    let mut network = create_network(1, |_| {});
+    network.partition_index = 1;
+    network.add_node(set_long_retention);
+    network.open_node(MemoryStore::clone(&network.stores[1]), |_| {}).unwrap();
+    network.partition_index = 0;
+    expect_node_to_follow(&mut network, 2);
+    let (store, height) =
+        (MemoryStore::clone(&network.stores[2]), network.get_status(2).checkpoint_height);
+    run_to_height(&mut network, height + 6 * TERM_LENGTH);
+    let index = open_isolated_node(&mut network, store, set_long_retention);
+    serve_snapshot_requests(&mut network, index).unwrap();
+    assert_eq!(network.get_status(index).first_retained_height, 0);
+}
+
+/// Opens a node whose only peer is the scripted one, which is also attached to node 0.
+fn open_isolated_node(
+    network: &mut Network,
+    store: MemoryStore,
+    configure: impl FnOnce(&mut EngineConfig),
+) -> usize {
+    // `store` may hold the address of node 0.
+    network.partition_index = 1;
+    network.open_node(store, configure).unwrap();
+    let index = network.engines.len() - 1;
+    network.attach_peer(0, network.create_hello());
+    attach_peer_with_height(network, index);
+    index
+}
+
+/// Answers all snapshot requests of node `index` with the responses of node 0, and no other request.
+fn serve_snapshot_requests(network: &mut Network, index: usize) -> Result<(), EngineError> {
+    serve_selected_requests(network, index, |_| true)
+}
+
+/// As [`serve_snapshot_requests`], but answers `Unavailable` unless `is_served`.
+fn serve_selected_requests(
+    network: &mut Network,
+    index: usize,
+    is_served: impl Fn(&SnapshotRequest) -> bool,
+) -> Result<(), EngineError> {
+    while network.scripted_inbox.iter().any(|it| matches!(it, Message::Snapshot(_))) {
+        let response = match take_snapshot_message(network) {
+            SnapshotMessage::Request { id, request } if !is_served(&request) => {
+                SnapshotMessage::Response { id, response: SnapshotResponse::Unavailable.into() }
+            }
+            message => {
+                network.send_message(0, Message::Snapshot(message));
+                take_snapshot_message(network)
+            }
+        };
+        let messages = vec![Message::Snapshot(response)];
+        network.engines[index]
+            .handle_input(network.now, Input::Received { connection: SCRIPTED, messages })?;
+        network.run_for(0.0);
+    }
+    Ok(())
+}
+
+/// Returns the store of a node that has certified `height` checkpoints of another history than `network`'s.
+fn create_foreign_store(network: &Network, height: u64) -> MemoryStore {
+    let mut other = Network::new(0);
+    other.genesis = network.genesis.clone();
+    other.add_node(|config| config.random_seed = [9; 32]);
+    run_to_height(&mut other, height);
+    MemoryStore::clone(&other.stores[0])
+}
+
+/// Opens an isolated node with a retention on another history, which trusts checkpoint 80 of node 0.
+fn open_foreign_node(network: &mut Network) -> usize {
+    let certificate = network.engines[0].get_certificates().get_certificate(80).unwrap().unwrap();
+    let store = create_foreign_store(network, 2 * TERM_LENGTH + 2);
+    open_isolated_node(network, store, |config| {
+        set_retention(config);
+        config.trusted_checkpoint = Some(CheckpointId::from_checkpoint(&certificate.checkpoint));
+    })
+}
+
+#[test]
+fn history_that_contradicts_the_handoffs_of_a_pruned_peer_is_an_error() {
+    let mut network = create_network(1, set_retention);
+    let index = open_foreign_node(&mut network);
+    let result = serve_snapshot_requests(&mut network, index);
+    assert!(
+        matches!(result, Err(EngineError::UntrustedHistory { own, .. }) if own.height == TERM_LENGTH),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn snapshot_keeps_no_handoff_that_is_not_linked_to_the_trusted_checkpoint() {
+    let mut network = create_network(1, set_retention);
+    let index = open_foreign_node(&mut network);
+    let is_served =
+        |it: &SnapshotRequest| !matches!(it, SnapshotRequest::Checkpoint { height: ..80 });
+    serve_selected_requests(&mut network, index, is_served).unwrap();
+    assert_eq!(network.engines[index].get_certificates().get_first_retained_height(), 73);
+    for table in [Table::Certificates, Table::Committees] {
+        for (key, value) in network.stores[index].scan(table, &[], usize::MAX).unwrap() {
+            assert!(
+                network.stores[0].get(table, &key).unwrap() == Some(value),
+                "{table:?} {key:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn snapshot_of_a_conflicting_history_causes_a_conflict_and_replaces_nothing() {
+    let mut network = create_network(1, |_| {});
+    let store = create_foreign_store(&network, 3);
+    let index = open_isolated_node(&mut network, store, set_retention);
+    serve_snapshot_requests(&mut network, index).unwrap();
+    let status = network.get_status(index);
+    assert_eq!((status.finality, status.first_retained_height), (FinalityState::Conflict, 0));
+}
+
+#[test]
+fn retention_counts_from_the_newest_certificate_and_not_from_the_snapshot() {
+    let mut network = create_network(1, |_| {});
+    let store = MemoryStore::clone(&network.stores[0]);
+    let get_time_ms =
+        |network: &Network| network.engines[0].get_certificates().get_newest().time_ms;
+    let stop_time_ms = get_time_ms(&network);
+    // The newest certified snapshot is that of checkpoint 112, and handoff 120 follows it.
+    run_to_height(&mut network, 118);
+    network.engines[0].set_hash_rate(network.now, 0.0);
+    network.run_for(10.0);
+    assert!(
+        (121..125).contains(&network.get_status(0).checkpoint_height),
+        "{:?}",
+        network.get_status(0)
+    );
+    let age_ms = get_time_ms(&network) - stop_time_ms;
+    for (retention_ms, expected_height) in [(age_ms, 0), (age_ms - 1, 113)] {
+        let index = open_isolated_node(&mut network, store.clone(), |config| {
+            config.retention = Some(Duration::from_millis(retention_ms));
+        });
+        serve_snapshot_requests(&mut network, index).unwrap();
+        assert_eq!(network.get_status(index).first_retained_height, expected_height);
+        network.detach_peer(index);
+        network.detach_peer(0);
+    }
+}
+
+#[test]
+fn pages_of_closed_links_cause_no_backlog_of_verifications() {
+    let mut network = create_network(1, |_| {});
+    let index = open_isolated_node(&mut network, MemoryStore::default(), set_retention);
+    network.engines[index]
+        .defer_jobs(|job| matches!(job, Job::Verify(it) if it.priority == Priority::Chain));
+    let mut page = SnapshotResponse::Unavailable;
+    forward_request(&mut network, index, |response| page = response.clone());
+    let mut peers = RawPeers::new(&mut network);
+    peers.hello.status.checkpoint_height = 80;
+    for _ in 0..3 {
+        let link = peers.open_link(&mut network, index, None);
+        // The link becomes overdue, so it is asked during the verification of the first page.
+        let id = collect_messages(&mut network, 4.5).into_iter().find_map(|(_, it)| match it {
+            Message::Snapshot(SnapshotMessage::Request { id, .. }) => Some(id),
+            _ => None,
+        });
+        let response = SnapshotMessage::Response { id: id.unwrap(), response: page.clone().into() };
+        link.send_message(&mut network, Message::Snapshot(response));
+        link.close(&mut network);
+        network.run_for(0.0);
+    }
+    assert_eq!(network.engines[index].count_deferred_jobs(), 1);
+}
+
+#[test]
+fn snapshot_of_a_peer_without_the_trusted_checkpoint_of_the_current_term_is_not_installed() {
+    let mut network = create_network(1, set_retention);
+    let store = create_foreign_store(&network, 3);
+    let certificate: Certificate =
+        <dyn Store>::load(&store, Table::Certificates, &3_u64.to_be_bytes()).unwrap().unwrap();
+    let index = open_isolated_node(&mut network, store, |config| {
+        set_retention(config);
+        config.trusted_checkpoint = Some(CheckpointId::from_checkpoint(&certificate.checkpoint));
+    });
+    serve_snapshot_requests(&mut network, index).unwrap();
+    assert_eq!(network.get_status(index).first_retained_height, 0);
 }
