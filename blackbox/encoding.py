@@ -8,7 +8,7 @@ from typing import Any
 
 Json = dict[str, Any]
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 STAKE_UPDATE_KINDS = {"exclude": b"\0", "resume": b"\1"}
 ZERO_SIGNATURE = "0x" + "00" * 96
 
@@ -44,7 +44,7 @@ def encode_option(value: Any, encode_value: Callable[[Any], bytes]) -> bytes:
 
 
 def encode_parameters(parameters: Json) -> bytes:
-    """Rule L1, in version 3. JSON omits the fields of `defense` and `is_test_network` if zero."""
+    """Rule L1, from version 3. JSON omits the fields of `defense` and `is_test_network` if zero."""
     defense_layout = (
         "lateness_percent:I lateness_block_count:I min_block_count:I late_delay_count:I "
         "initial_window_heights:I max_window_heights:I"

@@ -65,6 +65,12 @@ groups:
         annotations:
           summary: "Finality pauses if the largest member that {{ $labels.instance }} sees voting stops. Bring members back, or spread the stake."
 
+      - alert: PawlStakeEnding
+        expr: (pawl_signer_stake_end_time_seconds > 0) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "Most of the stake of {{ $labels.instance }} stops counting within 30 days, or has stopped. Lock other coins for its key."
+
       - alert: PawlSignerNotSigning
         expr: pawl_signer_seats > 0 and pawl_checkpoint_height - pawl_signer_last_signed_height > 60
         for: 5m

@@ -105,6 +105,9 @@ pub struct SignerStatus {
     pub tolerated_failure_count: Option<usize>,
     pub round: u32,
     pub last_signed_height: u64,
+    /// The Unix time at which most of this key's stake stops counting, because its locks end.
+    /// Null on the built-in chain, and for a key without an unspent stake output.
+    pub stake_end_time_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

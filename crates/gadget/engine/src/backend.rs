@@ -82,6 +82,11 @@ pub trait ChainBackend: WorkChain {
     /// Returns the stake of `key` at the newest executed checkpoint.
     fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus>;
 
+    /// Returns the certified time at which most of the stake of `key` stops counting, if locks end by themselves.
+    fn find_stake_end_time_ms(&self, _key: &PublicKey) -> Option<u64> {
+        None
+    }
+
     fn create_summary(&self) -> StoreResult<ChainSummary>;
 
     /// Makes the past of the pivot block of `checkpoint` final, and restricts fork choice to its

@@ -337,7 +337,11 @@ impl<B: ChainBackend> Gadget<B> {
             term_length: parameters.term_length,
             history_reason: self.history.describe_delay(&self.context),
         };
-        Ok(source.create_status())
+        let mut status = source.create_status();
+        if let Some(signer) = &mut status.signer {
+            signer.stake_end_time_ms = self.backend.find_stake_end_time_ms(&signer.public_key);
+        }
+        Ok(status)
     }
 
     /// A repeated reading may predate the last call's changes, so it starts no timer (rule T1).

@@ -272,6 +272,7 @@ fn create_signer_status<M: BorshSerialize + Clone>(
         seats,
         reachable_seats,
         can_stop: other_seats >= committee.get_quorum(),
+        stake_end_time_ms: None,
         tolerated_failure_count: tolerated_failure_count.filter(|_| seats > 0),
         round: status.round,
         last_signed_height: status.last_signed_height,

@@ -61,6 +61,14 @@ impl Stake {
         (self.suspended_term, self.suspended_amount, self.suspended_time_ms) = Default::default();
     }
 
+    /// Lowers `suspended_amount` to at most `max_amount`. The suspension ends if nothing is left.
+    pub fn reduce_suspension(&mut self, max_amount: u64) {
+        self.suspended_amount = self.suspended_amount.min(Amount(max_amount));
+        if self.suspended_amount.0 == 0 {
+            self.end_suspension();
+        }
+    }
+
     /// Returns the first term at whose start the stake can be released, given its seats so far.
     pub fn compute_release_term(&self, evidence_terms: u64) -> Option<u64> {
         let unlocked_term = self.unlocked_term.filter(|_| !self.is_forfeited)?;
@@ -188,6 +196,15 @@ fn suspend_within_cap(
     candidates.retain(|stake| handoff.version < 3 || stake.last_seated_term.is_some());
     let bonded_total: u128 = candidates.iter().map(|stake| u128::from(stake.amount.0)).sum();
     let cap = bonded_total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100;
+    if handoff.version >= 4 {
+        // The cap shrinks when other stake leaves.
+        let mut remainder = u64::try_from(cap).unwrap_or(u64::MAX);
+        candidates.sort_by_key(|stake| (stake.suspended_term, Reverse(stake.amount)));
+        for stake in &mut candidates {
+            stake.reduce_suspension(remainder);
+            remainder -= stake.suspended_amount.0;
+        }
+    }
     let suspended_total = candidates.iter().map(|stake| stake.suspended_amount.0).sum();
     let mut budget = u64::try_from(cap).unwrap_or(u64::MAX).saturating_sub(suspended_total);
 

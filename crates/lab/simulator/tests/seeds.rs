@@ -72,3 +72,8 @@ fn a_seed_with_real_signatures_passes() {
 fn regression_seeds_pass() {
     assert_seeds_pass(REGRESSION_SEEDS.iter().copied());
 }
+
+#[test]
+fn seeds_of_protocol_version_4_pass() {
+    assert!(assert_seeds_pass(100_000_000..100_000_010).coverage.get_count("handoffs") > 0);
+}

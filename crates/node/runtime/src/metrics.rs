@@ -93,6 +93,11 @@ fn add_signer_status(registry: &mut Registry, signer: &SignerStatus) {
     for (name, help, value) in [
         ("signer_seats", "Seats in the current committee", u64::from(signer.seats)),
         ("signer_reachable_seats", "Own and linked members' seats", signer.reachable_seats.into()),
+        (
+            "signer_stake_end_time_seconds",
+            "Unix time at which most of this key's stake stops counting, or 0",
+            signer.stake_end_time_ms.unwrap_or(0) / 1000,
+        ),
         ("signer_round", "Round at the current height", signer.round.into()),
         ("signer_last_signed_height", "Newest checkpoint signed", signer.last_signed_height),
         (

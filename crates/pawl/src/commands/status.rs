@@ -3,7 +3,7 @@
 use std::{
     io::{self, Write},
     process::ExitCode,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use pawl_api::Status;
@@ -71,6 +71,12 @@ fn list_rows(status: &Status) -> Vec<(&'static str, String)> {
             ("Can stop", if signer.can_stop { "yes" } else { "no: finality would pause" }.into()),
             ("Last signed", format!("checkpoint {}", signer.last_signed_height)),
         ]);
+        rows.extend(signer.stake_end_time_ms.map(|time_ms| {
+            // A lock time has 32 bits.
+            let time = UNIX_EPOCH + Duration::from_secs((time_ms / 1000).min(u32::MAX.into()));
+            let time = humantime::format_rfc3339_seconds(time);
+            ("Stake ends", format!("{time}; lock other coins before then"))
+        }));
     }
     rows
 }

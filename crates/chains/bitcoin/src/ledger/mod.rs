@@ -1,11 +1,13 @@
 //! Derives receipts and stake from the blocks that a checkpoint finalizes (rules B9 and B10).
 
+mod origin;
 mod sender;
 mod stakes;
 
 use std::collections::BTreeMap;
 
 use bitcoin::Script;
+pub use origin::list_senders;
 use pawl_certificate::{Address, Amount, BlockId, Hash, Parameters, Receipt};
 use pawl_finality::{
     ExecutionResult,
@@ -134,7 +136,7 @@ impl Execution {
         let (mut receipts, mut immature_receipts) = (Vec::new(), BTreeMap::new());
         let (mut transaction_hashes, mut hashes_without_receipts) = (Vec::new(), Vec::new());
         let (mut stake_events, mut block_count, mut byte_count) = (Vec::new(), 0, 0);
-        let mut outputs = OutputRecipients::default();
+        let mut outputs = OutputRecipients::new(3);
         for block in mirror.tree.iter_path(pivot_hash) {
             block_count += 1;
             if let Some(height) = block.height.checked_sub(COINBASE_MATURITY) {
@@ -148,6 +150,7 @@ impl Execution {
             }
             for (index, transaction) in mirror.load_transactions(&block.hash)?.iter().enumerate() {
                 byte_count += transaction.body.total_size();
+                outputs.add_p2pk_outputs(transaction);
                 if index == 0 && iter_payments(transaction).next().is_some() {
                     let rewards = create_receipts(transaction, Address::ZERO);
                     immature_receipts.insert(block.height, rewards.collect());
@@ -155,8 +158,9 @@ impl Execution {
                 }
                 transaction_hashes.push(transaction.hash);
                 let receipt_count = receipts.len();
-                let sender = outputs.spend_inputs(&*mirror.store, transaction)?;
-                receipts.extend(create_receipts(transaction, sender));
+                let (sender, memo) = outputs.spend_inputs(&*mirror.store, transaction)?;
+                let add_memo = |receipt| Receipt { memo: memo.clone(), ..receipt };
+                receipts.extend(create_receipts(transaction, sender).map(add_memo));
                 outputs.add_outputs(&receipts[receipt_count..]);
                 hashes_without_receipts
                     .extend((receipts.len() == receipt_count).then_some(transaction.hash));

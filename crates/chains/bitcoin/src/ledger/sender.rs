@@ -6,9 +6,11 @@ use bitcoin::{
     OutPoint, PubkeyHash, Script, ScriptBuf, TxIn, WPubkeyHash, hashes::Hash as _,
     script::Instruction,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Hash, Receipt, hash_value};
 use pawl_store::{Batch, StoreReader, StoreResult, Table};
 
+use super::origin::{KeyHash, Origin, list_key_addresses};
 use crate::{BlockTransaction, convert_hash, map_script};
 
 /// Returns the `sender` of a payment from an output that has no receipt, if its input shows no script.
@@ -20,51 +22,117 @@ fn create_key(transaction_hash: Hash, output_index: u32) -> Vec<u8> {
     [&transaction_hash.0[..], &output_index.to_be_bytes()].concat()
 }
 
-/// The changed rows of [`Table::OutputRecipients`]. `None` deletes a row.
+/// Returns the key of the row that holds the [`KeyHash`] of the P2PK output with `output_key`.
+fn create_p2pk_key(output_key: &[u8]) -> Vec<u8> {
+    [output_key, b"p2pk"].concat()
+}
+
+/// Changed rows of [`Table::OutputRecipients`]. `None` deletes a row.
 #[derive(Default)]
-pub(super) struct OutputRecipients(BTreeMap<Vec<u8>, Option<Address>>);
+struct ChangedRows<T>(BTreeMap<Vec<u8>, Option<T>>);
 
-impl OutputRecipients {
-    pub fn add_outputs(&mut self, receipts: &[Receipt]) {
-        for Receipt { transaction_hash, output_index, recipient, .. } in receipts {
-            let key = create_key(*transaction_hash, output_index.unwrap_or(0));
-            self.0.insert(key, Some(*recipient));
-        }
+impl<T: BorshSerialize + BorshDeserialize> ChangedRows<T> {
+    fn remove_row(&mut self, store: &dyn StoreReader, key: Vec<u8>) -> StoreResult<Option<T>> {
+        Ok(match self.0.remove(&key) {
+            Some(value) => value,
+            None => store.load(Table::OutputRecipients, &key)?.inspect(|_| {
+                self.0.insert(key, None);
+            }),
+        })
     }
 
-    /// Removes the outputs that `transaction` spends, and returns the sender of its receipts.
-    pub fn spend_inputs(
-        &mut self,
-        store: &dyn StoreReader,
-        transaction: &BlockTransaction,
-    ) -> StoreResult<Address> {
-        let mut sender = None;
-        let inputs = transaction.body.input.iter().filter(|it| !it.previous_output.is_null());
-        for input in inputs {
-            let OutPoint { txid, vout } = input.previous_output;
-            let key = create_key(convert_hash(txid), vout);
-            let recipient = match self.0.remove(&key) {
-                Some(recipient) => recipient,
-                None => store.load(Table::OutputRecipients, &key)?.inspect(|_| {
-                    self.0.insert(key, None);
-                }),
-            };
-            sender.get_or_insert_with(|| {
-                (recipient.or_else(|| rebuild_script(input).map(|script| map_script(&script))))
-                    .unwrap_or_else(|| map_outpoint(convert_hash(txid), vout))
-            });
-        }
-        Ok(sender.filter(|_| !transaction.is_integration).unwrap_or(Address::ZERO))
-    }
-
-    pub fn write_changes(&self, batch: &mut Batch) {
-        for (key, recipient) in &self.0 {
-            match recipient {
-                Some(recipient) => batch.put(Table::OutputRecipients, key, recipient),
+    fn write_changes(&self, batch: &mut Batch) {
+        for (key, value) in &self.0 {
+            match value {
+                Some(value) => batch.put(Table::OutputRecipients, key, value),
                 None => batch.delete(Table::OutputRecipients, key),
             }
         }
     }
+}
+
+/// The owners of the outputs that one checkpoint creates and spends.
+#[derive(Default)]
+pub(super) struct OutputRecipients {
+    recipients: ChangedRows<Address>,
+    /// The input that spends a P2PK output does not show its key.
+    p2pk_key_hashes: ChangedRows<KeyHash>,
+    has_origins: bool,
+}
+
+impl OutputRecipients {
+    pub fn new(version: u16) -> Self {
+        Self { has_origins: version >= 4, ..Self::default() }
+    }
+
+    pub fn add_outputs(&mut self, receipts: &[Receipt]) {
+        for Receipt { transaction_hash, output_index, recipient, .. } in receipts {
+            let key = create_key(*transaction_hash, output_index.unwrap_or(0));
+            self.recipients.0.insert(key, Some(*recipient));
+        }
+    }
+
+    pub fn add_p2pk_outputs(&mut self, transaction: &BlockTransaction) {
+        for (index, output) in (0..).zip(&transaction.body.output).filter(|_| self.has_origins) {
+            if let [_, public_key @ .., _] = output.script_pubkey.as_bytes()
+                && output.script_pubkey.is_p2pk()
+            {
+                let key = create_p2pk_key(&create_key(transaction.hash, index));
+                self.p2pk_key_hashes.0.insert(key, Some(hash_key(public_key)));
+            }
+        }
+    }
+
+    /// Removes the outputs that `transaction` spends, and returns the sender and the memo of its receipts.
+    pub fn spend_inputs(
+        &mut self,
+        store: &dyn StoreReader,
+        transaction: &BlockTransaction,
+    ) -> StoreResult<(Address, String)> {
+        let mut fields = None;
+        let inputs = transaction.body.input.iter().filter(|it| !it.previous_output.is_null());
+        for input in inputs {
+            let OutPoint { txid, vout: output_index } = input.previous_output;
+            let transaction_hash = convert_hash(txid);
+            let key = create_key(transaction_hash, output_index);
+            let p2pk_key = create_p2pk_key(&key);
+            let recipient = self.recipients.remove_row(store, key)?;
+            let p2pk_key_hash = match recipient {
+                None if self.has_origins => self.p2pk_key_hashes.remove_row(store, p2pk_key)?,
+                _ => None,
+            };
+            fields.get_or_insert_with(|| {
+                let sender = (recipient.or(p2pk_key_hash.map(|hash| list_key_addresses(hash)[0])))
+                    .or_else(|| rebuild_script(input).map(|script| map_script(&script)))
+                    .unwrap_or_else(|| map_outpoint(transaction_hash, output_index));
+                let memo = self.has_origins.then(|| {
+                    let key_hash = p2pk_key_hash.or_else(|| find_key_hash(input, sender));
+                    Origin { transaction_hash, output_index, key_hash }.to_string()
+                });
+                (sender, memo.unwrap_or_default())
+            });
+        }
+        Ok(fields.filter(|_| !transaction.is_integration).unwrap_or((Address::ZERO, String::new())))
+    }
+
+    pub fn write_changes(&self, batch: &mut Batch) {
+        self.recipients.write_changes(batch);
+        self.p2pk_key_hashes.write_changes(batch);
+    }
+}
+
+fn hash_key(public_key: &[u8]) -> KeyHash {
+    PubkeyHash::hash(public_key).to_byte_array()
+}
+
+/// Returns the key in `input` of which `sender` is an address. A miner can add other keys.
+fn find_key_hash(input: &TxIn, sender: Address) -> Option<KeyHash> {
+    let pushes = input.script_sig.instructions().filter_map(|instruction| match instruction {
+        Ok(Instruction::PushBytes(item)) => Some(item.as_bytes()),
+        _ => None,
+    });
+    let public_keys = pushes.chain(&input.witness).filter(|item| is_public_key(item));
+    public_keys.map(hash_key).find(|hash| list_key_addresses(*hash).contains(&sender))
 }
 
 fn is_public_key(bytes: &[u8]) -> bool {
@@ -94,13 +162,16 @@ fn rebuild_script(TxIn { script_sig, witness, .. }: &TxIn) -> Option<ScriptBuf> 
 #[cfg(test)]
 mod tests {
     use bitcoin::{
-        Transaction, Witness, absolute::LockTime, opcodes::all::OP_DROP, transaction::Version,
+        Transaction, Witness,
+        absolute::LockTime,
+        opcodes::all::{OP_CHECKSIG, OP_DROP},
+        transaction::Version,
     };
     use pawl_certificate::Amount;
     use pawl_store::{MemoryStore, Store};
 
     use super::*;
-    use crate::to_node_hash;
+    use crate::{create_receipts, list_senders, to_node_hash};
 
     const KEY: [u8; 33] = [2; 33];
     const SIGNATURE: [u8; 71] = [0x30; 71];
@@ -129,7 +200,111 @@ mod tests {
     }
 
     fn find_sender_without_receipt(transaction: &BlockTransaction) -> Address {
-        OutputRecipients::default().spend_inputs(&MemoryStore::default(), transaction).unwrap()
+        OutputRecipients::default().spend_inputs(&MemoryStore::default(), transaction).unwrap().0
+    }
+
+    /// Returns the receipt of `transaction`. Its input spends `script`, or precedes the anchor if that is `None`.
+    fn execute_spend(
+        version: u16,
+        script: Option<&ScriptBuf>,
+        transaction: &BlockTransaction,
+    ) -> Receipt {
+        let (store, mut outputs) = (MemoryStore::default(), OutputRecipients::new(version));
+        let finish_checkpoint = |outputs: &mut OutputRecipients| {
+            let mut batch = Batch::default();
+            std::mem::replace(outputs, OutputRecipients::new(version)).write_changes(&mut batch);
+            store.write(batch).unwrap();
+        };
+        let mut parent =
+            BlockTransaction { hash: PARENT_HASH, ..create_transaction(ScriptBuf::new(), &[]) };
+        let value = bitcoin::Amount::ONE_SAT;
+        parent
+            .body
+            .output
+            .extend(script.map(|it| bitcoin::TxOut { value, script_pubkey: it.clone() }));
+        outputs.add_outputs(&Vec::from_iter(create_receipts(&parent, Address::ZERO)));
+        outputs.add_p2pk_outputs(&parent);
+        finish_checkpoint(&mut outputs);
+        let (sender, memo) = outputs.spend_inputs(&store, transaction).unwrap();
+        finish_checkpoint(&mut outputs);
+        assert_eq!(store.scan(Table::OutputRecipients, &[], 1).unwrap(), []);
+        let (transaction_hash, recipient) = (transaction.hash, Address::ZERO);
+        Receipt {
+            transaction_hash,
+            sender,
+            recipient,
+            amount: Amount(1),
+            memo,
+            output_index: Some(0),
+        }
+    }
+
+    /// Returns each kind of output of [`KEY`], with a transaction that spends it.
+    fn list_key_spends() -> [(ScriptBuf, BlockTransaction); 5] {
+        let signed = || ScriptBuf::builder().push_slice(SIGNATURE);
+        let p2pk = ScriptBuf::builder().push_slice(KEY).push_opcode(OP_CHECKSIG).into_script();
+        let p2pkh = ScriptBuf::new_p2pkh(&PubkeyHash::hash(&KEY));
+        let p2wpkh = ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(&KEY));
+        let nested = ScriptBuf::from([&[22], p2wpkh.as_bytes()].concat());
+        let [.., rewritten] = list_opaque_transactions();
+        [
+            (p2pk, create_transaction(signed().into_script(), &[])),
+            (p2pkh.clone(), create_transaction(signed().push_slice(KEY).into_script(), &[])),
+            (p2pkh, rewritten),
+            (p2wpkh.to_p2sh(), create_transaction(nested, &[&SIGNATURE, &KEY])),
+            (p2wpkh, create_transaction(ScriptBuf::new(), &[&SIGNATURE, &KEY])),
+        ]
+    }
+
+    #[test]
+    fn each_address_of_a_key_is_a_sender_of_each_of_its_outputs() {
+        for (script, transaction) in list_key_spends() {
+            let receipt = execute_spend(4, Some(&script), &transaction);
+            assert!(receipt.memo.len() + 9 <= pawl_certificate::MAX_MEMO_BYTES);
+            for (listed, _) in &list_key_spends()[1..] {
+                assert!(list_senders(&receipt).contains(&map_script(listed)), "{script}, {listed}");
+            }
+        }
+    }
+
+    #[test]
+    fn spent_output_is_a_sender_whatever_its_script() {
+        let multisig = ScriptBuf::from([&[0x51, 33][..], &KEY, &[0x51, 0xae]].concat());
+        let signatures = ScriptBuf::builder().push_int(0).push_slice(SIGNATURE).into_script();
+        let taproot = ScriptBuf::from([&[0x51, 32], &KEY[1..]].concat());
+        let others = [
+            (multisig, create_transaction(signatures, &[])),
+            (taproot, create_transaction(ScriptBuf::new(), &[&[7; 64]])),
+        ];
+        for (script, transaction) in list_key_spends().into_iter().chain(others) {
+            for script in [None, Some(&script)] {
+                let senders = list_senders(&execute_spend(4, script, &transaction));
+                assert!(senders.contains(&map_outpoint(PARENT_HASH, 0)), "{script:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn key_that_does_not_own_the_spent_output_is_no_sender() {
+        let script = ScriptBuf::from(vec![OP_DROP.to_u8(), 0x51]);
+        let transaction = create_transaction(ScriptBuf::new(), &[&KEY, script.as_bytes()]);
+        let senders = list_senders(&execute_spend(4, Some(&script.to_p2wsh()), &transaction));
+        assert_eq!(senders, [map_script(&script.to_p2wsh()), map_outpoint(PARENT_HASH, 0)]);
+    }
+
+    #[test]
+    fn memo_of_the_built_in_chain_names_no_sender() {
+        let [(script, transaction), ..] = list_key_spends();
+        let receipt =
+            Receipt { output_index: None, ..execute_spend(4, Some(&script), &transaction) };
+        assert_eq!(list_senders(&receipt), [receipt.sender]);
+    }
+
+    #[test]
+    fn version_3_takes_the_signature_of_a_p2pk_input_for_a_script() {
+        let [(script, transaction), ..] = list_key_spends();
+        let Receipt { sender, memo, .. } = execute_spend(3, Some(&script), &transaction);
+        assert_eq!((sender, &*memo), (map_script(&Script::from_bytes(&SIGNATURE).to_p2sh()), ""));
     }
 
     #[test]
@@ -184,7 +359,10 @@ mod tests {
                 if is_earlier {
                     finish_checkpoint(&mut outputs);
                 }
-                assert_eq!(outputs.spend_inputs(&store, &transaction).unwrap(), Address([1; 32]));
+                assert_eq!(
+                    outputs.spend_inputs(&store, &transaction).unwrap(),
+                    (Address([1; 32]), String::new())
+                );
                 finish_checkpoint(&mut outputs);
                 let rows = store.scan(Table::OutputRecipients, &[], 3).unwrap();
                 assert_eq!(rows, [(create_key(PARENT_HASH, 2), vec![3; 32])]);

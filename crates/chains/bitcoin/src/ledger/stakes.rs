@@ -18,6 +18,10 @@ use crate::{BitcoinGenesis, BlockTransaction, StakeLock, convert_hash, stake_scr
 
 /// Key of the current term.
 const TERM_KEY: &[u8] = b"bitcoin/term";
+/// Key of the greatest recent total of a stake table, and its certified time.
+const PEAK_TOTAL_KEY: &[u8] = b"bitcoin/peak_total";
+/// No seats are drawn from stake that is this many times smaller than the recent peak.
+const MAX_DECLINE_FACTOR: u128 = 10;
 
 /// A transaction hash and an output index.
 type Outpoint = (Hash, u32);
@@ -64,9 +68,13 @@ impl StakeEvent {
 /// The `amount` of each key's stake is the sum of the `staked_amount` of its outputs.
 pub(crate) struct Stakes {
     scheme: Arc<dyn SignatureScheme>,
+    /// The protocol version of the current term.
+    pub version: u16,
     term: u64,
     stakes: BTreeMap<PublicKey, Stake>,
     outputs: BTreeMap<Outpoint, StakeOutput>,
+    /// The value at [`PEAK_TOTAL_KEY`], from the first handoff of version 4.
+    peak_total: Option<(u128, u64)>,
 }
 
 fn load_rows<T: BorshDeserialize>(store: &dyn Store, table: Table) -> StoreResult<Vec<T>> {
@@ -82,7 +90,14 @@ impl Stakes {
         genesis: &BitcoinGenesis,
         seated_keys: impl Iterator<Item = PublicKey>,
     ) -> StoreResult<Self> {
-        let mut state = Self { scheme, term: 0, stakes: BTreeMap::new(), outputs: BTreeMap::new() };
+        let mut state = Self {
+            scheme,
+            version: genesis.version,
+            term: 0,
+            stakes: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+            peak_total: store.load(Table::Metadata, PEAK_TOTAL_KEY)?,
+        };
         if let Some(term) = store.load(Table::Metadata, TERM_KEY)? {
             let (stakes, outputs) =
                 (load_rows(store, Table::Stakes)?, load_rows(store, Table::StakeOutputs)?);
@@ -150,8 +165,13 @@ impl Stakes {
         let (key, amount, term) =
             (output.public_key, std::mem::take(&mut output.staked_amount), self.term);
         batch.put(Table::StakeOutputs, &encode(outpoint), output);
+        let version = self.version;
         self.edit_stake(&key, batch, |stake| {
             stake.amount.0 -= amount.0;
+            // A suspension must not pass from an ended lock to a later one.
+            if version >= 4 {
+                stake.reduce_suspension(stake.suspended_amount.0.saturating_sub(amount.0));
+            }
             stake.suspended_amount = stake.suspended_amount.min(stake.amount);
             if stake.amount.0 == 0 {
                 stake.unlocked_term = Some(term);
@@ -204,6 +224,12 @@ impl Stakes {
 
     /// Applies `handoff`, and returns the stake that the next draw reads.
     pub fn start_term(&mut self, handoff: &Handoff, batch: &mut Batch) -> StakeTable {
+        let previous_total = self
+            .stakes
+            .values()
+            .filter(|it| !it.is_forfeited)
+            .map(|it| u128::from(it.amount.0))
+            .sum();
         let min_time_ms = handoff.time_ms.saturating_add(handoff.parameters.stake.lock_time_ms);
         let expiring = self.outputs.iter().filter(|(_, it)| !it.lock.is_locked_until(min_time_ms));
         for outpoint in Vec::from_iter(expiring.map(|(outpoint, _)| *outpoint)) {
@@ -224,7 +250,11 @@ impl Stakes {
             }
         }
         // Stake that stayed suspended no longer counts (rule C17), although its coins stay locked.
-        for (outpoint, output) in &mut self.outputs {
+        let mut outputs = Vec::from_iter(&mut self.outputs);
+        if self.version >= 4 {
+            outputs.sort_by_key(|(_, output)| output.lock.lock_time);
+        }
+        for (outpoint, output) in outputs {
             let Some(remainder) = released_amounts.get_mut(&output.public_key) else { continue };
             let amount = output.staked_amount.0.min(*remainder);
             if amount > 0 {
@@ -233,6 +263,21 @@ impl Stakes {
                 batch.put(Table::StakeOutputs, &encode(outpoint), output);
             }
         }
-        stake_table
+        if self.version < 4 {
+            return stake_table;
+        }
+        let total = stake_table.sum_amounts();
+        let (peak_total, peak_time_ms) =
+            self.peak_total.get_or_insert((previous_total, handoff.time_ms));
+        let is_drawn = total * MAX_DECLINE_FACTOR >= *peak_total;
+        let peak_age_ms = handoff.time_ms.saturating_sub(*peak_time_ms);
+        if is_drawn
+            && (total >= *peak_total || peak_age_ms >= handoff.parameters.stake.lock_time_ms)
+        {
+            (*peak_total, *peak_time_ms) = (total, handoff.time_ms);
+        }
+        batch.put(Table::Metadata, PEAK_TOTAL_KEY, &(*peak_total, *peak_time_ms));
+        // With an empty table, the seats keep their holders (rule C5).
+        if is_drawn { stake_table } else { StakeTable { entries: Vec::new() } }
     }
 }

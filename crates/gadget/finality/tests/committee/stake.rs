@@ -126,3 +126,16 @@ fn an_upgrade_keeps_suspensions_above_the_cap_and_starts_the_lock_time() {
     }
     assert_eq!(registry.end_term(LOCK_TIME_MS, 0..0).releases.len(), 2);
 }
+
+#[test]
+fn suspended_stake_shrinks_with_the_cap_from_version_4() {
+    for (version, expected_amounts) in [(3, [0, 0, 300]), (4, [20, 40, 300])] {
+        let mut registry = Registry::new(version, 336, &[60, 40, 300, 600]);
+        registry.handoff.seated_keys = (0..4).map(get_key).collect();
+        assert_eq!(list_amounts(registry.end_term(1, 0..2)), [0, 0, 300, 600]);
+        registry.get_stake(3).unlocked_term = Some(1);
+        for _ in 0..2 {
+            assert_eq!(list_amounts(registry.end_term(1, 0..2)), expected_amounts);
+        }
+    }
+}

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use pawl_adversary::FakeSecretKey;
 use pawl_bitcoin::{BitcoinGenesis, GenesisStake, Network as WorkChain, NodeRole, StakeLock};
 use pawl_bitcoin_model::{BlockBuilder, ModelNode};
-use pawl_certificate::{Amount, PROTOCOL_VERSION, hash_value};
+use pawl_certificate::{Amount, hash_value};
 use pawl_peers::NodeId;
 use pawl_signer::{SecretKey, Signer, create_registration};
 use rand::SeedableRng;
@@ -121,7 +121,7 @@ impl BitcoinSimulation {
             });
         }
         let genesis = BitcoinGenesis {
-            version: PROTOCOL_VERSION,
+            version: base.genesis_version,
             name: format!("simulation {}", base.seed),
             work_chain: WorkChain::BitcoinRegtest,
             anchor,

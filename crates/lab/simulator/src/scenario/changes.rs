@@ -1,12 +1,15 @@
 //! Draws the genesis version, an upgrade and a change of parameters, with full or partial approval.
 
-use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
+use pawl_certificate::{Announcement, Parameters};
 
 use super::Generator;
+use crate::config::select_protocol_version;
 
 impl Generator {
     pub(super) fn add_protocol_changes(&mut self) {
         let newest = self.config.parameters;
+        let newest_version = select_protocol_version(self.config.seed);
+        self.config.genesis_version = newest_version;
         if self.draw_bool(0.25) {
             self.config.genesis_version = 1;
             self.config.parameters = newest.to_version(1);
@@ -14,6 +17,8 @@ impl Generator {
         } else if self.config.seed % 5 == 4 {
             self.config.genesis_version = 2;
             self.config.parameters = newest.to_version(2);
+        } else if self.config.seed % 5 == 3 {
+            self.config.genesis_version = 3;
         }
         if self.draw_bool(0.3) {
             let delay_ms = newest.confirmation_delay_ms as f64 * self.draw_magnitude(0.5..2.0);
@@ -25,7 +30,7 @@ impl Generator {
                 evidence_terms,
                 ..self.config.parameters
             };
-            self.add_change(PROTOCOL_VERSION, parameters);
+            self.add_change(newest_version, parameters);
         }
     }
 

@@ -57,7 +57,8 @@ impl StakeChecker {
         let unlisted = sum_bonded(&|it| is_small_and_new(&it.public_key, it.amount.0));
         let omitted = (total - unlisted).saturating_sub(next_table.sum_amounts());
         let cap = (total - unlisted) * u128::from(limits.max_suspended_percent) / 100;
-        if omitted > earlier.max(cap) {
+        let max_omitted = if record.version < 4 { earlier.max(cap) } else { cap };
+        if omitted > max_omitted {
             return Some((
                 "SuspensionCap",
                 format!("term {term} omits {omitted} of {total} units"),

@@ -269,11 +269,11 @@ fn isolated_node_expires_and_resumes_from_a_confirmed_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "UnknownVersion { version: 4, height: 4 }")]
+#[should_panic(expected = "UnknownVersion { version: 5, height: 4 }")]
 fn node_stops_before_the_handoff_to_an_unknown_version() {
     let mut network = Network::new(0);
     let parameters = pawl_certificate::Parameters { revision: 1, ..network.genesis.parameters };
-    let change = pawl_certificate::Announcement { version: 4, parameters };
+    let change = pawl_certificate::Announcement { version: 5, parameters };
     network.add_node(|config| config.approved_changes = vec![change]);
     network.run_for(30.0);
 }
