@@ -26,7 +26,8 @@ const PARAMETERS_KEY: &[u8] = b"ledger/v2/parameters";
 #[derive(Default)]
 pub(super) struct TermEffects {
     pub has_suspension: bool,
-    pub has_release: bool,
+    /// The accounts to which stake has returned.
+    pub release_owners: Vec<HashedAddress>,
     pub stake_table: Option<StakeTable>,
 }
 
@@ -151,7 +152,7 @@ impl FinalState {
         }
         Ok(TermEffects {
             has_suspension,
-            has_release: !releases.is_empty(),
+            release_owners: releases.iter().map(|(owner, _)| (*owner).into()).collect(),
             stake_table: Some(stake_table),
         })
     }

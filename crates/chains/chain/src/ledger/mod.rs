@@ -185,8 +185,10 @@ impl Ledger {
             batch.writes.append(&mut prune_batch.writes);
             return applied.and(pruned).map(|()| None);
         }
-        let TermEffects { has_suspension, has_release, stake_table } =
+        let TermEffects { has_suspension, release_owners, stake_table } =
             final_state.apply_checkpoint(checkpoint_height, candidate, handoff, batch)?;
+        let has_release = !release_owners.is_empty();
+        changes.add_addresses(release_owners.into_iter());
         // A release can alter what any later transaction does. The rest of a term change alters
         // only stake transactions.
         let has_stake_changes = latest_state.iter_stakes().next().is_some();

@@ -10,7 +10,7 @@ use crate::{Transaction, TransactionBody};
 
 const TABLE: Table = Table::ClientTransactions;
 const INDEX_TABLE: Table = Table::ClientTransactionIndex;
-/// One call reloads no further row after this many entries. More than a full block, so mining sets the pace.
+/// One call reloads no further row after this many entries.
 const RELOAD_STEP: usize = 16_384;
 /// One call prunes no further row after this many entries: those of a full checkpoint.
 const MAX_PRUNED_ENTRIES: usize = 1 << 17;
@@ -131,11 +131,16 @@ impl ClientQueue {
         Ok(entries)
     }
 
+    /// Returns whether [`Self::reload_entries`] has further entries.
+    pub fn is_reloading(&self) -> bool {
+        self.range.start < self.reload_end
+    }
+
     /// Returns the next entries of the previous process. The newest come first, because after a long
     /// finality pause the older entries are many and already mined.
     pub fn reload_entries(&mut self) -> StoreResult<Vec<WaitingTransaction>> {
         let (mut rows, mut entry_count) = (Vec::new(), 0);
-        while self.reload_end > self.range.start && entry_count < RELOAD_STEP {
+        while self.is_reloading() && entry_count < RELOAD_STEP {
             self.reload_end -= 1;
             let entries = self.load_row(self.reload_end)?;
             entry_count += entries.len();
@@ -152,7 +157,7 @@ impl ClientQueue {
         is_settled: impl Fn(&[StoredEntry]) -> StoreResult<bool>,
         select_actions: impl Fn(&[WaitingTransaction]) -> StoreResult<Option<Vec<PruneAction>>>,
     ) -> StoreResult<()> {
-        if self.range.start < self.reload_end {
+        if self.is_reloading() {
             return Ok(());
         }
         let (mut batch, mut entry_count, end) = (Batch::default(), 0, self.range.end);

@@ -4,6 +4,7 @@ mod admission;
 mod client_queue;
 mod eviction;
 mod exclusion;
+mod expiry;
 mod overflow_table;
 mod pending_set;
 mod pool;
@@ -129,8 +130,8 @@ impl Mempool {
         self.update_with_limit(dag, ledger, usize::MAX)
     }
 
-    /// As [`Self::update`], but recovers bodies only up to [`RECOVERY_SLICE_TRANSACTIONS`]. The caller
-    /// repeats it while [`Self::is_recovering`] holds.
+    /// As [`Self::update`], but recovers bodies and reloads the client queue only up to
+    /// [`RECOVERY_SLICE_TRANSACTIONS`]. The caller repeats it while [`Self::is_recovering`] holds.
     pub fn update_slice(&mut self, dag: &Dag, ledger: &mut Ledger) -> StoreResult<()> {
         self.update_with_limit(dag, ledger, RECOVERY_SLICE_TRANSACTIONS)
     }
@@ -166,12 +167,14 @@ impl Mempool {
                     self.pool.get_pending().get_next_sequence() - first_sequence;
                 transaction_count += body.len();
             }
-            if !queue.is_empty() {
+            while transaction_count < transaction_limit && self.pool.is_reloading() {
+                transaction_count += self.pool.reload_client_transactions(ledger)?;
+            }
+            if !queue.is_empty() || self.pool.is_reloading() {
                 return Ok(());
             }
             self.pool.rebalance_capacity(ledger, queue.is_expiry_due)?;
         }
-        self.pool.reload_client_transactions(ledger)?;
         if self.recovery_queue.take().is_some_and(|queue| queue.has_new_checkpoint) {
             self.pool.prune_client_queue(ledger)?;
         }
@@ -190,7 +193,7 @@ impl Mempool {
         self.undone_count = undone_count.saturating_sub(changes.effective_count);
         let queue = self.recovery_queue.get_or_insert_default();
         queue.has_new_checkpoint |= changes.has_new_checkpoint;
-        queue.is_expiry_due |= self.pool.set_tip_height(dag.get_tip().height);
+        queue.is_expiry_due |= self.pool.set_tip_height(dag.get_time(), dag.get_tip().height);
         self.pool.remove_inapplicable_transactions(ledger, changes.get_addresses(), removed)?;
         let mut blocks = Vec::new();
         for hash in changes.undone_blocks.iter().rev() {

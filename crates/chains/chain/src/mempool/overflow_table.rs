@@ -1,8 +1,9 @@
-//! Verified transactions for which the mempool has no capacity, in the store by sender and nonce.
+//! Verified transactions for which the mempool has no capacity, or whose nonce another unfinalized
+//! transaction has, in the store by sender and nonce.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
-use pawl_certificate::Address;
+use pawl_certificate::{Address, Hash};
 use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
 
 use super::client_queue::WaitingTransaction;
@@ -12,6 +13,8 @@ const TABLE: Table = Table::OverflowTransactions;
 /// The number of rows. A store without it may have rows that are keyed by a sequence number.
 const COUNT_KEY: &[u8] = b"ledger/overflow";
 const MIGRATION_BATCH_ROWS: usize = 4096;
+/// Upper bound on the rows of one sender and nonce that a lookup reads.
+const MAX_LOOKUP_ROWS: usize = 16;
 
 fn encode_prefix(sender: &Address, nonce: u64) -> Vec<u8> {
     [&sender.0[..], &nonce.to_be_bytes()].concat()
@@ -21,6 +24,10 @@ fn encode_prefix(sender: &Address, nonce: u64) -> Vec<u8> {
 fn get_owner(transaction: &Transaction) -> Address {
     let body = transaction.get_body();
     if body.action.uses_nonce() { body.sender } else { Address([0; 32]) }
+}
+
+fn get_sender_bucket(sender: &Address) -> [u8; 2] {
+    [sender.0[0], sender.0[1]]
 }
 
 fn encode_key(transaction: &Transaction) -> Vec<u8> {
@@ -38,11 +45,19 @@ impl Cursor {
         self.0.truncate(size_of::<Address>());
         self.0.extend([u8::MAX; 8 + 32 + 1]);
     }
+
+    /// Moves past the rows of `sender` below `nonce`, and never backward.
+    pub fn skip_to_nonce(&mut self, sender: &Address, nonce: u64) {
+        self.0 = encode_prefix(sender, nonce).max(std::mem::take(&mut self.0));
+    }
 }
 
 pub(super) struct OverflowTable {
     store: Arc<dyn Store>,
     row_count: u64,
+    /// An upper bound on the rows' nonces for each result of [`get_sender_bucket`], which spares most
+    /// admissions a read. `None` until a table that had rows at the start has been empty.
+    max_nonces: Option<HashMap<[u8; 2], u64>>,
 }
 
 impl OverflowTable {
@@ -51,7 +66,7 @@ impl OverflowTable {
             Some(row_count) => row_count,
             None => migrate_rows(&*store)?,
         };
-        Ok(Self { store, row_count })
+        Ok(Self { store, row_count, max_nonces: (row_count == 0).then(HashMap::new) })
     }
 
     pub fn count_rows(&self) -> u64 {
@@ -67,6 +82,11 @@ impl OverflowTable {
         if self.contains_transaction(&waiting.transaction)? {
             return Ok(());
         }
+        if let Some(max_nonces) = &mut self.max_nonces {
+            let bucket = get_sender_bucket(&get_owner(&waiting.transaction));
+            let max_nonce = max_nonces.entry(bucket).or_default();
+            *max_nonce = waiting.transaction.get_body().nonce.max(*max_nonce);
+        }
         batch.put(TABLE, &encode_key(&waiting.transaction), waiting);
         self.write_batch(batch, self.row_count + 1)
     }
@@ -80,6 +100,9 @@ impl OverflowTable {
     fn write_batch(&mut self, mut batch: Batch, row_count: u64) -> StoreResult<()> {
         batch.put(Table::Metadata, COUNT_KEY, &row_count);
         self.row_count = row_count;
+        if row_count == 0 {
+            self.max_nonces = Some(HashMap::new());
+        }
         self.store.write(batch)
     }
 
@@ -92,28 +115,36 @@ impl OverflowTable {
         decode_value(TABLE, &key, &value).map(Some)
     }
 
-    fn contains_nonce(&self, sender: &Address, nonce: u64) -> StoreResult<bool> {
-        self.store.contains_prefix(TABLE, &encode_prefix(sender, nonce))
+    pub fn contains_nonce(&self, sender: &Address, nonce: u64) -> StoreResult<bool> {
+        let may_have_row = self.max_nonces.as_ref().is_none_or(|max_nonces| {
+            max_nonces.get(&get_sender_bucket(sender)).is_some_and(|max_nonce| nonce <= *max_nonce)
+        });
+        Ok(may_have_row && self.store.contains_prefix(TABLE, &encode_prefix(sender, nonce))?)
     }
 
-    /// Returns a nonce from `nonce` that no row of `sender` has: the first one if those rows are
-    /// consecutive. It takes a logarithmic number of reads.
-    pub fn find_gap(&self, sender: &Address, nonce: u64) -> StoreResult<u64> {
-        if self.row_count == 0 || !self.contains_nonce(sender, nonce)? {
-            return Ok(nonce);
+    pub fn load_transaction(
+        &self,
+        sender: &Address,
+        nonce: u64,
+        hash: &Hash,
+    ) -> StoreResult<Option<Transaction>> {
+        let key = [&encode_prefix(sender, nonce)[..], &hash.0].concat();
+        Ok(self.store.load(TABLE, &key)?.map(|it: WaitingTransaction| it.transaction))
+    }
+
+    /// Returns up to [`MAX_LOOKUP_ROWS`] transactions of `sender` with `nonce`.
+    pub fn list_transactions(&self, sender: &Address, nonce: u64) -> StoreResult<Vec<Transaction>> {
+        if !self.contains_nonce(sender, nonce)? {
+            return Ok(Vec::new());
         }
-        let (mut present, mut absent) = (nonce, nonce.saturating_add(1));
-        while absent < u64::MAX && self.contains_nonce(sender, absent)? {
-            (present, absent) = (absent, absent.saturating_add(absent - nonce));
-        }
-        while absent - present > 1 {
-            let middle = present.midpoint(absent);
-            match self.contains_nonce(sender, middle)? {
-                true => present = middle,
-                false => absent = middle,
-            }
-        }
-        Ok(absent)
+        let prefix = encode_prefix(sender, nonce);
+        let rows = self.store.scan(TABLE, &prefix, MAX_LOOKUP_ROWS)?;
+        rows.iter()
+            .take_while(|(key, _)| key.starts_with(&prefix))
+            .map(|(key, value)| {
+                Ok(decode_value::<WaitingTransaction>(TABLE, key, value)?.transaction)
+            })
+            .collect()
     }
 }
 

@@ -1,7 +1,10 @@
 //! Holds verified transactions in memory and in the store, and takes them back after a reorg or a
 //! restart, so that no client resubmits. Rule L15.
+//!
+//! A client's transaction that is neither mined, final, failed nor expired is in memory or in the
+//! overflow table. Memory holds one transaction per sender and nonce.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::{Address, Hash};
 use pawl_store::{Batch, Store, StoreResult, Table};
@@ -11,24 +14,21 @@ use super::{
     admission::{Decision, Projection, Sender, check_admission},
     client_queue::{ClientQueue, PruneAction, StoredEntry, WaitingTransaction},
     eviction::Priority,
+    expiry::ExpiryClock,
     overflow_table::{Cursor, OverflowTable},
     pending_set::PendingSet,
 };
 use crate::{
-    Transaction,
+    Transaction, TransactionError,
     key_hash::HashedAddress,
     ledger::{Account, Ledger, StateView, execution::Executor},
     probe_table::PREFETCH_COUNT,
     transaction::prefetch_transactions,
 };
 
-/// Pivot blocks after which a blocked transaction may be dropped for lack of capacity: one hour.
-const EXPIRY_BLOCKS: u64 = 7200;
-/// Pivot heights between two searches for expired transactions.
-const EXPIRY_INTERVAL: u64 = 64;
 /// Rows that one call reads from the overflow table. More than a full block, so mining sets the pace.
 const DRAIN_STEP: usize = 16_384;
-/// Senders in the overflow table that one call finds without capacity.
+/// Rows of the overflow table that one call reads and leaves there: about one per sender.
 const MAX_SKIPPED_SENDERS: usize = 256;
 
 /// What becomes of a verified transaction that is offered to the mempool again.
@@ -38,6 +38,8 @@ enum Recovery {
     /// Already pending, or of no use.
     Unneeded,
     LacksCapacity,
+    /// A pending or mined transaction has its nonce, and is not final.
+    HasConflict,
 }
 
 pub(super) struct Pool {
@@ -49,7 +51,7 @@ pub(super) struct Pool {
     overflow_cursor: Cursor,
     /// Moved from `overflow_table` to `pending`, and not yet relayed.
     restored_transactions: Vec<Transaction>,
-    tip_height: u64,
+    expiry: ExpiryClock,
 }
 
 impl Pool {
@@ -60,7 +62,7 @@ impl Pool {
             overflow_table: OverflowTable::open(store.clone())?,
             overflow_cursor: Cursor::default(),
             restored_transactions: Vec::new(),
-            tip_height: 0,
+            expiry: ExpiryClock::default(),
             store,
         })
     }
@@ -89,7 +91,10 @@ impl Pool {
     }
 
     fn start_waiting(&self, transaction: &Transaction) -> WaitingTransaction {
-        WaitingTransaction { transaction: transaction.clone(), arrival_height: self.tip_height }
+        WaitingTransaction {
+            transaction: transaction.clone(),
+            arrival_height: self.expiry.get_tip_height(),
+        }
     }
 
     /// Admits a verified transaction. Blocks and other submissions may have arrived during its
@@ -112,12 +117,17 @@ impl Pool {
             known_account,
         )?;
         let admission = match decision {
-            Decision::Refuse(error) => return Ok(Err(error)),
+            Decision::Refuse(error) => {
+                return self.decide_refusal(ledger, transaction, error, origin, batch);
+            }
             Decision::Known => Admission::Known,
             Decision::Admit(placement) => {
+                if is_client && let Some(hash) = self.find_overflow_conflict(ledger, transaction)? {
+                    let reason = format!("transaction {hash} conflicts and is pending");
+                    return Ok(Err(TransactionError::Inapplicable(reason)));
+                }
                 if let Some(replaced) = placement.replaced {
-                    self.pending.remove(&replaced);
-                    record_displacement(&replaced, batch);
+                    self.move_to_overflow(&replaced)?;
                 }
                 let waiting = self.start_waiting(transaction);
                 self.insert_pending(waiting, placement.account, placement.priority)?;
@@ -128,6 +138,66 @@ impl Pool {
             self.store_client_transaction(ledger, transaction, batch)?;
         }
         Ok(Ok(admission))
+    }
+
+    /// Returns `error`, unless it would tell a client that this node lacks a transaction that the
+    /// overflow table has.
+    pub fn decide_refusal(
+        &mut self,
+        ledger: &Ledger,
+        transaction: &Transaction,
+        error: TransactionError,
+        origin: Origin,
+        batch: &mut Batch,
+    ) -> StoreResult<AdmissionResult> {
+        if origin == Origin::Client
+            && matches!(error, TransactionError::Inapplicable(_))
+            && self.overflow_table.contains_transaction(transaction)?
+            && !has_final_nonce(ledger, transaction)?
+        {
+            self.client_queue.push_unique(&self.start_waiting(transaction), batch)?;
+            return Ok(Ok(Admission::Known));
+        }
+        Ok(Err(error))
+    }
+
+    /// Returns the hash of a row of the overflow table that has the nonce of `transaction`, and that
+    /// `transaction` may not replace. Rule L14.
+    fn find_overflow_conflict(
+        &self,
+        ledger: &Ledger,
+        transaction: &Transaction,
+    ) -> StoreResult<Option<Hash>> {
+        let body = transaction.get_body();
+        let others = self.overflow_table.list_transactions(&body.sender, body.nonce)?;
+        if body.action.uses_nonce() && !others.contains(transaction) {
+            for other in others {
+                if ledger.can_take_effect(&other)? || !ledger.can_take_effect(transaction)? {
+                    return Ok(Some(other.get_hash()));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether no transaction of `sender`, in memory or in the overflow table, can take effect
+    /// as the next one.
+    pub fn is_sender_blocked(&self, ledger: &Ledger, sender: &Address) -> StoreResult<bool> {
+        let nonce = ledger.get_account(sender, StateView::Latest)?.nonce;
+        let entry = self.pending.get_queue(&(*sender).into()).and_then(|it| it.get_entry(nonce));
+        let rows = self.overflow_table.list_transactions(sender, nonce)?;
+        for transaction in entry.map(|entry| &entry.transaction).into_iter().chain(&rows) {
+            if ledger.can_take_effect(transaction)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns whether a transaction that is not ready may be dropped.
+    fn is_droppable(&self, ledger: &Ledger, waiting: &WaitingTransaction) -> StoreResult<bool> {
+        Ok(self.expiry.is_expired(waiting)
+            && self.is_sender_blocked(ledger, &waiting.transaction.get_body().sender)?)
     }
 
     /// Adds a client's pending or mined transaction to the client queue, unless that is known to have
@@ -169,8 +239,9 @@ impl Pool {
         let mut batch = Batch::default();
         for transaction in ledger.iter_with_mining_blocks(transactions) {
             let waiting = self.start_waiting(transaction);
-            if self.offer_transaction(ledger, &waiting, &mut batch)? == Recovery::LacksCapacity {
-                self.push_overflow(&waiting)?;
+            match self.offer_transaction(ledger, &waiting, &mut batch)? {
+                Recovery::LacksCapacity | Recovery::HasConflict => self.push_overflow(&waiting)?,
+                Recovery::Inserted | Recovery::Unneeded => {}
             }
         }
         self.write_batch(batch)
@@ -191,33 +262,32 @@ impl Pool {
         if ledger.get_mining_block(&hash)?.is_some() {
             return Ok(Recovery::Unneeded);
         }
-        // Rule L14. Signers that hold this one expect a block to have room for it (rule I1).
-        let needs_pairing = |it: &Transaction| it.get_body().action.needs_pairing();
-        if let Some(other) =
-            self.pending.get_conflicting(transaction).filter(|it| needs_pairing(it))
-            && !needs_pairing(transaction)
-        {
-            let other = other.clone();
-            self.pending.remove(&other);
-            record_displacement(&other, batch);
-        }
-        let sender = Sender::load(&self.pending, ledger, &transaction.get_sender(), None)?;
+        let account = Sender::load(&self.pending, ledger, &transaction.get_sender(), None)?.account;
         let is_obsolete = match body.action.uses_nonce() {
-            true => body.nonce < sender.account.nonce,
+            true => body.nonce < account.nonce,
             false => !ledger.can_take_effect(transaction)?,
         };
-        if is_obsolete || self.pending.get_conflicting(transaction).is_some() {
-            if !ledger.has_taken_effect(&hash)? {
-                record_displacement(transaction, batch);
-            }
-            return Ok(Recovery::Unneeded);
+        if is_obsolete {
+            return classify_obsolete_transaction(ledger, transaction, batch);
         }
+        let conflicting = self.pending.get_conflicting(transaction).cloned();
+        if let Some(other) = &conflicting {
+            if !body.action.uses_nonce() {
+                return Ok(Recovery::Unneeded);
+            }
+            if compute_precedence(ledger, transaction)? <= compute_precedence(ledger, other)? {
+                let is_needed = !self.is_droppable(ledger, waiting)?;
+                return Ok(if is_needed { Recovery::HasConflict } else { Recovery::Unneeded });
+            }
+            self.move_to_overflow(other)?;
+        }
+        let sender = Sender::load(&self.pending, ledger, &transaction.get_sender(), Some(account))?;
         let priority = sender.compute_priority(ledger, body, 0, true);
-        if self.pending.has_capacity(priority) {
-            self.insert_pending(waiting.clone(), sender.account, priority)?;
+        if conflicting.is_some() || self.pending.has_capacity(priority) {
+            self.insert_pending(waiting.clone(), account, priority)?;
             return Ok(Recovery::Inserted);
         }
-        let is_needed = priority.is_ready || !is_expired(waiting, self.tip_height);
+        let is_needed = priority.is_ready || !self.is_droppable(ledger, waiting)?;
         Ok(if is_needed { Recovery::LacksCapacity } else { Recovery::Unneeded })
     }
 
@@ -236,6 +306,12 @@ impl Pool {
         }
         self.pending.insert(waiting, account, priority.is_retained);
         Ok(())
+    }
+
+    /// Takes a replaced transaction out of memory. After a reorg it may be the one that can take effect.
+    fn move_to_overflow(&mut self, transaction: &Transaction) -> StoreResult<()> {
+        let entry = self.pending.remove(transaction);
+        entry.map_or(Ok(()), |entry| self.push_overflow(&entry.to_waiting()))
     }
 
     fn push_overflow(&mut self, waiting: &WaitingTransaction) -> StoreResult<()> {
@@ -275,8 +351,9 @@ impl Pool {
         self.pending.refresh_accounts(ledger, addresses.unwrap_or(&all_senders), &mut removed)?;
         let mut batch = Batch::default();
         for transaction in ledger.iter_with_mining_blocks(&removed) {
-            if !ledger.has_taken_effect(&transaction.get_hash())? {
-                record_displacement(transaction, &mut batch);
+            let recovery = classify_obsolete_transaction(ledger, transaction, &mut batch)?;
+            if recovery == Recovery::HasConflict {
+                self.push_overflow(&self.start_waiting(transaction))?;
             }
         }
         self.write_batch(batch)
@@ -284,9 +361,8 @@ impl Pool {
 
     /// Records the height of the pivot tip, and returns whether a search for expired transactions
     /// is due.
-    pub fn set_tip_height(&mut self, tip_height: u64) -> bool {
-        mem::replace(&mut self.tip_height, tip_height) / EXPIRY_INTERVAL
-            != tip_height / EXPIRY_INTERVAL
+    pub fn set_tip_height(&mut self, now: Duration, tip_height: u64) -> bool {
+        self.expiry.set_tip_height(now, tip_height)
     }
 
     /// Moves transactions between memory and the overflow table. Called for each new pivot tip.
@@ -308,16 +384,44 @@ impl Pool {
             let mut batch = Batch::default();
             batch.delete(Table::DisplacedTransactions, &waiting.transaction.get_hash().0);
             let recovery = self.offer_transaction(ledger, &waiting, &mut batch)?;
-            if recovery == Recovery::LacksCapacity || read_count == DRAIN_STEP {
-                self.overflow_cursor.skip_sender();
-                skipped_count += 1;
+            match recovery {
+                Recovery::Inserted | Recovery::Unneeded => {
+                    self.overflow_table.delete(&waiting.transaction, batch)?;
+                }
+                Recovery::LacksCapacity | Recovery::HasConflict => {
+                    self.skip_overflow_rows(ledger, &waiting.transaction, recovery)?;
+                    skipped_count += 1;
+                }
             }
-            if recovery != Recovery::LacksCapacity {
-                self.overflow_table.delete(&waiting.transaction, batch)?;
+            if read_count == DRAIN_STEP {
+                self.overflow_cursor.skip_sender();
             }
             if recovery == Recovery::Inserted && self.restored_transactions.len() < DRAIN_STEP {
                 self.restored_transactions.push(waiting.transaction);
             }
+        }
+        Ok(())
+    }
+
+    /// Moves the rotation past the rows that stay in the overflow table because `transaction` does.
+    fn skip_overflow_rows(
+        &mut self,
+        ledger: &Ledger,
+        transaction: &Transaction,
+        recovery: Recovery,
+    ) -> StoreResult<()> {
+        let (body, cursor) = (transaction.get_body(), &mut self.overflow_cursor);
+        let next_nonce = ledger.get_account(&body.sender, StateView::Latest)?.nonce;
+        let has_conflict = recovery == Recovery::HasConflict;
+        if body.nonce <= next_nonce && (has_conflict || !ledger.can_take_effect(transaction)?) {
+            // Any further row with the next nonce may be the one that can take effect.
+            cursor.skip_to_nonce(&body.sender, next_nonce);
+        } else if has_conflict
+            && let Some(queue) = self.pending.get_queue(&transaction.get_sender())
+        {
+            cursor.skip_to_nonce(&body.sender, queue.find_gap(body.nonce));
+        } else {
+            cursor.skip_sender();
         }
         Ok(())
     }
@@ -333,7 +437,7 @@ impl Pool {
         let mut entries = self.pending.iter_queues().flat_map(|(_, queue)| queue.iter_entries());
         let has_expired_entries = is_expiry_due
             && self.pending.is_half_full()
-            && entries.any(|entry| is_expired(&entry.to_waiting(), self.tip_height));
+            && entries.any(|entry| self.expiry.is_expired(&entry.to_waiting()));
         drop(entries);
         if !(has_reached_pairing_limit || has_expired_entries) {
             return Ok(());
@@ -343,7 +447,7 @@ impl Pool {
             let body = entry.transaction.get_body();
             if !executor.apply(&entry.transaction)? {
                 let waiting = entry.to_waiting();
-                let is_expired = is_expired(&waiting, self.tip_height);
+                let is_expired = self.is_droppable(ledger, &waiting)?;
                 if is_expired || (has_reached_pairing_limit && body.action.needs_pairing()) {
                     evicted.push((waiting, entry.is_retained && !is_expired));
                 }
@@ -359,15 +463,26 @@ impl Pool {
         Ok(())
     }
 
-    /// Reloads the next part of the client queue after a start.
-    pub fn reload_client_transactions(&mut self, ledger: &Ledger) -> StoreResult<()> {
+    /// Returns whether the client queue has entries that are not reloaded yet.
+    pub fn is_reloading(&self) -> bool {
+        self.client_queue.is_reloading()
+    }
+
+    /// Reloads the next part of the client queue after a start, and returns the number of its entries.
+    pub fn reload_client_transactions(&mut self, ledger: &Ledger) -> StoreResult<usize> {
         let entries = self.client_queue.reload_entries()?;
-        let transactions = Vec::from_iter(entries.into_iter().map(|entry| entry.transaction));
+        let (entry_count, mut transactions) = (entries.len(), Vec::new());
+        for WaitingTransaction { transaction, .. } in entries {
+            // Otherwise a replaced transaction would take the nonce back from its replacement.
+            if !self.overflow_table.contains_transaction(&transaction)? {
+                transactions.push(transaction);
+            }
+        }
         self.recover_transactions(ledger, &transactions)?;
         for transaction in &transactions {
             self.pending.mark_stored(transaction);
         }
-        Ok(())
+        Ok(entry_count)
     }
 
     /// Deletes final, failed and expired transactions from the front of the client queue.
@@ -380,7 +495,7 @@ impl Pool {
                 || self.overflow_table.contains_transaction(&waiting.transaction)?
                 || (body.action.uses_nonce()
                     && body.nonce >= final_state.get_account(&sender)?.nonce
-                    && !is_expired(waiting, self.tip_height));
+                    && !self.expiry.is_expired(waiting));
             Ok(if is_needed { PruneAction::MoveToBack } else { PruneAction::Delete })
         };
         // The final state has used the nonce of every entry.
@@ -407,8 +522,34 @@ impl Pool {
     }
 }
 
-fn is_expired(waiting: &WaitingTransaction, tip_height: u64) -> bool {
-    waiting.arrival_height + EXPIRY_BLOCKS < tip_height
+/// Of two transactions with one nonce, memory holds the one with the greater result. Signers that
+/// hold one without a pairing expect a block to have room for it. Rules L14 and I1.
+fn compute_precedence(ledger: &Ledger, transaction: &Transaction) -> StoreResult<(bool, bool)> {
+    Ok((ledger.can_take_effect(transaction)?, !transaction.get_body().action.needs_pairing()))
+}
+
+/// Returns whether the final state has used the nonce of `transaction`.
+fn has_final_nonce(ledger: &Ledger, transaction: &Transaction) -> StoreResult<bool> {
+    let body = transaction.get_body();
+    Ok(body.nonce < ledger.get_account(&body.sender, StateView::Final)?.nonce)
+}
+
+/// Decides on a transaction whose nonce or purpose the latest state has used. If another transaction
+/// has its nonce, a reorg can free that until it is final.
+fn classify_obsolete_transaction(
+    ledger: &Ledger,
+    transaction: &Transaction,
+    batch: &mut Batch,
+) -> StoreResult<Recovery> {
+    let body = transaction.get_body();
+    if !body.action.uses_nonce() || ledger.has_taken_effect(&transaction.get_hash())? {
+        return Ok(Recovery::Unneeded);
+    }
+    if !has_final_nonce(ledger, transaction)? {
+        return Ok(Recovery::HasConflict);
+    }
+    record_displacement(transaction, batch);
+    Ok(Recovery::Unneeded)
 }
 
 /// Remembers the nonce of a transaction that is neither in memory nor mined, from which a query

@@ -11,6 +11,30 @@ use crate::{
     transaction::prefetch_transactions,
 };
 
+/// A search for a gap steps by this fraction of the distance that it has covered, and at least by 1.
+const GAP_SEARCH_DIVISOR: u64 = 32;
+
+/// Returns a nonce from `first_nonce` for which `is_used` fails, in a logarithmic number of calls. It
+/// is the first such nonce if that is among the next 64, or if the used ones are consecutive.
+fn find_unused_nonce(
+    first_nonce: u64,
+    is_used: impl Fn(u64) -> StoreResult<bool>,
+) -> StoreResult<u64> {
+    let (mut present, mut absent) = (first_nonce, first_nonce);
+    while absent < u64::MAX && is_used(absent)? {
+        let step = ((absent - first_nonce) / GAP_SEARCH_DIVISOR).max(1);
+        (present, absent) = (absent, absent.saturating_add(step));
+    }
+    while absent - present > 1 {
+        let middle = present.midpoint(absent);
+        match is_used(middle)? {
+            true => present = middle,
+            false => absent = middle,
+        }
+    }
+    Ok(absent)
+}
+
 impl Mempool {
     /// Returns the first nonce after the account's mined and consecutively pending transactions. If
     /// the next pending one is a stake transaction that cannot take effect, returns its nonce, so that
@@ -20,13 +44,20 @@ impl Mempool {
         let queue = self.pool.get_pending().get_queue(&(*address).into());
         if let Some(Entry { transaction, .. }) = queue.and_then(|queue| queue.get_entry(nonce))
             && !transaction.get_body().action.is_transfer()
-            && !ledger.can_take_effect(transaction)?
+            && self.pool.is_sender_blocked(ledger, address)?
         {
             return Ok(nonce);
         }
-        let nonce = queue.map_or(nonce, |queue| queue.find_gap(nonce));
-        let nonce = self.pool.get_overflow_table().find_gap(address, nonce)?;
-        Ok(queue.map_or(nonce, |queue| queue.find_gap(nonce)))
+        find_unused_nonce(queue.map_or(nonce, |queue| queue.find_gap(nonce)), |nonce| {
+            Ok(queue.is_some_and(|queue| queue.get_entry(nonce).is_some())
+                || self.pool.get_overflow_table().contains_nonce(address, nonce)?)
+        })
+    }
+
+    /// Returns the transaction with `hash` if it waits in the overflow table.
+    pub fn load_overflow_transaction(&self, hash: &Hash) -> StoreResult<Option<Transaction>> {
+        let Some((sender, nonce)) = self.pool.load_displacement(hash)? else { return Ok(None) };
+        self.pool.get_overflow_table().load_transaction(&sender, nonce, hash)
     }
 
     /// Returns a transaction whose hash starts with `short_id`, big-endian, and that is pending, in

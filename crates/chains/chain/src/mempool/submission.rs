@@ -158,7 +158,13 @@ impl SubmissionTracker {
                     }
                     Slot::Decided(Ok(Admission::Known))
                 }
-                Decision::Refuse(error) => Slot::Decided(Err(error)),
+                Decision::Refuse(error) => Slot::Decided(pool.decide_refusal(
+                    ledger,
+                    transaction,
+                    error,
+                    origin,
+                    &mut batch,
+                )?),
             });
         }
         pool.write_batch(batch)?;

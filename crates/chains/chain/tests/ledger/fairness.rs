@@ -165,7 +165,7 @@ fn client_transfers_that_return_from_an_hour_in_the_overflow_table_survive_a_res
     node.submit_batch(&others, Origin::Peer);
     assert_eq!(node.count_rows(Table::OverflowTransactions), 4);
     for _ in 0..73 {
-        node.extend(node.dag.get_tip().hash, 100, &[]);
+        node.wait_blocks(100);
         node.finalize_tip();
     }
     let mut mined = node.mine();

@@ -1,5 +1,7 @@
 //! Tests of the ledger on the real DAG.
 
+mod acknowledged;
+mod acknowledged_model;
 mod congestion;
 mod duplicates;
 mod epoch_quota;

@@ -211,9 +211,9 @@ fn blocked_transactions_expire_when_they_take_up_capacity() {
     for nonce in 1..5 {
         node.submit(&node.sign_transfer(1, nonce, 2, 1)).unwrap();
     }
-    let tip = node.extend(node.chain_id, 7000, &[]);
+    node.wait_blocks(7000);
     assert_eq!(node.mempool.count_pending_transactions(), 4);
-    node.extend(tip, 301, &[]);
+    node.wait_blocks(301);
     assert_eq!(node.mempool.count_pending_transactions(), 0);
 }
 

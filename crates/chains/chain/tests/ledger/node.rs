@@ -30,6 +30,7 @@ pub const MINIMUM_STAKE: u64 = 100;
 pub const EVIDENCE_TERMS: u64 = 2;
 /// About 8 pending transfers, and a few blocks of the latest state in memory.
 pub const SMALL_LIMITS: Limits = Limits { mempool_bytes: 4000, latest_state_bytes: 2000 };
+const WAIT_STEP_BLOCKS: usize = 20;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -136,6 +137,7 @@ pub struct Node {
     genesis: Genesis,
     limits: Limits,
     block_count: u32,
+    now: Duration,
     rng: ChaCha8Rng,
 }
 
@@ -158,6 +160,7 @@ impl Node {
             genesis,
             limits,
             block_count: 0,
+            now: Duration::ZERO,
             rng: ChaCha8Rng::seed_from_u64(0),
         }
     }
@@ -165,6 +168,7 @@ impl Node {
     /// Restarts without updating the latest state or discarding dead blocks.
     pub fn reopen(&mut self) {
         (self.dag, self.ledger, self.mempool) = open(&self.store, &self.genesis, self.limits);
+        self.now = Duration::ZERO;
     }
 
     pub fn restart(&mut self) {
@@ -313,6 +317,16 @@ impl Node {
         last
     }
 
+    /// Adds `length` empty blocks to the tip, and advances the clock by half a second for each.
+    pub fn wait_blocks(&mut self, length: usize) {
+        for start in (0..length).step_by(WAIT_STEP_BLOCKS) {
+            let block_count = WAIT_STEP_BLOCKS.min(length - start);
+            self.now += Duration::from_millis(500) * block_count as u32;
+            self.dag.advance_clock(self.now).unwrap();
+            self.extend(self.dag.get_tip().hash, block_count, &[]);
+        }
+    }
+
     /// Mines one block as an honest miner, and returns its body.
     pub fn mine(&mut self) -> Vec<Transaction> {
         let template = self.dag.create_template().unwrap();
@@ -350,6 +364,10 @@ impl Node {
 
     pub fn get_state(&self, transaction: &Transaction) -> Option<TransactionState> {
         self.mempool.get_transaction_state(&self.ledger, &transaction.get_hash()).unwrap()
+    }
+
+    pub fn get_next_nonce(&self, sender: u64) -> u64 {
+        self.mempool.get_next_nonce(&self.ledger, &get_address(sender)).unwrap()
     }
 
     pub fn is_final(&self, transaction: &Transaction) -> bool {

@@ -1,0 +1,156 @@
+//! An acknowledged transaction that can take effect is mined, by whichever path it returns.
+
+use pawl_chain::{Transaction, mempool::*};
+use pawl_store::Table;
+
+use crate::{epoch_quota::create_transfers, mempool::assert_refused, node::*};
+
+/// More than one step of the reload of the client queue.
+const BACKLOG_LENGTH: u64 = 17_000;
+
+/// Returns a transfer with nonce 1 that exceeds its sender's balance, and its replacement.
+fn submit_replacement(node: &mut Node) -> [Transaction; 2] {
+    let [first, replaced] = [0, 1].map(|nonce| node.sign_transfer(1, nonce, 2, 600));
+    node.submit(&replaced).unwrap();
+    node.submit(&first).unwrap();
+    assert_eq!(node.mine(), [first]);
+    node.finalize_tip();
+    let replacement = node.sign_transfer(1, 1, 2, 5);
+    assert_eq!(node.submit(&replacement), Ok(Admission::Added));
+    [replaced, replacement]
+}
+
+#[test]
+fn replacement_is_mined_after_a_restart() {
+    for has_funding in [false, true] {
+        let mut node = Node::new(Limits::default());
+        let [replaced, replacement] = submit_replacement(&mut node);
+        if has_funding {
+            node.extend(node.dag.get_tip().hash, 1, &[node.sign_transfer(3, 0, 1, 600)]);
+        }
+        node.restart();
+        assert_eq!(node.mine(), [replacement]);
+        node.finalize_tip();
+        assert_eq!(node.get_state(&replaced), Some(TransactionState::Failed));
+        assert_eq!(node.mempool.count_pending_transactions(), 0);
+    }
+}
+
+#[test]
+fn replaced_transaction_is_acknowledged_again_until_it_has_failed() {
+    let mut node = Node::new(Limits::default());
+    let [replaced, replacement] = submit_replacement(&mut node);
+    assert_eq!(node.submit(&replaced), Ok(Admission::Known));
+    assert_eq!(node.mine(), [replacement]);
+    assert_eq!(node.submit(&replaced), Ok(Admission::Known));
+    node.finalize(node.dag.get_tip().hash, None);
+    assert_refused(node.submit(&replaced), "next nonce is 2");
+}
+
+/// Release 0.3.0 kept a replaced transaction only in the client queue.
+#[test]
+fn replacement_is_mined_from_a_store_without_the_overflow_row_of_the_replaced_transaction() {
+    let mut node = Node::new(Limits::default());
+    let [_, replacement] = submit_replacement(&mut node);
+    node.delete_rows(Table::OverflowTransactions);
+    node.restart();
+    assert_eq!(node.mine(), [replacement]);
+}
+
+#[test]
+fn update_is_incomplete_until_the_whole_client_queue_is_reloaded() {
+    let mut node = Node::new(Limits::default());
+    let payment = node.sign_transfer(0, 0, 2, 1);
+    node.submit(&payment).unwrap();
+    let backlog = create_transfers(&node, 1, 0..BACKLOG_LENGTH);
+    // A pending transaction is acknowledged without a check of its signature.
+    node.observe_body(&backlog);
+    assert!(node.submit_batch(&backlog, Origin::Client).iter().all(Result::is_ok));
+    for is_sliced in [false, true] {
+        node.reopen();
+        let update = if is_sliced { Mempool::update_slice } else { Mempool::update };
+        update(&mut node.mempool, &node.dag, &mut node.ledger).unwrap();
+        assert_eq!(node.mempool.is_recovering(), is_sliced);
+        while node.mempool.is_recovering() {
+            update(&mut node.mempool, &node.dag, &mut node.ledger).unwrap();
+        }
+        assert_eq!(node.get_state(&payment), Some(TransactionState::Pending));
+        assert_eq!(node.get_next_nonce(0), 1);
+    }
+}
+
+#[test]
+fn transfer_is_relayed_and_mined_after_a_reorg_frees_its_nonce() {
+    let mut node = Node::new(Limits::default());
+    let transfer = node.sign_transfer(1, 0, 3, 1);
+    node.submit(&transfer).unwrap();
+    let fork_body = [node.sign_transfer(2, 0, 1, 100), node.sign_transfer(1, 0, 3, BALANCE + 100)];
+    node.extend(node.chain_id, 1, &fork_body);
+    node.extend(node.chain_id, 2, &[node.sign_transfer(2, 0, 3, 7)]);
+    node.finalize_tip();
+    assert!(node.mempool.take_restored_transactions().contains(&transfer));
+    assert_eq!(node.mine(), [transfer]);
+}
+
+#[test]
+fn released_stake_is_spendable_while_its_owner_has_a_pending_transaction() {
+    let mut node = Node::new(Limits::default());
+    node.submit(&node.sign(0, 0, create_unlock(0))).unwrap();
+    node.submit(&node.sign_transfer(0, 9, 1, 1)).unwrap();
+    for _ in 0..=EVIDENCE_TERMS {
+        node.end_term(&[], &[]);
+    }
+    let transfer = node.sign_transfer(0, 1, 1, BALANCE + 500);
+    assert_eq!(node.submit(&transfer), Ok(Admission::Added));
+    assert_eq!(node.mine(), [transfer]);
+}
+
+#[test]
+fn catching_up_expires_no_transaction() {
+    let mut node = Node::new(SMALL_LIMITS);
+    node.wait_blocks(7300);
+    let transfers = Vec::from_iter((0..5).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
+    node.submit_batch(&transfers[1..], Origin::Client);
+    node.extend(node.dag.get_tip().hash, 7300, &[]);
+    node.finalize_tip();
+    node.submit(&transfers[0]).unwrap();
+    assert_eq!(node.mine(), transfers);
+}
+
+/// Fills the mempool with transfers of a better rank than any of account 50, which gets 15 units.
+/// Returns the node and the evicted transfers of that account, with the nonces 0 to 2.
+fn create_node_with_evictions() -> (Node, Vec<Transaction>) {
+    let mut node = Node::new(SMALL_LIMITS);
+    node.extend(node.chain_id, 1, &[node.sign_transfer(0, 0, 50, 15)]);
+    let evicted = Vec::from_iter((0..3).map(|nonce| node.sign_transfer(50, nonce, 0, 1)));
+    node.submit_batch(&evicted, Origin::Client);
+    let others = (0..8).map(|index| node.sign_transfer(1 + index % 4, index / 4, 0, 1));
+    node.submit_batch(&Vec::from_iter(others), Origin::Peer);
+    assert_eq!(node.count_rows(Table::OverflowTransactions), evicted.len());
+    (node, evicted)
+}
+
+#[test]
+fn evicted_transfer_is_not_replaced() {
+    let (mut node, evicted) = create_node_with_evictions();
+    // The restart frees the memory, and the overflow table returns to it only with the first update.
+    node.reopen();
+    node.finalize(node.dag.get_tip().hash, None);
+    assert_refused(node.submit(&node.sign_transfer(50, 0, 0, 2)), "conflicts and is pending");
+    assert_eq!(node.mine(), evicted);
+}
+
+#[test]
+fn next_nonce_follows_transactions_that_alternate_between_memory_and_the_overflow_table() {
+    let mut node = Node::new(Limits::default());
+    // A blocked transaction that costs a pairing has no capacity beyond 256 of them.
+    let lock = create_lock(1, 1, MINIMUM_STAKE);
+    node.observe_body(&Vec::from_iter((1..=256).map(|nonce| node.sign(2, nonce, lock.clone()))));
+    let transactions = (0..7).map(|nonce| match nonce % 2 {
+        0 => node.sign_transfer(1, nonce, 2, 1),
+        _ => node.sign(1, nonce, lock.clone()),
+    });
+    node.observe_body(&Vec::from_iter(transactions));
+    assert_eq!(node.count_rows(Table::OverflowTransactions), 2);
+    assert_eq!(node.get_next_nonce(1), 7);
+}
