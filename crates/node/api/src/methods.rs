@@ -148,7 +148,7 @@ define_methods! {
         pub min_height: Option<u64>,
         /// Omits the receipts of checkpoint `height` from this index on.
         pub end_index: Option<u32>,
-    } -> DepositSearch | Pruned;
+    } -> DepositSearch | BehindCursor | Pruned;
 
     /// Returns a proof, which `pawl verify` checks offline, that a transfer is final.
     "pawl_getDepositProof" GetDepositProof {
@@ -180,7 +180,7 @@ define_methods! {
     /// Returns a transaction's content and a block that has it, for display. It is no proof of finality.
     "pawl_getTransactionContent" GetTransactionContent {
         pub transaction_hash: Hash,
-    } -> TransactionContent | NotFound | Pruned;
+    } -> TransactionContent | NotFound | Pruned | MissingRecoveryHistory;
 
     /// Returns an account's balance, nonce and stake.
     "pawl_getAccount" GetAccount {

@@ -8,10 +8,11 @@ use pawl_engine::Queries;
 use crate::{
     address_format::AddressFormat,
     engine_handle::{EngineHandle, LookupKind, QueryResult},
-    freshness::{create_state_error, require_current},
-    history::{iter_receipts, load_certificate},
-    lookups::load_transaction_state,
-    retention::require_retained,
+    freshness::{create_error, require_current},
+    history::{iter_receipts, load_certificate, report_absence},
+    lookups::{is_absence, load_transaction_state},
+    recovered_history::find_position,
+    retention::{require_complete_history, require_retained},
     view::NodeView,
 };
 
@@ -30,9 +31,17 @@ pub(crate) fn find_deposits(
     let address = format.parse_address("address", &parameters.address)?;
     let checkpoint_height = view.status.checkpoint_height;
     let min_height = parameters.min_height.unwrap_or(0).max(1);
+    // Without `height`, a `min_height` of the next checkpoint asks for what is new.
+    let required_height = parameters.height.unwrap_or(min_height - 1);
+    if required_height > checkpoint_height {
+        let message = format!(
+            "the node is at checkpoint {checkpoint_height}, behind height {required_height}"
+        );
+        return Err(report_absence(&view.status, ErrorCode::BehindCursor, message));
+    }
     let (mut height, mut end_index) = match parameters.height {
-        Some(height) if height <= checkpoint_height => (height, parameters.end_index),
-        _ => (require_current(&view.status)?, None),
+        Some(height) => (height, parameters.end_index),
+        None => (require_current(&view.status)?, None),
     };
     let (mut deposits, mut cost) = (Vec::new(), 0);
     // Only the first checkpoint of a step can be pruned, which is an error.
@@ -88,6 +97,19 @@ fn list_final_blocks(view: &NodeView, height: u64) -> QueryResult<Vec<Hash>> {
     Ok(hashes)
 }
 
+/// Fails for a transaction that the current chain does not know: `unknown_error` says so.
+fn report_missing_content(
+    view: &NodeView,
+    hash: Hash,
+    unknown_error: RpcError,
+) -> QueryResult<TransactionContent> {
+    find_position(view, &hash)?.ok_or(unknown_error)?;
+    let message = format!(
+        "transaction {hash} is final on a halted chain; a node of that chain has its content"
+    );
+    Err(create_error(&view.status, ErrorCode::MissingRecoveryHistory, message).into())
+}
+
 pub(crate) async fn get_transaction_content(
     handle: EngineHandle,
     GetTransactionContent { transaction_hash: hash }: GetTransactionContent,
@@ -95,29 +117,49 @@ pub(crate) async fn get_transaction_content(
     let read_mempool = move |queries: &Queries| {
         let short_id = u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
         let transaction = queries.mempool.find_by_short_id(queries.dag, short_id);
-        Ok((
-            load_transaction_state(queries, &hash)?,
-            transaction.filter(|it| it.get_hash() == hash),
-        ))
-    };
-    let block_hashes = match handle.run_lookup(LookupKind::Point, read_mempool).await? {
-        (TransactionState::Mined { block_hash }, _) => vec![block_hash],
-        (TransactionState::Final { checkpoint_height, .. }, _) => {
-            handle.read_view(move |view| list_final_blocks(view, checkpoint_height)).await?
-        }
-        (_, Some(transaction)) => return Ok(describe_content(&transaction, None)),
-        (_, None) => Vec::new(),
-    };
-    for block_hash in block_hashes {
-        let read_block = move |view: &NodeView| {
-            let body = DagReader(&*view.snapshot).find_body(&block_hash)?.unwrap_or_default();
-            let transaction = body.iter().find(|transaction| transaction.get_hash() == hash);
-            Ok(transaction.map(|transaction| describe_content(transaction, Some(block_hash))))
+        let transaction = match transaction.filter(|it| it.get_hash() == hash) {
+            None => queries.mempool.load_overflow_transaction(&hash)?,
+            transaction => transaction,
         };
-        if let Some(content) = handle.read_view(read_block).await? {
-            return Ok(content);
+        Ok((load_transaction_state(queries, &hash)?, transaction))
+    };
+    // Each block is read from a new view, so a reorg or pruning can delete it during the search.
+    let mut searched_state = None;
+    loop {
+        let (state, transaction) = match handle.run_lookup(LookupKind::Point, read_mempool).await {
+            Err(error) if is_absence(&error) => {
+                return handle.read_view(move |it| report_missing_content(it, hash, error)).await;
+            }
+            result => result?,
+        };
+        if searched_state.replace(state) == Some(state) {
+            break;
+        }
+        let block_hashes = match (state, transaction) {
+            (TransactionState::Mined { block_hash }, _) => vec![block_hash],
+            (TransactionState::Final { checkpoint_height, .. }, _) => {
+                handle.read_view(move |view| list_final_blocks(view, checkpoint_height)).await?
+            }
+            (_, Some(transaction)) => return Ok(describe_content(&transaction, None)),
+            (_, None) => break,
+        };
+        for block_hash in block_hashes {
+            let read_block = move |view: &NodeView| {
+                let body = DagReader(&*view.snapshot).find_body(&block_hash)?.unwrap_or_default();
+                let transaction = body.iter().find(|transaction| transaction.get_hash() == hash);
+                Ok(transaction.map(|transaction| describe_content(transaction, Some(block_hash))))
+            };
+            if let Some(content) = handle.read_view(read_block).await? {
+                return Ok(content);
+            }
         }
     }
-    let message = format!("this node no longer has the content of transaction {hash}");
-    Err(create_state_error(&handle.get_status().await?, ErrorCode::NotFound, message))
+    let report_deletion = move |view: &NodeView| {
+        if matches!(searched_state, Some(TransactionState::Final { .. })) {
+            require_complete_history(&view.status, format_args!("transaction {hash}"))?;
+        }
+        let message = format!("this node no longer has the content of transaction {hash}");
+        Err(report_absence(&view.status, ErrorCode::NotFound, message))
+    };
+    handle.read_view(report_deletion).await
 }

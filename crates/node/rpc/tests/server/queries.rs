@@ -3,6 +3,8 @@
 use pawl_api::{methods::*, *};
 use pawl_certificate::*;
 use pawl_client::ClientError;
+use pawl_finality::retention::save_first_retained_height;
+use pawl_store::{Batch, MemoryStore, Store, Table};
 
 use crate::node::{TERM_LENGTH, TestNode, create_receipt, get_sender};
 
@@ -224,6 +226,66 @@ async fn deposit_search_goes_from_newer_to_older_checkpoints() {
     assert_eq!(first_step, ((110..=308).rev().step_by(2).collect(), Some(3)));
     let second_step = search_part(Some(3), None, end_index).await;
     assert_eq!(second_step, (((2..=108).rev().step_by(2).collect(), None), None));
-    assert_eq!(search(Some(u64::MAX), Some(4)).await, (vec![308, 306], None));
+    assert_eq!(search(Some(4), Some(4)).await, (vec![308, 306], None));
     assert_eq!(search(None, Some(5)).await, (vec![], None));
+}
+
+#[tokio::test]
+async fn deposit_search_fails_on_a_node_that_is_behind_its_heights() {
+    let node = TestNode::start().await;
+    node.finalize_transactions(&[node.create_transfer(0, 1)]);
+    for expected_code in [ErrorCode::BehindCursor, ErrorCode::Syncing] {
+        for (height, min_height, end_index) in
+            [(Some(2), None, Some(5)), (Some(u64::MAX), None, None), (None, Some(3), None)]
+        {
+            let parameters =
+                FindDeposits { address: Address([1; 32]).into(), height, min_height, end_index };
+            assert_code(node.client.call(parameters).await, expected_code);
+        }
+        node.simulate_partition();
+    }
+}
+
+#[tokio::test]
+async fn content_of_a_final_transaction_whose_block_is_pruned_is_not_reported_unknown() {
+    let (store, mut batch) = (MemoryStore::default(), Batch::default());
+    save_first_retained_height(1, &mut batch);
+    store.write(batch).unwrap();
+    let node = TestNode::start_without_peer("test", Box::new(store), |_| {}).await;
+    node.connect_peer();
+    let transfers = [node.create_transfer(0, 1)];
+    let block_hash = node.finalize_transactions(&transfers).checkpoint.pivot_hash;
+    // The call lists the block and then lacks its body, as if pruning came between the two reads.
+    let mut batch = Batch::default();
+    batch.delete(Table::BlockIndex, &block_hash.0);
+    node.store.write(batch).unwrap();
+    let parameters = GetTransactionContent { transaction_hash: transfers[0].get_hash() };
+    assert_code(node.client.call(parameters).await, ErrorCode::Pruned);
+}
+
+#[tokio::test]
+async fn content_of_a_transaction_of_a_halted_chain_is_not_reported_unknown() {
+    let node = TestNode::start().await;
+    let transfers = [node.create_transfer(0, 1)];
+    let entry = RecoveredEntry {
+        checkpoint: node.create_checkpoint(&transfers),
+        receipts: vec![create_receipt(&transfers[0])],
+        transaction_hashes: Vec::new(),
+    };
+    let entries = [pawl_store::StoreResult::Ok(entry)].into_iter();
+    pawl_rpc::store_recovered_entries(&*node.store, &[Hash::ZERO], entries).unwrap();
+    let get_content =
+        |transaction_hash| node.client.call(GetTransactionContent { transaction_hash });
+    assert_code(get_content(transfers[0].get_hash()).await, ErrorCode::MissingRecoveryHistory);
+    assert_code(get_content(Hash::ZERO).await, ErrorCode::NotFound);
+}
+
+#[tokio::test]
+async fn pending_transaction_has_content_while_a_mined_one_uses_its_nonce() {
+    let node = TestNode::start().await;
+    let transaction_hash = node.create_transfer(0, 1).get_hash();
+    node.client.send_transaction(&node.create_transfer(0, 1)).await.unwrap();
+    node.mine_block(&[node.create_transfer(0, 2)]);
+    let content = node.client.call(GetTransactionContent { transaction_hash }).await.unwrap();
+    assert_eq!((content.recipient, content.block_hash), (Some(Address([1; 32])), None));
 }
