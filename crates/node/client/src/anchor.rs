@@ -11,8 +11,8 @@ use crate::{Client, SecretUrl, StreamCursor};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the position before the checkpoint at `height`, which precedes the term that starts at the
-/// trusted `anchor`. Waits, without a time limit, until one of `clients` proves it.
+/// Returns the position before the checkpoint at `height`, which precedes the trusted `anchor`.
+/// Waits, without a time limit, until one of `clients` proves it.
 pub async fn fetch_earlier_cursor(
     clients: &[Client],
     anchor: StreamCursor,
@@ -81,8 +81,12 @@ impl Anchor {
         let certificate = client.get_certificate(height).await?;
         let checkpoint = certificate.checkpoint.clone();
         anyhow::ensure!(checkpoint.height == height, "it sent checkpoint {}", checkpoint.height);
-        let mut entries = vec![CheckpointEntry { certificate, receipts: Vec::new() }];
-        self.authenticate_entries(client, &Bls::default(), &mut entries).await?;
+        if checkpoint.committee_hash == self.cursor.committee_hash {
+            certificate.verify(&Bls::default(), self.fetch_committee(client).await?)?;
+        } else {
+            let mut entries = vec![CheckpointEntry { certificate, receipts: Vec::new() }];
+            self.authenticate_entries(client, &Bls::default(), &mut entries).await?;
+        }
         Ok(StreamCursor {
             chain_id: self.cursor.chain_id,
             checkpoint_height: height - 1,

@@ -86,6 +86,7 @@ fn create_config(
         min_confirmation_delay: None,
         rescan: None,
         accepted_missing_row_count: None,
+        accepted_internal_transfer_height: None,
         recovery: None,
         until_height: Some(height),
         stall_timeout: Duration::from_secs(30),

@@ -121,6 +121,12 @@ impl AddressFile {
         Ok(())
     }
 
+    /// Returns a Unix time since which the file has listed its addresses.
+    pub fn get_change_time_ms(&self) -> u64 {
+        let (seconds, nanoseconds) = self.version.change_time;
+        (seconds * 1000 + nanoseconds / 1_000_000) as u64
+    }
+
     pub fn has_new_addresses(&self) -> bool {
         !self.new_addresses.is_empty()
     }

@@ -17,8 +17,8 @@ pub(crate) const INTERNAL_TRANSFERS_TABLE: &str = "pawl_internal_transfers";
 
 pub(crate) const TRANSFER_TABLES: [&str; 2] = [CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE];
 
-/// The columns of a table of transfers, without `id`.
-pub(crate) const INSERTED_COLUMNS: &str = "transaction_hash, checkpoint_height, receipt_index, \
+/// The columns of a table of transfers.
+pub(crate) const INSERTED_COLUMNS: &str = "id, transaction_hash, checkpoint_height, receipt_index, \
     sender, recipient, amount, memo, output_index, certified_at";
 
 /// The `transaction_hash` and `output_index` that identify a row of a table of transfers.
@@ -64,11 +64,13 @@ pub(crate) trait Database {
         transfers: &[Deposit],
     ) -> Result<HashSet<TransferKey>>;
 
-    /// Inserts `transfers` in order, and returns the keys of those that `conflict_clause` does not skip.
+    /// Inserts `transfers` with ascending ids of at least `first_id`, and returns the keys of those
+    /// that `conflict_clause` does not skip.
     fn insert_transfers(
         &mut self,
         table: &str,
         transfers: &[&Deposit],
+        first_id: i64,
         conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>>;
 

@@ -1,6 +1,8 @@
 //! The reference crediting service: verified deposits to watched addresses, each stored once.
 
 mod address_file;
+mod automatic_rescan;
+mod backdated_senders;
 mod database;
 mod failure;
 mod metrics;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use pawl_api::{
-    methods::{GetRecovery, GetStatus, Method},
+    methods::{GetCheckpoints, GetRecovery, GetStatus, Method},
     work_chain::{GetWorkChain, WorkChainInfo},
 };
 use pawl_bitcoin::Network;
@@ -15,7 +15,7 @@ use pawl_client::{
 use tokio::{
     runtime::Handle,
     task::JoinSet,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -110,5 +110,48 @@ impl Nodes {
     /// Waits for a proof of the position before `height`, from the trusted `anchor` after it.
     pub fn fetch_earlier_cursor(&self, anchor: StreamCursor, height: u64) -> StreamCursor {
         self.runtime.block_on(fetch_earlier_cursor(&self.clients, anchor, height))
+    }
+
+    /// Returns `height`, or if every node has pruned it, the first height that any node retains.
+    async fn find_retained_height(&self, height: u64) -> u64 {
+        let mut calls = JoinSet::new();
+        for client in self.clients.clone() {
+            let request =
+                GetCheckpoints { height, limit: Some(1), include_committee: None, wait_ms: None };
+            calls.spawn(async move { client.call(request).await });
+        }
+        let mut min_height = u64::MAX;
+        while let Some(result) = calls.join_next().await {
+            let Ok(Err(ClientError::Rpc(error))) = result else { return height };
+            let Some(retained_height) = error.data.and_then(|it| it.first_retained_height) else {
+                return height;
+            };
+            min_height = min_height.min(retained_height);
+        }
+        min_height.max(height)
+    }
+
+    /// Waits for a proof of the position before the first retained checkpoint from `height` on. Returns
+    /// at most `anchor`. Like it, `trusted` needs no proof.
+    pub async fn fetch_retained_cursor(
+        self,
+        anchor: StreamCursor,
+        trusted: StreamCursor,
+        height: u64,
+    ) -> StreamCursor {
+        loop {
+            let height = self.find_retained_height(height).await;
+            if height > anchor.checkpoint_height {
+                return anchor;
+            }
+            if height == trusted.checkpoint_height + 1 {
+                return trusted;
+            }
+            // The nodes may prune `height` during this wait.
+            let fetch = fetch_earlier_cursor(&self.clients, anchor, height);
+            if let Ok(cursor) = timeout(FIRST_ANSWER_TIMEOUT, fetch).await {
+                return cursor;
+            }
+        }
     }
 }

@@ -150,16 +150,18 @@ impl PostgresDatabase {
     }
 
     /// Inserts all `transfers`. The server parses some while the next ones are formatted.
-    fn copy_transfers(&mut self, table: &str, transfers: &[&Deposit]) -> Result<()> {
+    fn copy_transfers(&mut self, table: &str, transfers: &[&Deposit], first_id: i64) -> Result<()> {
         let mut writer =
             self.client.copy_in(&format!("COPY {table} ({INSERTED_COLUMNS}) FROM STDIN"))?;
-        for transfer @ Deposit { receipt, checkpoint_height, index, .. } in transfers {
+        for (id, transfer @ Deposit { receipt, checkpoint_height, index, .. }) in
+            (first_id..).zip(transfers)
+        {
             let Receipt { transaction_hash, sender, recipient, amount, memo, .. } = receipt;
             let (memo, output_index) = (const_hex::encode(memo), get_transfer_key(transfer).1);
             let time = format_certified_time(transfer).unwrap_or(r"\N".into());
             writeln!(
                 writer,
-                "{transaction_hash}\t{checkpoint_height}\t{index}\t{sender}\t{recipient}\t{amount}\t\
+                "{id}\t{transaction_hash}\t{checkpoint_height}\t{index}\t{sender}\t{recipient}\t{amount}\t\
                  \\\\x{memo}\t{output_index}\t{time}"
             )?;
         }
@@ -253,18 +255,20 @@ impl Database for PostgresDatabase {
         &mut self,
         table: &str,
         transfers: &[&Deposit],
+        first_id: i64,
         conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>> {
         if conflict_clause.is_empty() {
-            self.copy_transfers(table, transfers)?;
+            self.copy_transfers(table, transfers, first_id)?;
             return Ok(transfers.iter().copied().map(get_transfer_key).collect());
         }
         let statement = format!(
-            "INSERT INTO {table} ({INSERTED_COLUMNS})
-             SELECT * FROM unnest($1, $2, $3, $4, $5, $6::numeric[], $7, $8, $9::timestamptz[])
+            "INSERT INTO {table} ({INSERTED_COLUMNS}) OVERRIDING SYSTEM VALUE
+             SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7::numeric[], $8, $9, $10::timestamptz[])
              {conflict_clause}
              RETURNING transaction_hash, output_index"
         );
+        let ids = Vec::from_iter((first_id..).take(transfers.len()));
         let hashes = collect_column(transfers, |row| row.receipt.transaction_hash.to_string());
         let heights = collect_column(transfers, |row| row.checkpoint_height as i64);
         let indexes = collect_column(transfers, |row| i64::from(row.index));
@@ -277,6 +281,7 @@ impl Database for PostgresDatabase {
         self.query_keys(
             &statement,
             &[
+                (&ids, Type::INT8_ARRAY),
                 (&hashes, Type::TEXT_ARRAY),
                 (&heights, Type::INT8_ARRAY),
                 (&indexes, Type::INT8_ARRAY),

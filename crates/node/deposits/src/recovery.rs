@@ -7,16 +7,18 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
 use pawl_certificate::{Address, Hash};
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
 
 use crate::{
+    ServiceConfig,
+    automatic_rescan::take_unscanned_additions,
     database::CREDITS_TABLE,
     state::State,
     store::{Store, TransferRow},
-    watch_list::WatchList,
+    watch_list::{WatchList, has_sender},
 };
 
 /// Rows that are compared in one pass over the history: about 100 MB.
@@ -28,6 +30,28 @@ pub struct RecoveryConfig {
     pub history_file: PathBuf,
     /// Continues from a cursor that is not on the history, if exactly this many rows are not.
     pub accepted_lost_credit_count: Option<u64>,
+    /// The halted chain and the height at which the database started, unless it has stored them.
+    pub history_start: Option<(Hash, u64)>,
+}
+
+/// Checks the transfers of `history` after the cursor against the backdated additions.
+pub(crate) fn check_backdated_senders(
+    config: &ServiceConfig,
+    history: &RecoveryHistory,
+    watch_list: Option<&WatchList>,
+    state: &mut State,
+) -> Result<()> {
+    let Some((additions, list)) = state.backdated_additions.as_mut().zip(watch_list) else {
+        return Ok(());
+    };
+    let (chain_id, first_height) = (state.cursor.chain_id, state.cursor.checkpoint_height + 1);
+    for transfers in history.read_deposits_from(chain_id, first_height)? {
+        let transfers = transfers.context("--recovery-history")?;
+        additions.check_transfers(transfers, list, config.accepted_internal_transfer_height)?;
+    }
+    // Heights start again on the recovered chain.
+    additions.last_height = None;
+    Ok(())
 }
 
 /// Credits the rest of the recovered history, and moves `state` to `new_cursor`, within the caller's
@@ -40,7 +64,9 @@ pub(crate) fn apply_recovery(
     watch_list: Option<&WatchList>,
     state: &mut State,
 ) -> Result<()> {
+    let has_unscanned_additions = take_unscanned_additions(state).is_some();
     let first_height = match history.check_cursor(&state.cursor) {
+        Ok(()) if has_unscanned_additions => state.first_height,
         Ok(()) => state.rescan.map_or(state.cursor, |rescan| rescan.cursor).checkpoint_height + 1,
         Err(error @ RecoveryError::CursorNotOnHistory(_)) => {
             let count = print_lost_transfers(history, store, state)?;
@@ -76,7 +102,7 @@ pub(crate) fn apply_recovery(
     );
     // A recovery can replace the confirmation delay.
     let min_confirmation_delay_ms =
-        state.cursor.min_confirmation_delay_ms.max(new_cursor.min_confirmation_delay_ms);
+        state.get_min_confirmation_delay_ms().max(new_cursor.min_confirmation_delay_ms);
     state.cursor = StreamCursor { min_confirmation_delay_ms, ..new_cursor };
     (state.first_height, state.rescan) = (1, None);
     Ok(())
@@ -105,12 +131,18 @@ pub(crate) fn credit_history(
 
 /// Reads again all of `history` that the database has scanned, for late addresses and missing rows.
 pub(crate) fn rescan_history(
+    config: &RecoveryConfig,
     history: &RecoveryHistory,
     store: &mut Store,
     watch_list: Option<&WatchList>,
     state: &mut State,
 ) -> Result<()> {
-    let Some((chain_id, first_height)) = find_history_start(history, store, state)? else {
+    state.has_unscanned_history = false;
+    if !state.is_history_start_known && config.history_start.is_some() {
+        (state.history_start, state.is_history_start_known) = (config.history_start, true);
+    }
+    let Some((chain_id, first_height)) = find_history_start(history, store, watch_list, state)?
+    else {
         tracing::warn!("the database has scanned no halted chain, so the rescan omits the history");
         return Ok(());
     };
@@ -131,7 +163,8 @@ pub(crate) fn rescan_history(
         let (watched, late): (Vec<_>, Vec<_>) =
             transfers.context("--recovery-history")?.into_iter().partition(had_row);
         let previous_count = state.count_rows();
-        let tables = watched.into_iter().partition(|it| was_watched(&it.receipt.sender, it));
+        let tables =
+            watched.into_iter().partition(|it| has_sender(it, |sender| was_watched(sender, it)));
         store.insert_into_both_tables(tables, state)?;
         restored_count += state.count_rows() - previous_count;
         store.insert_watched_transfers(late, watch_list, state)?;
@@ -150,15 +183,41 @@ pub(crate) fn rescan_history(
 fn find_history_start(
     history: &RecoveryHistory,
     store: &mut Store,
+    watch_list: Option<&WatchList>,
     state: &State,
 ) -> Result<Option<(Hash, u64)>> {
-    if state.history_start.is_some() {
+    let chain_ids = Vec::from_iter(history.list_links().iter().map(|link| link.point.chain_id));
+    // A database that release 0.2.0 moved appears to start at height 1 of a later chain.
+    let is_exact = |(chain_id, height)| chain_id == chain_ids[0] || height > 1;
+    if state.is_history_start_known || state.history_start.is_some_and(is_exact) {
         return Ok(state.history_start);
     }
-    // Release 0.2.0 did not record it. An earlier start would credit deposits that the operator skipped.
-    let last_link = history.list_links().last().copied().expect("a history has a link");
-    let height = store.find_first_credit_height(state.previous_chain_last_credit_id)?;
-    Ok(height.map(|height| (last_link.point.chain_id, height)))
+    // The start has no effect if the database has covered the first watched transfer.
+    let is_watched =
+        |it: &Deposit| watch_list.is_none_or(|list| list.contains(&it.receipt.recipient));
+    for transfers in history.read_deposits_from(chain_ids[0], 1)? {
+        let Some(first) = transfers.context("--recovery-history")?.into_iter().find(is_watched)
+        else {
+            continue;
+        };
+        let (hash, height) = (first.receipt.transaction_hash, first.checkpoint_height);
+        // A greater first height may refer to the recovered chain, after a start with `--all-addresses`.
+        let changes = store.load_address_changes(0)?;
+        let is_logged = state.previous_chain_last_credit_id > 0
+            && chain_ids.len() == 1
+            && changes.first().is_some_and(|change| change.first_height == 1);
+        if is_logged || store.has_transfer(&first)? {
+            break;
+        }
+        // An earlier start would credit deposits that the operator skipped.
+        bail!(
+            "the database has not stored whether it covered transaction {hash}, in checkpoint {height} of a halted chain; \
+             add --history-start CHAIN_ID:HEIGHT with the checkpoint at which it started, such as {}:1 for all of \
+             the history, or omit --recovery-history",
+            chain_ids[0]
+        );
+    }
+    Ok(Some((chain_ids[0], 1)))
 }
 
 /// Returns the height from which each address was watched on the halted chains.

@@ -4,25 +4,25 @@ use anyhow::{Result, bail};
 
 use crate::{
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
-    state::{MissingRows, State},
+    state::{MissingRows, State, TableSummary},
     store::Store,
 };
 
 /// Binds `state` to the rows that exist, and adds those that it counted beyond them to `missing_rows`.
 pub(crate) fn recount_rows(store: &mut Store, state: &mut State) -> Result<()> {
     let expected = state.count_rows();
-    state.credits = store.summarize_table(CREDITS_TABLE)?;
-    state.internal_transfers = store.summarize_table(INTERNAL_TRANSFERS_TABLE)?;
+    for (table, summary) in [
+        (CREDITS_TABLE, &mut state.credits),
+        (INTERNAL_TRANSFERS_TABLE, &mut state.internal_transfers),
+    ] {
+        let max_missing_id = summary.max_missing_id.max(summary.last_id);
+        *summary = TableSummary { max_missing_id, ..store.summarize_table(table)? };
+    }
     let missing_count = expected.saturating_sub(state.count_rows());
     if missing_count == 0 {
         return Ok(());
     }
     tracing::warn!(missing_count, "rows are missing; the rescan writes them again");
-    // SQLite gives the ids of missing last rows to new ones.
-    state.previous_chain_last_credit_id =
-        state.previous_chain_last_credit_id.min(state.credits.last_id);
-    state.previous_chain_last_internal_id =
-        state.previous_chain_last_internal_id.min(state.internal_transfers.last_id);
     let mut previous_count = 0;
     for (table, last_id) in state.list_previous_chain_ids() {
         previous_count += store.count_rows(table, last_id)?;
@@ -39,7 +39,7 @@ pub(crate) fn recount_rows(store: &mut Store, state: &mut State) -> Result<()> {
 pub(crate) fn require_no_missing_rows(state: &State) -> Result<()> {
     let (MissingRows { previous_chains, .. }, count) =
         (state.missing_rows, state.missing_rows.compute_total());
-    if count == 0 || state.rescan.is_some() {
+    if count == 0 || state.get_requested_rescan().is_some() {
         return Ok(());
     }
     let advice = match previous_chains {

@@ -49,6 +49,8 @@ pub struct ServiceConfig {
     pub rescan: Option<RescanRequest>,
     /// Continues although exactly this many missing rows have not been written again.
     pub accepted_missing_row_count: Option<u64>,
+    /// Up to this checkpoint, a transfer is internal also if its sender was listed after it became final.
+    pub accepted_internal_transfer_height: Option<u64>,
     /// The history of the halted chains that the one of `initial_cursor` continues.
     pub recovery: Option<RecoveryConfig>,
     /// The checkpoint after which to return, once no rescan is pending.

@@ -195,15 +195,17 @@ impl Database for SqliteDatabase {
         &mut self,
         table: &str,
         transfers: &[&Deposit],
+        first_id: i64,
         conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>> {
         let mut statement = self.connection.prepare_cached(&format!(
-            "INSERT INTO {table} ({INSERTED_COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) {conflict_clause}"
+            "INSERT INTO {table} ({INSERTED_COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?) {conflict_clause}"
         ))?;
         let mut inserted = HashSet::new();
         for transfer @ Deposit { receipt, checkpoint_height, index, .. } in transfers {
             let key @ (hash, output_index) = get_transfer_key(transfer);
             let row_count = statement.execute(params![
+                first_id + inserted.len() as i64,
                 hash.to_string(),
                 i64::try_from(*checkpoint_height)?,
                 index,

@@ -5,8 +5,9 @@ use pawl_client::{RecoveryHistory, StreamCursor};
 
 use crate::{
     RescanRequest, ServiceConfig,
+    automatic_rescan::{record_additions, take_unscanned_additions},
     database::CREDITS_TABLE,
-    recovery::{apply_recovery, credit_history, rescan_history},
+    recovery::{apply_recovery, check_backdated_senders, credit_history, rescan_history},
     repair::{recount_rows, require_no_missing_rows},
     state::{MissingRows, Rescan, State, StoredState},
     store::{RESTORE_ADVICE, Store},
@@ -106,10 +107,8 @@ impl Startup<'_> {
         let mut recovered_cursor = None;
         if stored == trusted {
             store.require_no_conflict()?;
-            let has_history =
-                state.history_start.is_some() || state.previous_chain_last_credit_id > 0;
             ensure!(
-                !(config.is_repair() && has_history && self.history.is_none()),
+                !(config.is_repair() && state.has_history() && self.history.is_none()),
                 "the database has deposits from before a recovery; add --recovery-history to rescan them too, \
                  or use --rescan-from 1 to skip them"
             );
@@ -136,6 +135,7 @@ impl Startup<'_> {
             }
             RescanRequest::FromHeight(height) => height.max(1),
         };
+        let unscanned_change_id = take_unscanned_additions(state);
         let cursor = match state.rescan {
             Some(pending) if pending.cursor.checkpoint_height < first_height => pending.cursor,
             _ => self.get_cursor_before(first_height)?,
@@ -143,7 +143,10 @@ impl Startup<'_> {
         state.rescan_request_count += 1;
         state.first_height = state.first_height.min(first_height);
         state.rescan = (cursor.checkpoint_height < state.cursor.checkpoint_height)
-            .then_some(Rescan { cursor, end: state.cursor });
+            .then_some(Rescan { cursor, end: state.cursor, first_change_id: None });
+        if let Some(first_change_id) = unscanned_change_id {
+            record_additions(state, first_change_id);
+        }
         Ok(())
     }
 
@@ -154,6 +157,10 @@ impl Startup<'_> {
         mut watch_list: Option<&mut WatchList>,
     ) -> Result<State> {
         let (config, Plan { mut state, is_version_1, recovered_cursor }) = (self.config, plan);
+        ensure!(
+            watch_list.is_some() || take_unscanned_additions(&mut state).is_none(),
+            "the rescan for added addresses is pending; complete it with --addresses before you change to --all-addresses"
+        );
         require_indexes_for_rescan(config, &state)?;
         ensure!(
             !config.should_defer_indexes || (config.recovery.is_none() && watch_list.is_none()),
@@ -182,14 +189,16 @@ impl Startup<'_> {
             store.disable_idle_timeout()?;
             let watch_list = watch_list.as_deref();
             if let Some(cursor) = recovered_cursor {
+                check_backdated_senders(config, history, watch_list, &mut state)?;
                 apply_recovery(recovery, history, cursor, store, watch_list, &mut state)?;
             } else if state.is_unused() {
+                state.is_history_start_known = true;
                 let first_chain_id = history.list_links()[0].point.chain_id;
                 state.history_start = Some((first_chain_id, 1));
                 credit_history(history, (first_chain_id, 1), store, watch_list, &mut state)?;
             }
-            if config.is_repair() {
-                rescan_history(history, store, watch_list, &mut state)?;
+            if config.is_repair() || state.has_unscanned_history {
+                rescan_history(recovery, history, store, watch_list, &mut state)?;
             }
         }
         if let Some(delay) = config.min_confirmation_delay {
@@ -226,6 +235,10 @@ fn update_watch_list(
         state.all_addresses_end_height = state.cursor.checkpoint_height + 1;
     }
     list.update_addresses(store, state)?;
+    if is_version_1 {
+        // Version 1 watched these addresses without a log.
+        (state.first_unscanned_change_id, state.backdated_additions) = (None, None);
+    }
     if config.should_prune_addresses {
         list.remove_unlisted_addresses(store, state)?;
     } else if is_version_1 {

@@ -4,10 +4,14 @@ use pawl_certificate::{Address, Hash, hash_value};
 use pawl_client::StreamCursor;
 use serde::{Deserialize, Serialize};
 
-use crate::database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE};
+use crate::{
+    backdated_senders::BackdatedAdditions,
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+};
 
 /// In version 1 the value is a [`StreamCursor`]. Before version 3 a transaction had at most one row.
-pub(crate) const SCHEMA_VERSION: u32 = 3;
+/// Before version 4 the database assigned the ids of transfers.
+pub(crate) const SCHEMA_VERSION: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -45,6 +49,17 @@ pub(crate) struct State {
     /// The greatest confirmation delay that a node reported in protocol version 1, whose records lack it.
     #[serde(default)]
     pub reported_confirmation_delay_ms: u64,
+    /// The addresses that were added from this row of the log on await an automatic rescan.
+    #[serde(default)]
+    pub first_unscanned_change_id: Option<i64>,
+    /// Whether an address was added since the halted chains were last scanned.
+    #[serde(default)]
+    pub has_unscanned_history: bool,
+    #[serde(default)]
+    pub backdated_additions: Option<BackdatedAdditions>,
+    /// False if release 0.2.0, which did not store `history_start`, may have applied a recovery.
+    #[serde(default)]
+    pub is_history_start_known: bool,
 }
 
 impl State {
@@ -66,7 +81,27 @@ impl State {
             all_addresses_end_height: 0,
             previous_chain_last_change_id: 0,
             reported_confirmation_delay_ms: 0,
+            first_unscanned_change_id: None,
+            has_unscanned_history: false,
+            backdated_additions: None,
+            is_history_start_known: true,
         }
+    }
+
+    /// Returns the stored least confirmation delay. The reported one applies until the cursor has its own.
+    pub fn get_min_confirmation_delay_ms(&self) -> Option<u64> {
+        let reported_ms = Some(self.reported_confirmation_delay_ms).filter(|it| *it > 0);
+        self.cursor.min_confirmation_delay_ms.or(reported_ms)
+    }
+
+    /// Returns whether a halted chain was scanned into the database.
+    pub fn has_history(&self) -> bool {
+        self.history_start.is_some() || self.previous_chain_last_credit_id > 0
+    }
+
+    /// Returns the pending rescan, unless it is automatic.
+    pub fn get_requested_rescan(&self) -> Option<Rescan> {
+        self.rescan.filter(|rescan| rescan.first_change_id.is_none())
     }
 
     pub fn count_rows(&self) -> u64 {
@@ -124,6 +159,9 @@ pub(crate) struct TableSummary {
     pub row_count: u64,
     pub last_id: i64,
     pub last_transaction_hash: Option<String>,
+    /// The greatest id that a missing row may have had. New rows get greater ones.
+    #[serde(default)]
+    pub max_missing_id: i64,
 }
 
 /// A row of `pawl_address_changes`, and the hash of all changes up to it.
@@ -154,4 +192,7 @@ pub(crate) struct AddressChange {
 pub(crate) struct Rescan {
     pub cursor: StreamCursor,
     pub end: StreamCursor,
+    /// An automatic rescan covers only the addresses that were added from this row of the log on.
+    #[serde(default)]
+    pub first_change_id: Option<i64>,
 }

@@ -4,7 +4,7 @@ use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
-use pawl_certificate::{Address, Certificate, Hash, Receipt};
+use pawl_certificate::{Address, Certificate, Hash};
 
 use crate::{
     ServiceConfig,
@@ -13,7 +13,7 @@ use crate::{
         open_database,
     },
     state::{AddressChange, SCHEMA_VERSION, State, StoredState, TableSummary},
-    watch_list::WatchList,
+    watch_list::{WatchList, has_sender},
     watchdog::{OPERATION_TIMEOUT, Watchdog},
 };
 
@@ -197,14 +197,13 @@ impl Store {
             )
         };
         let is_internal = |transfer: &Deposit| {
-            let (Receipt { sender, recipient, .. }, height) =
-                (&transfer.receipt, transfer.checkpoint_height);
+            let (recipient, height) = (&transfer.receipt.recipient, transfer.checkpoint_height);
             match watch_list.filter(|_| is_repair && height >= state.all_addresses_end_height) {
                 // A missing row returns to the table that it was in.
                 Some(list) if list.was_watched_at(recipient, height, state) => {
-                    list.was_watched_at(sender, height, state)
+                    has_sender(transfer, |sender| list.was_watched_at(sender, height, state))
                 }
-                _ => is_listed(sender, transfer) == Some(true),
+                _ => has_sender(transfer, |sender| is_listed(sender, transfer) == Some(true)),
             }
         };
         let tables = (transfers.into_iter())
@@ -312,8 +311,10 @@ impl Store {
             } else {
                 ""
             };
+            // The database's own counter returns to the ids of missing rows when its table is restored.
+            let first_id = self.find_max_id(table)?.max(summary.max_missing_id) + 1;
             new_keys.extend(self.call_database(|database| {
-                database.insert_transfers(table, &rows, conflict_clause)
+                database.insert_transfers(table, &rows, first_id, conflict_clause)
             })?);
         }
         *summary = self.call_database(|database| extend_summary(database, table, summary))?;
@@ -321,14 +322,19 @@ impl Store {
         Ok(transfers)
     }
 
-    /// Returns the lowest checkpoint height of the credits up to the row `last_id`.
-    pub fn find_first_credit_height(&mut self, last_id: i64) -> Result<Option<u64>> {
-        let query = format!(
-            "SELECT CAST(checkpoint_height AS text) AS height_text FROM pawl_credits
-             WHERE id <= {last_id} ORDER BY checkpoint_height LIMIT 1"
-        );
-        let rows = self.scan_database(|database| database.query_rows(&query, &[]))?;
-        Ok(rows.first().map(|row| row[0].parse()).transpose()?)
+    fn find_max_id(&mut self, table: &str) -> Result<i64> {
+        let query = format!("SELECT CAST(coalesce(max(id), 0) AS text) FROM {table}");
+        Ok(self.query_rows(&query, &[])?[0][0].parse()?)
+    }
+
+    /// Returns whether either table of transfers has a row for `transfer`.
+    pub fn has_transfer(&mut self, transfer: &Deposit) -> Result<bool> {
+        let mut keys = HashSet::new();
+        for table in TRANSFER_TABLES {
+            let transfers = std::slice::from_ref(transfer);
+            keys.extend(self.call_database(|database| database.find_transfers(table, transfers))?);
+        }
+        Ok(keys.contains(&get_transfer_key(transfer)))
     }
 
     pub fn load_credited_addresses(&mut self) -> Result<Vec<Address>> {
@@ -415,6 +421,7 @@ fn extend_summary(
         row_count: summary.row_count + row[2].parse::<u64>()?,
         last_id: row[0].parse()?,
         last_transaction_hash: Some(row[1].clone()),
+        max_missing_id: summary.max_missing_id,
     })
 }
 

@@ -1,15 +1,27 @@
 //! The watched addresses. The database holds them as a log of changes, which all instances share.
 
-use std::{collections::HashMap, mem};
+use std::{collections::HashMap, mem, time::UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
+use pawl_api::Deposit;
 use pawl_certificate::Address;
 
 use crate::{
     address_file::AddressFile,
+    automatic_rescan::record_additions,
+    backdated_senders::BackdatedAdditions,
     state::{AddressLogPosition, State},
     store::{RESTORE_ADVICE, Store},
 };
+
+/// Returns whether the sender of `transfer` satisfies `predicate`.
+pub(crate) fn has_sender(transfer: &Deposit, predicate: impl Fn(&Address) -> bool) -> bool {
+    predicate(&transfer.receipt.sender)
+}
+
+fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
 
 /// A row of the log, and the height from which it applies.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +47,8 @@ pub(crate) struct WatchList {
     position: AddressLogPosition,
     /// The number of watched addresses that the file lacked at the last report.
     unlisted_count: usize,
+    /// The latest Unix time at which the database can have been restored.
+    restore_time_ms: u64,
 }
 
 impl WatchList {
@@ -46,11 +60,17 @@ impl WatchList {
             removals: HashMap::new(),
             position,
             unlisted_count: 0,
+            restore_time_ms: get_unix_time_ms(),
         }
     }
 
     pub fn contains(&self, address: &Address) -> bool {
         self.addresses.contains_key(address)
+    }
+
+    /// Returns whether `address` is watched because of the row `change_id` of the log, or a later one.
+    pub fn is_added_since(&self, address: &Address, change_id: i64) -> bool {
+        self.addresses.get(address).is_some_and(|addition| addition.id >= change_id)
     }
 
     /// Returns whether `address` was removed only after the checkpoint at `height` of the chain of `state`.
@@ -127,12 +147,15 @@ impl WatchList {
             "the database credits all addresses, so an address file would skip deposits; pass --all-addresses, or --prune-addresses to credit only the file's"
         );
         let mut added = self.file.take_new_addresses();
+        let mut last_time_ms = self.file.get_change_time_ms().min(self.restore_time_ms);
         if self.position != state.address_log {
             added.extend(self.read_log(store)?);
         }
         if self.position != state.address_log {
             // A restore has shortened the log, so the addresses that it lost are added again.
             added.extend(mem::take(&mut self.addresses).into_keys());
+            self.restore_time_ms = get_unix_time_ms();
+            last_time_ms = self.restore_time_ms;
             self.position = AddressLogPosition::START;
             self.removals.clear();
             self.read_log(store)?;
@@ -142,6 +165,25 @@ impl WatchList {
             );
         }
         added.retain(|address| !self.contains(address));
+        // The first list of a new database applies to all that it scans.
+        let is_first_list = self.position.last_id == 0
+            && state.cursor.checkpoint_height < state.first_height
+            && !state.has_history();
+        if !added.is_empty() && !is_first_list {
+            let (first_change_id, earlier) = (self.position.last_id + 1, state.backdated_additions);
+            record_additions(state, first_change_id);
+            state.backdated_additions = Some(BackdatedAdditions {
+                first_change_id: earlier.map_or(first_change_id, |it| it.first_change_id),
+                last_time_ms: earlier.map_or(0, |it| it.last_time_ms).max(last_time_ms),
+                last_height: None,
+            });
+            if state.has_history() {
+                state.has_unscanned_history = true;
+                tracing::warn!(
+                    "deposits to the added addresses from before the recovery are credited at a start with --recovery-history"
+                );
+            }
+        }
         self.append_changes(store, state, added, true)
     }
 

@@ -8,17 +8,19 @@ use std::{cmp::max_by_key, future::pending, path::Path, sync::Arc, time::Duratio
 
 use anyhow::{Result, bail, ensure};
 use pawl_api::Deposit;
-use pawl_certificate::Certificate;
+use pawl_certificate::{Address, Certificate};
 use pawl_client::{DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint};
 use tokio::{
     runtime::Handle,
     sync::watch,
+    task::JoinSet,
     time::{Instant, sleep},
 };
 
 use crate::{
     Credit, ServiceConfig,
     address_file::AddressFile,
+    automatic_rescan::apply_rescan_start,
     metrics::Metrics,
     network_check::{NetworkCheck, UnconfirmedNetwork},
     nodes::{NoAnswer, Nodes},
@@ -27,7 +29,7 @@ use crate::{
     startup::{initialize_database, require_indexes_for_rescan},
     state::{State, StoredState},
     store::{RESTORE_ADVICE, Store, create_conflict_error},
-    watch_list::WatchList,
+    watch_list::{WatchList, has_sender},
     watchdog::Watchdog,
 };
 
@@ -40,6 +42,8 @@ const ADDRESS_FILE: &str = "the address file";
 struct Batch {
     checkpoints: Vec<VerifiedCheckpoint>,
     is_rescan: bool,
+    /// The result of `Worker::rescan_start_task`, in a batch without checkpoints.
+    rescan_start: Option<StreamCursor>,
 }
 
 pub(crate) struct Worker {
@@ -54,14 +58,25 @@ pub(crate) struct Worker {
     stream: DepositStream,
     /// Runs beside `stream`, so that a rescan does not delay new deposits.
     rescan_stream: Option<DepositStream>,
+    /// The stored cursor and first height, while an automatic rescan is due or pending.
+    automatic_rescan_bounds: Option<(StreamCursor, u64)>,
+    /// At most one task, which finds the position from which an automatic rescan can read.
+    rescan_start_task: JoinSet<StreamCursor>,
+    /// The greatest height that a node had reported when `stream` delivered its first checkpoint.
+    initial_node_height: Option<u64>,
     /// As of the last transaction.
     rescan_request_count: u64,
     /// The state at the start, until the first checkpoint shows that a node answers.
     initial_state: Option<State>,
 }
 
-/// Returns the stream after `cursor`. The history up to the stored cursor and up to the committee
-/// record is trusted, so the later of them is its anchor.
+/// The history up to the stored cursor and up to the committee record is trusted, so the later of
+/// them is the anchor.
+fn select_anchor(config: &ServiceConfig, state: &State) -> StreamCursor {
+    max_by_key(state.cursor, config.initial_cursor, |it| it.checkpoint_height)
+}
+
+/// Returns the stream after `cursor`.
 fn create_stream(
     config: &ServiceConfig,
     cursor: StreamCursor,
@@ -69,7 +84,7 @@ fn create_stream(
     min_confirmation_delay: Duration,
 ) -> Result<DepositStream> {
     let urls = Vec::from_iter(config.rpc_urls.iter().map(|url| url.expose_secret()));
-    let anchor = max_by_key(state.cursor, config.initial_cursor, |it| it.checkpoint_height);
+    let anchor = select_anchor(config, state);
     let policy =
         TrustPolicy { anchor: Some(anchor.apply_pin(config.pin_hash)), min_confirmation_delay };
     Ok(DepositStream::with_policy(&urls, cursor.apply_pin(config.pin_hash), policy)?)
@@ -150,6 +165,9 @@ impl Worker {
             watch_list,
             stream,
             rescan_stream: None,
+            automatic_rescan_bounds: None,
+            rescan_start_task: JoinSet::new(),
+            initial_node_height: None,
             rescan_request_count: 0,
             initial_state: Some(state.clone()),
         };
@@ -166,7 +184,7 @@ impl Worker {
         if let Err(error) = self.check_for_conflict() {
             return self.record_conflict(error);
         }
-        let mut report_time = Instant::now();
+        let (mut report_time, mut retention_check_time) = (Instant::now(), Instant::now());
         // Nothing is received while a batch waits for a valid address file, or for a node's answer.
         let (mut pending_batch, mut is_interrupted) = (None, false);
         while pending_batch.is_some() || !self.is_finished() {
@@ -196,7 +214,7 @@ impl Worker {
                     pending_batch = Some(batch);
                     continue;
                 }
-                Ok(false) if batch.checkpoints.is_empty() => {}
+                Ok(false) if batch.checkpoints.is_empty() && batch.rescan_start.is_none() => {}
                 Ok(_) => {
                     let reported_delay_ms = match self.inspect_chain(&batch) {
                         Err(error) if error.is::<NoAnswer>() => {
@@ -217,6 +235,13 @@ impl Worker {
                     )?;
                 }
             }
+            // The nodes may have pruned the rescan's next checkpoint.
+            if retention_check_time.elapsed() >= RELOAD_INTERVAL
+                && self.rescan_stream.as_ref().is_some_and(has_only_failed_nodes)
+            {
+                retention_check_time = Instant::now();
+                self.request_rescan_start();
+            }
             if report_time.elapsed() >= self.config.stall_timeout && self.report_stalls() {
                 report_time = Instant::now();
             }
@@ -224,6 +249,8 @@ impl Worker {
         if let Some(stream) = &self.rescan_stream {
             let height = stream.get_cursor().checkpoint_height;
             tracing::warn!(height, "the rescan is incomplete, and resumes at the next start");
+        } else if !self.rescan_start_task.is_empty() {
+            tracing::warn!("the rescan for added addresses is pending, and runs at the next start");
         }
         if is_interrupted {
             return Ok(());
@@ -246,7 +273,20 @@ impl Worker {
     }
 
     fn is_finished(&self) -> bool {
-        self.has_reached_end() && self.rescan_stream.is_none()
+        self.has_reached_end() && self.rescan_stream.is_none() && self.rescan_start_task.is_empty()
+    }
+
+    fn request_rescan_start(&mut self) {
+        if let Some((anchor, height)) = self.automatic_rescan_bounds
+            && self.rescan_start_task.is_empty()
+        {
+            let fetch = self.nodes.clone().fetch_retained_cursor(
+                anchor,
+                self.config.initial_cursor,
+                height,
+            );
+            self.rescan_start_task.spawn_on(fetch, &self.runtime);
+        }
     }
 
     /// Returns whether it logged a warning.
@@ -272,8 +312,12 @@ impl Worker {
         let (checkpoints, is_rescan) = tokio::select! {
             result = receive_checkpoints(live_stream, self.config.until_height) => (result?, false),
             result = receive_checkpoints(self.rescan_stream.as_mut(), None) => (result?, true),
+            Some(result) = self.rescan_start_task.join_next() => {
+                let rescan_start = Some(result.expect("the task does not panic"));
+                return Ok(Batch { rescan_start, ..Batch::default() });
+            }
         };
-        Ok(Batch { checkpoints, is_rescan })
+        Ok(Batch { checkpoints, is_rescan, rescan_start: None })
     }
 
     /// Returns whether the file has new addresses.
@@ -382,8 +426,23 @@ impl Worker {
         });
         let first_index =
             checkpoints.partition_point(|it| it.cursor.checkpoint_height < first_height);
+        let new_checkpoints = &checkpoints[first_index..];
+        if !batch.is_rescan {
+            if self.config.min_confirmation_delay.is_none() {
+                enforce_stored_min_delay(&stored, checkpoints, &mut state)?;
+            }
+            self.check_backdated_senders(new_checkpoints, &mut state)?;
+        }
+        let first_change_id =
+            stored.rescan.filter(|_| batch.is_rescan).and_then(|it| it.first_change_id);
+        let is_covered = |transfer: &Deposit| {
+            first_change_id.zip(self.watch_list.as_ref()).is_none_or(|(change_id, list)| {
+                let is_added = |address: &Address| list.is_added_since(address, change_id);
+                is_added(&transfer.receipt.recipient) || has_sender(transfer, is_added)
+            })
+        };
         let transfers =
-            checkpoints[first_index..].iter().flat_map(VerifiedCheckpoint::iter_deposits);
+            new_checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits).filter(is_covered);
         let credits =
             self.store.insert_watched_transfers(transfers, self.watch_list.as_ref(), &mut state)?;
         if batch.is_rescan {
@@ -391,7 +450,11 @@ impl Worker {
             state.missing_rows.add_rewritten_rows(new_count, state.rescan.is_none());
         }
         if let Some(delay_ms) = reported_delay_ms {
-            state.reported_confirmation_delay_ms = delay_ms;
+            state.reported_confirmation_delay_ms =
+                stored.reported_confirmation_delay_ms.max(delay_ms);
+        }
+        if let Some(start) = batch.rescan_start {
+            apply_rescan_start(&mut state, start);
         }
         if state != *stored {
             self.store.save_state(&state)?;
@@ -411,6 +474,37 @@ impl Worker {
         Ok(credits)
     }
 
+    /// Checks the new `checkpoints` of the live stream, and ends the checks once they are recent.
+    fn check_backdated_senders(
+        &mut self,
+        checkpoints: &[VerifiedCheckpoint],
+        state: &mut State,
+    ) -> Result<()> {
+        let Some(last) = checkpoints.last().map(|it| &it.certificate.checkpoint) else {
+            return Ok(());
+        };
+        let node_height = *self.initial_node_height.get_or_insert_with(|| {
+            let answers =
+                self.stream.get_health().nodes.into_iter().filter_map(|it| it.outcome?.ok());
+            answers.map(|(_, height)| height).fold(last.height, u64::max)
+        });
+        if let Some((additions, list)) =
+            state.backdated_additions.as_mut().zip(self.watch_list.as_ref())
+        {
+            additions.last_height.get_or_insert(node_height);
+            let transfers = checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits);
+            additions.check_transfers(
+                transfers,
+                list,
+                self.config.accepted_internal_transfer_height,
+            )?;
+            if !additions.covers_checkpoint(last.height + 1, last.time_ms) {
+                state.backdated_additions = None;
+            }
+        }
+        Ok(())
+    }
+
     /// Restarts a stream that is ahead of its stored cursor, as after a restore, and starts or ends
     /// the stream of the rescan.
     fn align_streams(&mut self, state: &State) -> Result<()> {
@@ -426,11 +520,26 @@ impl Worker {
             let height = state.cursor.checkpoint_height;
             tracing::warn!(height, "the database's cursor moved back; resuming from it");
             self.stream = create_live_stream(&self.config, state)?;
+            self.initial_node_height = None;
+        }
+        let first_change_id =
+            state.rescan.map_or(state.first_unscanned_change_id, |it| it.first_change_id);
+        let anchor = select_anchor(&self.config, state);
+        self.automatic_rescan_bounds = first_change_id.map(|_| (anchor, state.first_height));
+        if first_change_id.is_none() {
+            self.rescan_start_task = JoinSet::new();
+        } else if state.rescan.is_none() {
+            self.request_rescan_start();
         }
         match state.rescan {
             Some(rescan) => {
-                if self.rescan_stream.as_ref().is_none_or(|stream| is_ahead(stream, &rescan.cursor))
-                {
+                // A stream that is behind may wait for a pruned checkpoint.
+                let is_outdated = |stream: &DepositStream| {
+                    let is_behind =
+                        stream.get_cursor().checkpoint_height < rescan.cursor.checkpoint_height;
+                    is_ahead(stream, &rescan.cursor) || (is_behind && has_only_failed_nodes(stream))
+                };
+                if self.rescan_stream.as_ref().is_none_or(is_outdated) {
                     tracing::info!(
                         first_height = rescan.cursor.checkpoint_height + 1,
                         last_height = rescan.end.checkpoint_height,
@@ -466,6 +575,35 @@ async fn receive_checkpoints(
         checkpoints.push(checkpoint);
     }
     Ok(checkpoints)
+}
+
+fn has_only_failed_nodes(stream: &DepositStream) -> bool {
+    stream.get_health().nodes.iter().all(|node| matches!(node.outcome, Some(Err(_))))
+}
+
+/// Applies rule F22 with the minimum of `stored`, which another instance may have raised above that
+/// of the stream of `checkpoints`. Keeps the greater of both in `state`.
+fn enforce_stored_min_delay(
+    stored: &State,
+    checkpoints: &[VerifiedCheckpoint],
+    state: &mut State,
+) -> Result<(), StreamError> {
+    let minimum_ms = stored.get_min_confirmation_delay_ms().unwrap_or(0);
+    for VerifiedCheckpoint { committee, cursor, .. } in checkpoints {
+        let (record, minimum) = (committee.get_record(), Duration::from_millis(minimum_ms));
+        if let Some(actual) = record.parameters.map(|it| it.get_confirmation_delay())
+            && actual < minimum
+            && cursor.checkpoint_height > stored.cursor.checkpoint_height
+        {
+            return Err(StreamError::DelayTooShort { term: record.term, actual, minimum });
+        }
+        if let Some(own_ms) = cursor.min_confirmation_delay_ms {
+            state.cursor.min_confirmation_delay_ms = Some(own_ms.max(minimum_ms));
+        } else {
+            state.cursor.min_confirmation_delay_ms = stored.cursor.min_confirmation_delay_ms;
+        }
+    }
+    Ok(())
 }
 
 /// Fails if `batch` contradicts a checkpoint that any instance has stored in `state`.

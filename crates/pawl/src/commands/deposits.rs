@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
+use anyhow::Context;
 use pawl_certificate::Hash;
 use pawl_client::{SecretUrl, StreamCursor, StreamError};
 use pawl_deposits::{
@@ -51,7 +52,7 @@ pub struct Arguments {
     /// The PostgreSQL schema of the tables. By default search_path selects it
     #[arg(long, value_name = "NAME")]
     schema: Option<String>,
-    /// Read every checkpoint of the database again, for addresses that were added late
+    /// Read every checkpoint of the database again, and write the rows that it lacks
     #[arg(long)]
     rescan: bool,
     /// As --rescan, but from this checkpoint or an earlier one
@@ -60,6 +61,10 @@ pub struct Arguments {
     /// Continue although --rescan has not written exactly this many missing rows again
     #[arg(long, value_name = "COUNT")]
     accept_missing_rows: Option<u64>,
+    /// Up to this checkpoint, record a transfer as internal also if its sender was listed after it
+    /// became final
+    #[arg(long, value_name = "HEIGHT")]
+    accept_internal_transfers: Option<u64>,
     /// The history.jsonl of `pawl genesis recover`. It moves the database to the recovered chain of
     /// --committee, and a new database or a rescan reads it too
     #[arg(long, value_name = "FILE")]
@@ -67,6 +72,9 @@ pub struct Arguments {
     /// Move it although exactly this many of its credits and internal transfers are not on that history
     #[arg(long, value_name = "COUNT", requires = "recovery_history")]
     accept_lost_credits: Option<u64>,
+    /// The halted chain and the checkpoint at which the database started, if release 0.2.0 moved it
+    #[arg(long, value_name = "CHAIN_ID:HEIGHT", requires = "recovery_history", value_parser = parse_history_start)]
+    history_start: Option<(Hash, u64)>,
     /// Exit once this checkpoint is credited, and any rescan is complete
     #[arg(long, value_name = "HEIGHT")]
     until_height: Option<u64>,
@@ -84,6 +92,11 @@ fn parse_stall_timeout(text: &str) -> anyhow::Result<Duration> {
     Ok(duration)
 }
 
+fn parse_history_start(text: &str) -> anyhow::Result<(Hash, u64)> {
+    let (chain_id, height) = text.split_once(':').context("expected CHAIN_ID:HEIGHT")?;
+    Ok((chain_id.parse().map_err(anyhow::Error::msg)?, height.parse()?))
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     pawl_node::initialize_logging(&Default::default());
     let committee = pawl_audit::read_committee(&arguments.committee)?;
@@ -94,6 +107,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         min_confirmation_delay: arguments.min_confirmation_delay,
         start_height: arguments.start_height,
         accepted_missing_row_count: arguments.accept_missing_rows,
+        accepted_internal_transfer_height: arguments.accept_internal_transfers,
         metrics_address: arguments.metrics_address,
         database: arguments.database,
         schema: arguments.schema,
@@ -105,6 +119,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         recovery: arguments.recovery_history.map(|history_file| RecoveryConfig {
             history_file,
             accepted_lost_credit_count: arguments.accept_lost_credits,
+            history_start: arguments.history_start,
         }),
         until_height: arguments.until_height,
         stall_timeout: arguments.stall_timeout,

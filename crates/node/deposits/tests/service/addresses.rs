@@ -27,12 +27,15 @@ fn addresses_can_be_added_while_running_and_rescanned(database: TestDatabase) {
     setup.watch_recipients(&[2]);
     // The first commit covers term 0. Recipient 2 stays watched although the new file lacks it.
     run_with(setup.create_config(&database, 7), |_| setup.watch_recipients(&[0, 1, 3])).unwrap();
-    let (all, early) = (setup.list_receipts(7), setup.list_receipts(3));
-    let (missed, credited): (Vec<_>, Vec<_>) =
-        all.into_iter().partition(|receipt| early.contains(receipt) && receipt.recipient.0[0] != 2);
-    assert_eq!(database.read_credits(), credited);
-    assert_eq!(setup.run_rescan(&database, 7).unwrap(), missed);
-    assert_eq!(database.read_credits(), [credited, missed].concat());
+    let early = setup.list_receipts(3);
+    // The rescan runs beside the live stream, and each keeps the ledger's order.
+    let split_by_stream = |receipts: Vec<Receipt>| -> (Vec<_>, Vec<_>) {
+        receipts
+            .into_iter()
+            .partition(|receipt| early.contains(receipt) && receipt.recipient.0[0] != 2)
+    };
+    assert_eq!(split_by_stream(database.read_credits()), split_by_stream(setup.list_receipts(7)));
+    assert_eq!(setup.run_rescan(&database, 7).unwrap(), []);
 }
 
 fn run_pruning(setup: &Setup, database: &TestDatabase, until_height: u64) {
@@ -47,9 +50,11 @@ fn an_address_stays_watched_until_it_is_pruned(database: TestDatabase) {
     setup.run_until(&database, 3).unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(3));
     run_pruning(&setup, &database, 6);
+    let mut expected = setup.list_receipts(6);
+    expected.retain(|receipt| *receipt != create_receipt(50));
+    assert_eq!(database.read_credits(), expected);
     setup.watch_recipients(&[2]);
     setup.run_until(&database, 9).unwrap();
-    assert_eq!(setup.run_rescan(&database, 9).unwrap(), [create_receipt(50)]);
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(9)));
 }
 
@@ -59,8 +64,11 @@ fn instances_with_different_files_share_their_addresses(database: TestDatabase) 
     second.watch_recipients(&[0, 1, 3]);
     first.node.set_final_height(1);
     // The second instance also removes recipient 2, which the first one still lists.
-    let run_second = |_| {
-        run_pruning(&second, &database, 1);
+    // Each removal causes an addition and a rescan, so it stops after a commit for each page.
+    let run_second = |commit_count| {
+        if commit_count <= 4 {
+            run_pruning(&second, &database, 1);
+        }
         first.node.set_final_height(9);
     };
     assert_eq!(
@@ -134,14 +142,12 @@ fn a_later_record_skips_only_the_deposits_below_the_start_height(database: TestD
     setup.watch_recipients(&[9]);
     run_service(&database, Some(5), None);
     setup.watch_recipients(&[0, 1, 2, 3]);
+    // The requested rescan precedes the automatic one.
     assert_eq!(
         run_service(&database, None, Some(RescanRequest::FromHeight(7))),
-        create_receipts(70..73)
+        [70, 71, 72, 50, 60, 61].map(create_receipt)
     );
-    assert_eq!(
-        run_service(&database, None, Some(RescanRequest::Complete)),
-        [50, 60, 61].map(create_receipt)
-    );
+    assert_eq!(run_service(&database, None, Some(RescanRequest::Complete)), []);
     assert_eq!(
         run_service(&database, None, Some(RescanRequest::FromHeight(1))),
         setup.list_receipts(3)
@@ -173,7 +179,12 @@ fn a_transfer_between_watched_addresses_is_no_credit(database: TestDatabase) {
     assert_eq!(setup.run_until(&database, 1).unwrap(), receipts[..1]);
     // The credit from a sender that is added later keeps its one row.
     setup.watch_recipients(&[0, 1, 2, 9]);
-    assert_eq!(setup.run_rescan(&database, 2).unwrap(), []);
+    assert_error(setup.run_rescan(&database, 2), "--accept-internal-transfers 2");
+    let config = ServiceConfig {
+        accepted_internal_transfer_height: Some(2),
+        ..setup.create_config(&database, 2)
+    };
+    assert_eq!(run_with(config, |_| {}).unwrap(), []);
     assert_eq!(database.read_credits(), receipts[..1]);
     let expected = [1, 2, 4].map(|index| receipts[index].clone());
     assert_eq!(database.read_transfers("pawl_internal_transfers"), expected);

@@ -16,6 +16,7 @@ test_on_each_database!(
     another_chain_or_fork_is_refused,
     a_proven_conflict_stops_every_instance_until_its_row_is_deleted,
     a_missing_row_stops_the_service_until_a_rescan,
+    a_repair_gives_no_id_to_another_deposit,
     each_output_of_a_transaction_is_credited_once,
     a_credit_has_its_certified_time,
     instances_without_indexes_credit_once_and_a_later_start_builds_them,
@@ -210,6 +211,25 @@ fn a_missing_row_stops_the_service_until_a_rescan(database: TestDatabase) {
         setup.run_rescan(&database, 7).unwrap();
         assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(7)));
     }
+}
+
+fn a_repair_gives_no_id_to_another_deposit(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    setup.watch_recipients(&[0, 1, 3]);
+    setup.run_until(&database, 6).unwrap();
+    let query = "SELECT CAST(id AS text) AS id_text, transaction_hash FROM pawl_credits WHERE id <= 6 ORDER BY id";
+    let original_rows = database.query_rows(query);
+    assert_eq!(original_rows.len(), 6);
+    // A restore of the table alone also restores its sequence.
+    database.execute_sql("DELETE FROM pawl_credits WHERE id > 3");
+    if database.is_postgres() {
+        database.execute_sql("ALTER TABLE pawl_credits ALTER id RESTART WITH 4");
+    }
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    setup.run_rescan(&database, 9).unwrap();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(9)));
+    let rows = database.query_rows(query);
+    assert!(rows.iter().all(|row| original_rows.contains(row)), "{rows:?}");
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! The crediting service on each database, against a mock node.
 
+mod added_addresses;
 mod addresses;
 mod credits;
 mod migration;
+mod min_delay;
 mod postgres_sessions;
 mod recovery;
 
@@ -56,6 +58,7 @@ impl Setup {
             min_confirmation_delay: None,
             start_height: None,
             accepted_missing_row_count: None,
+            accepted_internal_transfer_height: None,
             metrics_address: None,
             rescan: None,
             recovery: None,

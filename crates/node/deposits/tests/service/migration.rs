@@ -1,17 +1,18 @@
 //! Databases that earlier releases wrote, from the first 5 checkpoints of the sample chain: version 1
-//! by release 0.1.0, and version 2 by release 0.2.0.
+//! by release 0.1.0, version 2 by release 0.2.0, and version 3, without recipient 2, by release 0.3.0.
 
 use std::fs;
 
 use pawl_certificate::Receipt;
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error};
+use crate::{Setup, assert_error, sort_receipts};
 
 test_on_each_database!(
     a_database_of_version_1_migrates,
     a_database_of_version_2_migrates_with_the_objects_of_its_operator,
     foreign_keys_survive_the_migration,
+    a_database_of_version_3_gets_the_deposits_of_a_skipped_address,
 );
 
 fn restore_fixture(database: &TestDatabase, version: u32) {
@@ -85,4 +86,14 @@ fn foreign_keys_survive_the_migration(database: TestDatabase) {
     assert_migration(&create_setup(), &database);
     database.execute_sql(insert_bookings);
     assert_eq!(database.query_rows("SELECT CAST(count(*) AS text) FROM bookings"), [["19"]]);
+}
+
+fn a_database_of_version_3_gets_the_deposits_of_a_skipped_address(database: TestDatabase) {
+    restore_fixture(&database, 3);
+    let (setup, original) = (create_setup(), database.read_credits());
+    let skipped = [10, 30, 50].map(create_receipt);
+    assert_eq!(setup.run_until(&database, 5).unwrap(), skipped);
+    let later = setup.run_until(&database, 7).unwrap();
+    assert_eq!(database.read_credits(), [original, skipped.into(), later].concat());
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(7)));
 }

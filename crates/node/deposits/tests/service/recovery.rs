@@ -1,6 +1,6 @@
 //! Rules V7 and V8.
 
-use std::fs;
+use std::{fs, time::UNIX_EPOCH};
 
 use pawl_api::{RecoveredEntry, RecoveryInfo, RecoveryLine};
 use pawl_certificate::{Address, Hash, Receipt, RecoveredTree, RecoveryLink, RecoveryPoint};
@@ -23,6 +23,10 @@ test_on_each_database!(
     a_database_moves_across_two_recoveries,
     a_late_deposit_of_the_history_does_not_offset_a_missing_row,
     a_rescan_omits_the_history_that_the_database_has_skipped,
+    a_recovery_keeps_the_delay_that_the_nodes_reported,
+    an_added_address_gets_its_deposits_of_the_halted_chain,
+    a_rescan_covers_the_history_before_the_first_credit,
+    a_rescan_asks_for_an_unknown_start_of_the_history,
 );
 
 struct RecoverySetup {
@@ -101,6 +105,7 @@ impl RecoverySetup {
         let recovery = Some(RecoveryConfig {
             history_file: self.file.path().into(),
             accepted_lost_credit_count,
+            history_start: None,
         });
         ServiceConfig { recovery, ..self.next.create_config(database, 1) }
     }
@@ -305,4 +310,86 @@ fn a_database_with_a_missing_row_does_not_move(database: TestDatabase) {
     );
     setup.previous.run_rescan(&database, 7).unwrap();
     assert_error(setup.run_recovery(&database, Some(2)), "--accept-lost-credits 3");
+}
+
+fn edit_state(
+    database: &TestDatabase,
+    edit: impl FnOnce(&mut serde_json::Map<String, serde_json::Value>),
+) {
+    let mut state =
+        serde_json::from_str(&database.query_rows("SELECT cursor FROM pawl_cursor")[0][0]).unwrap();
+    edit(&mut state);
+    database.execute_sql(&format!(
+        "UPDATE pawl_cursor SET cursor = '{}'",
+        serde_json::Value::from(state)
+    ));
+}
+
+fn a_recovery_keeps_the_delay_that_the_nodes_reported(database: TestDatabase) {
+    let setup = RecoverySetup::with_history(TestChain::create_sample(9), |previous, lines| {
+        let mut next = recover_chain(previous, RECOVERY_HEIGHT, true, lines);
+        next.enable_version_2(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+        next
+    });
+    setup.previous.run_until(&database, 2).unwrap();
+    let delay_ms = 2 * setup.next.chain.parameters.unwrap().confirmation_delay_ms;
+    edit_state(&database, |state| state["reported_confirmation_delay_ms"] = delay_ms.into());
+    assert_error(setup.run_recovery(&database, None), "the confirmation delay of term 0");
+    assert_eq!(database.read_credits(), setup.previous.list_receipts(RECOVERY_HEIGHT));
+}
+
+fn an_added_address_gets_its_deposits_of_the_halted_chain(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    setup.previous.watch_recipients(&[0]);
+    setup.previous.run_until(&database, 5).unwrap();
+    // The first addition accompanies the move, and the second follows it.
+    for recipients in [&[0, 1][..], &[0, 1, 2]] {
+        setup.next.watch_recipients(recipients);
+        setup.run_recovery(&database, None).unwrap();
+        let mut expected =
+            [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)].concat();
+        expected.retain(|receipt| recipients.contains(&receipt.recipient.0[0]));
+        assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+    }
+}
+
+/// Moves a database that started at `term` and watches only recipient 0, and removes
+/// what release 0.2.0 did not store. Returns the configuration of a rescan for all recipients.
+fn move_without_history_start(
+    setup: &RecoverySetup,
+    database: &TestDatabase,
+    term: usize,
+) -> ServiceConfig {
+    [&setup.previous, &setup.next].iter().for_each(|chain| chain.watch_recipients(&[0]));
+    let config = setup.previous.create_config(database, 5);
+    let initial_cursor = StreamCursor::from_committee(&setup.previous.chain.committees[term]);
+    let start_height = Some(initial_cursor.checkpoint_height + 1);
+    run_with(ServiceConfig { initial_cursor, start_height, ..config }, |_| {}).unwrap();
+    setup.run_recovery(database, None).unwrap();
+    edit_state(database, |state| {
+        state.retain(|name, _| !name.contains("history") && name != "previous_chain_last_change_id")
+    });
+    setup.next.watch_recipients(&[0, 1, 2, 3]);
+    ServiceConfig { rescan: Some(RescanRequest::Complete), ..setup.create_config(database, None) }
+}
+
+fn a_rescan_covers_the_history_before_the_first_credit(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    run_with(move_without_history_start(&setup, &database, 0), |_| {}).unwrap();
+    let expected =
+        [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)].concat();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
+
+fn a_rescan_asks_for_an_unknown_start_of_the_history(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    let mut config = move_without_history_start(&setup, &database, 1);
+    assert_error(run_with(config.clone(), |_| {}), "add --history-start");
+    let chain_id = setup.previous.chain.committees[0].get_record().chain_id;
+    config.recovery.as_mut().unwrap().history_start = Some((chain_id, 4));
+    run_with(config, |_| {}).unwrap();
+    let expected =
+        [&setup.previous.list_receipts(RECOVERY_HEIGHT)[6..], &setup.next.list_receipts(1)]
+            .concat();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
 }

@@ -1,0 +1,49 @@
+//! Schedules a rescan for added addresses.
+//!
+//! The database cannot tell a fresh address from one that has deposits below the cursor, such as one
+//! whose addition a failover has lost. One rescan covers all additions that precede its start.
+
+use pawl_client::StreamCursor;
+
+use crate::state::{Rescan, State};
+
+/// Records that addresses are added from the row `first_change_id` of the log on.
+pub(crate) fn record_additions(state: &mut State, first_change_id: i64) {
+    // The checkpoints after this cursor are still to be read for every address.
+    let cursor = state.get_requested_rescan().map_or(state.cursor, |rescan| rescan.cursor);
+    if cursor.checkpoint_height >= state.first_height {
+        state.first_unscanned_change_id.get_or_insert(first_change_id);
+    }
+}
+
+/// Cancels the automatic rescan, and returns the first row of the log that still needs one.
+pub(crate) fn take_unscanned_additions(state: &mut State) -> Option<i64> {
+    let rescan = state.rescan.take_if(|rescan| rescan.first_change_id.is_some());
+    rescan.and_then(|rescan| rescan.first_change_id).or(state.first_unscanned_change_id.take())
+}
+
+/// Starts the automatic rescan at `start`, the first position of the database's range that a node
+/// retains, or advances a pending one to it.
+pub(crate) fn apply_rescan_start(state: &mut State, start: StreamCursor) {
+    let (first_height, rescan) = match state.rescan {
+        None if state.first_unscanned_change_id.is_some() => {
+            let first_change_id = state.first_unscanned_change_id.take();
+            (state.first_height, Rescan { cursor: start, end: state.cursor, first_change_id })
+        }
+        Some(rescan @ Rescan { cursor, first_change_id: Some(_), .. })
+            if cursor.checkpoint_height < start.checkpoint_height =>
+        {
+            (cursor.checkpoint_height + 1, Rescan { cursor: start, ..rescan })
+        }
+        _ => return,
+    };
+    if first_height <= start.checkpoint_height {
+        tracing::warn!(
+            first_height,
+            last_height = start.checkpoint_height,
+            "every node has pruned these checkpoints; if an added address has deposits in them, \
+             run --rescan with a node that retains them"
+        );
+    }
+    state.rescan = (start.checkpoint_height < rescan.end.checkpoint_height).then_some(rescan);
+}

@@ -1,0 +1,105 @@
+//! An added address neither hides an earlier deposit nor turns a lost credit into an internal transfer.
+
+use std::time::UNIX_EPOCH;
+
+use pawl_certificate::{Address, Receipt};
+use pawl_deposits::{ServiceConfig, run_service};
+use pawl_fixtures::*;
+
+use crate::{Setup, assert_error, run_with, sort_receipts};
+
+test_on_each_database!(
+    an_instance_with_an_older_file_hides_no_deposit,
+    an_automatic_rescan_survives_restarts_and_further_additions,
+    an_automatic_rescan_omits_only_what_every_node_has_pruned,
+    a_transfer_that_precedes_the_listing_of_its_sender_needs_a_decision,
+    a_transfer_that_follows_the_listing_of_its_sender_is_internal,
+);
+
+fn an_instance_with_an_older_file_hides_no_deposit(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    for (recipients, height) in [(&[0][..], 2), (&[1, 2], 2), (&[0], 9), (&[3], 9)] {
+        setup.watch_recipients(recipients);
+        setup.run_until(&database, height).unwrap();
+    }
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(9)));
+}
+
+fn an_automatic_rescan_survives_restarts_and_further_additions(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(12));
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 12).unwrap();
+    for recipient in 0..4 {
+        setup.watch_recipients(&[recipient]);
+        let config = setup.create_config(&database, 12);
+        assert_error(run_service(config, |_| anyhow::bail!("interrupted")), "interrupted");
+    }
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 12).unwrap();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(12)));
+}
+
+fn an_automatic_rescan_omits_only_what_every_node_has_pruned(database: TestDatabase) {
+    let [setup, archive] = [(); 2].map(|()| Setup::new(TestChain::create_sample(12)));
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 11).unwrap();
+    setup.node.set_first_retained_height(4);
+    setup.watch_recipients(&[0]);
+    let mut config = setup.create_config(&database, 11);
+    config.rpc_urls.push(archive.node.url.parse().unwrap());
+    assert_eq!(run_with(config, |_| {}).unwrap(), [20, 32, 60, 72, 100, 112].map(create_receipt));
+    // The node prunes again after the rescan has stored its start.
+    setup.watch_recipients(&[2]);
+    let prune = |_| setup.node.set_first_retained_height(7);
+    assert_eq!(
+        run_with(setup.create_config(&database, 11), prune).unwrap(),
+        [70, 90, 110].map(create_receipt)
+    );
+    // No history proof covers a checkpoint of the cursor's own term.
+    setup.node.set_first_retained_height(11);
+    setup.watch_recipients(&[3]);
+    assert_eq!(setup.run_until(&database, 11).unwrap(), [create_receipt(111)]);
+}
+
+/// Returns a database at checkpoint 1, as after a restore, and a file that newly lists the sender of
+/// the transfers in checkpoints 2 and 3. Their certified time is `offset_ms` from now.
+fn create_backdated_setup(database: &TestDatabase, offset_ms: i64) -> (Setup, [Receipt; 2]) {
+    let mut chain = TestChain::create_sample(0);
+    chain.enable_version_2((UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 + offset_ms) as u64);
+    chain.append_checkpoint(Vec::new());
+    let receipts = [1, 2].map(|id| Receipt { sender: Address([9; 32]), ..create_receipt(id) });
+    receipts.iter().for_each(|receipt| chain.append_checkpoint(vec![receipt.clone()]));
+    let setup = Setup::new(chain);
+    setup.run_until(database, 1).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3, 9]);
+    (setup, receipts)
+}
+
+fn a_transfer_that_precedes_the_listing_of_its_sender_needs_a_decision(database: TestDatabase) {
+    let (setup, [credit, internal]) = create_backdated_setup(&database, -3_600_000);
+    for _ in 0..2 {
+        assert_error(setup.run_until(&database, 3), &credit.transaction_hash.to_string());
+    }
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    let config =
+        ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 2) };
+    run_with(config, |_| {}).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3, 9]);
+    let accept_transfers = |height| {
+        let config = setup.create_config(&database, 3);
+        run_with(
+            ServiceConfig { accepted_internal_transfer_height: Some(height), ..config },
+            |_| {},
+        )
+    };
+    assert_error(accept_transfers(2), "--accept-internal-transfers 3");
+    accept_transfers(3).unwrap();
+    assert_eq!(database.read_credits(), [credit]);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), [internal]);
+}
+
+fn a_transfer_that_follows_the_listing_of_its_sender_is_internal(database: TestDatabase) {
+    let (setup, receipts) = create_backdated_setup(&database, 3_600_000);
+    assert_eq!(setup.run_until(&database, 3).unwrap(), []);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), receipts);
+}
