@@ -14,9 +14,9 @@ use crate::{
     store::{RESTORE_ADVICE, Store},
 };
 
-/// Returns whether the sender of `transfer` satisfies `predicate`.
+/// Returns whether any entry that stands for the sender of `transfer` satisfies `predicate`.
 pub(crate) fn has_sender(transfer: &Deposit, predicate: impl Fn(&Address) -> bool) -> bool {
-    predicate(&transfer.receipt.sender)
+    pawl_bitcoin::list_senders(&transfer.receipt).iter().any(predicate)
 }
 
 fn get_unix_time_ms() -> u64 {

@@ -175,7 +175,7 @@ impl BitcoinBackend {
     pub(crate) fn take_execution(&mut self, pivot_hash: &Hash) -> StoreResult<Execution> {
         match self.execution.take().filter(|execution| execution.pivot_hash == *pivot_hash) {
             Some(execution) => Ok(execution),
-            None => Execution::execute_blocks(&self.mirror, *pivot_hash),
+            None => Execution::execute_blocks(&self.mirror, *pivot_hash, self.stakes.version),
         }
     }
 
@@ -229,7 +229,8 @@ impl ChainBackend for BitcoinBackend {
         Ok(())
     }
 
-    fn set_parameters(&mut self, _: u16, parameters: &Parameters) -> StoreResult<()> {
+    fn set_parameters(&mut self, version: u16, parameters: &Parameters) -> StoreResult<()> {
+        self.stakes.version = version;
         self.parameters = *parameters;
         self.mirror.tree.confirmation_delay = parameters.get_confirmation_delay();
         Ok(())
@@ -270,6 +271,11 @@ impl ChainBackend for BitcoinBackend {
 
     fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus> {
         Ok(self.stakes.get_stake(key).map_or(StakeStatus::Unstaked, Stake::get_status))
+    }
+
+    fn find_stake_end_time_ms(&self, key: &PublicKey) -> Option<u64> {
+        let lock_end_ms = u64::from(self.stakes.find_lock_end(key)?) * 1000;
+        Some(lock_end_ms.saturating_sub(self.parameters.stake.lock_time_ms))
     }
 
     fn create_summary(&self) -> StoreResult<ChainSummary> {

@@ -131,12 +131,12 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
-    /// `pivot_hash` is the checkpoint's pivot block or a block of the tree.
-    pub fn execute_blocks(mirror: &Mirror, pivot_hash: Hash) -> StoreResult<Self> {
+    /// `pivot_hash` is the checkpoint's pivot block or a block of the tree. `version` is that of the checkpoint.
+    pub fn execute_blocks(mirror: &Mirror, pivot_hash: Hash, version: u16) -> StoreResult<Self> {
         let (mut receipts, mut immature_receipts) = (Vec::new(), BTreeMap::new());
         let (mut transaction_hashes, mut hashes_without_receipts) = (Vec::new(), Vec::new());
         let (mut stake_events, mut block_count, mut byte_count) = (Vec::new(), 0, 0);
-        let mut outputs = OutputRecipients::new(3);
+        let mut outputs = OutputRecipients::new(version);
         for block in mirror.tree.iter_path(pivot_hash) {
             block_count += 1;
             if let Some(height) = block.height.checked_sub(COINBASE_MATURITY) {

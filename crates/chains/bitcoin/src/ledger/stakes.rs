@@ -137,6 +137,20 @@ impl Stakes {
         self.outputs.values()
     }
 
+    /// Returns the Unix time, in seconds, after which less than half of the stake of `key` is locked.
+    /// If no output counts, that is the end of its last lock.
+    pub fn find_lock_end(&self, key: &PublicKey) -> Option<u32> {
+        let outputs = self.outputs.values().filter(|output| output.public_key == *key);
+        let mut locks = Vec::from_iter(outputs.map(|it| (it.lock.lock_time, it.staked_amount.0)));
+        locks.sort_unstable();
+        let (total, mut ended_amount) = (locks.iter().map(|lock| lock.1).sum::<u64>(), 0);
+        let lock = locks.iter().find(|(_, amount)| {
+            ended_amount += amount;
+            ended_amount > total / 2
+        });
+        lock.or(locks.last()).map(|(lock_time, _)| *lock_time)
+    }
+
     fn edit_stake(&mut self, key: &PublicKey, batch: &mut Batch, edit: impl FnOnce(&mut Stake)) {
         if let Some(stake) = self.stakes.get_mut(key) {
             edit(stake);

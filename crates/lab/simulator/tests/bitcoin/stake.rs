@@ -96,3 +96,68 @@ fn suspended_key_resumes_through_a_checkpoint() {
     assert!(!is_suspended(&simulation));
     assert!(finish_run(simulation).coverage.get_count("stake_updates") > 0);
 }
+
+/// Returns a network whose locks all stop counting after 40 s.
+fn create_expiring_network() -> BitcoinSimulation {
+    let mut config = create_stake_config();
+    config.base.genesis_version = 4;
+    config.machines.iter_mut().for_each(|machine| machine.lock_end = Some(seconds(140)));
+    BitcoinSimulation::new(config)
+}
+
+#[test]
+fn locks_that_end_together_leave_no_seat_to_a_trivial_stake() {
+    let (mut simulation, end) = (create_expiring_network(), seconds(10_000));
+    simulation.run_for(seconds(80));
+    simulation.apply_action(BitcoinAction::LockStake { machine: 5, amount: STAKE / 100, end });
+    simulation.apply_action(BitcoinAction::Kill { machine: 0, is_power_loss: true });
+    simulation.apply_action(BitcoinAction::Start { machine: 0, disk: Medium::Intact });
+    simulation.run_for(seconds(200));
+    assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3, 4]);
+    simulation.apply_action(BitcoinAction::LockStake { machine: 1, amount: STAKE, end });
+    simulation.run_for(seconds(60));
+    assert_eq!(list_seated_machines(&simulation), [1, 5]);
+    finish_run(simulation);
+}
+
+#[test]
+fn status_gives_the_time_at_which_most_of_the_stake_ends() {
+    let (mut simulation, end) = (create_expiring_network(), seconds(1000));
+    let get_end_time_ms = |simulation: &BitcoinSimulation| {
+        get_status(simulation, 0).signer.unwrap().stake_end_time_ms.unwrap()
+    };
+    let (backend, key) =
+        (simulation.get_gadget(0).unwrap().get_backend(), simulation.get_public_key(0));
+    let lock_time = backend.list_stake_outputs(&key.unwrap())[0].lock.lock_time;
+    let first_end_ms = u64::from(lock_time - 100) * 1000;
+    for expected_ms in [first_end_ms, first_end_ms + 860_000] {
+        simulation.apply_action(BitcoinAction::LockStake { machine: 0, amount: STAKE / 2, end });
+        simulation.run_for(seconds(15));
+        assert_eq!(get_end_time_ms(&simulation), expected_ms);
+    }
+}
+
+#[test]
+fn end_of_a_suspension_leaves_later_locks_whole() {
+    // The second lock stops counting before its suspension ends.
+    for lock_end in [1000, 200] {
+        let mut config = create_stake_config();
+        (config.base.genesis_version, config.base.parameters.evidence_terms) = (4, 1);
+        (config.base.nodes[4].stake, config.machines[4].lock_end) = (40, Some(seconds(lock_end)));
+        let mut simulation = BitcoinSimulation::new(config);
+        simulation.apply_action(BitcoinAction::Kill { machine: 4, is_power_loss: false });
+        simulation.run_for(seconds(80));
+        for index in 0..8 {
+            let (amount, end) = (STAKE / 100, seconds(2000 + index));
+            simulation.apply_action(BitcoinAction::LockStake { machine: 4, amount, end });
+        }
+        simulation.run_for(seconds(90));
+        let backend = simulation.get_gadget(0).unwrap().get_backend();
+        let mut outputs = backend.list_stake_outputs(&simulation.get_public_key(4).unwrap());
+        outputs.sort_by_key(|output| output.lock.lock_time);
+        let amounts = Vec::from_iter(outputs.iter().map(|output| output.staked_amount.0));
+        // A lock that a wallet has sent to the stopped machine stays in that node's mempool.
+        assert!(amounts.len() > 4 && amounts[0] == 0, "lock_end {lock_end}: {amounts:?}");
+        assert_eq!(amounts[1..], vec![STAKE / 100; amounts.len() - 1], "lock_end {lock_end}");
+    }
+}
