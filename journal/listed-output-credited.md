@@ -18,5 +18,5 @@ No rule over the chain's data can recognize these two.
 - A withdrawal has two outputs to unlisted addresses: the customer's, and the wallet's change. Either may later pay a watched address. The two cases have the same blocks, and one is a deposit. Treating both as internal would lose that deposit.
 - A payment out of MWEB names no input, by that extension's design. The exchange's own and a customer's look alike.
 
-Only the exchange's wallet knows. The guide shows how to list the wallet's future change addresses. The service could instead ask the wallet about each transaction, which would make crediting depend on a connection that it does not have.
-`open_defect_sweep_of_unlisted_change_or_mweb_coins_is_no_credit` shows both.
+Only the exchange's wallet knows. The guide shows how to keep change listed. The service could instead ask the wallet about each transaction, which would make crediting depend on a connection that it does not have.
+`open_defect_sweep_of_unlisted_change_is_no_credit` shows the first.
