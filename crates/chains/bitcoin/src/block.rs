@@ -10,6 +10,8 @@ use bitcoin::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Hash};
 
+use crate::mweb::list_kernel_hashes;
+
 const HEADER_BYTES: usize = 80;
 /// Bits of the flag byte that follows an empty list of inputs.
 const WITNESS_FLAG: u8 = 1;
@@ -102,6 +104,18 @@ impl RawBlock {
                 marker != Marker::Integration && has_output(EXTENSION_COMMITMENT_PREFIX);
         });
         result.is_err() || lacks_witnesses == Some(true) || lacks_extension
+    }
+
+    /// Returns the hashes by which a node knows the transactions that exist only in the extension block.
+    /// They are in no receipt, so an extension block that cannot be decoded only lacks them.
+    pub(crate) fn list_kernel_hashes(&self) -> Vec<Hash> {
+        let mut hashes = None;
+        let result = self.visit_transactions(|_, marker, range| {
+            if marker == Marker::Integration {
+                hashes = list_kernel_hashes(&self.0[range.end + EXTENSION_PREFIX.len()..]);
+            }
+        });
+        result.ok().and(hashes).unwrap_or_default()
     }
 
     /// Rule B1. The block hash does not cover the marker of the integrating transaction. Before MWEB is active,

@@ -14,6 +14,7 @@ mod inclusion;
 mod ledger;
 mod links;
 mod mirror;
+mod mweb;
 mod network;
 mod nodes;
 mod stake_proofs;

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 use final_chain::FinalChain;
 pub use final_chain::{BlockInfo, FinalBlockReader};
 use pawl_certificate::{BlockId, Hash, Receipt};
+use pawl_finality::receipt_tables::index_transaction;
 use pawl_gadget::RESPONSE_TARGET_BYTES;
 use pawl_store::{Batch, Store, StoreError, StoreReader, StoreResult, Table};
 pub(crate) use tree::{BlockRecord, BlockSummary, BlockTree, Validity};
@@ -122,10 +123,10 @@ impl Mirror {
         self.tree.insert_block(id, header, summarize_block(self, parent, &transactions)?);
         let mut batch = Batch::default();
         batch.put(Table::MirrorBodies, &hash.0, block);
-        for transaction in &transactions {
-            let mut hashes = self.load_containing_hashes(&transaction.hash)?;
-            hashes.push(hash);
-            batch.put(Table::MirrorTransactions, &transaction.hash.0, &hashes);
+        for transaction_hash in
+            transactions.iter().map(|it| it.hash).chain(block.list_kernel_hashes())
+        {
+            self.add_containing_hash(&transaction_hash, hash, &mut batch)?;
         }
         self.tree.write_changes(&mut batch);
         self.store.write(batch)?;
@@ -135,6 +136,34 @@ impl Mirror {
     /// Returns the hashes of the blocks that contain a transaction which has yet to take effect.
     pub fn load_containing_hashes(&self, transaction_hash: &Hash) -> StoreResult<Vec<Hash>> {
         Ok(self.store.load(Table::MirrorTransactions, &transaction_hash.0)?.unwrap_or_default())
+    }
+
+    fn add_containing_hash(
+        &self,
+        transaction_hash: &Hash,
+        hash: Hash,
+        batch: &mut Batch,
+    ) -> StoreResult<()> {
+        let mut hashes = self.load_containing_hashes(transaction_hash)?;
+        hashes.retain(|other| *other != hash);
+        hashes.push(hash);
+        batch.put(Table::MirrorTransactions, &transaction_hash.0, &hashes);
+        Ok(())
+    }
+
+    fn remove_containing_hash(
+        &self,
+        transaction_hash: &Hash,
+        hash: Hash,
+        batch: &mut Batch,
+    ) -> StoreResult<()> {
+        let mut hashes = self.load_containing_hashes(transaction_hash)?;
+        hashes.retain(|other| *other != hash);
+        match hashes.is_empty() {
+            true => batch.delete(Table::MirrorTransactions, &transaction_hash.0),
+            false => batch.put(Table::MirrorTransactions, &transaction_hash.0, &hashes),
+        }
+        Ok(())
     }
 
     /// Returns the blocks of the tree that contain a transaction.
@@ -159,6 +188,11 @@ impl Mirror {
     ) -> StoreResult<()> {
         for (height, header) in self.tree.set_checkpoint(pivot, batch) {
             self.final_chain.add_header(height, &header, checkpoint_height, batch);
+            for hash in self.load_body(&header.compute_hash())?.list_kernel_hashes() {
+                // A kernel's hash never equals a transaction's, so no receipt loses its row.
+                index_transaction(checkpoint_height, &hash, batch);
+                batch.delete(Table::MirrorTransactions, &hash.0);
+            }
         }
         for hash in transaction_hashes {
             batch.delete(Table::MirrorTransactions, &hash.0);
@@ -186,9 +220,16 @@ impl Mirror {
         Ok(())
     }
 
-    /// Stores another copy of an unfinalized block. Its transactions are the same.
+    /// Stores another copy of an unfinalized block. Only its extension block may differ.
     pub fn replace_body(&mut self, hash: &Hash, block: &RawBlock) -> StoreResult<()> {
         let mut batch = Batch::default();
+        for kernel_hash in self.get_body(hash)?.iter().flat_map(RawBlock::list_kernel_hashes) {
+            self.remove_containing_hash(&kernel_hash, *hash, &mut batch)?;
+        }
+        // The last write of a row wins.
+        for kernel_hash in block.list_kernel_hashes() {
+            self.add_containing_hash(&kernel_hash, *hash, &mut batch)?;
+        }
         batch.put(Table::MirrorBodies, &hash.0, block);
         self.store.write(batch)
     }
@@ -196,13 +237,9 @@ impl Mirror {
     /// Writes `batch` with the deletion of the body of `hash`, and returns its transactions.
     fn delete_body(&mut self, hash: Hash, mut batch: Batch) -> StoreResult<Vec<BlockTransaction>> {
         let transactions = self.load_transactions(&hash)?;
-        for transaction in &transactions {
-            let mut hashes = self.load_containing_hashes(&transaction.hash)?;
-            hashes.retain(|other| *other != hash);
-            match hashes.is_empty() {
-                true => batch.delete(Table::MirrorTransactions, &transaction.hash.0),
-                false => batch.put(Table::MirrorTransactions, &transaction.hash.0, &hashes),
-            }
+        let kernel_hashes = self.load_body(&hash)?.list_kernel_hashes();
+        for transaction_hash in transactions.iter().map(|it| it.hash).chain(kernel_hashes) {
+            self.remove_containing_hash(&transaction_hash, hash, &mut batch)?;
         }
         batch.delete(Table::MirrorBodies, &hash.0);
         self.store.write(batch).map(|()| transactions)

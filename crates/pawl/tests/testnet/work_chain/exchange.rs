@@ -101,6 +101,44 @@ fn mweb_transactions_are_relayed_and_only_a_peg_out_is_a_deposit() {
 }
 
 #[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_from_mweb_coins_becomes_final_and_is_never_unknown() {
+    if !is_litecoin() {
+        return;
+    }
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, _launcher, manifest) = start_network(directory.path(), 0);
+    let work_chain = manifest.work_chain.as_ref().unwrap();
+    let [first, second] = [0, 1].map(|index| &work_chain.enforcing_nodes[index].0);
+    call_node(second, "createwallet", json!(["second"]));
+    let create_address = |node, kind| call_node(node, "getnewaddress", json!(["", kind]));
+    // A peg-in, a payment inside MWEB, and a peg-out.
+    for (node_index, address, amount) in [
+        (0, create_address(second, "mweb"), 5),
+        (1, create_address(first, "mweb"), 1),
+        (1, create_address(first, "bech32"), 2),
+    ] {
+        let (sender, url) = ([first, second][node_index], &manifest.nodes[node_index].rpc_url);
+        wait_until("the sender has coins", || {
+            call_node(sender, "getbalance", json!([])).as_f64() > Some(3.0)
+        });
+        let transaction_hash =
+            parse_hash(&call_node(sender, "sendtoaddress", json!([address, amount])));
+        let has_status = |expected| {
+            let result = call_pawl(url, GetTransaction { transaction_hash });
+            assert!(
+                !result.as_ref().is_err_and(|it| it.has_code(ErrorCode::NotFound)),
+                "{result:?}"
+            );
+            result.is_ok_and(|info| info.status == expected)
+        };
+        wait_until("the payment is pending", || has_status(TransactionStatus::Pending));
+        call_node(sender, "generatetoaddress", json!([1, create_address(first, "bech32")]));
+        wait_until("the payment is final", || has_status(TransactionStatus::Final));
+    }
+}
+
+#[test]
 #[ignore = "needs the Debian packages litecoind and python3-bitcoinlib"]
 fn public_client_lists_a_deposit_only_once_it_is_final() {
     let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
