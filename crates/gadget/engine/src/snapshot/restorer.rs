@@ -10,11 +10,13 @@ use tracing::warn;
 use super::{SnapshotSync, install::install_snapshot};
 use crate::{
     ChainBackend, CheckpointChain, Context, EngineError, Event, GadgetConfig, GadgetGenesis,
-    RequestId, pruner::MIN_RETAINED_TERMS,
+    RequestId, lag::TOLERATED_LAG_HEIGHTS, pruner::MIN_RETAINED_TERMS,
 };
 
 /// The row `v1` is ignored, because release 0.3.0 left it set on nodes that had caught up.
 const INITIAL_SYNC_KEY: &[u8] = b"snapshot/v2/is_initial_sync";
+/// Ends the initial sync if the wall clock is ahead, or finality has paused.
+const MIN_CURRENT_DURATION: Duration = Duration::from_secs(5);
 
 /// For a node without a [`Restorer`], which does not record when it has caught up.
 pub(crate) fn end_initial_sync(store: &dyn Store) -> StoreResult<()> {
@@ -37,25 +39,11 @@ pub(crate) struct Restorer<M> {
     /// Whether the node started empty and has never caught up. Any peer can make such a node execute
     /// a genuine prefix of the history, whose continuation the other peers have pruned.
     is_initial_sync: bool,
+    /// During the initial sync, since when the node has had a lease and no proven lag.
+    current_since: Option<Duration>,
     pub sync: Option<SnapshotSync<M>>,
     /// Follows the ids of earlier syncs, whose responses may still arrive.
     next_request_id: RequestId,
-}
-
-/// One member can give a false lease, so the certified time must also be as recent as the history
-/// that every peer retains.
-fn has_caught_up<M: BorshSerialize + Clone>(context: &Context<M>) -> bool {
-    let Context { checkpoints, peers, lease_time, .. } = context;
-    let (executed, parameters) =
-        (checkpoints.get_executed(), &checkpoints.election.get_context().parameters);
-    let height_count = parameters.term_length.saturating_mul(MIN_RETAINED_TERMS);
-    let max_age =
-        parameters.get_block_interval().saturating_mul(height_count.try_into().unwrap_or(u32::MAX));
-    executed.height >= checkpoints.certificates.get_proven_height().max(1)
-        && !checkpoints.is_at_snapshot()
-        && peers.get_leases().is_valid(*lease_time)
-        && context.get_unix_time().saturating_sub(Duration::from_millis(executed.time_ms))
-            <= max_age
 }
 
 impl<M: BorshSerialize + Clone> Restorer<M> {
@@ -68,8 +56,15 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         let is_initial_sync =
             config.store.load(Table::Metadata, INITIAL_SYNC_KEY)?.unwrap_or(false);
         let (config, genesis) = (config.clone(), genesis.clone());
-        let mut restorer =
-            Self { config, genesis, retention, is_initial_sync, sync: None, next_request_id: 0 };
+        let mut restorer = Self {
+            config,
+            genesis,
+            retention,
+            is_initial_sync,
+            current_since: None,
+            sync: None,
+            next_request_id: 0,
+        };
         if checkpoints.get_executed().height == 0 {
             restorer.set_initial_sync(true)?;
         }
@@ -79,6 +74,30 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
     fn set_initial_sync(&mut self, is_initial_sync: bool) -> StoreResult<()> {
         self.is_initial_sync = is_initial_sync;
         save_initial_sync(&*self.config.store, is_initial_sync)
+    }
+
+    /// One member can give a false lease. So the certified time must also be as recent as the history
+    /// that every peer retains, or no peer may have proven a lag for [`MIN_CURRENT_DURATION`].
+    fn has_caught_up(&mut self, context: &Context<M>) -> bool {
+        let Context { now, checkpoints, peers, lease_time, .. } = context;
+        let (executed, parameters) =
+            (checkpoints.get_executed(), &checkpoints.election.get_context().parameters);
+        let lag_heights = checkpoints.certificates.get_proven_height() - executed.height;
+        if executed.height == 0
+            || lag_heights > TOLERATED_LAG_HEIGHTS
+            || checkpoints.is_at_snapshot()
+            || !peers.get_leases().is_valid(*lease_time)
+        {
+            self.current_since = None;
+            return false;
+        }
+        let current_duration = *now - *self.current_since.get_or_insert(*now);
+        let height_count = parameters.term_length.saturating_mul(MIN_RETAINED_TERMS);
+        let max_age = parameters
+            .get_block_interval()
+            .saturating_mul(height_count.try_into().unwrap_or(u32::MAX));
+        let age = context.get_unix_time().saturating_sub(Duration::from_millis(executed.time_ms));
+        lag_heights == 0 && (age <= max_age || current_duration >= MIN_CURRENT_DURATION)
     }
 
     /// Returns whether the history may be deleted at the Unix time `time`.
@@ -97,7 +116,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
     /// Starts or ends the search for a snapshot.
     pub fn update_sync(&mut self, context: &Context<M>) -> StoreResult<()> {
         let checkpoints = &context.checkpoints;
-        if self.is_initial_sync && has_caught_up(context) {
+        if self.is_initial_sync && self.has_caught_up(context) {
             self.set_initial_sync(false)?;
         }
         if self.is_replaceable(checkpoints, context.get_unix_time()) {

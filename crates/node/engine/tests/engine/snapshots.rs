@@ -338,22 +338,39 @@ fn altered_chunk_costs_the_link_and_a_restart_keeps_the_others() {
     assert_eq!(root.ok(), certificate.checkpoint.state_root);
 }
 
+fn set_long_retention(config: &mut EngineConfig) {
+    config.retention = Some(Duration::from_secs(86_400));
+}
+
+/// Lets node `index` catch up, and starts a copy of it six terms later with a long retention.
+fn expect_no_snapshot_after_restart(network: &mut Network, index: usize) {
+    expect_node_to_follow(network, index);
+    let (store, height) =
+        (MemoryStore::clone(&network.stores[index]), network.get_status(index).checkpoint_height);
+    run_to_height(network, height + 6 * TERM_LENGTH);
+    let index = open_isolated_node(network, store, set_long_retention);
+    serve_snapshot_requests(network, index).unwrap();
+    assert_eq!(network.get_status(index).checkpoint_height, height);
+}
+
 #[test]
 fn start_without_a_retention_ends_the_initial_sync() {
-    let set_long_retention =
-        |config: &mut EngineConfig| config.retention = Some(Duration::from_secs(3600));
     let mut network = create_network(1, |_| {});
     network.partition_index = 1;
     network.add_node(set_long_retention);
     network.open_node(MemoryStore::clone(&network.stores[1]), |_| {}).unwrap();
     network.partition_index = 0;
-    expect_node_to_follow(&mut network, 2);
-    let (store, height) =
-        (MemoryStore::clone(&network.stores[2]), network.get_status(2).checkpoint_height);
-    run_to_height(&mut network, height + 6 * TERM_LENGTH);
-    let index = open_isolated_node(&mut network, store, set_long_retention);
-    serve_snapshot_requests(&mut network, index).unwrap();
-    assert_eq!(network.get_status(index).first_retained_height, 0);
+    expect_no_snapshot_after_restart(&mut network, 2);
+}
+
+#[test]
+fn initial_sync_ends_although_the_wall_clock_is_ahead() {
+    let mut network = create_network(1, |_| {});
+    network.add_node(|config| {
+        set_long_retention(config);
+        config.unix_time_origin += Duration::from_secs(7200);
+    });
+    expect_no_snapshot_after_restart(&mut network, 1);
 }
 
 /// Opens a node whose only peer is the scripted one, which is also attached to node 0.
@@ -523,4 +540,24 @@ fn snapshot_of_a_peer_without_the_trusted_checkpoint_of_the_current_term_is_not_
     });
     serve_snapshot_requests(&mut network, index).unwrap();
     assert_eq!(network.get_status(index).first_retained_height, 0);
+}
+
+#[test]
+#[ignore = "first_retained_height cannot describe a gap, so a node without a retention installs no snapshot"]
+fn open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history() {
+    let mut network = create_network(1, set_retention);
+    let store = MemoryStore::clone(&network.stores[0]);
+    run_to_height(&mut network, 80 + 6 * TERM_LENGTH);
+    network.open_node(store, |_| {}).unwrap();
+    let read_history = |network: &Network| {
+        let reader = pawl_chain::ledger::FinalReader::new(network.stores[1].create_snapshot());
+        let certificates = network.engines[1].get_certificates();
+        let pivot_hash = certificates.get_certificate(75).unwrap()?.checkpoint.pivot_hash;
+        let header = network.engines[1].get_dag().get_summary(&pivot_hash).unwrap()?.header;
+        Some((header, reader.get_receipts(75).unwrap()))
+    };
+    let expected = read_history(&network).unwrap();
+    network.run_for(120.0);
+    expect_node_to_follow(&mut network, 1);
+    assert_eq!(read_history(&network), Some(expected));
 }
