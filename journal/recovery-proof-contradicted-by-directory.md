@@ -9,3 +9,8 @@
 **Cost.** A recovery from a node that was still syncing needs `--checkpoint`, or another directory.
 
 **Test.** `recovery_is_not_proven_if_the_data_directory_records_another_checkpoint`.
+
+## An outdated export
+
+An independent tester (a model) found by reading that an export from before a signer's move counted toward `PROVEN`, although stored certificates had later signatures of its key.
+The replay now compares each certificate's signers with the exports, and such an export covers no seat. The genesis is unchanged. The test is `outdated_guard_export_does_not_prove_a_recovery`.

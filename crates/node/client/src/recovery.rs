@@ -32,6 +32,11 @@ pub enum RecoveryError {
     /// Deposits that the stream has delivered may be missing from the new chain.
     #[error("the cursor at checkpoint {0} is not on the recovered history")]
     CursorNotOnHistory(u64),
+    #[error(
+        "release 0.2.0 wrote this history, and omitted any chain before {0}; if there is one, prepend the \
+         history.jsonl of each earlier recovery, oldest first; then put the genesis of the first chain beside the file, as first-genesis.json"
+    )]
+    UnknownFirstChain(Hash),
 }
 
 /// The history of one halted chain.
@@ -71,6 +76,7 @@ impl RecoveryHistory {
             match parse_line(line)? {
                 RecoveryLine::Entry(entry) => {
                     let checkpoint = &entry.checkpoint;
+                    checkpoint.check_version()?;
                     let parent = (checkpoint.parent_hash, checkpoint.committee_hash);
                     if hashes.is_empty() {
                         hashes.push(parent);
@@ -126,6 +132,15 @@ impl RecoveryHistory {
     /// Returns the link of each recovery, oldest first.
     pub fn list_links(&self) -> Vec<RecoveryLink> {
         self.segments.iter().map(|segment| segment.link).collect()
+    }
+
+    /// Fails unless no chain precedes this history. A link of release 0.2.0 does not show that, so it
+    /// needs `first_chain_id`, the id of a genesis that continues no chain.
+    pub fn check_first_chain(&self, first_chain_id: Option<Hash>) -> Result<(), RecoveryError> {
+        let RecoveryLink { point, tree, .. } = self.segments[0].link;
+        (tree.is_some() || first_chain_id == Some(point.chain_id))
+            .then_some(())
+            .ok_or(RecoveryError::UnknownFirstChain(point.chain_id))
     }
 
     /// Returns the leaves of the newest link's tree.
@@ -203,6 +218,7 @@ impl RecoveryHistory {
         Ok(self.leaves.iter().skip(first_index).map(move |leaf| {
             match lines.next().transpose()? {
                 Some(RecoveryLine::Entry(entry)) if entry.compute_leaf() == *leaf => {
+                    entry.checkpoint.check_version()?;
                     entry.checkpoint.verify_receipts(&entry.receipts)?;
                     Ok(*entry)
                 }

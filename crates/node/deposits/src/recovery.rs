@@ -28,6 +28,8 @@ const PAGE_ROW_COUNT: usize = 200_000;
 pub struct RecoveryConfig {
     /// The `history.jsonl` of `pawl genesis recover`.
     pub history_file: PathBuf,
+    /// See [`RecoveryHistory::check_first_chain`].
+    pub first_chain_id: Option<Hash>,
     /// Continues from a cursor that is not on the history, if exactly this many rows are not.
     pub accepted_lost_credit_count: Option<u64>,
     /// The halted chain and the height at which the database started, unless it has stored them.

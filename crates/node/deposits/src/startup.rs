@@ -192,6 +192,7 @@ impl Startup<'_> {
                 check_backdated_senders(config, history, watch_list, &mut state)?;
                 apply_recovery(recovery, history, cursor, store, watch_list, &mut state)?;
             } else if state.is_unused() {
+                history.check_first_chain(recovery.first_chain_id).context("--recovery-history")?;
                 state.is_history_start_known = true;
                 let first_chain_id = history.list_links()[0].point.chain_id;
                 state.history_start = Some((first_chain_id, 1));

@@ -42,7 +42,10 @@ mod transport;
 mod view;
 mod view_source;
 
-pub use recovered_history::{load_recovery_info, store_recovered_entries, store_recovery_info};
+pub use recovered_history::{
+    has_first_chain, load_recovery_info, store_first_chain_id, store_recovered_entries,
+    store_recovery_info,
+};
 pub use served_engine::ServedEngine;
 pub use server::RpcServer;
 pub use transport::{AllowedHost, AllowedOrigin, RpcConfig};

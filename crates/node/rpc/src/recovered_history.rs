@@ -23,6 +23,8 @@ enum Key {
     Entry([u8; 8]),
     Receipts([u8; 8]),
     Transaction(Hash),
+    /// The id of a genesis that continues no chain.
+    FirstChainId,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -60,6 +62,21 @@ pub fn store_recovery_info(store: &dyn Store, info: &RecoveryInfo) -> StoreResul
     let mut batch = Batch::default();
     put_row(&mut batch, Key::Info, info);
     store.write(batch)
+}
+
+/// Records that the genesis with `chain_id` continues no chain.
+pub fn store_first_chain_id(store: &dyn Store, chain_id: Hash) -> StoreResult<()> {
+    let mut batch = Batch::default();
+    put_row(&mut batch, Key::FirstChainId, &chain_id);
+    store.write(batch)
+}
+
+/// Returns whether no chain precedes those of `info`. A history file of release 0.2.0 has only the
+/// last halted chain.
+pub fn has_first_chain(store: &dyn StoreReader, info: &RecoveryInfo) -> StoreResult<bool> {
+    let Some(link) = info.links.first().filter(|link| link.tree.is_none()) else { return Ok(true) };
+    let first_chain_id = store.load(Table::RecoveredHistory, &encode(&Key::FirstChainId))?;
+    Ok(first_chain_id == Some(link.point.chain_id))
 }
 
 /// Stores the verified `entries`, which have `leaves`. Repeating it after a crash is safe.
@@ -110,14 +127,24 @@ fn require_history(
     Err(create_error(&view.status, ErrorCode::MissingRecoveryHistory, message))
 }
 
+fn report_unknown_first_chain(view: &NodeView, subject: impl std::fmt::Display) -> RpcError {
+    let message = format!(
+        "{subject} may be on an earlier chain than the node's history.jsonl, which release 0.2.0 wrote; ask a node that has first-genesis.json beside that file"
+    );
+    create_error(&view.status, ErrorCode::MissingRecoveryHistory, message)
+}
+
 /// Returns where the transaction with `hash` took effect on a halted chain, if it did.
 pub(crate) fn find_position(view: &NodeView, hash: &Hash) -> QueryResult<Option<Position>> {
-    require_history(
-        view,
-        &load_recovery_info(&*view.snapshot)?,
-        format_args!("transaction {hash}"),
-    )?;
-    Ok(view.snapshot.load(Table::RecoveredHistory, &encode(&Key::Transaction(*hash)))?)
+    let (info, subject) =
+        (load_recovery_info(&*view.snapshot)?, format_args!("transaction {hash}"));
+    require_history(view, &info, subject)?;
+    let position =
+        view.snapshot.load(Table::RecoveredHistory, &encode(&Key::Transaction(*hash)))?;
+    if position.is_none() && !has_first_chain(&*view.snapshot, &info)? {
+        return Err(report_unknown_first_chain(view, subject).into());
+    }
+    Ok(position)
 }
 
 /// As [`find_position`], for a transaction that the current chain does not know: `unknown_error` says so.
@@ -197,12 +224,16 @@ pub(crate) fn get_deposit_proof(
 pub(crate) fn create_first_cursor(view: &NodeView) -> QueryResult<Cursor> {
     let create_cursor = |chain_id: &Hash| Cursor::new(chain_id, 0, chain_id, 0);
     let (info, chain_id) = (load_recovery_info(&*view.snapshot)?, view.status.chain_id);
-    if let Err(mut error) = require_history(view, &info, "the first deposit") {
-        error.message += ", or skip it with data.next_cursor";
-        error.data.get_or_insert_default().next_cursor = Some(create_cursor(&chain_id));
-        return Err(error.into());
-    }
-    Ok(create_cursor(info.links.first().map_or(&chain_id, |link| &link.point.chain_id)))
+    let first_link = info.links.first().filter(|_| info.has_history);
+    let cursor = create_cursor(first_link.map_or(&chain_id, |link| &link.point.chain_id));
+    let mut error = match require_history(view, &info, "the first deposit") {
+        Ok(()) if has_first_chain(&*view.snapshot, &info)? => return Ok(cursor),
+        Ok(()) => report_unknown_first_chain(view, "the first deposit"),
+        Err(error) => error,
+    };
+    error.message += ", or skip it with data.next_cursor";
+    error.data.get_or_insert_default().next_cursor = Some(cursor);
+    Err(error.into())
 }
 
 /// Returns the deposits after `cursor`, of a halted chain, up to the end of their checkpoint, each

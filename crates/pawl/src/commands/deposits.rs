@@ -8,6 +8,7 @@ use pawl_client::{SecretUrl, StreamCursor, StreamError};
 use pawl_deposits::{
     RecoveryConfig, RescanRequest, ServiceConfig, is_temporary_failure, run_service,
 };
+use pawl_node::recovery::read_first_chain_id;
 
 use super::credit_output::CreditOutput;
 
@@ -100,6 +101,8 @@ fn parse_history_start(text: &str) -> anyhow::Result<(Hash, u64)> {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     pawl_node::initialize_logging(&Default::default());
     let committee = pawl_audit::read_committee(&arguments.committee)?;
+    let first_chain_id =
+        arguments.recovery_history.as_deref().map(read_first_chain_id).transpose()?.flatten();
     let config = ServiceConfig {
         rpc_urls: arguments.rpc_urls,
         initial_cursor: StreamCursor::from_committee(&committee),
@@ -118,6 +121,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .or(arguments.rescan.then_some(RescanRequest::Complete)),
         recovery: arguments.recovery_history.map(|history_file| RecoveryConfig {
             history_file,
+            first_chain_id,
             accepted_lost_credit_count: arguments.accept_lost_credits,
             history_start: arguments.history_start,
         }),

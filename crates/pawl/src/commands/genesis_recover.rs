@@ -14,8 +14,8 @@ use pawl_chain::{Genesis, InactiveStatus};
 use pawl_node::{
     AnyGenesis, format_state, parse_timestamp, read_any_genesis_file, read_json_file,
     recovery::{
-        CheckpointId, ExportClaim, HISTORY_FILE_NAME, RecoveryRequest, RecoveryResult,
-        get_history_path, recover_chain,
+        CheckpointId, ExportClaim, FIRST_GENESIS_FILE_NAME, HISTORY_FILE_NAME, RecoveryRequest,
+        RecoveryResult, get_history_path, recover_chain,
     },
     signer_files::read_guard_export,
 };
@@ -111,6 +111,10 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
     let committee = result.genesis.create_committee(result.genesis.compute_chain_id());
     write_json(&staging_directory.join("genesis.json"), &result.genesis)?;
     write_json(&staging_directory.join("committee.json"), committee.get_record())?;
+    let first_genesis_file = arguments.genesis_file.with_file_name(FIRST_GENESIS_FILE_NAME);
+    if first_genesis_file.try_exists()? {
+        fs::copy(first_genesis_file, staging_directory.join(FIRST_GENESIS_FILE_NAME))?;
+    }
     fs::rename(staging_directory, &output_directory)?;
     print_report(&result);
     print_shares(&result.genesis, &committee);

@@ -1,4 +1,4 @@
-//! Data that releases 0.1.0 and 0.2.0 wrote: its migration, and damage before and after that.
+//! Data that releases 0.1.0 to 0.3.0 wrote: its migration, and damage before and after that.
 
 #[path = "../../../core/disk/tests/stores/file_damage.rs"]
 mod file_damage;
@@ -6,7 +6,8 @@ mod file_damage;
 use std::{collections::BTreeMap, fs, process::Command};
 
 use file_damage::{Damage, DirectoryImage, get_trial_count};
-use pawl_certificate::Certificate;
+use pawl_certificate::{Certificate, Hash};
+use pawl_client::RecoveryHistory;
 use pawl_disk::{DiskStore, migrate_data_directory};
 use pawl_finality::{certificate_chain::Conflict, trusted_history::CheckpointId};
 use pawl_store::{Batch, Store, StoreError, StoreReader, Table, Write};
@@ -22,6 +23,13 @@ const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/node
 /// has that node's config, two proofs with their records, and the hash of a transfer that is pending.
 const SECOND_ARCHIVE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/node-0.2.0.tar.gz");
+/// As that, from release 0.3.0, with over 60 checkpoints, 62 transfers and a `pawl backup` of the killed node.
+const THIRD_ARCHIVE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/node-0.3.0.tar.gz");
+/// A stopped node of a chain that release 0.2.0 recovered twice, the first genesis, the outputs `first`
+/// and `second` of the recoveries, and the hash of one transfer on each halted chain.
+const RECOVERED_ARCHIVE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/twice-recovered-0.2.0.tar.gz");
 const NOT_CURRENT_CODE: i64 = 1001;
 const INTERNAL_ERROR_CODE: i64 = -32603;
 const RECOVERY_ADVICE: &str = "start with an empty data_directory";
@@ -229,11 +237,26 @@ fn rewrite_rows(fixture: &Fixture) -> Vec<DirectoryImage> {
 
 #[test]
 fn files_of_release_0_2_0_open_whole() {
-    let fixture = extract_archive(SECOND_ARCHIVE_PATH);
+    check_release_files(&extract_archive(SECOND_ARCHIVE_PATH), 130);
+}
+
+#[test]
+fn files_of_release_0_3_0_open_whole() {
+    check_release_files(&extract_archive(THIRD_ARCHIVE_PATH), 100);
+}
+
+#[test]
+fn backup_of_release_0_3_0_opens_whole() {
+    let fixture = extract_archive(THIRD_ARCHIVE_PATH);
+    DirectoryImage::read_files(&fixture.get_path("backup")).write_files(&fixture.get_path("data"));
+    check_release_files(&fixture, 100);
+}
+
+fn check_release_files(fixture: &Fixture, end_height: u64) {
     fixture.run_pawl("verify --committee record.json early-proof.json");
     fixture.run_pawl("verify --committee committee.json late-proof.json");
-    check_recorded_answers(&fixture);
-    // That release refuses a manifest whose version is not 2.
+    check_recorded_answers(fixture);
+    // Release 0.2.0 refuses a manifest whose version is not 2.
     assert_eq!(fs::read(fixture.get_path("data/chain.manifest")).unwrap()[..4], [3, 0, 0, 0]);
 
     let node = fixture.start_node();
@@ -242,7 +265,7 @@ fn files_of_release_0_2_0_open_whole() {
         (query_node(&node, "pawl_getTransaction", &parameters)?["status"] == "final").then_some(())
     });
     // It signs across two handoffs.
-    node.wait_for_checkpoint(130);
+    node.wait_for_checkpoint(end_height);
 }
 
 #[test]
@@ -345,12 +368,21 @@ fn database_that_changed_after_its_migration_is_kept() {
     assert!(fs::read(&path).unwrap() == database_bytes);
 }
 
+/// Returns the command that recovers the chain with the export.
+fn export_guard(fixture: &Fixture) -> String {
+    fixture.run_pawl("key export-guard export.json");
+    let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
+    format!("genesis recover --guard export.json --time {time}")
+}
+
+fn read_standard_error(fixture: &Fixture, command: &str) -> String {
+    String::from_utf8(fixture.create_command(command).output().unwrap().stderr).unwrap()
+}
+
 #[test]
 fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records() {
     let fixture = extract_fixture();
-    fixture.run_pawl("key export-guard export.json");
-    let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
-    let command = format!("genesis recover --guard export.json --time {time}");
+    let command = export_guard(&fixture);
     let chain_id = fixture.run_pawl(&command);
     let export: Value = serde_json::from_str(&fixture.read_file("export.json")).unwrap();
     let signed_height = export["signed"]["checkpoint"]["height"].as_u64().unwrap();
@@ -382,13 +414,9 @@ fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records(
 #[test]
 fn recovery_is_not_proven_if_the_data_directory_records_another_checkpoint() {
     let fixture = extract_fixture();
-    fixture.run_pawl("key export-guard export.json");
-    let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
-    let command = format!("genesis recover --guard export.json --time {time}");
-    let read_report = |options: &str| {
-        let output = fixture.create_command(&format!("{command} {options}")).output().unwrap();
-        String::from_utf8(output.stderr).unwrap()
-    };
+    let command = export_guard(&fixture);
+    let read_report =
+        |options: &str| read_standard_error(&fixture, &format!("{command} {options}"));
     let report = read_report("--output-directory unchanged");
     assert!(report.contains("PROVEN"), "{report}");
     let point = report.lines().find_map(|line| line.strip_prefix("Recovery point: ")).unwrap();
@@ -427,4 +455,69 @@ fn genesis_check_refuses_a_version_2_genesis_that_ends_its_chain() {
     genesis["parameters"]["stake"]["trusting_period_ms"] = 30.into();
     fixture.write_file("genesis.json", &genesis.to_string());
     fixture.expect_failure("genesis check", "stake.trusting_period_ms: 30ms is below the minimum");
+}
+
+#[test]
+fn history_of_release_0_2_0_is_complete_only_with_the_first_genesis() {
+    let fixture = extract_archive(RECOVERED_ARCHIVE_PATH);
+    let hashes = fixture.read_file("transactions.txt") + &Hash::ZERO.to_string();
+    // Returns the answers for each hash and for the first deposit, and the exit code of `pawl deposits`.
+    let query_history = || {
+        let node = fixture.start_node();
+        let query_field = |method, parameters, pointer| {
+            let result = query_node(&node, method, &parameters).unwrap();
+            result.pointer(pointer).unwrap_or(&result).clone()
+        };
+        let statuses = hashes.lines().map(|hash| {
+            query_field("pawl_getTransaction", json!({"transaction_hash": hash}), "/status")
+        });
+        let amount = query_field("pawl_getDeposits", json!({}), "/deposits/0/amount");
+        let command = format!(
+            "deposits --all-addresses --committee second/committee.json --recovery-history second/history.jsonl --until-height 1 --rpc-url {}",
+            node.rpc_url
+        );
+        let exit_code = fixture.create_command(&command).output().unwrap().status.code();
+        Value::from_iter(statuses.chain([amount, exit_code.into()]))
+    };
+    assert_eq!(query_history(), json!([1014, "final", 1014, 1014, 1]));
+    for (name, expected_error) in [
+        ("first/genesis.json", "of a recovered chain"),
+        ("genesis.json", "omitted any chain before"),
+    ] {
+        fixture.write_file("second/first-genesis.json", &fixture.read_file(name));
+        fixture.expect_failure("node --config node.toml", expected_error);
+    }
+    let texts = ["first/history.jsonl", "second/history.jsonl"].map(|it| fixture.read_file(it));
+    fixture.write_file("second/history.jsonl", &texts.concat());
+    assert_eq!(query_history(), json!(["final", "final", 1004, "100", 0]));
+    let database = rusqlite::Connection::open(fixture.get_path("deposits.sqlite")).unwrap();
+    assert_eq!(
+        database.query_row("SELECT count(*) FROM pawl_credits", [], |row| row.get(0)),
+        Ok(2)
+    );
+}
+
+#[test]
+fn outdated_guard_export_does_not_prove_a_recovery() {
+    let fixture = extract_archive(THIRD_ARCHIVE_PATH);
+    let command = export_guard(&fixture);
+    fixture.run_pawl("key import-guard export.json");
+    fixture.start_node().wait_for_checkpoint(70);
+    let report = read_standard_error(&fixture, &command);
+    assert!(report.contains("The exports of 0 of 300 seats"), "{report}");
+}
+
+#[test]
+fn history_file_with_a_field_that_no_hash_covers_is_refused() {
+    let fixture = extract_fixture();
+    let chain_id = fixture.run_pawl(&export_guard(&fixture)).trim().parse().unwrap();
+    let path = fixture.get_path("recovery/history.jsonl");
+    let history = RecoveryHistory::open(&path, chain_id).unwrap();
+    fixture.edit_file(
+        "recovery/history.jsonl",
+        r#""checkpoint":{"#,
+        r#""checkpoint":{"time_ms":1,"#,
+    );
+    assert!(RecoveryHistory::open(&path, chain_id).is_err());
+    assert!(history.read_entries(0).unwrap().next().unwrap().is_err());
 }

@@ -104,6 +104,7 @@ impl RecoverySetup {
     ) -> ServiceConfig {
         let recovery = Some(RecoveryConfig {
             history_file: self.file.path().into(),
+            first_chain_id: Some(self.previous.create_config(database, 1).initial_cursor.chain_id),
             accepted_lost_credit_count,
             history_start: None,
         });

@@ -1,9 +1,12 @@
 //! What the survivors' guard exports show about the end of a history. Rules V2 and V6.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use anyhow::{Result, ensure};
-use pawl_certificate::{Bls, Checkpoint, Committee, Hash, PublicKey, Seats};
+use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, Hash, PublicKey, Seats};
 use pawl_finality::{election::HeightContext, trusted_history::CheckpointId};
 use pawl_signer::{Evidence, GuardRecord, GuardStatus, Phase};
 
@@ -11,6 +14,8 @@ pub struct GuardExports {
     records: BTreeMap<PublicKey, GuardRecord>,
     /// The checkpoints that an export has signed or knows as certified, and the history lacks so far.
     unmatched: Vec<ExportClaim>,
+    /// The keys that have signed a certificate above the last signature that their export records.
+    outdated_keys: BTreeSet<PublicKey>,
 }
 
 /// A checkpoint that the export of `public_key` records.
@@ -21,6 +26,11 @@ pub struct ExportClaim {
     /// Whether a committee of the history has certified or committed it. An export is not signed,
     /// so without that it is one signer's word.
     pub is_verified: bool,
+}
+
+/// Returns the greatest height at which the key of `record` may have signed, if that is current.
+fn get_max_signed_height(record: &GuardRecord) -> u64 {
+    record.get_last_signed_height().max(record.sign_only_height)
 }
 
 impl GuardExports {
@@ -55,7 +65,7 @@ impl GuardExports {
         }
         unmatched.sort_by_key(|it| (it.checkpoint.height, it.checkpoint.hash, it.public_key));
         unmatched.dedup();
-        Ok(Self { records, unmatched })
+        Ok(Self { records, unmatched, outdated_keys: BTreeSet::new() })
     }
 
     pub fn contains_key(&self, key: &PublicKey) -> bool {
@@ -68,6 +78,18 @@ impl GuardExports {
 
     pub fn match_checkpoint(&mut self, checkpoint_hash: Hash) {
         self.unmatched.retain(|it| it.checkpoint.hash != checkpoint_hash);
+    }
+
+    /// Records the exports that the verified `certificate` of `committee` shows to be outdated.
+    pub fn observe_signatures(&mut self, certificate: &Certificate, committee: &Committee) {
+        for (index, member) in (0..).zip(&committee.get_record().members) {
+            if certificate.signers.contains(index)
+                && let Some(record) = self.records.get(&member.public_key)
+                && get_max_signed_height(record) < certificate.checkpoint.height
+            {
+                self.outdated_keys.insert(member.public_key);
+            }
+        }
     }
 
     pub fn get_unmatched(&self) -> &[ExportClaim] {
@@ -121,9 +143,8 @@ impl GuardExports {
     /// Counts the seats of `committee` whose exports exclude any signature above `height`.
     pub fn measure_coverage(&self, committee: &Committee, height: u64) -> Coverage {
         let is_covered = |key: &PublicKey| {
-            self.records
-                .get(key)
-                .is_some_and(|it| it.get_last_signed_height().max(it.sign_only_height) <= height)
+            self.records.get(key).is_some_and(|it| get_max_signed_height(it) <= height)
+                && !self.outdated_keys.contains(key)
                 && self.unmatched.iter().all(|claim| claim.public_key != *key)
         };
         let members = committee.get_record().members.iter();
@@ -183,7 +204,6 @@ impl fmt::Display for Coverage {
 
 #[cfg(test)]
 mod tests {
-    use pawl_certificate::Certificate;
     use pawl_fixtures::{TestChain, select_signers};
     use serde_json::json;
 

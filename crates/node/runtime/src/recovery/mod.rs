@@ -22,7 +22,9 @@ use pawl_finality::certificate_chain::Conflict;
 pub use pawl_finality::trusted_history::CheckpointId;
 use pawl_signer::GuardRecord;
 use replay::Replay;
-pub use successor::{HISTORY_FILE_NAME, get_history_path};
+pub use successor::{
+    FIRST_GENESIS_FILE_NAME, HISTORY_FILE_NAME, get_history_path, read_first_chain_id,
+};
 pub(crate) use successor::{import_history, remove_halted_approvals};
 
 use crate::migration::verify_rows;
@@ -104,7 +106,7 @@ pub fn recover_chain(
                 find_double_signers(&scheme, evidence, &context.committee).context("--conflict")?;
         }
         let Some(checkpoint) =
-            find_next_checkpoint(&scheme, &replay, &exports, request.checkpoint)?
+            find_next_checkpoint(&scheme, &replay, &mut exports, request.checkpoint)?
         else {
             break;
         };
@@ -222,7 +224,7 @@ fn copy_history(path: &Path, chain_id: Hash, writer: &mut impl Write) -> Result<
 fn find_next_checkpoint(
     scheme: &Bls,
     replay: &Replay,
-    exports: &GuardExports,
+    exports: &mut GuardExports,
     last: Option<CheckpointId>,
 ) -> Result<Option<Checkpoint>> {
     let context = replay.get_context();
@@ -236,13 +238,11 @@ fn find_next_checkpoint(
         };
         return Ok(exports.find_child(scheme, context, is_selected));
     };
-    let certificate = certificate.verify(scheme, &context.committee);
-    Ok(Some(
-        certificate
-            .with_context(|| format!("the stored certificate {height}"))?
-            .into_inner()
-            .checkpoint,
-    ))
+    let certificate = certificate
+        .verify(scheme, &context.committee)
+        .with_context(|| format!("the stored certificate {height}"))?;
+    exports.observe_signatures(&certificate, &context.committee);
+    Ok(Some(certificate.into_inner().checkpoint))
 }
 
 /// Returns none for certificates of consecutive heights, which do not show who signed twice.
