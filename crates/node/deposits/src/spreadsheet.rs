@@ -2,7 +2,7 @@
 //!
 //! No error quotes a field that does not resemble an address, because the wrong file may hold a password.
 
-use std::{fs, io::Read, path::Path};
+use std::{fs, io::Read, mem, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
@@ -12,6 +12,12 @@ use pawl_text_file::open_text_file;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A Base58 address has at least 26 characters, and a truncated one must not pass for a title.
 const MIN_ADDRESS_LENGTH: usize = 20;
+/// A word of this length is no title, even without a digit.
+const MIN_BASE58_LENGTH: usize = 26;
+/// The first characters of the Base58 addresses that can lack a digit.
+const BASE58_INITIAL_LETTERS: &[u8] = b"LMQmn";
+/// The total length of the two words into which a wrong character splits an address.
+const MIN_SPLIT_ADDRESS_LENGTH: usize = 32;
 /// A longer header or first row is not examined.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
@@ -23,23 +29,46 @@ pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+fn is_padding(character: char) -> bool {
+    character.is_whitespace() || "\"'\u{feff}\u{200b}".contains(character)
+}
+
 /// Returns the text of `field` without surrounding white space, quotes and invisible characters.
 fn trim_field(field: &[u8]) -> &str {
-    let is_padding = |c: char| c.is_whitespace() || "\"'\u{feff}\u{200b}".contains(c);
     // Only other columns, such as names, have text in a legacy encoding.
     str::from_utf8(field).map_or("?", |text| text.trim_matches(is_padding))
 }
 
+/// Returns whether `text` may hold a mistyped address, so that skipping it is an error.
+/// Only [`parse_address`] decides what is read.
 fn resembles_address(text: &[u8]) -> bool {
-    let mut words = text.split(|byte| !byte.is_ascii_alphanumeric());
-    words.any(|word| {
-        (word.len() >= MIN_ADDRESS_LENGTH && word.iter().any(u8::is_ascii_digit))
+    let words = text.split(|byte| !byte.is_ascii_alphanumeric());
+    let mut previous_length = 0;
+    words.filter(|word| !word.is_empty()).any(|word| {
+        let may_be_truncated = word.len() >= MIN_ADDRESS_LENGTH
+            && (word.iter().any(u8::is_ascii_digit) || BASE58_INITIAL_LETTERS.contains(&word[0]));
+        may_be_truncated
             || word.starts_with(b"0x")
+            || word.len() >= MIN_BASE58_LENGTH
+            || (word.len() >= MIN_ADDRESS_LENGTH && word.iter().all(u8::is_ascii_hexdigit))
+            || mem::replace(&mut previous_length, word.len()) + word.len()
+                >= MIN_SPLIT_ADDRESS_LENGTH
     })
 }
 
 fn is_comment(text: &[u8]) -> bool {
-    text.trim_ascii_start().starts_with(b"#")
+    String::from_utf8_lossy(text).trim_start_matches(is_padding).starts_with('#')
+}
+
+/// Returns whether `field`, although it starts as a comment does, may be a value such as `#1001` or `#N/A`.
+fn is_hash_value(field: &[u8]) -> bool {
+    trim_field(field).strip_prefix('#').is_some_and(|text| {
+        text.starts_with(|c: char| c.is_ascii_alphanumeric()) && !text.contains(char::is_lowercase)
+    })
+}
+
+fn has_valid_address(record: &ByteRecord) -> bool {
+    record.iter().any(|field| parse_address(trim_field(remove_comment(field))).is_ok())
 }
 
 /// Returns whether `record` is the row of totals below a table.
@@ -73,8 +102,9 @@ fn parse_address(text: &str) -> Result<ListedAddress> {
             None,
         ));
     }
-    ensure!(resembles_address(text.as_bytes()), "expected an address");
-    Ok((pawl_bitcoin::parse_recipient(text).context("expected an address")?, Some(text.into())))
+    let result = pawl_bitcoin::parse_recipient(text);
+    ensure!(result.is_ok() || resembles_address(text.as_bytes()), "expected an address");
+    Ok((result.context("expected an address")?, Some(text.into())))
 }
 
 /// Where the data of a file starts, and how its rows are split.
@@ -84,6 +114,9 @@ pub(crate) struct Layout {
     delimiter: Option<u8>,
     column_count: usize,
     address_index: usize,
+    /// Whether each row starts with a value such as `#1`. `None` until the first row below a
+    /// header whose first column is `#`.
+    has_hash_values: Option<bool>,
     /// The next row to read.
     offset: usize,
     line_number: u64,
@@ -99,8 +132,14 @@ fn create_reader(bytes: &[u8], delimiter: Option<u8>) -> csv::Reader<&[u8]> {
 fn iter_lines(bytes: &[u8]) -> impl Iterator<Item = (Layout, &[u8], [(u8, ByteRecord); 4])> {
     let (mut offset, mut line_number) = (0, 1);
     bytes.split_inclusive(|byte| b"\r\n".contains(byte)).map(move |line| {
-        let layout =
-            Layout { delimiter: None, column_count: 1, address_index: 0, offset, line_number };
+        let layout = Layout {
+            delimiter: None,
+            column_count: 1,
+            address_index: 0,
+            has_hash_values: Some(false),
+            offset,
+            line_number,
+        };
         (offset, line_number) =
             (offset + line.len(), line_number + u64::from(line.ends_with(b"\n")));
         let line = &line[..line.len().min(MAX_LINE_BYTES)];
@@ -135,35 +174,54 @@ impl Layout {
     /// Finds the header that names the column `address`, or else the first row with an address.
     /// Earlier rows are titles.
     pub fn detect(bytes: &[u8]) -> Result<Option<Self>> {
-        for (layout, line, records) in
-            iter_lines(bytes).filter(|(_, line, _)| !line.trim_ascii().is_empty())
-        {
-            let describe_line = || format!("line {}", layout.line_number);
-            let has_address = !is_comment(line) && resembles_address(line);
-            if has_address && parse_address(trim_field(remove_comment(line))).is_ok() {
-                return Ok(Some(layout));
-            }
-            for (delimiter, record) in records.iter().filter(|(_, record)| record.len() > 1) {
-                let index = match has_address {
-                    true => find_column(record, "address", |text| parse_address(text).is_ok()),
-                    // In `#,address`, the first column holds the row numbers.
-                    false if is_comment(line) && trim_field(&record[0]) != "#" => continue,
-                    false => find_named_column(record, "address"),
-                };
-                if let Some(address_index) = index.with_context(describe_line)? {
-                    return Ok(Some(Self {
-                        delimiter: Some(*delimiter),
-                        column_count: record.len(),
-                        address_index,
-                        ..layout
-                    }));
+        let mut title_count = 0;
+        for (layout, line, records) in iter_lines(bytes) {
+            let line_number = layout.line_number;
+            let result = layout.detect_columns(line, &records);
+            if let Some(layout) = result.with_context(|| format!("line {line_number}"))? {
+                if title_count > 0 {
+                    tracing::info!(
+                        title_count,
+                        "the lines above line {line_number} of the list are skipped as titles"
+                    );
                 }
-            }
-            if has_address {
                 return Ok(Some(layout));
             }
+            let text = trim_field(remove_comment(line));
+            title_count += u64::from(!text.is_empty() && !text.eq_ignore_ascii_case("address"));
         }
         Ok(None)
+    }
+
+    /// Returns `None` if `line`, which has the fields `records`, is a title or a comment.
+    fn detect_columns(self, line: &[u8], records: &[(u8, ByteRecord)]) -> Result<Option<Self>> {
+        if parse_address(trim_field(remove_comment(line))).is_ok() {
+            return Ok(Some(self));
+        }
+        let has_address = records.iter().any(|(_, record)| has_valid_address(record));
+        for (delimiter, record) in records.iter().filter(|(_, record)| record.len() > 1) {
+            // In `#,address`, the first column holds the row numbers.
+            let is_numbered_header = !has_address && trim_field(&record[0]) == "#";
+            let may_be_row =
+                has_address && is_hash_value(&record[0]) && !resembles_address(&record[0]);
+            if is_comment(line) && !is_numbered_header && !may_be_row {
+                continue;
+            }
+            let index = match has_address {
+                true => find_column(record, "address", |text| parse_address(text).is_ok()),
+                false => find_named_column(record, "address"),
+            };
+            if let Some(address_index) = index? {
+                return Ok(Some(Self {
+                    delimiter: Some(*delimiter),
+                    column_count: record.len(),
+                    address_index,
+                    has_hash_values: (!is_numbered_header).then_some(false),
+                    ..self
+                }));
+            }
+        }
+        Ok((!is_comment(line) && resembles_address(line)).then_some(self))
     }
 
     /// Passes each row from `offset` to `visit_row`, and leaves `offset` at the last one, which may still grow.
@@ -200,26 +258,31 @@ impl Layout {
     }
 
     /// Returns `None` for a row without data: an empty one, a comment, a header or a total.
-    fn read_address(&self, record: &ByteRecord) -> Result<Option<ListedAddress>> {
+    fn read_address(&mut self, record: &ByteRecord) -> Result<Option<ListedAddress>> {
         let text = trim_field(remove_comment(record.get(self.address_index).unwrap_or_default()));
+        let has_hash_value = is_hash_value(&record[0]) && resembles_address(text.as_bytes());
+        if is_comment(&record[0]) && !has_hash_value {
+            return Ok(None);
+        }
         let result = parse_address(text);
         let is_blank =
             text.is_empty() && (self.delimiter.is_none() || !record.iter().any(resembles_address));
-        if result.is_err()
-            && (is_blank
-                || text.eq_ignore_ascii_case("address")
-                || is_total(record)
-                || (is_comment(&record[0]) && !resembles_address(text.as_bytes())))
-        {
+        let is_header = text.eq_ignore_ascii_case("address") && !has_valid_address(record);
+        if result.is_err() && (is_blank || is_header || is_total(record)) {
             return Ok(None);
         }
+        ensure!(
+            *self.has_hash_values.get_or_insert(has_hash_value) == has_hash_value,
+            ": a leading `#` may mark a comment or be part of a value; start each comment with `# `, and no value with `#`"
+        );
         result.map(Some).map_err(|error| anyhow!(": {error:#}"))
     }
 
     /// Returns the addresses from `offset`.
     pub fn read_addresses(&mut self, bytes: &[u8]) -> Result<Vec<ListedAddress>> {
-        let (layout, mut addresses) = (*self, Vec::new());
+        let (mut layout, mut addresses) = (*self, Vec::new());
         self.read_rows(bytes, |record| layout.read_address(record).map(|it| addresses.extend(it)))?;
+        self.has_hash_values = layout.has_hash_values;
         Ok(addresses)
     }
 }
@@ -268,7 +331,7 @@ pub fn read_balance_list(path: &Path) -> Result<Vec<(Address, Amount)>> {
         .map(|(.., record)| find_named_column(record, "balance"))
         .transpose()?
         .flatten();
-    let Some(((layout, delimiter, _), balance_index)) = header.zip(balance_index) else {
+    let Some(((mut layout, delimiter, _), balance_index)) = header.zip(balance_index) else {
         bail!(
             "expected a header that names the columns `address` and `balance`, before the first address"
         );
@@ -276,15 +339,13 @@ pub fn read_balance_list(path: &Path) -> Result<Vec<(Address, Amount)>> {
     let mut rows = Vec::new();
     layout.clone().read_rows(&bytes, |record| {
         let balance = trim_field(record.get(balance_index).unwrap_or_default());
-        let Some((address, None)) = layout.read_address(record)? else {
+        let listed = layout.read_address(record)?;
+        let Some((address, None)) = listed else {
             let is_skipped = balance.is_empty()
                 || balance.eq_ignore_ascii_case("balance")
                 || is_total(record)
                 || is_comment(&record[0]);
-            ensure!(
-                is_skipped && (is_comment(&record[0]) || !record.iter().any(resembles_address)),
-                ": expected an address with 0x"
-            );
+            ensure!(is_skipped && listed.is_none(), ": expected an address with 0x");
             return Ok(());
         };
         // An amount such as 1,000 would otherwise be read as 1.

@@ -58,6 +58,8 @@ async fn fetch_balances(pool: &NodePool, addresses: &[Address]) -> Result<(u64, 
 
 /// Prints nothing unless it has every balance.
 pub async fn print_balances(node: &NodeOptions, address_file: &Path) -> Result<()> {
+    // The reader logs the titles that it skips.
+    pawl_node::initialize_logging(&Default::default());
     let listed = pawl_deposits::read_address_list(address_file)
         .with_context(|| format!("cannot read addresses from {}", address_file.display()))?;
     let addresses = Vec::from_iter(listed.into_iter().map(|(address, _)| address));

@@ -300,6 +300,8 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
 
 /// Returns the accounts in ascending order of address.
 fn read_balances(path: &Path) -> Result<Vec<GenesisAccount>> {
+    // The reader logs the titles that it skips.
+    pawl_node::initialize_logging(&Default::default());
     let mut rows = pawl_deposits::read_balance_list(path)?;
     rows.sort_by_key(|(address, _)| *address);
     Ok(rows.into_iter().map(|(address, balance)| GenesisAccount { address, balance }).collect())

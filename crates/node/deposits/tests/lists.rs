@@ -1,0 +1,119 @@
+//! A list yields every address in it and none of a comment, or an error that names the line.
+
+use pawl_bitcoin::Network;
+use pawl_certificate::{Address, Amount, hash_value};
+use pawl_deposits::{read_address_list, read_balance_list};
+use tempfile::NamedTempFile;
+
+const SEED: u64 = 1;
+/// The bytes before and after the digest of a P2PKH, P2SH, P2WPKH, P2WSH and P2TR script, and its length.
+const SCRIPT_TEMPLATES: [(&[u8], &[u8], usize); 5] = [
+    (&[0x76, 0xa9, 20], &[0x88, 0xac], 20),
+    (&[0xa9, 20], &[0x87], 20),
+    (&[0, 20], &[], 20),
+    (&[0, 32], &[], 32),
+    (&[0x51, 32], &[], 32),
+];
+/// The lines before the data, and the template of a row.
+const LAYOUTS: [(&str, &str); 6] = [
+    ("", "$"),
+    ("CustomerDepositAddress\n", "$"),
+    ("", "Total,$"),
+    ("Customer export\n", "$;name"),
+    ("name,address\n", "name,$"),
+    ("address\tcustomerRegistrationTimestamp\n", "$\t1"),
+];
+
+/// Returns an address of each type and network, and each Base58 type also without a digit.
+fn generate_addresses() -> Vec<String> {
+    let hash = hash_value("test/list", &SEED).to_string();
+    let mut texts = vec![format!("{}:1", &hash[2..]), "ab".repeat(32), hash];
+    for network in Network::ALL {
+        for (prefix, suffix, length) in SCRIPT_TEMPLATES {
+            let mut candidates = (0u64..).map(|index| {
+                let digest = hash_value("test/list", &(SEED, index)).0;
+                let script = [prefix, &digest[..length], suffix].concat();
+                network.format_address(bitcoin::Script::from_bytes(&script)).unwrap()
+            });
+            texts.extend(candidates.next());
+            texts.extend(candidates.take(3000).find(|text| !text.contains(char::is_numeric)));
+        }
+    }
+    assert!(texts.iter().filter(|text| !text.contains(char::is_numeric)).count() > 6);
+    texts
+}
+
+fn write_list(text: &str) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    file
+}
+
+fn read_addresses(text: &str) -> Result<Vec<Address>, String> {
+    let listed =
+        read_address_list(write_list(text).path()).map_err(|error| format!("{error:#}"))?;
+    Ok(listed.into_iter().map(|(address, _)| address).collect())
+}
+
+/// Returns a list of two addresses with `row` inserted at `index`, and the line number of `row`.
+fn format_list((header, template): (&str, &str), index: usize, row: String) -> (String, usize) {
+    let mut rows =
+        Vec::from([1, 2].map(|byte| template.replace('$', &Address([byte; 32]).to_string())));
+    rows.insert(index, row);
+    (header.to_owned() + &rows.join("\n"), header.lines().count() + index + 1)
+}
+
+#[test]
+fn address_of_any_type_is_read_at_any_index_unless_it_is_commented_out() {
+    for text in generate_addresses() {
+        let address = read_addresses(&text).unwrap()[0];
+        for (layout, index) in LAYOUTS.into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+            let row = layout.1.replace('$', &text);
+            let mut expected = vec![Address([1; 32]), Address([2; 32])];
+            for marker in ["#", " # ", "##"] {
+                let (list, _) = format_list(layout, index, format!("{marker}{row}"));
+                assert_eq!(read_addresses(&list).as_ref(), Ok(&expected), "{list}");
+            }
+            expected.insert(index, address);
+            let (list, _) = format_list(layout, index, row);
+            assert_eq!(read_addresses(&list), Ok(expected), "{list}");
+        }
+    }
+}
+
+#[test]
+fn mistyped_first_address_is_an_error_and_no_title() {
+    for text in generate_addresses().into_iter().filter(|text| !text.contains(':')) {
+        for (offset, layout) in (1..text.len() - 1).zip(LAYOUTS.into_iter().cycle()) {
+            let (start, end) = (&text[..offset], &text[offset + 1..]);
+            let replacements = ["", " ", "-", "\u{43e}"].map(|it| format!("{start}{it}{end}"));
+            for mistyped in replacements.into_iter().chain((offset >= 20).then(|| start.into())) {
+                let (list, line_number) = format_list(layout, 0, layout.1.replace('$', &mistyped));
+                let error = read_addresses(&list).expect_err(&list);
+                assert!(error.starts_with(&format!("line {line_number}:")), "{list}: {error}");
+            }
+        }
+    }
+}
+
+#[test]
+fn row_that_may_be_data_or_a_comment_is_an_error() {
+    for (template, expected) in [
+        ("order,address\n1001,$\n#1002,$\n", "line 3"),
+        ("#N/A,$\nname,$\n", "line 1"),
+        ("#,address\n1,$\n#2,$\n", "line 3"),
+        ("#,address\n#1,$\n2,$\n", "line 3"),
+        ("address,name\n$,a\naddress,$\n", "line 3"),
+    ] {
+        let list = template.replace('$', &Address([1; 32]).to_string());
+        let error = read_addresses(&list).expect_err(template);
+        assert!(error.starts_with(expected), "{template}: {error}");
+    }
+}
+
+#[test]
+fn balance_that_is_commented_out_is_skipped() {
+    let [first, second] = [1, 2].map(|byte| Address([byte; 32]));
+    let text = format!("name,address,balance\na,{first},1\n# b,{second},2\n\"#c, d\",{second},3\n");
+    assert_eq!(read_balance_list(write_list(&text).path()).unwrap(), [(first, Amount(1))]);
+}
