@@ -1,9 +1,11 @@
 /** The `pawl-verify` command. */
-import { readFileSync } from "node:fs";
+import { readFileSync, statSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { auditObjects } from "./audit.js";
 import { getMessage, InvalidError, UnreadableError } from "./errors.js";
 import { parseObjects, parseRecord } from "./input.js";
+
+const MAX_FILE_BYTES = 256 << 20;
 
 const USAGE = `Usage: pawl-verify --committee FILE [--trusted-at TIME] FILE...
 
@@ -32,6 +34,7 @@ function parseTime(text: string): Date {
 
 function parseFile<T>(path: string, parse: (text: string) => T): T {
   try {
+    if (statSync(path).size > MAX_FILE_BYTES) throw new Error(`the file exceeds ${MAX_FILE_BYTES} bytes; split it`);
     return parse(decodeText(readFileSync(path)));
   } catch (error) {
     throw new UnreadableError(`${path}: ${getMessage(error)}`);

@@ -10,7 +10,11 @@ import {
   RawHeader,
   StakeTable,
 } from "./formats.js";
-import { getField, isObject, parseJsonSequence } from "./json.js";
+import { getField, parseJsonSequence } from "./json.js";
+import { classifyObject, countPaymentFields, PAYMENT_FIELDS } from "./object-kind.js";
+
+/** Arrays, responses and pages around an object. */
+const MAX_NESTING_DEPTH = 16;
 
 export type AuditObject =
   | { kind: "certificate"; certificate: Certificate }
@@ -20,10 +24,11 @@ export type AuditObject =
   | { kind: "table"; table: StakeTable }
   | { kind: "header"; header: Header | RawHeader; claimedHash: Hex | null };
 
-function decodeObjects(json: unknown, path: string): AuditObject[] {
-  if (Array.isArray(json)) return json.flatMap((item, index) => decodeObjects(item, `${path}[${index}]`));
-  const hasField = (name: string) => getField(json, name) !== null;
-  const decodeField = (name: string) => decodeObjects(getField(json, name), `${path}.${name}`);
+function decodeObjects(json: unknown, path: string, depth = 0): AuditObject[] {
+  if (depth > MAX_NESTING_DEPTH)
+    throw new UnreadableError(`arrays and responses are nested beyond ${MAX_NESTING_DEPTH} levels`);
+  if (Array.isArray(json)) return json.flatMap((item, index) => decodeObjects(item, `${path}[${index}]`, depth + 1));
+  const decodeField = (name: string) => decodeObjects(getField(json, name), `${path}.${name}`, depth + 1);
   const decodeCertificate = (name: string): AuditObject => ({
     kind: "certificate",
     certificate: Certificate.decode(getField(json, name), `${path}.${name}`),
@@ -32,34 +37,49 @@ function decodeObjects(json: unknown, path: string): AuditObject[] {
     kind: "record",
     record: CommitteeRecord.decode(getField(json, "committee"), `${path}.committee`),
   });
-  const params = getField(json, "params");
 
-  if (isObject(json) && Object.hasOwn(json, "result")) return decodeField("result");
-  if (isObject(params) && Object.hasOwn(params, "result")) return decodeObjects(params.result, `${path}.params.result`);
-  if (hasField("error")) throw new UnreadableError(`${path}: expected a result, found a JSON-RPC error`);
-  if (hasField("checkpoints"))
-    return [...decodeField("checkpoints"), ...(hasField("committee") ? [decodeRecord()] : [])];
-  if (hasField("receipt") || hasField("path")) return [{ kind: "proof", ...DepositProof.decode(json, path) }];
-  if (hasField("receipts")) return [{ kind: "entry", ...CheckpointEntry.decode(json, path) }];
-  if (hasField("own")) return [decodeCertificate("own"), decodeCertificate("other"), decodeRecord()];
-  if (hasField("checkpoint") || hasField("signers"))
-    return [{ kind: "certificate", certificate: Certificate.decode(json, path) }];
-  if (hasField("members")) return [{ kind: "record", record: CommitteeRecord.decode(json, path) }];
-  if (hasField("entries")) return [{ kind: "table", table: StakeTable.decode(json, path) }];
-  if (hasField("transactions_root") || hasField("raw_header")) {
-    const header = (hasField("transactions_root") ? Header : RawHeader).decode(json, path);
-    const claimedHash = createOptionCodec(hash).decode(getField(json, "hash"), `${path}.hash`);
-    return [{ kind: "header", header, claimedHash }];
+  const kind = classifyObject(json, path);
+  switch (kind) {
+    case "response":
+      return decodeField("result");
+    case "notification":
+      return decodeObjects(getField(getField(json, "params"), "result"), `${path}.params.result`, depth + 1);
+    case "error":
+      throw new UnreadableError(`${path}: expected a result, found a JSON-RPC error`);
+    case "page":
+      return [...decodeField("checkpoints"), ...(getField(json, "committee") === null ? [] : [decodeRecord()])];
+    case "proof":
+      return [{ kind, ...DepositProof.decode(json, path) }];
+    case "entry":
+      return [{ kind, ...CheckpointEntry.decode(json, path) }];
+    case "conflict":
+      return [decodeCertificate("own"), decodeCertificate("other"), decodeRecord()];
+    case "certificate":
+      return [{ kind, certificate: Certificate.decode(json, path) }];
+    case "record":
+      return [{ kind, record: CommitteeRecord.decode(json, path) }];
+    case "table":
+      return [{ kind, table: StakeTable.decode(json, path) }];
+    case "header":
+    case "rawHeader": {
+      const header = (kind === "header" ? Header : RawHeader).decode(json, path);
+      const claimedHash = createOptionCodec(hash).decode(getField(json, "hash"), `${path}.hash`);
+      return [{ kind: "header", header, claimedHash }];
+    }
   }
-  throw new UnreadableError(
-    `${path}: expected a certificate, deposit proof, checkpoint entry, committee record, stake table or header`,
-  );
 }
 
 /** Parses the text of one file. Throws an `UnreadableError` unless it holds at least one object. */
 export function parseObjects(text: string): AuditObject[] {
-  const objects = parseJsonSequence(text).flatMap((json) => decodeObjects(json, "$"));
+  const values = parseJsonSequence(text);
+  const objects = values.flatMap((json) => decodeObjects(json, "$"));
   if (objects.length === 0) throw new UnreadableError("the input holds no object to verify");
+  // The decoded objects have no unknown fields.
+  if (countPaymentFields(values) !== countPaymentFields(objects))
+    throw new UnreadableError(
+      `one of the fields ${PAYMENT_FIELDS.join(", ")} is outside a deposit proof, checkpoint or stake table, ` +
+        "or in an unknown field, and cannot be verified",
+    );
   return objects;
 }
 

@@ -16,6 +16,9 @@ const readCompact = (name: string) => JSON.stringify(JSON.parse(readVector(name)
 const proof = readCompact("valid/proof.json");
 const record = readCompact("committees/term-0.json");
 const replaceFirstSigner = (text: string) => proof.replace(/"signers":\[0(?!.*"signers")/, `"signers":[${text}`);
+const nestInArrays = (depth: number, text: string) => "[".repeat(depth) + text + "]".repeat(depth);
+const addNote = (text: string) => proof.replace("{", `{"note":${text},`);
+const createObject = (fieldCount: number) => JSON.stringify(Object.fromEntries(Array(fieldCount).fill(0).entries()));
 
 const cases: [name: string, text: string | Buffer, expectedStatus: number][] = [
   ["UTF-16LE", Buffer.from(`\uFEFF${proof}`, "utf16le"), 0],
@@ -45,6 +48,18 @@ const cases: [name: string, text: string | Buffer, expectedStatus: number][] = [
     }),
     2,
   ],
+  ["a repeated field with the same value", proof.replace(/"amount":"\d+",/, "$&$&"), 2],
+  ["a repeated field with an escaped name", addNote('{"a":1,"\\u0061" :1}'), 2],
+  ["a value that equals a field's name", addNote('{"a":"a","b":["amount","amount"]}'), 0],
+  ["an unpaired surrogate in an unknown field", addNote('"\\ud800"'), 2],
+  ["an infinite number in an unknown field", addNote("1e999"), 2],
+  ["1,024 fields", addNote(createObject(1024)), 0],
+  ["1,025 fields", addNote(createObject(1025)), 2],
+  ["a proof within 16 arrays", nestInArrays(16, proof), 0],
+  ["a proof within 16 arrays and a response", nestInArrays(16, `{"result":${proof}}`), 2],
+  ["127 levels in an unknown field", addNote(nestInArrays(126, "")), 0],
+  ["128 levels in an unknown field", addNote(nestInArrays(127, "")), 2],
+  ["a page whose committee is a proof", `{"checkpoints":[],"committee":${proof}}`, 2],
   ["a null result", '{"result":null}', 2],
   ["trailing text", `${proof} x`, 2],
   ["a truncated value", proof.slice(0, -1), 2],

@@ -10,7 +10,12 @@ use pawl_certificate::{
 use pawl_text_file::open_text_file;
 use serde::de::DeserializeOwned;
 
-use crate::{Refusal, duplicate_fields::check_duplicate_fields, strict_json::StrictJson};
+use crate::{
+    Refusal,
+    duplicate_fields::check_duplicate_fields,
+    object_kind::{ObjectKind, PAYMENT_FIELDS, classify_object},
+    strict_json::StrictJson,
+};
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
 /// Arrays, responses and pages around an object. Each level scans its text again.
@@ -39,6 +44,8 @@ pub struct Evidence {
     pub(crate) committees: Vec<Sourced<Committee>>,
     pub(crate) headers: Vec<Sourced<ParentEdge>>,
     pub(crate) stake_tables: Vec<Sourced<StakeTable>>,
+    /// The number of [`PAYMENT_FIELDS`] in the JSON of these objects.
+    payment_field_count: usize,
 }
 
 /// Reads a file that holds exactly one committee record.
@@ -80,12 +87,20 @@ impl Evidence {
         let (source, mut object_count) = (Arc::<str>::from(source), 0);
         let text = text.trim_start_matches('\u{feff}');
         let refuse = |error| Refusal::for_unreadable(&source, error);
-        check_duplicate_fields(text).map_err(refuse)?;
+        let expected_count =
+            self.payment_field_count + check_duplicate_fields(text).map_err(refuse)?;
         for value in serde_json::Deserializer::from_str(text).into_iter() {
             object_count += self.add_value(&source, value.map_err(refuse)?, 0)?;
         }
         if object_count == 0 {
             return Err(Refusal::for_unreadable(&source, "there is nothing to verify"));
+        }
+        if self.payment_field_count != expected_count {
+            let reason = format!(
+                "one of the fields {PAYMENT_FIELDS:?} is outside a deposit proof, checkpoint or \
+                 stake table, or in an unknown field, and cannot be verified"
+            );
+            return Err(Refusal::for_unreadable(&source, reason));
         }
         Ok(object_count)
     }
@@ -103,73 +118,86 @@ impl Evidence {
         }
         let fields = value.list_fields();
         let get_field = |name: &str| fields.get(name).copied().filter(|field| !field.is_null());
-        let has_field = |name| get_field(name).is_some();
-        let get_notified_result = || get_field("params")?.list_fields().remove("result");
         if value.is_array() {
             let mut object_count = 0;
             value.try_for_each_element(|element| {
                 self.add_value(source, element, depth + 1).map(|count| object_count += count)
             })?;
             return Ok(object_count);
-        } else if let Some(result) = fields.get("result").copied().or_else(get_notified_result) {
-            return self.add_value(source, result, depth + 1);
-        } else if let Some(error) = get_field("error") {
-            let reason = format!("it holds a JSON-RPC error: {:.1000}", error.get_text());
-            return Err(Refusal::for_unreadable(source, reason.replace(char::is_control, " ")));
-        } else if has_field("checkpoints") {
-            let parts = ["checkpoints", "committee"].into_iter().filter_map(get_field);
-            return parts.map(|part| self.add_value(source, part, depth + 1)).sum();
         }
-
-        if has_field("receipt") || has_field("path") {
-            let mut proof: DepositProof = parse_object(source, value)?;
-            for handoff in std::mem::take(&mut proof.handoffs) {
-                self.certificates.push((source.clone(), handoff.certificate));
-                self.add_committee(source, handoff.committee)?;
+        let kind = classify_object(&fields).map_err(|it| Refusal::for_unreadable(source, it))?;
+        match kind {
+            ObjectKind::Response => return self.add_value(source, fields["result"], depth + 1),
+            ObjectKind::Notification => {
+                return self.add_value(source, fields["params"].list_fields()["result"], depth + 1);
             }
-            let certificate = match &proof.history {
-                Some(history) => history.certificate.clone(),
-                None => proof.recovery.is_none().then(|| proof.certificate.clone()),
-            };
-            self.certificates.extend(certificate.map(|certificate| (source.clone(), certificate)));
-            self.proofs.push((source.clone(), proof));
-        } else if has_field("receipts") {
-            let entry: CheckpointEntry = parse_object(source, value)?;
-            self.certificates.push((source.clone(), entry.certificate.clone()));
-            self.entries.push((source.clone(), entry));
-        } else if has_field("own") {
-            let ConflictEvidence { own, other, committee } = parse_object(source, value)?;
-            self.certificates.extend([(source.clone(), own), (source.clone(), other)]);
-            self.add_committee(source, committee)?;
-        } else if has_field("checkpoint") || has_field("signers") {
-            self.certificates.push((source.clone(), parse_object(source, value)?));
-        } else if has_field("members") {
-            self.add_committee(source, parse_object(source, value)?)?;
-        } else if has_field("entries") {
-            self.stake_tables.push((source.clone(), parse_object(source, value)?));
-        } else if has_field("transactions_root") || has_field("raw_header") {
-            let header = if has_field("transactions_root") {
-                let header: Header = parse_object(source, value)?;
-                let Header { parent_hash, height, .. } = header;
-                ParentEdge { hash: header.compute_hash(), parent_hash, height: Some(height) }
-            } else {
-                let header: BitcoinHeader = parse_object(source, value)?;
-                let parent_hash = header.get_parent_hash();
-                ParentEdge { hash: header.compute_hash(), parent_hash, height: None }
-            };
-            let hash = header.hash;
-            if let Some(field) = get_field("hash")
-                && let stated_hash = parse_object::<Hash>(source, field)?
-                && stated_hash != hash
-            {
-                let reason = format!("hash is {stated_hash}, but the header's is {hash}");
-                return Err(Refusal::for_invalid(source, reason));
+            ObjectKind::Error => {
+                let reason =
+                    format!("it holds a JSON-RPC error: {:.1000}", fields["error"].get_text());
+                return Err(Refusal::for_unreadable(source, reason.replace(char::is_control, " ")));
             }
-            self.headers.push((source.clone(), header));
-        } else {
-            let reason = "expected a certificate, deposit proof, checkpoint with receipts, \
-                          committee record, header, stake table or conflict";
-            return Err(Refusal::for_unreadable(source, reason));
+            ObjectKind::Page => {
+                let object_count = self.add_value(source, fields["checkpoints"], depth + 1)?;
+                let Some(record) = get_field("committee") else { return Ok(object_count) };
+                self.add_committee(source, parse_object(source, record)?)?;
+                return Ok(object_count + 1);
+            }
+            ObjectKind::Proof => {
+                let mut proof: DepositProof = parse_object(source, value)?;
+                for handoff in std::mem::take(&mut proof.handoffs) {
+                    self.certificates.push((source.clone(), handoff.certificate));
+                    self.add_committee(source, handoff.committee)?;
+                }
+                let certificate = match &proof.history {
+                    Some(history) => history.certificate.clone(),
+                    None => proof.recovery.is_none().then(|| proof.certificate.clone()),
+                };
+                self.certificates
+                    .extend(certificate.map(|certificate| (source.clone(), certificate)));
+                self.proofs.push((source.clone(), proof));
+                // `receipt`, with its `recipient` and `amount`.
+                self.payment_field_count += 3;
+            }
+            ObjectKind::Entry => {
+                let entry: CheckpointEntry = parse_object(source, value)?;
+                self.certificates.push((source.clone(), entry.certificate.clone()));
+                self.payment_field_count += 1 + 2 * entry.receipts.len();
+                self.entries.push((source.clone(), entry));
+            }
+            ObjectKind::Conflict => {
+                let ConflictEvidence { own, other, committee } = parse_object(source, value)?;
+                self.certificates.extend([(source.clone(), own), (source.clone(), other)]);
+                self.add_committee(source, committee)?;
+            }
+            ObjectKind::Certificate => {
+                self.certificates.push((source.clone(), parse_object(source, value)?));
+            }
+            ObjectKind::Record => self.add_committee(source, parse_object(source, value)?)?,
+            ObjectKind::StakeTable => {
+                let table: StakeTable = parse_object(source, value)?;
+                self.payment_field_count += table.entries.len();
+                self.stake_tables.push((source.clone(), table));
+            }
+            ObjectKind::Header | ObjectKind::RawHeader => {
+                let header = if kind == ObjectKind::Header {
+                    let header: Header = parse_object(source, value)?;
+                    let Header { parent_hash, height, .. } = header;
+                    ParentEdge { hash: header.compute_hash(), parent_hash, height: Some(height) }
+                } else {
+                    let header: BitcoinHeader = parse_object(source, value)?;
+                    let parent_hash = header.get_parent_hash();
+                    ParentEdge { hash: header.compute_hash(), parent_hash, height: None }
+                };
+                let hash = header.hash;
+                if let Some(field) = get_field("hash")
+                    && let stated_hash = parse_object::<Hash>(source, field)?
+                    && stated_hash != hash
+                {
+                    let reason = format!("hash is {stated_hash}, but the header's is {hash}");
+                    return Err(Refusal::for_invalid(source, reason));
+                }
+                self.headers.push((source.clone(), header));
+            }
         }
         Ok(1)
     }

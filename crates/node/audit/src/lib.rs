@@ -3,6 +3,7 @@
 mod audit;
 mod duplicate_fields;
 mod input;
+mod object_kind;
 mod report;
 mod strict_json;
 

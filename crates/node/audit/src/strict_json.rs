@@ -15,7 +15,7 @@ pub(crate) type Fields<'a> = BTreeMap<String, StrictJson<'a>>;
 
 /// The text of a value that has passed [`crate::duplicate_fields::check_duplicate_fields`].
 ///
-/// Unlike `serde_json`, it reads a structure from an object that repeats a field, and never from an array.
+/// Unlike `serde_json`, it never reads a structure from an array.
 #[derive(Clone, Copy, serde::Deserialize)]
 #[serde(transparent)]
 pub(crate) struct StrictJson<'a>(#[serde(borrow)] &'a RawValue);

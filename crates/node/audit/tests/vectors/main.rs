@@ -154,6 +154,31 @@ fn add_deposit_cases(vectors: &mut Vectors, chain: &TestChain) {
     vectors.add_case("unreadable", "numeric-amount", "receipt.amount", numeric);
 }
 
+/// Inputs in which another JSON reader finds a receipt or certificate that no check covers.
+fn add_ambiguous_cases(vectors: &mut Vectors, chain: &TestChain) {
+    let (proof, certificate) = (json!(chain.create_proof(3, 1)), json!(chain.get_certificate(3)));
+    let forged = replace_field(&proof, "/receipt/amount", "999999");
+    let (receipts, response) = (json!([forged["receipt"]]), json!({"result": certificate}));
+    let (mixed, unverified) = ("one object has both", "outside a deposit proof");
+    for (name, explanation, input, pointer, field, value) in [
+        ("proof-with-result", mixed, &forged, "", "result", &certificate),
+        ("proof-with-params", mixed, &forged, "", "params", &response),
+        ("proof-with-checkpoints", mixed, &forged, "", "checkpoints", &json!([certificate])),
+        ("proof-with-receipts", mixed, &proof, "", "receipts", &receipts),
+        ("response-with-certificate", mixed, &response, "", "certificate", &certificate),
+        ("response-with-params", mixed, &response, "", "params", &json!({"result": forged})),
+        ("proof-in-unknown-field", unverified, &response, "", "proof", &forged),
+        ("receipts-in-certificate", unverified, &proof, "/certificate", "receipts", &receipts),
+        ("certificate-with-amount", unverified, &certificate, "", "amount", &json!("999999")),
+        ("amount-in-two-cases", "lower case", &proof, "/receipt", "Amount", &json!("999999")),
+        ("capitalized-output-index", "lower case", &proof, "/receipt", "Output_Index", &json!(1)),
+    ] {
+        let mut input = input.clone();
+        input.pointer_mut(pointer).unwrap()[field] = value.clone();
+        vectors.add_case("unreadable", name, explanation, input);
+    }
+}
+
 fn add_chain_cases(vectors: &mut Vectors, chain: &TestChain) {
     let [first, second, third, fourth, sixth] =
         [1, 2, 3, 4, 6].map(|height| chain.get_certificate(height));
@@ -230,6 +255,7 @@ fn generate_files() -> BTreeMap<String, String> {
     vectors.trust_record("term-0", chain.committees[0].get_record());
     add_certificate_cases(&mut vectors, &chain);
     add_deposit_cases(&mut vectors, &chain);
+    add_ambiguous_cases(&mut vectors, &chain);
     add_chain_cases(&mut vectors, &chain);
     add_record_cases(&mut vectors, &chain);
     version_2::add_cases(&mut vectors, &chain);
