@@ -71,6 +71,13 @@ impl LineWriter {
         self.enqueue_line(format!("{text}\n").into_bytes());
     }
 
+    /// As [`Self::write_line`], but waits for the write. Returns whether it succeeded within `timeout`.
+    pub fn write_line_and_wait(&self, text: impl Display, timeout: Duration) -> bool {
+        self.write_line(text);
+        // A successful write of the last line resets the count.
+        self.flush_lines(timeout) == 0 && self.lock_queue().dropped_line_count == 0
+    }
+
     /// Waits until the queue is empty, for at most `timeout`. Returns the number of unwritten bytes.
     pub fn flush_lines(&self, timeout: Duration) -> usize {
         let Shared { queue_changed, .. } = &*self.0;

@@ -3,6 +3,7 @@
 mod balances;
 mod key_file;
 mod node_pool;
+mod report_marker;
 mod salt_log;
 mod signed_file;
 mod signing;

@@ -6,6 +6,7 @@ use std::{
     fs::{self, File, TryLockError},
     io::{self, BufRead, BufReader, Write},
     os::unix::fs::OpenOptionsExt,
+    path::PathBuf,
     time::Duration,
 };
 
@@ -17,14 +18,17 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A command that is suspended, or whose node hangs, delays the others by at most this long.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
+pub fn get_salt_directory() -> Result<PathBuf> {
+    Ok(dirs::data_local_dir().context("the home directory is unknown")?.join("pawl/salts"))
+}
+
 /// One file per chain and account. Each line has a signing hash and a salt.
 pub struct SaltLog(File);
 
 impl SaltLog {
     /// Also locks the file, so that concurrent commands read their nonces one after another.
     pub async fn open(chain_id: &Hash, address: &Address) -> Result<Self> {
-        let state_directory = dirs::data_local_dir().context("the home directory is unknown")?;
-        let directory = state_directory.join("pawl/salts").join(chain_id.to_string());
+        let directory = get_salt_directory()?.join(chain_id.to_string());
         let path = directory.join(address.to_string());
         let file = fs::create_dir_all(&directory)
             .and_then(|()| {

@@ -1,6 +1,6 @@
 //! Signs a transaction, sends it, and says what its outcome is.
 
-use std::fmt::Display;
+use std::{collections::BTreeSet, fmt::Display};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use pawl_api::{
@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::{
     node_pool::{NodeOptions, NodePool},
+    report_marker::{create_report_marker, is_reported},
     salt_log::SaltLog,
     signing::sign_body,
     tracking::{Deadline, TimeoutOptions, TransactionTracker, WaitError, WaitLevel},
@@ -47,9 +48,19 @@ pub struct SendOptions {
     pub wait: WaitOptions,
 }
 
+/// Where a command's transaction comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    NewSalt,
+    /// The salt may be that of another, equal command.
+    LoggedSalt,
+    SignedFile,
+}
+
 /// A signed transaction, and how its command is repeated safely.
 struct Payment {
     transaction: Transaction,
+    origin: Origin,
     /// Whether an earlier command may have sent it, or another transaction with its nonce.
     is_retry: bool,
     retry_advice: String,
@@ -59,8 +70,8 @@ struct Payment {
 
 /// Signs and sends `action`, and prints the transaction's hash.
 ///
-/// A command signs one transaction, so it takes effect at most once. Without `options.nonce`, no
-/// other command signs a transaction with that hash, so its status is that of this command.
+/// A command signs one transaction, so it takes effect at most once. Only a retry on this machine can
+/// sign it again, and only one of those commands reports it as final.
 pub async fn send_action(
     node: &NodeOptions,
     key: &AccountKey,
@@ -81,25 +92,25 @@ pub async fn send_action(
             TransactionBody { version: FORMAT_VERSION, sender, nonce, action },
             options.nonce.is_some(),
         );
-        let earlier = if is_retry {
-            find_earlier_attempts(&pool, key, &body).await
-        } else {
-            EarlierAttempts::default()
+        let earlier_attempt = match &salt_log {
+            Some(log) if is_retry => {
+                find_earlier_attempt(&pool, log, &status.chain_id, key, &body).await?
+            }
+            _ => None,
         };
-        let transaction = earlier.final_attempt.unwrap_or_else(|| {
-            let signing_hash = body.compute_signing_hash(&status.chain_id);
-            let salt = select_salt(
-                salt_log.as_ref(),
-                &signing_hash,
-                is_retry.then_some(earlier.command_count),
-            );
-            sign_body(key, &status.chain_id, body, salt)
-        });
+        let (transaction, origin) = match earlier_attempt {
+            Some(transaction) => (transaction, Origin::LoggedSalt),
+            None => {
+                let salt =
+                    create_salt(salt_log.as_ref(), &body.compute_signing_hash(&status.chain_id));
+                (sign_body(key, &status.chain_id, body, salt), Origin::NewSalt)
+            }
+        };
         let retry_advice = format!(
             "repeat the command with `--nonce {nonce}`, so that it takes effect at most once"
         );
         Ok((
-            Payment { transaction, is_retry, retry_advice, salt_log },
+            Payment { transaction, origin, is_retry, retry_advice, salt_log },
             status.confirmation_delay_ms,
         ))
     };
@@ -136,42 +147,57 @@ pub async fn send_signed_transaction(
         "submit this file again, or sign with `--nonce {}`, so that it takes effect at most once",
         transaction.get_body().nonce
     );
-    let payment = Payment { transaction, is_retry: true, retry_advice, salt_log: None };
+    let payment = Payment {
+        transaction,
+        origin: Origin::SignedFile,
+        is_retry: true,
+        retry_advice,
+        salt_log: None,
+    };
     send_payment(node, &pool, payment, options.wait, deadline).await
 }
 
-/// The attempts of a payment on the halted chains that the present one continues.
-#[derive(Default)]
-struct EarlierAttempts {
-    /// The number of this machine's commands that signed it with a new salt.
-    command_count: usize,
-    /// The one that took effect, if this machine can sign it again.
-    final_attempt: Option<Transaction>,
-}
-
-/// A failed call leaves an attempt unnoticed. That is safe, because a recovery keeps the nonces.
-async fn find_earlier_attempts(
+/// Signs `body` with the salt of this machine's earlier attempt, on `chain_id` or on a halted chain
+/// that it continues. Returns `None` unless there is exactly one attempt, which no command has
+/// reported: a retry must not report the payment of an equal command.
+async fn find_earlier_attempt(
     pool: &NodePool,
+    log: &SaltLog,
+    chain_id: &Hash,
     key: &AccountKey,
     body: &TransactionBody,
-) -> EarlierAttempts {
-    let mut attempts = EarlierAttempts::default();
+) -> Result<Option<Transaction>> {
+    let mut salts = BTreeSet::from_iter(log.list_salts(&body.compute_signing_hash(chain_id))?);
+    let mut signing_chain_id = *chain_id;
+    // A failed call leaves an attempt unnoticed. That is safe, because a recovery keeps the nonces.
     for link in pool.call(GetRecovery {}).await.unwrap_or_default().links {
         let chain_id = link.point.chain_id;
-        let log = SaltLog::open(&chain_id, &body.sender).await.ok();
-        let salts = log
-            .and_then(|log| log.list_salts(&body.compute_signing_hash(&chain_id)).ok())
-            .unwrap_or_default();
-        attempts.command_count += salts.len();
-        let transaction = sign_body(key, &chain_id, body.clone(), salts.first().copied());
-        let info = pool.call(GetTransaction { transaction_hash: transaction.get_hash() }).await;
-        if attempts.command_count <= 1
-            && info.is_ok_and(|info| info.status == TransactionStatus::Final)
-        {
-            attempts.final_attempt = Some(transaction);
+        let log = SaltLog::open(&chain_id, &body.sender).await?;
+        let halted_salts = log.list_salts(&body.compute_signing_hash(&chain_id))?;
+        if let [salt] = halted_salts[..] {
+            let transaction_hash = sign_body(key, &chain_id, body.clone(), salt).get_hash();
+            let info = pool.call(GetTransaction { transaction_hash }).await;
+            if info.is_ok_and(|info| info.status == TransactionStatus::Final) {
+                signing_chain_id = chain_id;
+            }
         }
+        salts.extend(halted_salts);
     }
-    attempts
+    let salt = salts.first().filter(|_| salts.len() == 1);
+    let transaction = salt.map(|salt| sign_body(key, &signing_chain_id, body.clone(), *salt));
+    Ok(transaction.filter(|transaction| !is_reported(&transaction.get_hash())))
+}
+
+/// Fails unless this command is the only one to report the transaction with `hash` as final.
+fn claim_final_transaction(hash: &Hash, origin: Origin) -> Result<()> {
+    if origin == Origin::SignedFile {
+        return Ok(());
+    }
+    match create_report_marker(hash) {
+        Err(error) if origin == Origin::NewSalt => report_salt_error(&error),
+        result => ensure!(result?, "another command has reported it"),
+    }
+    Ok(())
 }
 
 async fn send_payment(
@@ -181,7 +207,7 @@ async fn send_payment(
     level: WaitLevel,
     deadline: Deadline,
 ) -> Result<()> {
-    let Payment { transaction, is_retry, retry_advice, salt_log } = payment;
+    let Payment { transaction, origin, is_retry, retry_advice, salt_log } = payment;
     let (hash, nonce) = (transaction.get_hash(), transaction.get_body().nonce);
     let earlier_attempt = format!(
         "an earlier attempt with nonce {nonce} may take effect; run `pawl wallet track` with its hash before you use another nonce"
@@ -199,7 +225,12 @@ async fn send_payment(
             anyhow!("transaction {hash} may still take effect; {retry_advice}: {reason}")
         }
     };
-    STANDARD_ERROR.write_line(format_args!("Sending transaction {hash} with nonce {nonce}."));
+    // A caller that finds no nonce after a kill repeats the command with a new one.
+    let line = format!("Sending transaction {hash} with nonce {nonce}.");
+    ensure!(
+        STANDARD_ERROR.write_line_and_wait(line, deadline.get_remaining_time()),
+        "nothing was sent: cannot write the nonce to standard error"
+    );
     let mut tracker = TransactionTracker::new(pool, hash, Some(&transaction));
     tracker.wait_for_acceptance(deadline).await.map_err(describe_error)?;
     drop(salt_log);
@@ -216,6 +247,13 @@ async fn send_payment(
     }
     if level != WaitLevel::Accepted {
         let info = tracker.wait_for_level(level, deadline).await.map_err(describe_error)?;
+        if info.status == TransactionStatus::Final {
+            claim_final_transaction(&hash, origin).with_context(|| {
+                format!(
+                    "transaction {hash} may be the payment of an equal command; {earlier_attempt}"
+                )
+            })?;
+        }
         result["status"] = json!(info.status);
         result["checkpoint_height"] = json!(info.checkpoint_height);
         if let Some(chain_id) = info.halted_chain_id {
@@ -275,25 +313,13 @@ pub async fn wait_for_relayed_transaction(
     deadline.run_step(wait_for_level).await.with_context(describe_state)
 }
 
-/// Returns a new salt for a new payment, and the first attempt's salt for a retry. A retry has the
-/// `earlier_count` of the commands that signed the payment for a halted chain.
-fn select_salt(
-    log: Option<&SaltLog>,
-    signing_hash: &Hash,
-    earlier_count: Option<usize>,
-) -> Option<Hash> {
-    if let Some(earlier_count) = earlier_count {
-        let salts = log?.list_salts(signing_hash).inspect_err(report_salt_error).ok()?;
-        // If several commands signed this payment, a retry of one must not report that of another.
-        if earlier_count + salts.len() <= 1 {
-            return salts.first().copied();
-        }
-    }
+/// Returns a random salt, and adds it to `log` for a retry.
+fn create_salt(log: Option<&SaltLog>, signing_hash: &Hash) -> Hash {
     let salt = Hash(rand::random());
     if let Some(Err(error)) = log.map(|log| log.append_salt(signing_hash, &salt)) {
         report_salt_error(&error);
     }
-    Some(salt)
+    salt
 }
 
 fn report_salt_error(error: &impl Display) {

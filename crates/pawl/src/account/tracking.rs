@@ -66,6 +66,10 @@ impl Deadline {
         }
     }
 
+    pub fn get_remaining_time(self) -> Duration {
+        self.time.saturating_duration_since(Instant::now())
+    }
+
     pub async fn run_step<T>(self, step: impl Future<Output = Result<T>>) -> Result<T> {
         timeout_at(self.time, step).await.map_err(|_| anyhow::anyhow!("--timeout has passed"))?
     }

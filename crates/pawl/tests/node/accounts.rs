@@ -81,7 +81,7 @@ fn account_pays_locks_stake_and_gets_it_back() {
     let get_balance = || run_json("wallet balance")["finalized"]["balance"].clone();
 
     let send = format!("wallet send --to {OWNER} --amount 25 --memo invoice-7");
-    let hash = fixture.run_pawl(&add_url(&send));
+    let hash = fixture.run_pawl(&add_url(&format!("{send} --wait=accepted")));
     assert_eq!(run_json(&format!("wallet track {}", hash.trim()))["status"], "final");
     assert_eq!(fixture.run_pawl(&add_url(&format!("{send} --nonce 0 --wait"))), hash);
     assert_eq!(get_balance(), "4999975");

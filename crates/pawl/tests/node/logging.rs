@@ -37,10 +37,12 @@ fn check_services(output: OwnedFd) {
     let deposits = "deposits --committee committee.json --all-addresses";
     let service = spawn_client(&format!("{deposits} --database service.sqlite"));
     let send = format!("wallet send --test-account 0 --to {OWNER} --amount 1 --wait");
+    // A payment whose nonce cannot be printed is not sent.
+    assert_eq!(spawn_client(&format!("{send} --timeout 2s")).wait_for_exit().code(), Some(1));
     let mut wallet = fixture.create_command(&format!("{send} --rpc-url http://{rpc_address}"));
     // A command waits for the reader of its result, so this standard output is closed, not blocked.
-    wallet.stdout(std::io::pipe().unwrap().1).stderr(output.try_clone().unwrap());
-    assert_eq!(wallet.status().unwrap().code(), Some(0));
+    wallet.stdout(std::io::pipe().unwrap().1);
+    assert_eq!(wallet.output().unwrap().status.code(), Some(0));
     let height = runtime.block_on(client.get_status()).unwrap().checkpoint_height + 2;
     let mut batch_job = spawn_client(&format!("{deposits} --until-height {height}"));
     assert_eq!(batch_job.wait_for_exit().code(), Some(0));

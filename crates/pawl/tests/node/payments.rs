@@ -3,6 +3,7 @@
 use std::{
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
+    os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Output, Stdio},
     sync::{
         Arc, Barrier,
@@ -140,9 +141,14 @@ fn retry_after_a_lost_response_pays_once() {
     node.wait_for_checkpoint(1);
     for (nonce, is_forwarded) in [true, false].into_iter().enumerate() {
         let url = start_proxy(&node, SEND, move |forward| is_forwarded.then(forward).and(None));
-        fixture.expect_failure(&format_short_send(&url), &format!("with `--nonce {nonce}`"));
+        let output = fixture.create_command(&format_short_send(&url)).output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        assert!(error.contains(&format!("with `--nonce {nonce}`")), "{error}");
         let retry = format!("{} --nonce {nonce} --wait", format_send(&node.rpc_url));
-        assert_eq!(fixture.run_pawl(&retry), fixture.run_pawl(&retry));
+        let hash = fixture.run_pawl(&retry);
+        assert!(error.contains(&format!("{} may still take effect", hash.trim())), "{error}");
+        fixture.expect_failure(&retry, &format!("an earlier attempt with nonce {nonce} may"));
         assert!(!run_concurrently(&fixture, &[(retry, "other-home")])[0].status.success());
     }
     assert_eq!(count_payments(&fixture, &node), 2);
@@ -175,6 +181,47 @@ fn retries_of_two_equal_payments_with_one_nonce_have_one_success() {
     fixture.run_pawl(&retry);
     fixture.expect_failure(&retry, "an earlier attempt with nonce 0 may take effect");
     assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn retry_on_another_machine_does_not_report_that_machines_payment() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let lost_attempt = format_short_send(&start_proxy(&node, SEND, |_| None));
+    assert!(!run_concurrently(&fixture, &[(lost_attempt, "other-home")])[0].status.success());
+    fixture.run_pawl(&format_send(&node.rpc_url));
+    let retry = format!("{} --nonce 0", format_send(&node.rpc_url));
+    fixture.expect_failure(&retry, "an earlier attempt with nonce 0 may take effect");
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn concurrent_retries_without_salts_have_one_success() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let retry = format!("{} --nonce 0", format_send(&node.rpc_url));
+    let commands = ["home", "home", "other-home", "other-home"].map(|home| (retry.clone(), home));
+    let outputs = run_concurrently(&fixture, &commands);
+    assert_eq!(outputs.iter().filter(|output| output.status.success()).count(), 1, "{outputs:?}");
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn nothing_is_sent_unless_the_nonce_is_written() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let (mut full_socket, _stalled_reader) = UnixStream::pair().unwrap();
+    full_socket.set_nonblocking(true).unwrap();
+    while full_socket.write(b"\n").is_ok() {}
+    let (_, broken_pipe) = std::io::pipe().unwrap();
+    for descriptor in [OwnedFd::from(full_socket), broken_pipe.into()] {
+        let mut command = fixture.create_command(&format_short_send(&node.rpc_url));
+        assert_eq!(command.stderr(descriptor).output().unwrap().status.code(), Some(1));
+    }
+    assert_eq!(count_payments(&fixture, &node), 0);
 }
 
 #[test]
