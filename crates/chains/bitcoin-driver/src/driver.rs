@@ -28,6 +28,7 @@ use tracing::{error, info, warn};
 use crate::{
     CallError, PeerConnection, RpcClient, execute_request,
     invalidation::list_mweb_transactions,
+    mempool_reader::MempoolReader,
     node_check::{
         check_chain, check_own_peer, check_settings, check_tip_serialization, list_other_peers,
     },
@@ -310,15 +311,20 @@ impl NodeLink {
         session: u64,
         commands: &mut mpsc::UnboundedReceiver<NodeCommand>,
     ) -> Result<Infallible, CallError> {
+        let (NodeEndpoint { role, client, .. }, mempool) =
+            (&self.endpoint, MempoolReader::default());
         let execute_command = async |NodeCommand { lane, request, .. }| {
-            let invalidated_hash = match request {
-                NodeRequest::InvalidateBlock(hash) => Some(hash),
-                _ => None,
-            };
-            let response = execute_request(&self.endpoint.client, self.network, request).await?;
+            // A failure to read the mempool must not prevent the invalidation.
+            if matches!((role, &request), (NodeRole::Enforcing, NodeRequest::InvalidateBlock(_)))
+                && let Ok(transactions) = mempool.read_unknown(client).await
+            {
+                self.send_report(NodeReport::MempoolRead(transactions)).await;
+            }
+            let response = execute_request(client, self.network, request.clone()).await?;
+            mempool.record_response(&request, &response);
             self.send_report(NodeReport::Response { lane, response }).await;
-            if let Some(hash) = invalidated_hash
-                && let Ok(hashes) = list_mweb_transactions(&self.endpoint.client, hash).await
+            if let NodeRequest::InvalidateBlock(hash) = request
+                && let Ok(hashes) = list_mweb_transactions(client, hash).await
             {
                 self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
             }

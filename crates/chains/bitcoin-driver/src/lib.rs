@@ -3,6 +3,7 @@
 mod connector;
 mod driver;
 mod invalidation;
+mod mempool_reader;
 mod node_check;
 mod peer_connection;
 mod requests;

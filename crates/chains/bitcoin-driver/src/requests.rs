@@ -16,9 +16,11 @@ use crate::{
 
 /// `RPC_INVALID_ADDRESS_OR_KEY`, with which a node reports an unknown block.
 const NOT_FOUND_CODE: i32 = -5;
-/// In coins per 1,000 bytes. Zero means no limit, but Litecoin then allows an MWEB transaction only
+/// In coins per 1,000 bytes. Zero means no limit, but Litecoin Core 0.21.2 then allows an MWEB transaction only
 /// the fee for its MWEB weight, and so refuses each peg-in and peg-out.
 const LITECOIN_MAX_FEE_RATE: u32 = 10_000;
+/// The start of the message for `MAX_FEE_EXCEEDED`, which shares its code with other errors.
+const MAX_FEE_MESSAGE: &str = "Fee exceeds maximum";
 /// A node closes the connection of a request above 32 MiB. Blocks are in hexadecimal, and their calls add to that.
 const MAX_SUBMITTED_BYTES: usize = (16 << 20) - (64 << 10);
 const TIP_METHOD: &str = "getblockchaininfo";
@@ -149,10 +151,7 @@ pub async fn execute_request(
             get_raw_items(client, "getrawtransaction", hashes, RawTransaction).await?,
         ),
         NodeRequest::SendTransactions(transactions) => {
-            let max_fee_rate = if network.is_litecoin() { LITECOIN_MAX_FEE_RATE } else { 0 };
-            let parameters = transactions.iter().map(|it| (const_hex::encode(&it.0), max_fee_rate));
-            let results = client.call_batch::<NodeHash>("sendrawtransaction", parameters).await?;
-            NodeResponse::Sent(results.into_iter().map(|result| Some(result.ok()?.0)).collect())
+            NodeResponse::Sent(send_transactions(client, network, &transactions).await?)
         }
         NodeRequest::GetTemplate => NodeResponse::Template(get_template(client, network).await?),
         NodeRequest::Flush => {
@@ -162,6 +161,25 @@ pub async fn execute_request(
             NodeResponse::Flushed
         }
     })
+}
+
+async fn send_transactions(
+    client: &RpcClient,
+    network: Network,
+    transactions: &[RawTransaction],
+) -> Result<Vec<Option<Hash>>, CallError> {
+    let send_batch = async |max_fee_rate: u32| {
+        let parameters = transactions.iter().map(|it| (const_hex::encode(&it.0), max_fee_rate));
+        client.call_batch::<NodeHash>("sendrawtransaction", Vec::from_iter(parameters)).await
+    };
+    let mut results =
+        send_batch(if network.is_litecoin() { LITECOIN_MAX_FEE_RATE } else { 0 }).await?;
+    // A transfer inside MWEB has a virtual size of zero, so only a rate of zero can lift its limit.
+    if results.iter().any(|it| matches!(it, Err(CallError::Refused { message, .. }) if message.starts_with(MAX_FEE_MESSAGE))) {
+        let retry_results = send_batch(0).await?;
+        results = results.into_iter().zip(retry_results).map(|(first, retry)| first.or(retry)).collect();
+    }
+    Ok(results.into_iter().map(|result| Some(result.ok()?.0)).collect())
 }
 
 async fn get_headers(
@@ -179,7 +197,7 @@ async fn get_headers(
     hashes.iter().map(take_header).collect()
 }
 
-async fn get_raw_items<T>(
+pub(crate) async fn get_raw_items<T>(
     client: &RpcClient,
     method: &str,
     hashes: Vec<Hash>,

@@ -145,6 +145,8 @@ pub enum NodeReport {
     BlockAnnounced(Option<Hash>),
     /// The node announced these transactions, by their hashes without witnesses.
     TransactionsAnnounced(Vec<Hash>),
+    /// Transactions of the enforcing node's mempool that no response has named, read before an invalidation.
+    MempoolRead(Vec<RawTransaction>),
     Response {
         lane: Lane,
         response: NodeResponse,

@@ -104,6 +104,8 @@ define_tables! {
     StakeOutputs,
     /// Outpoint to the recipient of a final, unspent output that has a receipt.
     OutputRecipients,
+    /// Sequence number to an unmined transaction that may have to be submitted to the node again.
+    RetainedTransactions,
 
     // RPC.
     /// The checkpoints and transactions of the halted chains that a recovered chain continues.

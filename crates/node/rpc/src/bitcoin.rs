@@ -4,8 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use pawl_api::{limits::*, methods::*, work_chain::*, *};
 use pawl_bitcoin::{
-    BitcoinBackend, BitcoinGenesis, FinalBlockReader, NodeRole, StakeOutput, create_receipts,
-    read_body,
+    BitcoinBackend, BitcoinGenesis, FinalBlockReader, NodeRole, RawTransaction, StakeOutput,
+    create_receipts, read_body,
 };
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient, get_tip};
 use pawl_certificate::{Address, Amount, BitcoinHeader, BlockId, DepositProof, Hash, RawHeader};
@@ -13,13 +13,13 @@ use pawl_finality::receipt_tables::load_position;
 use pawl_gadget::{CheckpointChain, EngineError, Gadget};
 use pawl_store::Store;
 use serde::de::IgnoredAny;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
     RpcConfig, RpcServer, ServedEngine,
     address_format::AddressFormat,
     blocks::DEFAULT_DAG_HEIGHTS,
-    engine_handle::{EngineHandle, LookupKind, QueryResult},
+    engine_handle::{EngineHandle, LookupKind, QueryResult, create_shutdown_error, send_request},
     freshness::{create_state_error, require_current},
     history::{report_absence, report_corruption, resolve_limit},
     methods::RegistryBuilder,
@@ -31,6 +31,7 @@ use crate::{
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls that wait for the enforcing node. More would fill its work queue, and delay validation.
 const MAX_NODE_CALLS: usize = 2;
+const RETENTION_RETRY_DELAY_MS: u64 = 10_000;
 /// Bound a search for unfinalized transfers.
 const MAX_SEARCHED_BLOCKS: usize = 2000;
 const MAX_SEARCHED_BYTES: usize = 16 << 20;
@@ -61,10 +62,15 @@ impl ServedEngine for BitcoinGadget {
     }
 }
 
+/// Asks the event loop to call [`BitcoinBackend::retain_client_transaction`], and to reply with its result.
+type RetentionRequest = (RawTransaction, oneshot::Sender<bool>);
+
 /// The enforcing node, which holds the mempool.
 struct MempoolNode {
     client: RpcClient,
     permits: Semaphore,
+    retention_requests: mpsc::Sender<RetentionRequest>,
+    store: Arc<dyn Store>,
 }
 
 impl RpcServer<BitcoinGadget> {
@@ -74,10 +80,16 @@ impl RpcServer<BitcoinGadget> {
         store: Arc<dyn Store>,
         genesis: &BitcoinGenesis,
         client: RpcClient,
+        retention_requests: mpsc::Sender<RetentionRequest>,
     ) -> io::Result<Self> {
         let (network, anchor) = (genesis.work_chain, genesis.anchor);
         let (client, format) = (client.with_timeout(NODE_TIMEOUT), AddressFormat(Some(network)));
-        let node = Arc::new(MempoolNode { client, permits: Semaphore::new(MAX_NODE_CALLS) });
+        let node = Arc::new(MempoolNode {
+            client,
+            permits: Semaphore::new(MAX_NODE_CALLS),
+            retention_requests,
+            store: store.clone(),
+        });
         let register_methods = move |builder: &mut RegistryBuilder| {
             add_lookup(builder, LookupKind::Point, move |gadget, _, _: GetWorkChain| {
                 describe_work_chain(gadget, network.to_string(), anchor)
@@ -339,6 +351,34 @@ impl MempoolNode {
         }
     }
 
+    /// Returns once the accepted transaction `digits` is on pawl's disk, since a crash empties the mempool.
+    async fn retain_transaction(
+        &self,
+        handle: &EngineHandle,
+        digits: &str,
+    ) -> Result<(), RpcError> {
+        let bytes = const_hex::decode(digits)
+            .map_err(|error| RpcError::for_parameter("transaction", error.to_string()))?;
+        let transaction = RawTransaction(bytes.into());
+        if !send_request(&self.retention_requests, |reply| (transaction, reply)).await? {
+            let message = "the enforcing node has accepted the transaction, but this node has no \
+                           capacity to store it; send the same transaction again later";
+            let data = ErrorData {
+                retry_after_ms: Some(RETENTION_RETRY_DELAY_MS),
+                ..ErrorData::default()
+            };
+            return Err(RpcError {
+                data: Some(data),
+                ..RpcError::new(ErrorCode::MempoolFull, message)
+            });
+        }
+        let store = self.store.clone();
+        let result = tokio::task::spawn_blocking(move || store.sync())
+            .await
+            .map_err(|_| create_shutdown_error())?;
+        handle.run_query(move || Ok(result?)).await
+    }
+
     async fn compute_transaction_hash(&self, digits: &str) -> Result<Hash, CallError> {
         #[derive(serde::Deserialize)]
         struct Decoded {
@@ -423,7 +463,10 @@ async fn send_transaction(
 ) -> Result<SentTransaction, RpcError> {
     let digits = transaction.strip_prefix("0x").unwrap_or(&transaction);
     match node.run_calls(node.client.call("sendrawtransaction", [digits])).await {
-        Ok(NodeHash(transaction_hash)) => Ok(SentTransaction { transaction_hash }),
+        Ok(NodeHash(transaction_hash)) => {
+            node.retain_transaction(&handle, digits).await?;
+            Ok(SentTransaction { transaction_hash })
+        }
         Err(CallError::Refused { code: UNDECODABLE_CODE, message, .. }) => {
             Err(RpcError::for_parameter("transaction", format!("not a transaction: {message}")))
         }

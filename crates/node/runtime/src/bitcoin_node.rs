@@ -4,12 +4,13 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use pawl_api::Status;
-use pawl_bitcoin::{BitcoinBackend, BitcoinConfig, BitcoinMessage, NodeEvent};
+use pawl_bitcoin::{BitcoinBackend, BitcoinConfig, BitcoinMessage, NodeEvent, RawTransaction};
 use pawl_bitcoin_driver::{Driver, SetupError};
 use pawl_certificate::Bls;
 use pawl_disk::DiskStore;
 use pawl_gadget::{EngineError, Gadget, Input, Output};
 use pawl_rpc::RpcServer;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     NodeConfig,
@@ -21,6 +22,8 @@ use crate::{
     work_chain_config::get_section_name,
 };
 
+const MAX_QUEUED_RETENTION_REQUESTS: usize = 16;
+
 /// Sees what a node beside a Bitcoin-family chain does, before it takes effect.
 pub trait NodeMonitor {
     fn observe_input(&mut self, input: &Input<BitcoinMessage>);
@@ -31,9 +34,18 @@ pub trait NodeMonitor {
     fn finish_turn(&mut self, gadget: &Gadget<BitcoinBackend>) -> Option<Output<BitcoinMessage>>;
 }
 
+/// A client's transaction, and the sender for whether it has been stored.
+type RetentionRequest = (RawTransaction, oneshot::Sender<bool>);
+
+pub(crate) enum BitcoinEvent {
+    Node(Result<NodeEvent, SetupError>),
+    Retention(RetentionRequest),
+}
+
 pub(crate) struct BitcoinNode {
     gadget: Gadget<BitcoinBackend>,
     driver: Driver,
+    retention_requests: mpsc::Receiver<RetentionRequest>,
     monitor: Option<Box<dyn NodeMonitor>>,
 }
 
@@ -62,9 +74,10 @@ pub(crate) async fn start_bitcoin_node(
     };
     let node = OpenedNode::open(config_path, config, signals, chain_id, open_store).await?;
     let client = work_chain.enforcing_node.create_client()?;
+    let (retention_sender, retention_requests) = mpsc::channel(MAX_QUEUED_RETENTION_REQUESTS);
     let rpc = node
         .start_rpc_server(async |config, store| {
-            RpcServer::start_beside_node(config, store, &genesis, client).await
+            RpcServer::start_beside_node(config, store, &genesis, client, retention_sender).await
         })
         .await?;
     let backend_config = BitcoinConfig {
@@ -75,13 +88,17 @@ pub(crate) async fn start_bitcoin_node(
     let gadget =
         BitcoinBackend::open_gadget(gadget_config, &genesis, backend_config, Duration::ZERO)?;
     let driver = Driver::start(genesis.work_chain, genesis.anchor, work_chain.create_endpoints()?);
-    node.into_event_loop(&genesis.name, BitcoinNode { gadget, driver, monitor }, rpc)
+    node.into_event_loop(
+        &genesis.name,
+        BitcoinNode { gadget, driver, retention_requests, monitor },
+        rpc,
+    )
 }
 
 impl HostedChain for BitcoinNode {
     type Backend = BitcoinBackend;
     type Engine = Gadget<BitcoinBackend>;
-    type DriverEvent = Result<NodeEvent, SetupError>;
+    type DriverEvent = BitcoinEvent;
 
     fn get_gadget(&mut self) -> &mut Gadget<BitcoinBackend> {
         &mut self.gadget
@@ -119,12 +136,28 @@ impl HostedChain for BitcoinNode {
     }
 
     async fn wait_for_driver_event(&mut self) -> Self::DriverEvent {
-        self.driver.wait_for_event().await
+        tokio::select! {
+            event = self.driver.wait_for_event() => BitcoinEvent::Node(event),
+            Some(request) = self.retention_requests.recv() => BitcoinEvent::Retention(request),
+        }
     }
 
     fn handle_driver_event(&mut self, now: Duration, event: Self::DriverEvent) -> Result<()> {
-        let event = event.map_err(|error| anyhow!("{}: {error}", get_section_name(error.role)))?;
-        Ok(self.gadget.handle_event(now, event)?)
+        match event {
+            BitcoinEvent::Node(event) => {
+                let event =
+                    event.map_err(|error| anyhow!("{}: {error}", get_section_name(error.role)))?;
+                self.gadget.handle_event(now, event)?;
+            }
+            BitcoinEvent::Retention((transaction, reply)) => {
+                let is_retained = self.gadget.call_backend(now, |backend, context| {
+                    backend.retain_client_transaction(context, transaction)
+                })?;
+                // The client may have disconnected.
+                _ = reply.send(is_retained);
+            }
+        }
+        Ok(())
     }
 
     fn report_status(&mut self, _: Duration) -> Result<Status, EngineError> {

@@ -16,7 +16,7 @@ use pawl_store::{Batch, StoreResult, Table};
 
 use crate::{
     BitcoinGenesis, BitcoinMessage, BlockInfo, Context, NodeCommand, NodeEvent, NodeReport,
-    NodeRole, Source, StakeOutput,
+    NodeRole, RawTransaction, Source, StakeOutput,
     candidates::Candidates,
     certified::CertifiedBlocks,
     ledger::{Execution, Stakes},
@@ -24,7 +24,7 @@ use crate::{
     mirror::Mirror,
     nodes::{Enforcer, Feeder, HistoryReader, MinerAdmission, Sessions},
     stake_proofs::StakeProofs,
-    transactions::{DisplacedTransactions, TransactionRelay},
+    transactions::{DisplacedTransactions, RetainedTransactions, TransactionRelay},
 };
 
 /// Local settings. None affects safety.
@@ -93,7 +93,10 @@ impl BitcoinBackend {
                 mirror,
                 parameters: genesis.parameters,
                 execution: None,
-                transactions: TransactionRelay::new(config.transaction_batch_delay),
+                transactions: TransactionRelay::new(
+                    config.transaction_batch_delay,
+                    RetainedTransactions::open(store.clone(), now)?,
+                ),
                 sessions: Sessions::default(),
                 border: Feeder::new(NodeRole::Border),
                 final_only: Feeder::new(NodeRole::FinalOnly),
@@ -155,6 +158,16 @@ impl BitcoinBackend {
             NodeRole::Border => self.border.get_node_tip(),
             NodeRole::FinalOnly => self.final_only.get_node_tip(),
         }
+    }
+
+    /// Writes a client's transaction to the store, without a sync, to be submitted again until it is mined
+    /// (rule B20). Returns false if the capacity for clients is exhausted.
+    pub fn retain_client_transaction(
+        &mut self,
+        context: &Context,
+        transaction: RawTransaction,
+    ) -> StoreResult<bool> {
+        self.transactions.retain_client_transaction(context, transaction)
     }
 
     /// Returns whether the enforcing node may give miners a template (rule B19).
@@ -372,7 +385,7 @@ impl ChainBackend for BitcoinBackend {
 
     fn handle_event(
         &mut self,
-        _: &mut Context,
+        context: &mut Context,
         NodeEvent { role, report }: NodeEvent,
     ) -> StoreResult<()> {
         match report {
@@ -394,6 +407,7 @@ impl ChainBackend for BitcoinBackend {
                 self.is_slice_due |= self.transactions.handle_announcement(role, hashes);
                 return Ok(());
             }
+            NodeReport::MempoolRead(list) => self.transactions.retain_mempool(context, list)?,
             NodeReport::Response { lane, response } => {
                 self.sessions.add_response(role, lane, response)
             }

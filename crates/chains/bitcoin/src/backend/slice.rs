@@ -55,11 +55,15 @@ impl BitcoinBackend {
             context.emit_event(Event::Reorg { depth });
             self.transactions.template.record_reorg();
         }
+        if self.enforcer.take_mark_change() || depth > 0 {
+            self.transactions.retained.record_mempool_loss();
+        }
         let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
         let step = create_step!(self, context);
         self.miner_admission.run_step(step, is_synchronized);
-        self.delete_blocks(is_synchronized)?;
+        self.delete_blocks(context, is_synchronized)?;
         self.transactions.run_step(context, &mut self.sessions, &self.mirror, is_synchronized)?;
+        self.is_slice_due |= is_synchronized && self.transactions.can_continue_scan();
         self.mirror.write_changes()
     }
 
@@ -150,16 +154,14 @@ impl BitcoinBackend {
     }
 
     /// Rules B8 and B16. A dead block waits until the node can take back its transactions.
-    fn delete_blocks(&mut self, is_synchronized: bool) -> StoreResult<()> {
+    fn delete_blocks(&mut self, context: &Context, is_synchronized: bool) -> StoreResult<()> {
         if self.mirror.has_flushed_bodies() {
             self.is_slice_due = true;
             self.mirror.delete_flushed_bodies()?;
-        } else if is_synchronized
-            && self.transactions.accepts_displaced()
-            && let Some(transactions) = self.displaced.take_block(&mut self.mirror)?
-        {
-            self.is_slice_due = true;
-            self.transactions.add_displaced(transactions);
+        } else if is_synchronized && self.transactions.accepts_displaced() {
+            let retain_transactions = |it| self.transactions.add_displaced(context, it);
+            self.is_slice_due |=
+                self.displaced.take_block(&mut self.mirror, retain_transactions)?;
         }
         Ok(())
     }

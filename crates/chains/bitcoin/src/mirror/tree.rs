@@ -366,6 +366,10 @@ impl BlockTree {
         blocks
     }
 
+    pub fn get_oldest_dead_block(&self) -> Option<BlockId> {
+        self.dead_blocks.first().copied()
+    }
+
     /// Returns the oldest block that has left the tree, and adds the deletion of its record to `batch`.
     pub fn pop_dead_block(&mut self, batch: &mut Batch) -> Option<BlockId> {
         let block = self.dead_blocks.pop_first()?;

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -53,6 +54,8 @@ struct SessionState {
     submission: Option<Submission>,
     /// Whether the outstanding request sets or removes an invalid mark. The node may then switch to any branch.
     is_marking: bool,
+    /// Whether such a request has completed since [`Enforcer::take_mark_change`].
+    has_changed_mark: bool,
     /// Blocks that the node has stored and the mirror has yet to read, with their source.
     imports: VecDeque<(Hash, Source)>,
     /// Certified or required blocks whose copy in the mirror the node has discarded.
@@ -99,6 +102,11 @@ impl Enforcer {
         self.state.locator.record_announcement(hash);
     }
 
+    /// Returns whether the node has invalidated or reconsidered a block since the last call.
+    pub fn take_mark_change(&mut self) -> bool {
+        mem::take(&mut self.state.has_changed_mark)
+    }
+
     pub fn get_node_tip(&self) -> Option<BlockId> {
         self.state.locator.get_tip()
     }
@@ -140,7 +148,7 @@ impl Enforcer {
     pub fn run_step(&mut self, step: &mut Step) -> StoreResult<()> {
         self.last_step_at = step.context.now;
         if let Some((request, response)) = step.sessions.take_response(ROLE, Lane::Chain) {
-            self.state.is_marking = false;
+            self.state.has_changed_mark |= mem::take(&mut self.state.is_marking);
             self.handle_response(step, request, response)?;
             step.certified.update_base(step.context, step.mirror)?;
         }

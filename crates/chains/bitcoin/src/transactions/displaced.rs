@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pawl_certificate::BlockId;
+use pawl_certificate::{BlockId, Hash};
 use pawl_finality::receipt_tables::load_position;
 use pawl_store::StoreResult;
 
@@ -29,6 +29,11 @@ fn count_bytes(transactions: &[RawTransaction]) -> usize {
     transactions.iter().map(|transaction| transaction.0.len()).sum()
 }
 
+/// Returns whether the transaction `hash` is final or in a pivot block.
+pub(super) fn is_mined(mirror: &Mirror, hash: &Hash) -> StoreResult<bool> {
+    Ok(mirror.find_mining_block(hash)?.is_some() || load_position(&*mirror.store, hash)?.is_some())
+}
+
 /// Returns those of a block's `transactions` that a mempool may take and that are not mined.
 fn list_unmined(
     mirror: &Mirror,
@@ -36,9 +41,7 @@ fn list_unmined(
 ) -> StoreResult<Vec<RawTransaction>> {
     let mut unmined = Vec::new();
     for transaction in transactions.iter().skip(1).filter(|it| !it.is_integration) {
-        if mirror.find_mining_block(&transaction.hash)?.is_none()
-            && load_position(&*mirror.store, &transaction.hash)?.is_none()
-        {
+        if !is_mined(mirror, &transaction.hash)? {
             unmined.push(RawTransaction::encode(&transaction.body));
         }
     }
@@ -86,16 +89,22 @@ impl DisplacedTransactions {
         Ok(())
     }
 
-    /// Deletes or forgets the oldest displaced block, and returns its unmined transactions.
-    pub fn take_block(&mut self, mirror: &mut Mirror) -> StoreResult<Option<Vec<RawTransaction>>> {
+    /// Passes the unmined transactions of the oldest displaced block to `retain_transactions`, and then
+    /// deletes or forgets that block. Returns whether there was one.
+    pub fn take_block(
+        &mut self,
+        mirror: &mut Mirror,
+        retain_transactions: impl FnOnce(Vec<RawTransaction>) -> StoreResult<()>,
+    ) -> StoreResult<bool> {
         if !self.branches.is_empty() {
-            return Ok(None);
+            return Ok(false);
         }
-        match mirror.delete_dead_block()? {
-            Some(transactions) => list_unmined(mirror, &transactions).map(Some),
-            None => {
-                Ok(self.buffered.pop_back().inspect(|it| self.buffered_bytes -= count_bytes(it)))
-            }
+        if let Some(BlockId { hash, .. }) = mirror.tree.get_oldest_dead_block() {
+            retain_transactions(list_unmined(mirror, &mirror.load_transactions(&hash)?)?)?;
+            return mirror.delete_dead_block().map(|_| true);
         }
+        let Some(transactions) = self.buffered.pop_back() else { return Ok(false) };
+        self.buffered_bytes -= count_bytes(&transactions);
+        retain_transactions(transactions).map(|()| true)
     }
 }

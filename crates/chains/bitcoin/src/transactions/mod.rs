@@ -4,6 +4,7 @@ mod displaced;
 mod outbound;
 mod queue;
 mod recent_set;
+mod retention;
 mod support;
 mod template;
 
@@ -22,6 +23,8 @@ use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 use queue::{Queued, TransactionQueue};
 use recent_set::RecentSet;
+use retention::Origin;
+pub(crate) use retention::RetainedTransactions;
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
@@ -33,6 +36,8 @@ const OWN_NODE: Source = Source::Node(NodeRole::Enforcing);
 const MAX_ANNOUNCED_HASHES: usize = 1 << 15;
 /// The driver's limit on a response holds this many of the largest standard transactions.
 const MAX_HASHES_PER_READ: usize = 64;
+/// The time before a border node that gave no template is asked again.
+const TEMPLATE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The estimated time in which the node checks one transaction, and each of its bytes.
 const VALIDATION_COST: Duration = Duration::from_micros(100);
 const VALIDATION_BYTE_COST: Duration = Duration::from_nanos(400);
@@ -54,15 +59,17 @@ pub(crate) struct TransactionRelay {
     /// Whether the border node's template has been requested in its session. It holds the best of the
     /// transactions that the node announced earlier.
     has_border_template: bool,
+    border_template_retry_at: Duration,
     /// The members to ask for their templates, in the order of their turns. A new link comes last.
     polled_links: IndexSet<ConnectionId>,
     for_border: TransactionQueue,
     pub for_peers: OutboundQueues,
     pub template: TemplateTracker,
+    pub retained: RetainedTransactions,
 }
 
 impl TransactionRelay {
-    pub fn new(batch_delay: Duration) -> Self {
+    pub fn new(batch_delay: Duration, retained: RetainedTransactions) -> Self {
         Self {
             batch_delay,
             accepted: RecentSet::default(),
@@ -72,10 +79,12 @@ impl TransactionRelay {
             holders: BTreeMap::new(),
             is_read_next: false,
             has_border_template: false,
+            border_template_retry_at: Duration::ZERO,
             polled_links: IndexSet::new(),
             for_border: TransactionQueue::default(),
             for_peers: OutboundQueues::default(),
             template: TemplateTracker::default(),
+            retained,
         }
     }
 
@@ -95,6 +104,7 @@ impl TransactionRelay {
         self.has_border_template &= role != NodeRole::Border;
         if role == NodeRole::Enforcing {
             (self.accepted, self.holders, self.template) = Default::default();
+            self.retained.record_mempool_loss();
         }
     }
 
@@ -138,14 +148,58 @@ impl TransactionRelay {
         !self.inbound.contains_key(&OWN_NODE)
     }
 
-    /// Queues the transactions of one displaced block, whatever their size.
-    pub fn add_displaced(&mut self, transactions: Vec<RawTransaction>) {
-        if !transactions.is_empty() {
-            self.inbound
-                .entry(OWN_NODE)
-                .or_default()
-                .extend(transactions.into_iter().map(Queued::new));
+    /// Stores and queues the transactions of one displaced block, whatever their size.
+    pub fn add_displaced(
+        &mut self,
+        context: &Context,
+        transactions: Vec<RawTransaction>,
+    ) -> StoreResult<()> {
+        for transaction in transactions.into_iter().map(Queued::new) {
+            self.retained.add_transaction(context, Origin::DeadBlock, &transaction);
+            self.inbound.entry(OWN_NODE).or_default().extend([transaction]);
         }
+        self.retained.write_changes()
+    }
+
+    /// Stores a transaction that the enforcing node has accepted from a client. Returns whether there is capacity.
+    pub fn retain_client_transaction(
+        &mut self,
+        context: &Context,
+        transaction: RawTransaction,
+    ) -> StoreResult<bool> {
+        let is_retained =
+            self.retained.add_transaction(context, Origin::Client, &Queued::new(transaction));
+        self.retained.write_changes().map(|()| is_retained)
+    }
+
+    /// Retains transactions that the enforcing node's mempool may be about to lose.
+    pub fn retain_mempool(
+        &mut self,
+        context: &Context,
+        transactions: Vec<RawTransaction>,
+    ) -> StoreResult<()> {
+        for transaction in transactions.into_iter().map(Queued::new) {
+            self.retained.add_transaction(context, Origin::Mempool, &transaction);
+        }
+        self.retained.write_changes()
+    }
+
+    /// Retains and queues transactions of the node with `role`, which offers each only once.
+    fn add_node_transactions(
+        &mut self,
+        context: &Context,
+        role: NodeRole,
+        transactions: Vec<RawTransaction>,
+    ) {
+        for transaction in transactions.iter().cloned().map(Queued::new) {
+            self.retained.add_transaction(context, Origin::OtherNode, &transaction);
+        }
+        self.add_transactions(Source::Node(role), transactions);
+    }
+
+    /// Returns whether the scan of the retained transactions can continue without a response.
+    pub fn can_continue_scan(&self) -> bool {
+        self.retained.is_scanning() && self.accepts_displaced()
     }
 
     /// Passes on `transactions`, which are in the enforcing node's mempool, to all but their holders.
@@ -160,6 +214,12 @@ impl TransactionRelay {
             self.accepted.insert(context.now, &hash);
             self.accepted.insert(context.now, &transaction.digest);
             let holders = holders.remove(&transaction.digest).unwrap_or_default();
+            // Each peer restores its own node's mempool.
+            if self.retained.record_acceptance(context, &transaction)
+                && holders.iter().eq([&OWN_NODE])
+            {
+                continue;
+            }
             if !holders.contains(&Source::Node(NodeRole::Border)) {
                 self.for_border.push(transaction.clone());
             }
@@ -207,6 +267,10 @@ impl TransactionRelay {
     ) -> StoreResult<()> {
         self.accepted.remove_expired(context.now);
         self.validate_at.take_if(|time| *time <= context.now);
+        if is_synchronized && self.accepts_displaced() {
+            let due = self.retained.scan_entries(context, mirror)?;
+            self.inbound.extend((!due.is_empty()).then_some((OWN_NODE, due)));
+        }
         for role in [NodeRole::FinalOnly, NodeRole::Border, NodeRole::Enforcing] {
             if let Some((request, response)) = sessions.take_response(role, Lane::Transactions) {
                 self.handle_response(context, mirror, role, request, response)?;
@@ -214,13 +278,16 @@ impl TransactionRelay {
             if sessions.is_idle(role, Lane::Transactions)
                 && let Some(request) = self.select_request(context, role, is_synchronized)
             {
+                if role == NodeRole::Enforcing {
+                    self.retained.record_request();
+                }
                 sessions.send_request(role, Lane::Transactions, request);
             }
         }
         if !sessions.is_connected(NodeRole::Border) {
             self.for_border = TransactionQueue::default();
         }
-        Ok(())
+        self.retained.write_changes()
     }
 
     fn handle_response(
@@ -241,21 +308,26 @@ impl TransactionRelay {
                 self.relay_transactions(context, found.filter_map(|(hash, it)| Some((hash, it?))));
             }
             (_, _, NodeResponse::Transactions(found)) => {
-                self.add_transactions(Source::Node(role), found.into_iter().flatten());
+                self.add_node_transactions(context, role, found.into_iter().flatten().collect());
             }
             (
                 NodeRole::Enforcing,
                 NodeRequest::SendTransactions(sent),
                 NodeResponse::Sent(hashes),
             ) => {
+                for (_, transaction) in hashes.iter().zip(&sent).filter(|(hash, _)| hash.is_none())
+                {
+                    self.retained.record_refusal(context.now, &transaction.compute_digest());
+                }
                 let sent = hashes.into_iter().zip(sent);
                 self.relay_transactions(context, sent.filter_map(|(hash, it)| Some((hash?, it))));
             }
-            (NodeRole::Border, _, NodeResponse::Template(template)) => {
-                self.add_transactions(
-                    Source::Node(role),
-                    template.into_iter().flat_map(|it| it.transactions),
-                );
+            (NodeRole::Border, _, NodeResponse::Template(Some(template))) => {
+                self.add_node_transactions(context, role, template.transactions);
+            }
+            (NodeRole::Border, _, NodeResponse::Template(None)) => {
+                self.has_border_template = false;
+                self.border_template_retry_at = context.now + TEMPLATE_RETRY_DELAY;
             }
             (_, _, NodeResponse::Template(template)) => {
                 let is_defending = context.checkpoints.get_election().get_context().is_defending();
@@ -285,7 +357,9 @@ impl TransactionRelay {
                     .or_else(|| self.request_announced(role))
             }
             NodeRole::Border
-                if is_synchronized && !mem::replace(&mut self.has_border_template, true) =>
+                if is_synchronized
+                    && context.now >= self.border_template_retry_at
+                    && !mem::replace(&mut self.has_border_template, true) =>
             {
                 Some(NodeRequest::GetTemplate)
             }

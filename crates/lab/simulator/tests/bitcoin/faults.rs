@@ -1,5 +1,6 @@
 //! Crashes of pawl and of its nodes.
 
+use pawl_api::Status;
 use pawl_bitcoin::{NodeRequest, NodeRole};
 use pawl_sim::{
     Medium, Partition,
@@ -81,8 +82,8 @@ fn node_that_was_refilled_is_flushed() {
     finish_run(simulation);
 }
 
-#[test]
-fn reindexed_node_leaves_the_heavier_branch_again() {
+/// Returns the simulation as the node of machine 4 starts, and that machine's status before.
+fn reindex_node_with_displaced_branch() -> (BitcoinSimulation, Status) {
     let mut config = create_config(seconds(3), 1);
     config.base.nodes[4].block_rate = 20.0;
     let mut simulation = BitcoinSimulation::new(config);
@@ -92,6 +93,12 @@ fn reindexed_node_leaves_the_heavier_branch_again() {
     let status = get_status(&simulation, 4);
     simulation.apply_action(KillNode { machine: 4, role: ENFORCING });
     simulation.apply_action(StartNode { machine: 4, role: ENFORCING, disk: NodeDisk::Reindexed });
+    (simulation, status)
+}
+
+#[test]
+fn reindexed_node_leaves_the_heavier_branch_again() {
+    let (mut simulation, status) = reindex_node_with_displaced_branch();
     let get_hash =
         |it: &BitcoinSimulation| it.get_node(4, ENFORCING).get_active_hash(status.finalized_height);
     assert_ne!(get_hash(&simulation), Some(status.finalized_hash));
@@ -171,4 +178,12 @@ fn node_that_restarts_on_a_stale_block_executes_the_certificate_below_it() {
     simulation.run_for(seconds(5));
     assert_eq!(get_status(&simulation, machine).finalized_hash, first.hash);
     assert_eq!(simulation.get_node(machine, role).get_tip(), tip);
+}
+
+#[test]
+#[ignore = "-reindex discards a node's invalid marks, and no call deletes a block from its files"]
+fn open_defect_reindexed_node_starts_on_the_certified_chain() {
+    let (simulation, status) = reindex_node_with_displaced_branch();
+    let hash = simulation.get_node(4, ENFORCING).get_active_hash(status.finalized_height);
+    assert_eq!(hash, Some(status.finalized_hash));
 }

@@ -9,5 +9,6 @@ mod fixture;
 mod node_checks;
 mod operator;
 mod recovery;
+mod retention;
 mod scenarios;
 mod stake_refusals;

@@ -1,0 +1,55 @@
+//! The driver beside a mock node with the limits of Litecoin Core 0.21.5.6.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+};
+
+use pawl_bitcoin::{Network, NodeRequest, NodeResponse, RawTransaction};
+use pawl_bitcoin_driver::{NodeHash, RpcClient, execute_request};
+use pawl_certificate::Hash;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+/// Executes `request` against a server that answers each call of a batch with `create_reply` of its parameters.
+async fn execute_with_mock(
+    request: NodeRequest,
+    create_reply: fn(&Value) -> Value,
+) -> NodeResponse {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://user:password@{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let mut reader = BufReader::new(&stream);
+            (&mut reader).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let calls =
+                Vec::<Value>::deserialize(&mut serde_json::Deserializer::from_reader(reader));
+            let body =
+                Value::from_iter(calls.unwrap().iter().map(|it| create_reply(&it["params"])));
+            let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}");
+            stream.write_all(response.as_bytes()).unwrap();
+        }
+    });
+    execute_request(&RpcClient::new(&url, None).unwrap(), Network::Litecoin, request).await.unwrap()
+}
+
+#[tokio::test]
+async fn one_response_holds_64_of_the_largest_standard_transactions() {
+    let request = NodeRequest::GetTransactions(vec![Hash::ZERO; 64]);
+    let response = execute_with_mock(request, |_| json!({ "result": "00".repeat(840_000) })).await;
+    let expected = vec![Some(RawTransaction(vec![0; 840_000].into())); 64];
+    assert_eq!(response, NodeResponse::Transactions(expected));
+}
+
+#[tokio::test]
+async fn transfer_inside_mweb_is_accepted_with_more_than_the_base_fee() {
+    let request = NodeRequest::SendTransactions(vec![RawTransaction([0].into())]);
+    let response = execute_with_mock(request, |parameters| {
+        let message = "Fee exceeds maximum configured by user (e.g. -maxtxfee, maxfeerate)";
+        match parameters[1] == 0 {
+            true => json!({ "result": NodeHash(Hash::ZERO) }),
+            false => json!({ "error": { "code": -25, "message": message } }),
+        }
+    });
+    assert_eq!(response.await, NodeResponse::Sent(vec![Some(Hash::ZERO)]));
+}

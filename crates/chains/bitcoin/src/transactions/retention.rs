@@ -1,0 +1,349 @@
+//! Keeps unmined transactions on disk, and selects those to submit again (rule B20).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{BlockId, Hash};
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
+use tracing::warn;
+
+use super::{
+    displaced::is_mined,
+    queue::{Queued, TransactionQueue},
+};
+use crate::{BlockTransaction, Context, RawTransaction, mirror::Mirror};
+
+const TABLE: Table = Table::RetainedTransactions;
+/// The default of a node's `-mempoolexpiry`.
+const RETENTION_TIME: Duration = Duration::from_secs(14 * 24 * 3600);
+/// For each [`Origin`].
+const CAPACITY_BYTES: usize = 32 << 20;
+/// The memory of an entry. It counts against the capacity, as do the stored bytes.
+const ENTRY_BYTES: usize = 384;
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the store reads of one slice.
+const MAX_CHECKS_PER_STEP: usize = 128;
+/// The interval between attempts is at most the time since the first refusal divided by this.
+const BACKOFF_DIVISOR: u64 = 4;
+
+/// Each origin has its own capacity. A transaction with several origins counts against the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Origin {
+    /// The enforcing node's mempool.
+    Mempool,
+    /// The mempool of the border or the final-only node.
+    OtherNode,
+    DeadBlock,
+    Client,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Row {
+    origin: Origin,
+    /// A Unix time.
+    expiry_time_s: u64,
+    transaction: RawTransaction,
+}
+
+/// The enforcing node's newest answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Answer {
+    Unknown,
+    Accepted,
+    Refused,
+}
+
+struct Entry {
+    digest: Hash,
+    /// `None` for an MWEB transaction, which neither a template nor a block lists whole.
+    hash: Option<Hash>,
+    origin: Origin,
+    byte_count: usize,
+    expiry_time_s: u64,
+    answer: Answer,
+    backoff_start: Duration,
+    retry_at: Duration,
+    /// The node's state at the newest attempt or acceptance.
+    attempt_state: Option<NodeState>,
+    /// The node's state when the transaction was last found to be unmined.
+    checked_state: Option<NodeState>,
+}
+
+/// Counts the events after which the node's answer may differ.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct NodeState {
+    tip_change_count: u32,
+    mempool_loss_count: u32,
+}
+
+#[derive(Default)]
+struct OriginUsage {
+    sequences: BTreeSet<u64>,
+    byte_count: usize,
+}
+
+pub(crate) struct RetainedTransactions {
+    store: Arc<dyn Store>,
+    /// By sequence number, so a parent usually precedes its children.
+    entries: BTreeMap<u64, Entry>,
+    /// Digest to sequence number.
+    sequences: BTreeMap<Hash, u64>,
+    usage: BTreeMap<Origin, OriginUsage>,
+    next_sequence: u64,
+    tip: Option<BlockId>,
+    state: NodeState,
+    /// `state` when the request was sent whose answers are being recorded.
+    request_state: NodeState,
+    /// The next sequence number of the scan in progress.
+    cursor: Option<u64>,
+    scan_start: Duration,
+    unwritten_changes: Batch,
+}
+
+impl Entry {
+    /// Returns whether the transaction is submitted again only after the mempool may have lost it.
+    fn is_in_mempool(&self) -> bool {
+        self.answer == Answer::Accepted && self.hash.is_some()
+    }
+
+    fn is_due(&self, now: Duration, state: NodeState) -> bool {
+        match self.attempt_state {
+            Some(last) if self.is_in_mempool() => {
+                last.mempool_loss_count != state.mempool_loss_count
+            }
+            last => last != Some(state) && now >= self.retry_at,
+        }
+    }
+
+    /// Attempts are at multiples of a power of two, so a child's coincide with those of an older parent.
+    fn record_attempt(&mut self, now: Duration, state: NodeState) {
+        let max_interval_s = now.saturating_sub(self.backoff_start).as_secs() / BACKOFF_DIVISOR;
+        let interval_s = 1 << max_interval_s.max(1).ilog2();
+        self.retry_at = Duration::from_secs((now.as_secs() + 1).next_multiple_of(interval_s));
+        self.attempt_state = Some(state);
+    }
+}
+
+impl RetainedTransactions {
+    pub fn open(store: Arc<dyn Store>, now: Duration) -> StoreResult<Self> {
+        let mut retained = Self {
+            store: store.clone(),
+            entries: BTreeMap::new(),
+            sequences: BTreeMap::new(),
+            usage: BTreeMap::new(),
+            next_sequence: 0,
+            tip: None,
+            state: NodeState::default(),
+            request_state: NodeState::default(),
+            cursor: None,
+            scan_start: now,
+            unwritten_changes: Batch::default(),
+        };
+        loop {
+            let rows =
+                store.scan(TABLE, &retained.next_sequence.to_be_bytes(), MAX_CHECKS_PER_STEP)?;
+            if rows.is_empty() {
+                return Ok(retained);
+            }
+            for (key, value) in rows {
+                let sequence = u64::from_be_bytes(decode_value(TABLE, &key, &key)?);
+                let row: Row = decode_value(TABLE, &key, &value)?;
+                retained.insert_entry(now, sequence, row.transaction.compute_digest(), &row);
+            }
+        }
+    }
+
+    fn insert_entry(&mut self, now: Duration, sequence: u64, digest: Hash, row: &Row) {
+        let Row { origin, expiry_time_s, transaction: RawTransaction(ref bytes) } = *row;
+        let (usage, byte_count) =
+            (self.usage.entry(origin).or_default(), ENTRY_BYTES + bytes.len());
+        usage.sequences.insert(sequence);
+        usage.byte_count += byte_count;
+        let entry = Entry {
+            digest,
+            hash: BlockTransaction::decode(&mut &bytes[..]).ok().map(|it| it.hash),
+            origin,
+            byte_count,
+            expiry_time_s,
+            answer: Answer::Unknown,
+            backoff_start: now,
+            retry_at: now + FIRST_RETRY_DELAY,
+            attempt_state: None,
+            checked_state: None,
+        };
+        self.entries.insert(sequence, entry);
+        self.sequences.insert(digest, sequence);
+        self.next_sequence = self.next_sequence.max(sequence + 1);
+    }
+
+    fn remove_entry(&mut self, sequence: u64) -> Option<Entry> {
+        let entry = self.entries.remove(&sequence)?;
+        let usage = self.usage.entry(entry.origin).or_default();
+        usage.sequences.remove(&sequence);
+        usage.byte_count -= entry.byte_count;
+        self.sequences.remove(&entry.digest);
+        self.unwritten_changes.delete(TABLE, &sequence.to_be_bytes());
+        Some(entry)
+    }
+
+    /// Evicts the oldest entries of `origin` until it has capacity for `byte_count`, and returns whether
+    /// it has. A client's transaction is evicted only if the node has refused it.
+    fn reserve_capacity(&mut self, origin: Origin, byte_count: usize) -> bool {
+        while let Some(usage) = self.usage.get(&origin)
+            && usage.byte_count + byte_count > CAPACITY_BYTES
+        {
+            let is_evictable =
+                |it: &&u64| origin != Origin::Client || self.entries[*it].answer == Answer::Refused;
+            let Some(&sequence) = usage.sequences.iter().find(is_evictable) else { return false };
+            if origin >= Origin::DeadBlock {
+                let hash = self.entries[&sequence].hash;
+                warn!(?origin, ?hash, CAPACITY_BYTES, "evicting the oldest retained transaction");
+            }
+            self.remove_entry(sequence);
+        }
+        true
+    }
+
+    /// Returns whether `origin` has the capacity. A new transaction is due after [`FIRST_RETRY_DELAY`].
+    pub(super) fn add_transaction(
+        &mut self,
+        context: &Context,
+        origin: Origin,
+        queued: &Queued,
+    ) -> bool {
+        let sequence = self.sequences.get(&queued.digest).copied();
+        if sequence.is_some_and(|it| self.entries[&it].origin >= origin) {
+            return true;
+        }
+        if !self.reserve_capacity(origin, ENTRY_BYTES + queued.transaction.0.len()) {
+            return false;
+        }
+        let sequence = sequence.unwrap_or(self.next_sequence);
+        let old_entry = self.remove_entry(sequence);
+        let expiry_time_s = (context.get_unix_time() + RETENTION_TIME).as_secs();
+        let row = Row { origin, expiry_time_s, transaction: queued.transaction.clone() };
+        self.unwritten_changes.put(TABLE, &sequence.to_be_bytes(), &row);
+        self.insert_entry(context.now, sequence, queued.digest, &row);
+        // A dead block shows that the transaction has left the mempool.
+        if let Some(entry) = old_entry.filter(|_| origin != Origin::DeadBlock) {
+            self.entries.insert(sequence, Entry { origin, expiry_time_s, ..entry });
+        }
+        true
+    }
+
+    fn find_entry(&mut self, digest: &Hash) -> Option<&mut Entry> {
+        self.entries.get_mut(self.sequences.get(digest)?)
+    }
+
+    pub(super) fn record_request(&mut self) {
+        self.request_state = self.state;
+    }
+
+    /// Retains a transaction of the node's mempool. Returns whether it was already known to be there.
+    pub(super) fn record_acceptance(&mut self, context: &Context, queued: &Queued) -> bool {
+        self.add_transaction(context, Origin::Mempool, queued);
+        let state = self.request_state;
+        self.find_entry(&queued.digest).is_some_and(|entry| {
+            let was_in_mempool = entry.is_in_mempool();
+            entry.answer = Answer::Accepted;
+            entry.attempt_state.get_or_insert(state);
+            was_in_mempool
+        })
+    }
+
+    pub(super) fn record_refusal(&mut self, now: Duration, digest: &Hash) {
+        let Some(entry) = self.find_entry(digest) else { return };
+        if mem::replace(&mut entry.answer, Answer::Refused) == Answer::Accepted {
+            (entry.backoff_start, entry.retry_at, entry.attempt_state) = (now, now, None);
+        }
+    }
+
+    /// A restart can empty the node's mempool. A reorg, or the lower tip during an invalidation, evicts
+    /// the transactions whose lock time it precedes, and their descendants.
+    pub fn record_mempool_loss(&mut self) {
+        self.state.mempool_loss_count = self.state.mempool_loss_count.wrapping_add(1);
+    }
+
+    pub(super) fn is_scanning(&self) -> bool {
+        self.cursor.is_some()
+    }
+
+    /// Continues the scan: removes mined and expired entries, and returns the transactions to submit.
+    /// The node's tip is that of `mirror`.
+    pub(super) fn scan_entries(
+        &mut self,
+        context: &Context,
+        mirror: &Mirror,
+    ) -> StoreResult<TransactionQueue> {
+        if self.cursor.is_none() && context.now.as_secs() > self.scan_start.as_secs() {
+            (self.cursor, self.scan_start) = (Some(0), context.now);
+            let tip = mirror.tree.get_tip();
+            let has_changed = self.tip.replace(tip) != Some(tip);
+            self.state.tip_change_count =
+                self.state.tip_change_count.wrapping_add(has_changed.into());
+        }
+        let (mut due, state, now) = (TransactionQueue::default(), self.state, self.scan_start);
+        for _ in 0..MAX_CHECKS_PER_STEP {
+            let Some(cursor) = self.cursor.filter(|_| !due.has_full_batch()) else { break };
+            let next = (self.entries.range_mut(cursor..))
+                .find(|(_, it)| it.checked_state != Some(state) || it.is_due(now, state));
+            self.cursor = next.as_ref().map(|(sequence, _)| *sequence + 1);
+            let Some((&sequence, entry)) = next else { break };
+            entry.checked_state = Some(state);
+            if context.get_unix_time().as_secs() >= entry.expiry_time_s
+                || entry.hash.map_or(Ok(false), |hash| is_mined(mirror, &hash))?
+            {
+                self.remove_entry(sequence);
+            } else if entry.is_due(now, state) {
+                entry.record_attempt(now, state);
+                let digest = entry.digest;
+                due.extend([Queued { digest, transaction: self.load_transaction(sequence)? }]);
+            }
+        }
+        Ok(due)
+    }
+
+    fn load_transaction(&mut self, sequence: u64) -> StoreResult<RawTransaction> {
+        self.write_changes()?;
+        let key = sequence.to_be_bytes();
+        let row: Option<Row> = self.store.load(TABLE, &key)?;
+        Ok(row.ok_or_else(|| StoreError::corrupt_row(TABLE, &key, "it is missing"))?.transaction)
+    }
+
+    pub(super) fn write_changes(&mut self) -> StoreResult<()> {
+        let batch = mem::take(&mut self.unwritten_changes);
+        if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn full_origin_evicts_its_oldest_entry_but_no_pending_one_of_a_client() {
+        const BYTE_COUNT: usize = CAPACITY_BYTES / 2;
+        let mut retained =
+            RetainedTransactions::open(Arc::new(MemoryStore::default()), Duration::ZERO).unwrap();
+        let transaction = RawTransaction(vec![0xff; BYTE_COUNT - ENTRY_BYTES].into());
+        for (index, origin) in
+            (0u8..).zip([Origin::Client, Origin::Client, Origin::OtherNode, Origin::OtherNode])
+        {
+            let row = Row { origin, expiry_time_s: 1, transaction: transaction.clone() };
+            retained.insert_entry(Duration::ZERO, index.into(), Hash([index; 32]), &row);
+        }
+        assert!(retained.reserve_capacity(Origin::OtherNode, BYTE_COUNT));
+        assert!(!retained.reserve_capacity(Origin::Client, BYTE_COUNT));
+        assert!(retained.entries.keys().eq(&[0, 1, 3]));
+        retained.record_refusal(Duration::ZERO, &Hash([1; 32]));
+        assert!(retained.reserve_capacity(Origin::Client, BYTE_COUNT));
+        assert!(retained.entries.keys().eq(&[0, 3]));
+    }
+}

@@ -1,0 +1,223 @@
+//! Payments of a node's own wallet become final although the enforcing node refuses or loses them at first.
+
+use pawl_api::{TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction};
+use pawl_testnet::{
+    process::stop_processes,
+    work_chain::{WorkNode, ensure_wallet},
+};
+use serde_json::{Value, json};
+
+use super::{cluster::*, fixture::*};
+use crate::support::*;
+
+/// Gives `node` a wallet with one mature coin.
+fn create_funded_wallet(node: &WorkNode) {
+    RUNTIME.block_on(async { ensure_wallet(&node.create_client(), None).await }).unwrap();
+    call_node(node, "generatetoaddress", json!([1, create_address(node, "bech32")]));
+    mine_blocks(node, 100);
+}
+
+fn create_address(node: &WorkNode, address_type: &str) -> Value {
+    call_node(node, "getnewaddress", json!(["", address_type]))
+}
+
+/// Returns a signed payment whose lock time is the tip's height. `sendtoaddress` sets that in nine of ten.
+fn create_payment(node: &WorkNode) -> Value {
+    let outputs = json!({ create_address(node, "bech32").as_str().unwrap(): 0.0001 });
+    let lock_time = call_node(node, "getblockcount", json!([]));
+    let unfunded = call_node(node, "createrawtransaction", json!([[], outputs, lock_time]));
+    let funded = call_node(node, "fundrawtransaction", json!([unfunded]));
+    call_node(node, "signrawtransactionwithwallet", json!([funded["hex"]]))["hex"].take()
+}
+
+fn send_payment(node: &WorkNode) -> Value {
+    call_node(node, "sendrawtransaction", json!([create_payment(node)]))
+}
+
+/// Pays the wallet's whole balance, so that each payment is a child of the previous one.
+fn send_balance(node: &WorkNode, address_type: &str) -> Value {
+    let balance = call_node(node, "getbalance", json!([]));
+    call_node(
+        node,
+        "sendtoaddress",
+        json!([create_address(node, address_type), balance, "", "", true]),
+    )
+}
+
+/// Mines on the signer's node until it reports each of `hashes` as final.
+#[track_caller]
+fn mine_until_final(cluster: &Cluster, hashes: &[Value]) {
+    let is_final = |hash: &Value| {
+        let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+        call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
+            .is_ok_and(|it| it.status == TransactionStatus::Final)
+    };
+    wait_until("each payment is final", || {
+        mine_blocks(cluster.get_enforcing_node(0), 1);
+        hashes.iter().all(is_final)
+    });
+}
+
+/// Runs `create_branch` on the follower's node while its pawl is down, and displaces that branch with one
+/// certified block. Then runs `check_result`.
+fn displace_branch<T>(
+    fund_wallet: impl FnOnce(&WorkNode),
+    create_branch: impl FnOnce(&WorkNode) -> T,
+    check_result: impl FnOnce(&Cluster, T),
+) {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let _processes = nodes.map(|it| cluster.start_node(it));
+    let (_signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
+    fund_wallet(payer);
+    cluster.wait_for_final_tip(1, payer);
+    drop(follower);
+
+    let result = create_branch(payer);
+    call_node(payer, "unloadwallet", json!(["test"]));
+    let final_hash = mine_blocks(miner, 1);
+    cluster.wait_for_final_tip(0, miner);
+    let _follower = cluster.start_pawl(1);
+    wait_until("the branch is displaced", || get_tip_hash(payer) == final_hash);
+    // The first payment is valid at once, so its arrival shows that the branch has been submitted.
+    wait_until("a payment is relayed", || {
+        call_node(miner, "getrawmempool", json!([])) != json!([])
+    });
+    check_result(&cluster, result);
+}
+
+/// The node refuses these as `non-final`, for missing inputs, and for a chain of more than 25.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payments_of_a_displaced_branch_become_final() {
+    let create_branch = |payer: &WorkNode| {
+        Vec::from_iter((0..30).map(|_| {
+            let hash = send_balance(payer, "bech32");
+            mine_blocks(payer, 1);
+            hash
+        }))
+    };
+    displace_branch(create_funded_wallet, create_branch, |cluster, hashes| {
+        mine_until_final(cluster, &hashes)
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn unannounced_payment_above_a_displaced_branch_becomes_final() {
+    let create_branch = |payer: &WorkNode| {
+        let mined_hash = send_payment(payer);
+        mine_blocks(payer, 3);
+        [mined_hash, send_payment(payer)]
+    };
+    displace_branch(create_funded_wallet, create_branch, |cluster, hashes| {
+        mine_until_final(cluster, &hashes)
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn peg_out_of_a_displaced_branch_is_mined_again() {
+    if !is_litecoin() {
+        return;
+    }
+    let fund_wallet = |payer: &WorkNode| {
+        create_funded_wallet(payer);
+        send_balance(payer, "mweb");
+        mine_blocks(payer, 1);
+    };
+    let create_branch = |payer: &WorkNode| {
+        call_node(payer, "sendtoaddress", json!([create_address(payer, "bech32"), 0.01]));
+        mine_blocks(payer, 25);
+    };
+    displace_branch(fund_wallet, create_branch, |cluster, ()| {
+        let miner = cluster.get_enforcing_node(0);
+        let block = call_node(miner, "getblock", json!([mine_blocks(miner, 1), 2]));
+        assert_eq!(block["tx"][1]["vout"][1]["value"], 0.01);
+    });
+}
+
+/// Defense against a censor displaces blocks in the same way.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn unmined_payment_that_an_invalidation_evicts_becomes_final() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let _processes = nodes.map(|it| cluster.start_node(it));
+    let (signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
+    create_funded_wallet(payer);
+    cluster.wait_for_final_tip(1, payer);
+    wait_until("pawl is the node's peer", || {
+        call_node(payer, "getconnectioncount", json!([])) == 1
+    });
+    drop(signer);
+
+    mine_blocks(payer, 3);
+    let hash = send_payment(payer);
+    wait_until("the follower has the payment", || {
+        cluster.get_status(1).is_some_and(|it| it.pending_transaction_count == 1)
+    });
+    stop_processes(vec![follower]);
+    let _signer = cluster.start_pawl(0);
+    mine_blocks(miner, 1);
+    cluster.wait_for_final_tip(0, miner);
+    let _follower = cluster.start_pawl(1);
+    cluster.wait_for_final_tip(1, miner);
+    assert_eq!(call_node(payer, "getrawmempool", json!([])), json!([]));
+    mine_until_final(&cluster, &[hash]);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn border_payment_during_a_heavier_fork_becomes_final() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (_processes, _signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_funded_wallet(border);
+    cluster.wait_for_final_tip(0, border);
+    let final_hash = mine_blocks(miner, 1);
+    cluster.wait_for_final_tip(0, miner);
+    wait_until("the border node has the block", || get_tip_hash(border) == final_hash);
+
+    call_node(border, "invalidateblock", json!([final_hash]));
+    mine_blocks(border, 50);
+    call_node(border, "reconsiderblock", json!([final_hash]));
+    mine_until_final(&cluster, &[send_payment(border)]);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn border_payment_during_a_restart_of_the_enforcing_node_becomes_final() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let ([miner_process, _border], _signer) =
+        (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_funded_wallet(border);
+    cluster.wait_for_final_tip(0, border);
+    stop_processes(vec![miner_process]);
+
+    mine_blocks(border, 50);
+    let hash = send_payment(border);
+    let _miner = cluster.start_node(miner);
+    cluster.wait_for_final_tip(0, border);
+    mine_until_final(&cluster, &[hash]);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn acknowledged_transaction_survives_a_kill_of_both_processes() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let (transaction, tip_hash) =
+        (create_payment(node).as_str().unwrap().into(), get_tip_hash(node));
+    call_node(node, "unloadwallet", json!(["test"]));
+    let sent = call_pawl(cluster.get_rpc_url(0), SendRawTransaction { transaction }).unwrap();
+    drop((signer, process));
+
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    wait_until("the node has its blocks again", || get_tip_hash(node) == tip_hash);
+    mine_until_final(&cluster, &[json!(sent.transaction_hash)]);
+}
