@@ -98,6 +98,7 @@ impl Announcement {
                 return refuse(field, format!("it cannot change from {expected} to {actual}"));
             }
         }
-        next.check_relations(Some(current))
+        next.check_relations(Some(current))?;
+        next.check_stake_periods(current)
     }
 }

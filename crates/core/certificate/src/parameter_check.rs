@@ -48,6 +48,31 @@ impl Parameters {
         if self.is_test_network { Ok(()) } else { check_bounds(bounds) }
     }
 
+    /// Checks that a change from `current` leaves stake locked while a record that relies on it is trusted.
+    /// Bounding the lock time by the trusting period of `current` would not suffice, since an
+    /// earlier change may have shortened that.
+    pub(crate) fn check_stake_periods(&self, current: &Self) -> Result<(), ParameterError> {
+        if self.is_test_network {
+            return Ok(());
+        }
+        let (next, current) = (self.stake, current.stake);
+        let covered_period_ms = current.lock_time_ms.saturating_sub(DAY_MS);
+        check_bounds([
+            (
+                "stake.lock_time_ms",
+                next.lock_time_ms,
+                current.lock_time_ms..=u64::MAX,
+                "it cannot decrease, because clients trust earlier records that rely on it",
+            ),
+            (
+                "stake.trusting_period_ms",
+                next.trusting_period_ms,
+                0..=covered_period_ms.max(current.trusting_period_ms),
+                "seats were drawn under the current stake.lock_time_ms, so raise that in an earlier change",
+            ),
+        ])
+    }
+
     /// Checks only what the code needs in order to run. A genesis or a change of an earlier version
     /// may have taken effect under no other check, and must stay readable.
     pub fn validate_ranges(&self, version: u16) -> Result<(), ParameterError> {

@@ -58,3 +58,29 @@ fn value_outside_a_relation_may_stay_but_not_move() {
     assert_eq!(check_change(2, current, |it| it.stake.lock_time_ms = 0), Err("stake.lock_time_ms"));
     assert_eq!(check_change(2, current, |it| it.stake.lock_time_ms = 8 * DAY_MS), Ok(()));
 }
+
+#[test]
+fn no_change_releases_stake_while_an_earlier_record_is_trusted() {
+    let shorten_periods = |it: &mut Parameters| {
+        (it.stake.trusting_period_ms, it.stake.lock_time_ms) = (2 * DAY_MS, 3 * DAY_MS);
+    };
+    let mut current = Parameters::DEFAULT;
+    assert_eq!(check_change(3, current, shorten_periods), Err("stake.lock_time_ms"));
+    assert_eq!(check_change(3, current, |it| it.stake.trusting_period_ms = 2 * DAY_MS), Ok(()));
+    current.stake.trusting_period_ms = 2 * DAY_MS;
+    assert_eq!(check_change(3, current, shorten_periods), Err("stake.lock_time_ms"));
+    current.is_test_network = true;
+    assert_eq!(check_change(3, current, shorten_periods), Ok(()));
+}
+
+#[test]
+fn trusting_period_grows_only_within_the_current_lock_time() {
+    let extend_periods = |it: &mut Parameters| {
+        (it.stake.trusting_period_ms, it.stake.lock_time_ms) = (30 * DAY_MS, 60 * DAY_MS);
+    };
+    let mut current = Parameters::DEFAULT;
+    assert_eq!(check_change(3, current, extend_periods), Err("stake.trusting_period_ms"));
+    assert_eq!(check_change(3, current, |it| it.stake.lock_time_ms = 60 * DAY_MS), Ok(()));
+    current.stake.lock_time_ms = 60 * DAY_MS;
+    assert_eq!(check_change(3, current, extend_periods), Ok(()));
+}
