@@ -4,16 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Hash, Header};
-use pawl_chain::Transaction;
+use pawl_chain::{Transaction, mempool::MAX_PENDING_TRANSACTION_BYTES};
 use pawl_gadget::{Message, RequestId};
-use pawl_peers::decode_list;
+use pawl_peers::{MAX_FRAME_BYTES, decode_list};
 
 /// Upper bound on the entries of a locator.
 pub const MAX_LOCATOR_BLOCKS: usize = 80;
 /// Upper bound on the bodies of one request or response.
 pub const MAX_BODIES: usize = 2048;
-/// At most 1.7 KiB each, so one `Transactions` message stays below half a frame.
+/// Upper bound on the relayed transactions of one message, which must fit a frame.
 pub const MAX_MESSAGE_TRANSACTIONS: usize = 1024;
+const _: () =
+    assert!((MAX_MESSAGE_TRANSACTIONS + 1) * MAX_PENDING_TRANSACTION_BYTES <= MAX_FRAME_BYTES);
 
 /// A lookup and a node of the transactions root.
 pub(crate) const SHORT_ID_COST: Duration = Duration::from_nanos(200);

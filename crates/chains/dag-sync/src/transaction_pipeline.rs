@@ -14,7 +14,7 @@ use crate::{
     admission::{AdmissionQueue, Source},
     message::TRANSACTION_COST,
     transaction_fetcher::TransactionFetcher,
-    transaction_relay::TransactionRelay,
+    transaction_relay::{TransactionRelay, collect_relayable_transactions},
 };
 
 /// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
@@ -142,8 +142,8 @@ impl TransactionPipeline {
             }
             DagMessage::GetTransactions(short_ids) => {
                 if context.peers.charge_quota(now, connection, Quota::Requests, Duration::ZERO) {
-                    let found = mirror.mempool.iter_by_short_ids(&mirror.dag, &short_ids).flatten();
-                    let response = DagMessage::RequestedTransactions(found.collect());
+                    let found = collect_relayable_transactions(mirror, &short_ids);
+                    let response = DagMessage::RequestedTransactions(found);
                     cost += estimate_response_cost(count_bytes(&response));
                     context.peers.charge_quota(now, connection, Quota::Requests, cost);
                     context.peers.send(connection, response);

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use pawl_chain::Transaction;
+use pawl_chain::{Transaction, mempool::MAX_PENDING_TRANSACTION_BYTES};
 use pawl_peers::{ConnectionId, Peer};
 use rand_chacha::ChaCha8Rng;
 
@@ -248,9 +248,17 @@ fn send_transactions(
 /// Returns the transactions of the first `pushed_count` of `short_ids`, and announces the others.
 fn create_messages(mirror: &Mirror, short_ids: &[u64], pushed_count: usize) -> Vec<DagMessage> {
     let (pushed_ids, announced_ids) = short_ids.split_at(pushed_count);
-    let pushed =
-        Vec::from_iter(mirror.mempool.iter_by_short_ids(&mirror.dag, pushed_ids).flatten());
+    let pushed = collect_relayable_transactions(mirror, pushed_ids);
     let pushed = pushed.chunks(MAX_MESSAGE_TRANSACTIONS).map(<[_]>::to_vec);
     let announced = announced_ids.chunks(MAX_MESSAGE_TRANSACTIONS).map(<[_]>::to_vec);
     pushed.map(DagMessage::Transactions).chain(announced.map(DagMessage::TransactionIds)).collect()
+}
+
+/// Returns the transactions of `short_ids` that this node holds, except the oversized ones of recent blocks.
+pub(crate) fn collect_relayable_transactions(
+    mirror: &Mirror,
+    short_ids: &[u64],
+) -> Vec<Transaction> {
+    let found = mirror.mempool.iter_by_short_ids(&mirror.dag, short_ids).flatten();
+    found.filter(|it| it.get_byte_count() <= MAX_PENDING_TRANSACTION_BYTES).collect()
 }

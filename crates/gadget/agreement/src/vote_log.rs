@@ -9,6 +9,8 @@ use crate::{Misbehavior, SignVote, VoterOutput, members::MemberTable, outbox::Ou
 
 /// Distinct Sign votes that are kept per member, so that an invalid one hides no valid pair.
 const MAX_SIGN_VOTES: usize = 4;
+/// No signer prepares a larger checkpoint, and evidence that had one would be too large to relay.
+const MAX_CHECKPOINT_BYTES: usize = 1800;
 
 /// No vote in the log is verified.
 #[derive(Debug, Default)]
@@ -52,6 +54,7 @@ impl VoteLog {
     }
 
     /// Returns false, and excludes `member`, if it has sent Sign for another checkpoint of that height.
+    /// It also returns false for an oversized checkpoint, which must not displace usable evidence.
     pub fn add_sign_vote(
         &mut self,
         view: &View,
@@ -59,6 +62,9 @@ impl VoteLog {
         vote: &SignVote,
         outbox: &mut Outbox,
     ) -> bool {
+        if !borsh::object_length(&vote.checkpoint).is_ok_and(|it| it <= MAX_CHECKPOINT_BYTES) {
+            return false;
+        }
         let (public_key, height) = (view.get_key(member), vote.checkpoint.height);
         let votes = self.newest_signs.entry(public_key).or_default();
         votes.retain(|known| known.checkpoint.height >= height);

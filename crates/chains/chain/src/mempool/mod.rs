@@ -39,6 +39,9 @@ use crate::{
 
 /// The memory that a node gives pending transactions, which count 500 bytes per transfer.
 pub const MEMPOOL_BYTES: usize = 64 << 20;
+/// No larger transaction is held or relayed. Only evidence whose checkpoint could never be certified
+/// is larger. One of this size fits the smallest block, and 1,024 fit one frame.
+pub const MAX_PENDING_TRANSACTION_BYTES: usize = 4000;
 /// A slice of recovery loads no further body once it has recovered this many transactions.
 pub const RECOVERY_SLICE_TRANSACTIONS: usize = 2048;
 

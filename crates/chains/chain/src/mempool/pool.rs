@@ -10,7 +10,7 @@ use pawl_certificate::{Address, Hash};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
-    Admission, AdmissionResult, Origin,
+    Admission, AdmissionResult, MAX_PENDING_TRANSACTION_BYTES, Origin,
     admission::{Decision, Projection, Sender, check_admission},
     client_queue::{ClientQueue, PruneAction, StoredEntry, WaitingTransaction},
     eviction::Priority,
@@ -259,7 +259,9 @@ impl Pool {
             entry.is_retained = true;
             return Ok(Recovery::Unneeded);
         }
-        if ledger.get_mining_block(&hash)?.is_some() {
+        if transaction.get_byte_count() > MAX_PENDING_TRANSACTION_BYTES
+            || ledger.get_mining_block(&hash)?.is_some()
+        {
             return Ok(Recovery::Unneeded);
         }
         let account = Sender::load(&self.pending, ledger, &transaction.get_sender(), None)?.account;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pawl_store::{Batch, StoreResult};
 
 use super::{
-    Admission, Origin,
+    Admission, MAX_PENDING_TRANSACTION_BYTES, Origin,
     admission::{Decision, Projection, Projections, check_admission},
     pool::Pool,
 };
@@ -253,6 +253,13 @@ impl BatchChecker {
     ) -> StoreResult<Decision> {
         if let Err(error) = check_format(transaction) {
             return Ok(Decision::Refuse(error));
+        }
+        let byte_count = transaction.get_byte_count();
+        if byte_count > MAX_PENDING_TRANSACTION_BYTES {
+            // It is valid in a block, so the peer that sent it keeps its link.
+            return Ok(Decision::Refuse(TransactionError::Inapplicable(format!(
+                "the transaction has {byte_count} bytes; the limit is {MAX_PENDING_TRANSACTION_BYTES}"
+            ))));
         }
         let (pending, body) = (pool.get_pending(), transaction.get_body());
         let check =

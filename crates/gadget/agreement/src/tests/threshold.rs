@@ -300,3 +300,26 @@ fn exclusion_expires_within_one_height() {
         assert_eq!(node.voter.get_status().round, expected_round);
     }
 }
+
+#[test]
+fn oversized_sign_votes_do_not_displace_evidence() {
+    let signers = Signers::new(&[1; 4], 100);
+    let mut node = Node::new_active(&signers, 0, 0);
+    let (public_key, mut evidence_heights) = (signers.get_key(1), Vec::new());
+    for (pivot_height, update_count) in (1..).zip([50, 50, 50, 50, 16, 16]) {
+        let kind = pawl_certificate::StakeUpdateKind::Resume;
+        let mut checkpoint = signers.create_checkpoint(0, pivot_height);
+        checkpoint.version = 3;
+        checkpoint.stake_updates =
+            vec![pawl_certificate::StakeUpdate { public_key, kind }; update_count];
+        let vote = Box::new(signers.create_sign_vote(1, &checkpoint));
+        for output in
+            node.deliver_message(public_key, VoterMessage::Sign { vote, commit_quorum: None })
+        {
+            if let VoterOutput::DoubleSigned(evidence) = output {
+                evidence_heights.push((evidence.first.pivot_height, evidence.second.pivot_height));
+            }
+        }
+    }
+    assert_eq!(evidence_heights, [(5, 6)]);
+}
