@@ -128,6 +128,8 @@ pub struct Handoff {
     pub version: u16,
     pub parameters: Parameters,
     pub time_ms: u64,
+    /// The total of the stake table from which the members of the term that starts were drawn.
+    pub drawn_total: u128,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -271,6 +273,7 @@ impl Election {
             version: next.version,
             parameters,
             time_ms: next.time_ms,
+            drawn_total: self.pending_stake.as_ref().map_or(0, StakeTable::sum_amounts),
         })
     }
 

@@ -195,9 +195,13 @@ fn suspend_within_cap(
     // Stake that never had a seat may be outside the table (rule C19), and must not raise the cap.
     candidates.retain(|stake| handoff.version < 3 || stake.last_seated_term.is_some());
     let bonded_total: u128 = candidates.iter().map(|stake| u128::from(stake.amount.0)).sum();
-    let cap = bonded_total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100;
-    if handoff.version >= 4 {
-        // The cap shrinks when other stake leaves.
+    let compute_cap =
+        |total| total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100;
+    let cap: u128 = compute_cap(bonded_total);
+    let earlier_total: u128 = candidates.iter().map(|it| u128::from(it.suspended_amount.0)).sum();
+    // The cap shrinks when other stake leaves. An excess from a recovery or from version 1 stays,
+    // because those absent keys could otherwise hold enough seats to halt finality.
+    if handoff.version >= 4 && earlier_total <= compute_cap(handoff.drawn_total + earlier_total) {
         let mut remainder = u64::try_from(cap).unwrap_or(u64::MAX);
         candidates.sort_by_key(|stake| (stake.suspended_term, Reverse(stake.amount)));
         for stake in &mut candidates {

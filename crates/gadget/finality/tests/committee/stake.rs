@@ -23,8 +23,14 @@ impl Registry {
         let stakes =
             entries.map(|it| (it.public_key, Stake::new(it.public_key, Address::ZERO, it.amount)));
         let (seated_keys, absent_keys, time_ms) = Default::default();
-        let mut handoff =
-            Handoff { seated_keys, absent_keys, version, parameters: PARAMETERS, time_ms };
+        let mut handoff = Handoff {
+            seated_keys,
+            absent_keys,
+            version,
+            parameters: PARAMETERS,
+            time_ms,
+            drawn_total: 0,
+        };
         handoff.parameters.evidence_terms = evidence_terms;
         Self { stakes: stakes.collect(), term: 0, handoff }
     }
@@ -33,7 +39,9 @@ impl Registry {
         self.term += 1;
         self.handoff.time_ms += duration_ms;
         self.handoff.absent_keys = absent_indexes.map(get_key).collect();
-        start_term(&mut self.stakes, self.term, &self.handoff)
+        let start = start_term(&mut self.stakes, self.term, &self.handoff);
+        self.handoff.drawn_total = start.stake_table.sum_amounts();
+        start
     }
 
     fn get_stake(&mut self, index: usize) -> &mut Stake {
@@ -137,5 +145,16 @@ fn suspended_stake_shrinks_with_the_cap_from_version_4() {
         for _ in 0..2 {
             assert_eq!(list_amounts(registry.end_term(1, 0..2)), expected_amounts);
         }
+    }
+}
+
+#[test]
+fn version_4_keeps_a_suspension_that_began_without_a_cap() {
+    let mut registry = Registry::new(1, 336, &[500, 500]);
+    registry.handoff.seated_keys = (0..2).map(get_key).collect();
+    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [500]);
+    registry.handoff.version = 4;
+    for _ in 0..3 {
+        assert_eq!(list_amounts(registry.end_term(1, 0..0)), [0, 500]);
     }
 }

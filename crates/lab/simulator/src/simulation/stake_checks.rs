@@ -57,7 +57,14 @@ impl StakeChecker {
         let unlisted = sum_bonded(&|it| is_small_and_new(&it.public_key, it.amount.0));
         let omitted = (total - unlisted).saturating_sub(next_table.sum_amounts());
         let cap = (total - unlisted) * u128::from(limits.max_suspended_percent) / 100;
-        let max_omitted = if record.version < 4 { earlier.max(cap) } else { cap };
+        let suspended_total: u128 =
+            (stakes.iter().filter(|it| it.unlocked_term.is_none() && !it.is_forfeited))
+                .map(|it| u128::from(it.suspended_amount.0))
+                .sum();
+        let is_excess_inherited = suspended_total * 100
+            > (table.sum_amounts() + suspended_total) * u128::from(limits.max_suspended_percent);
+        let max_omitted =
+            if record.version < 4 || is_excess_inherited { earlier.max(cap) } else { cap };
         if omitted > max_omitted {
             return Some((
                 "SuspensionCap",

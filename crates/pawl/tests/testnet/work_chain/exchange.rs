@@ -224,3 +224,31 @@ fn public_client_lists_a_deposit_only_once_it_is_final() {
     assert_eq!(get_status(second_hash), Some(TransactionStatus::Final));
     assert!(call_pawl(url, GetStatus {}).unwrap().finalized_height > block.height);
 }
+
+#[test]
+#[ignore = "no block shows whose wallet holds a change output"]
+fn open_defect_sweep_of_unlisted_change_is_no_credit() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, _launcher, manifest) = start_network(directory.path(), 5);
+    let (url, work_chain) = (&manifest.nodes[1].rpc_url, manifest.work_chain.as_ref().unwrap());
+    let [customer, exchange] = [0, 1].map(|index| &work_chain.enforcing_nodes[index].0);
+    call_node(exchange, "createwallet", json!(["exchange"]));
+    let create_address = |node| call_node(node, "getnewaddress", json!(["", "bech32"]));
+    let listed = [(); 2].map(|()| create_address(exchange));
+    let watched =
+        listed.each_ref().map(|it| pawl_bitcoin::parse_recipient(it.as_str().unwrap()).unwrap());
+    let get_balance = || call_node(exchange, "getbalance", json!([]));
+    call_node(customer, "sendtoaddress", json!([listed[0], 5]));
+    wait_until("the exchange has coins", || get_balance() == 5.0);
+    call_node(exchange, "sendtoaddress", json!([create_address(customer), 1]));
+    call_node(exchange, "sendtoaddress", json!([listed[1], get_balance(), "", "", true]));
+    let mut sweep = None;
+    wait_until("the sweep is final", || {
+        let page = call_pawl(url, GetDeposits { cursor: None, addresses: None, limit: None });
+        let mut deposits = page.into_iter().flat_map(|page| page.deposits);
+        sweep = deposits.find(|deposit| deposit.receipt.recipient == watched[1]);
+        sweep.is_some()
+    });
+    let senders = pawl_bitcoin::list_senders(&sweep.unwrap().receipt);
+    assert!(senders.iter().any(|sender| watched.contains(sender)), "the sweep is a credit");
+}
