@@ -2,6 +2,7 @@
 import { setTimeout } from "node:timers/promises";
 import { stringify } from "lossless-json";
 import { createVectorCodec } from "./codec.js";
+import type { Committee } from "./committee.js";
 import { type ConflictClaim, ConflictEvidence, type Position, TrustedTerms, verifyEvidence } from "./conflict-proof.js";
 import { ConflictError, InvalidError } from "./errors.js";
 import { Certificate, type Checkpoint, CommitteeRecord } from "./formats.js";
@@ -30,6 +31,8 @@ export class ConflictMonitor {
   constructor(
     private readonly urls: string[],
     position: Position,
+    /** The trusted record, if `position` precedes it. */
+    private readonly anchor: Committee | null,
     private readonly controller: AbortController,
     private readonly callNode: CallNode,
     private readonly reportError: (url: string, error: unknown) => void,
@@ -66,6 +69,7 @@ export class ConflictMonitor {
   /** Decides the open claims with the help of the node at `url`, before its verified `checkpoint` is delivered. */
   async decideClaims(url: string, checkpoint: Checkpoint): Promise<void> {
     this.#terms.initializeAncestor(checkpoint);
+    this.#evaluateClaims();
     const downloads = [...this.#claims.values()].flatMap(({ claim }) =>
       claim ? [this.#downloadAncestors(url, claim)] : [],
     );
@@ -79,9 +83,20 @@ export class ConflictMonitor {
     this.#evaluateClaims();
   }
 
+  #isProven(claim: ConflictClaim): boolean {
+    if (this.anchor) {
+      const { term, first_height, parameters } = this.anchor.record;
+      // That committee's stake may be released by now.
+      if (parameters && claim.term + parameters.evidence_terms < term) return false;
+      const isOfAnchor = claim.checkpoint.committee_hash === this.anchor.hash && !claim.disputesHandoff;
+      if (isOfAnchor && this.#position.next_height < first_height) return true;
+    }
+    return this.#terms.isProven(claim);
+  }
+
   #evaluateClaims(): void {
     for (const { url, claim } of this.#claims.values()) {
-      if (!claim || !this.#terms.isProven(claim)) continue;
+      if (!claim || !this.#isProven(claim)) continue;
       const message = `certificate ${claim.checkpoint.height} from ${redactUrl(url)} contradicts another certified checkpoint`;
       this.controller.abort(new ConflictError(message));
     }

@@ -13,6 +13,7 @@ export type ConflictEvidence = ReturnType<typeof ConflictEvidence.decode>;
 /** Evidence that is valid under the record that it includes. Anyone can create such a record. */
 export interface ConflictClaim {
   checkpoint: Checkpoint;
+  term: bigint;
   /** Whether `checkpoint` is the first of its term, and disputes the checkpoint before it. */
   disputesHandoff: boolean;
 }
@@ -37,7 +38,7 @@ export function verifyEvidence({ own, other, committee: record }: ConflictEviden
   committee.verifyCertificate(other);
   const disputesHandoff = ownHeight < record.first_height;
   if (!disputesHandoff) committee.verifyCertificate(own);
-  return { checkpoint: other.checkpoint, disputesHandoff };
+  return { checkpoint: other.checkpoint, term: record.term, disputesHandoff };
 }
 
 interface Term {
@@ -74,7 +75,10 @@ export class TrustedTerms {
 
   /** Takes the hash that a trusted record lacks from the feed's first verified checkpoint. */
   initializeAncestor(first: Checkpoint): void {
-    this.#nextAncestor.hash ??= first.parent_hash;
+    if (this.#nextAncestor.hash !== null) return;
+    this.#nextAncestor.hash = first.parent_hash;
+    // A position before the trusted record lacks its committee too.
+    this.#terms[0].committeeHash = first.committee_hash;
   }
 
   /** Adds the next verified checkpoint of the feed. */
@@ -99,7 +103,7 @@ export class TrustedTerms {
     this.#terms.unshift({ committeeHash: checkpoint.committee_hash });
   }
 
-  isProven({ checkpoint, disputesHandoff }: ConflictClaim): boolean {
+  isProven({ checkpoint, disputesHandoff }: Omit<ConflictClaim, "term">): boolean {
     return this.#terms.some(
       ({ committeeHash, handoffHash }) =>
         committeeHash === checkpoint.committee_hash &&

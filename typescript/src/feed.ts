@@ -31,6 +31,7 @@ import { redactUrl } from "./url.js";
 const METHOD_NOT_FOUND_CODE = -32601;
 const NODE_SYNCING_CODE = 1001;
 const PAGE_LIMIT = 100;
+const RECOVERY_POLL_INTERVAL_MS = 1000;
 
 const Page = createStructCodec({
   checkpoints: createVectorCodec(CheckpointEntry),
@@ -133,7 +134,14 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
   const callNode = (url: string, method: string, params: object) =>
     runRequest((signal) => callRpc(url, method, params, signal));
   const reportError = (url: string, error: unknown) => options.onNodeError?.(redactUrl(url), error);
-  const monitor = new ConflictMonitor(urls, policy.getAnchor(cursor) ?? cursor, controller, callNode, reportError);
+  const monitor = new ConflictMonitor(
+    urls,
+    cursor,
+    policy.getAnchor(cursor) && committee,
+    controller,
+    callNode,
+    reportError,
+  );
   monitor.applyRecord(committee.record);
 
   /** Verifies that the checkpoints of `entries` are ancestors of the anchor, whoever has signed them. */
@@ -151,12 +159,27 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
     );
   }
 
+  let recoveryChecks: Promise<unknown> | undefined;
+
+  /** Resolves after the first attempt, and repeats it in the background until the node answers. */
+  async function pollRecovery(url: string): Promise<void> {
+    try {
+      await runRequest((signal) => checkNoRecovery(url, chain_id, signal));
+    } catch (error) {
+      if (error instanceof RecoveryError) controller.abort(error);
+      if (!endSignal.aborted) void setTimeout(RECOVERY_POLL_INTERVAL_MS, url, { ref: false }).then(pollRecovery);
+    }
+  }
+
   async function* readPage(url: string): AsyncGenerator<DepositBatch, void> {
     const include_committee = committee.hash !== cursor.committee_hash;
     const params = { height: cursor.next_height, limit: PAGE_LIMIT, include_committee, wait_ms: waitMs };
     const page = Page.decode(await callNode(url, "pawl_getCheckpoints", params), "result");
-    if (maySkipHaltedChain && cursor === policy.initialCursor && page.checkpoints.length > 0)
+    if (maySkipHaltedChain && cursor === policy.initialCursor && page.checkpoints.length > 0) {
       await runRequest((signal) => checkNoRecovery(url, chain_id, signal));
+      // No node can prove that there was no recovery, so each is asked.
+      await (recoveryChecks ??= Promise.all(urls.filter((otherUrl) => otherUrl !== url).map(pollRecovery)));
+    }
     const isBeforeAnchor = policy.getAnchor(cursor) !== null;
     if (isBeforeAnchor) await verifyPageHistory(url, page.checkpoints);
     for (const entry of page.checkpoints) {
@@ -181,14 +204,14 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
       }
       const min_confirmation_delay_ms = policy.checkConfirmationDelay(cursor, committee.record);
       await runRequest((signal) => completeReceipts(url, entry, signal));
-      if (!isBeforeAnchor && entry === page.checkpoints[0]) await monitor.decideClaims(url, checkpoint);
+      if (entry === page.checkpoints[0]) await monitor.decideClaims(url, checkpoint);
       // The monitor's requests need turns of the event loop, also within a long page.
       await setImmediate();
       controller.signal.throwIfAborted();
       const trusting_period_ms = getTrustingPeriod(committee.record);
       const nextCursor = advanceCursor({ ...cursor, trusting_period_ms, min_confirmation_delay_ms }, entry.certificate);
       cursor = nextCursor;
-      if (!isBeforeAnchor) monitor.recordDelivery(checkpoint, cursor);
+      monitor.recordDelivery(checkpoint, cursor);
       if (checkpoint.height >= policy.startHeight) yield createBatch(nextCursor, entry.receipts);
     }
   }

@@ -13,6 +13,7 @@ import {
   streamDeposits,
 } from "../src/index.js";
 import { getField } from "../src/json.js";
+import { MockChain, type TermOptions } from "./mock-chain.js";
 import { startNode } from "./mock-node.js";
 import { readVector } from "./support.js";
 
@@ -126,4 +127,20 @@ test("the secret of a URL reaches the node and no report", async (context) => {
   assert.ok(errors.length >= urls.length);
   assert.doesNotMatch(errors.join(), /SECRET/);
   assert.ok(authorizations.has(`Basic ${btoa("user:SECRET/")}`));
+});
+
+test("a conflict before the trusted record stops the feed at its term", async (context) => {
+  const terms = Array<TermOptions>(4).fill({ timeMs: Date.now() });
+  const chain = new MockChain(terms);
+  for (const term of [0, 1]) {
+    const fork = new MockChain(terms.map((options, index) => ({ ...options, round: Number(index === term) })));
+    const [own, other] = [chain, fork].map(({ certificates }) => certificates[2 * term]);
+    const evidence = { own, other, committee: chain.getRecord(term) };
+    const urls = [await chain.startNode(context), await startNode(context, { pawl_getConflict: () => evidence })];
+    const feed = streamDeposits({ trustedRecord: chain.getRecord(3), urls });
+    context.after(() => feed.return());
+    for (let height = 1n; height <= 2 * term; height++)
+      assert.equal((await feed.next()).value?.checkpointHeight, height);
+    await assert.rejects(feed.next(), ConflictError);
+  }
 });

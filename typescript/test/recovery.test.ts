@@ -17,6 +17,7 @@ import {
 } from "../src/index.js";
 import { getField } from "../src/json.js";
 import { callRpc } from "../src/rpc.js";
+import { startNode as startMockNode } from "./mock-node.js";
 import { collectBatches, createNetwork, runPawl, startPawl } from "./network.js";
 import { binaryTestOptions, createTemporaryDirectory, mutateLeaves, runBothVerifiers } from "./support.js";
 
@@ -108,6 +109,16 @@ test("two recoveries in a row", binaryTestOptions, async (context) => {
     await assert.rejects(readBatches({}), RecoveryError);
     await assert.rejects(readBatches({ cursor }), RecoveryError);
     assert.deepEqual(listAmounts(await readBatches({ startHeight: 1n })), [4n]);
+  });
+
+  await context.test("a node that denies the recovery does not hide it", async (context) => {
+    const [url = ""] = getFeedOptions(2).urls;
+    const page = await callRpc(url, "pawl_getCheckpoints", { height: 1, include_committee: true }, context.signal);
+    const lyingUrl = await startMockNode(context, {
+      pawl_getCheckpoints: () => page,
+      pawl_getRecovery: () => ({ links: [] }),
+    });
+    await assert.rejects(readBatches({ urls: [lyingUrl, url] }), RecoveryError);
   });
 
   await context.test("the feed delivers each deposit once, from the start or from any cursor", async () => {

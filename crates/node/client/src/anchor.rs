@@ -40,6 +40,22 @@ pub async fn fetch_earlier_cursor(
     requests.join_next().await.expect("clients is not empty").expect("a request does not panic")
 }
 
+/// Returns the position before the first checkpoint of a recovered chain, from its trusted `committee`
+/// of any term. It keeps the least delay of `halted_cursor`. Waits as [`fetch_earlier_cursor`] does.
+pub async fn fetch_successor_cursor(
+    clients: &[Client],
+    halted_cursor: StreamCursor,
+    committee: &Committee,
+) -> StreamCursor {
+    let mut cursor = StreamCursor::from_committee(committee);
+    if cursor.checkpoint_height > 0 {
+        cursor = fetch_earlier_cursor(clients, cursor, 1).await;
+    }
+    let min_confirmation_delay_ms =
+        cursor.min_confirmation_delay_ms.max(halted_cursor.min_confirmation_delay_ms);
+    StreamCursor { min_confirmation_delay_ms, ..cursor }
+}
+
 pub(crate) struct Anchor {
     pub cursor: StreamCursor,
     /// The record with `cursor.committee_hash`.
@@ -98,7 +114,7 @@ impl Anchor {
         })
     }
 
-    async fn fetch_committee(&self, client: &Client) -> anyhow::Result<&Committee> {
+    pub async fn fetch_committee(&self, client: &Client) -> anyhow::Result<&Committee> {
         if let Some(committee) = self.committee.get() {
             return Ok(committee);
         }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::BorshSerialize;
 use jsonrpsee::{
     core::{
-        client::{ClientT, Error, SubscriptionClientT},
+        client::{ClientT, Error, SubscriptionClientT, SubscriptionCloseReason},
         traits::ToRpcParams,
     },
     http_client::{HttpClient, RpcLogger, RpcService},
@@ -22,6 +22,7 @@ use crate::id_check::IdCheckService;
 
 /// Exceeds the largest notification, a page of 100 deposits.
 const MAX_NOTIFICATION_BYTES: u32 = 1 << 20;
+const MAX_BUFFERED_NOTIFICATIONS: usize = 1024;
 const MAX_ERROR_CHARACTERS: usize = 2000;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -116,13 +117,21 @@ impl Client {
         parameters: M,
     ) -> Result<Notifications<M::Output>, ClientError> {
         let convert = |error| convert_error(&self.url, error);
-        let builder = WsClientBuilder::new().max_response_size(MAX_NOTIFICATION_BYTES);
+        let builder = WsClientBuilder::new()
+            .max_response_size(MAX_NOTIFICATION_BYTES)
+            .max_buffer_capacity_per_subscription(MAX_BUFFERED_NOTIFICATIONS);
         let connection =
             builder.build(self.get_url().replacen("http", "ws", 1)).await.map_err(convert)?;
         let request =
             connection.subscribe(M::NAME, NamedParameters(parameters), M::UNSUBSCRIBE_NAME);
         let items = request.await.map_err(convert)?;
-        Ok(Notifications { url: self.url.clone(), items, _connection: connection })
+        Ok(Notifications {
+            url: self.url.clone(),
+            items,
+            received_count: 0,
+            has_failed: false,
+            _connection: connection,
+        })
     }
 
     pub async fn get_status(&self) -> Result<Status, ClientError> {
@@ -201,16 +210,27 @@ fn encode_transaction(transaction: &impl BorshSerialize) -> String {
 pub struct Notifications<T> {
     url: SecretUrl,
     items: jsonrpsee::core::client::Subscription<T>,
+    received_count: usize,
+    has_failed: bool,
     _connection: WsClient,
 }
 
 impl<T: serde::de::DeserializeOwned> Notifications<T> {
     /// Waits for the next item. After an error, subscribe again from the last item. Cancel-safe.
     pub async fn receive_item(&mut self) -> Result<T, ClientError> {
-        let item = match self.items.next().await {
+        let next = if self.has_failed { None } else { self.items.next().await };
+        self.received_count += 1;
+        // `items` discards a notification while its buffer is full, and may accept later ones.
+        let may_follow_gap = self.received_count > MAX_BUFFERED_NOTIFICATIONS
+            && matches!(self.items.close_reason(), Some(SubscriptionCloseReason::Lagged));
+        let item = match next {
+            _ if may_follow_gap => Err(Error::Custom(format!(
+                "the subscription has ended: its consumer was {MAX_BUFFERED_NOTIFICATIONS} items behind"
+            ))),
             Some(item) => item.map_err(Error::ParseError),
             None => Err(Error::Custom("the subscription has ended".into())),
         };
+        self.has_failed = item.is_err();
         item.map_err(|error| convert_error(&self.url, error))
     }
 }

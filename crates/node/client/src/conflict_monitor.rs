@@ -12,7 +12,7 @@ use pawl_api::{
     limits::MAX_PAGE_SIZE,
     methods::{GetCertificate, GetCertificates, GetConflict},
 };
-use pawl_certificate::{Bls, Certificate, Checkpoint};
+use pawl_certificate::{Bls, Certificate, Checkpoint, CommitteeRecord, Hash, Parameters};
 use tokio::{
     sync::Notify,
     task::JoinSet,
@@ -35,6 +35,10 @@ const MAX_INITIAL_WAIT: Duration = Duration::from_secs(30);
 struct MonitorState {
     cursor: StreamCursor,
     terms: TrustedTerms,
+    /// The term of the stream's anchor, until `cursor` reaches it.
+    anchor_term: Option<(Hash, TrustedTerms)>,
+    /// The oldest term within the anchor's `evidence_terms`. `None` until a node supplies its record.
+    first_evidence_term: Option<u64>,
     /// The newest claim for each pair of the nodes that supplied its two certificates.
     claims: BTreeMap<(usize, usize), ConflictClaim>,
     /// Never reset.
@@ -58,10 +62,18 @@ pub(crate) struct MonitorTasks {
 }
 
 impl ConflictMonitor {
-    pub fn new(scheme: Arc<Bls>, clients: Vec<Client>, cursor: StreamCursor) -> Arc<Self> {
+    pub fn new(
+        scheme: Arc<Bls>,
+        clients: Vec<Client>,
+        cursor: StreamCursor,
+        anchor: Option<StreamCursor>,
+    ) -> Arc<Self> {
+        let anchor = anchor.filter(|anchor| anchor.committee_hash != cursor.committee_hash);
         let state = Mutex::new(MonitorState {
             cursor,
             terms: TrustedTerms::new(&cursor),
+            anchor_term: anchor.map(|anchor| (anchor.committee_hash, TrustedTerms::new(&anchor))),
+            first_evidence_term: anchor.is_none().then_some(0),
             claims: BTreeMap::new(),
             conflict: None,
             pending_initial_check_count: 2 * clients.len(),
@@ -105,9 +117,14 @@ impl ConflictMonitor {
     }
 
     pub fn require_no_conflict(&self) -> Result<(), StreamError> {
-        let MonitorState { terms, claims, conflict, .. } = &mut *self.lock_state();
+        let MonitorState { terms, anchor_term, first_evidence_term, claims, conflict, .. } =
+            &mut *self.lock_state();
         if conflict.is_none() {
-            let claim = claims.values().find(|claim| terms.is_proven(claim));
+            let claim = claims.values().find(|claim| {
+                let is_recent = first_evidence_term.is_some_and(|term| claim.term >= term);
+                (is_recent && terms.is_proven(claim))
+                    || anchor_term.as_ref().is_some_and(|(_, term)| term.is_proven(claim))
+            });
             *conflict = claim.map(|claim| Box::new(claim.certificate.clone()));
         }
         conflict.clone().map_or(Ok(()), |certificate| Err(StreamError::Conflict(certificate)))
@@ -119,11 +136,15 @@ impl ConflictMonitor {
 
     pub fn record_delivery(&self, checkpoint: &Checkpoint, cursor: StreamCursor) {
         let mut state = self.lock_state();
-        // The monitor of a stream with an anchor starts at that anchor.
-        if checkpoint.height > state.cursor.checkpoint_height {
-            state.terms.append_checkpoint(checkpoint, &cursor);
-            state.cursor = cursor;
-        }
+        state.terms.append_checkpoint(checkpoint, &cursor);
+        state.anchor_term.take_if(|(hash, _)| *hash == cursor.committee_hash);
+        state.cursor = cursor;
+    }
+
+    /// Ignores the committees whose stake may be released at the time of the anchor's `record`.
+    pub fn apply_anchor_record(&self, record: &CommitteeRecord) {
+        let evidence_terms = record.parameters.unwrap_or(Parameters::DEFAULT).evidence_terms;
+        self.lock_state().first_evidence_term = Some(record.term.saturating_sub(evidence_terms));
     }
 
     fn finish_initial_check(&self) {

@@ -22,6 +22,7 @@ pub(crate) enum EvidenceError {
 #[derive(Clone)]
 pub(crate) struct ConflictClaim {
     pub certificate: Certificate,
+    pub term: u64,
     /// Whether `certificate` is the first of its term, and disputes the checkpoint before it.
     disputes_handoff: bool,
 }
@@ -44,7 +45,7 @@ impl ConflictClaim {
         if !disputes_handoff {
             own.verify(scheme, &committee)?;
         }
-        Ok(Self { certificate, disputes_handoff })
+        Ok(Self { certificate, term: committee.get_record().term, disputes_handoff })
     }
 
     /// Returns the height of the checkpoint that names the committee of this claim.

@@ -10,7 +10,7 @@ mod recovery;
 mod secret_url;
 mod stream;
 
-pub use anchor::fetch_earlier_cursor;
+pub use anchor::{fetch_earlier_cursor, fetch_successor_cursor};
 pub use client::{Client, ClientError, Notifications};
 pub use cursor::{CursorTrust, StreamCursor};
 pub use recovery::{RecoveryError, RecoveryHistory};

@@ -204,11 +204,10 @@ impl DepositStream {
         let height = cursor.checkpoint_height;
         let anchor =
             policy.anchor.filter(|it| it.get_time_ms() > 0 && it.checkpoint_height >= height);
-        let monitor_cursor = anchor.filter(|it| it.checkpoint_height > height).unwrap_or(cursor);
         let stream = Self {
             anchor: anchor.map(|anchor| Arc::new(Anchor::new(anchor))),
             min_confirmation_delay: policy.min_confirmation_delay,
-            monitor: ConflictMonitor::new(scheme.clone(), clients, monitor_cursor),
+            monitor: ConflictMonitor::new(scheme.clone(), clients, cursor, anchor),
             monitor_tasks: None,
             scheme,
             cursor,
@@ -473,9 +472,11 @@ async fn download_page(
         wait_ms: Some(POLL_WAIT.as_millis() as u64),
     };
     let mut page = client.call(parameters).await.map_err(|error| error.to_string())?;
-    if let Some(anchor) = anchor {
+    if let Some(anchor) = anchor.filter(|_| !page.checkpoints.is_empty()) {
         let result = anchor.authenticate_entries(client, scheme, &mut page.checkpoints).await;
         result.map_err(|error| error.to_string())?;
+        let trusted = anchor.fetch_committee(client).await.map_err(|error| error.to_string())?;
+        monitor.apply_anchor_record(trusted.get_record());
     }
     let Some(CheckpointEntry { certificate, receipts }) = page.checkpoints.first_mut() else {
         return Ok(page);

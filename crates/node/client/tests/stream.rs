@@ -403,3 +403,39 @@ async fn conflict_counts_for_the_evidence_terms_of_the_record() {
         assert_eq!(matches!(result, Err(StreamError::Conflict(_))), expects_conflict);
     }
 }
+
+#[tokio::test]
+async fn conflict_before_the_anchor_stops_the_stream_at_its_term() {
+    let mut chain = TestChain::new("anchored", SKEWED_STAKES, 3);
+    chain.enable_version_2(get_unix_time_ms());
+    chain.extend_sample(14);
+    let node = MockNode::start_honest(&chain).await;
+    let cursor = StreamCursor::from_checkpoint(&chain.get_certificate(4).checkpoint);
+    let policy = TrustPolicy::from_committee(&chain.committees[4]);
+    for (conflict_height, last_height) in [(2, 4), (5, 4), (8, 6), (14, 4)] {
+        node.set_conflict(Some(chain.create_conflict(conflict_height)));
+        let mut stream = DepositStream::with_policy(&[&node.url], cursor, policy).unwrap();
+        receive_until(&mut stream, &chain, last_height).await;
+        let result = require_completion(stream.receive_checkpoint()).await;
+        assert!(matches!(result, Err(StreamError::Conflict(_))), "height {conflict_height}");
+    }
+}
+
+#[tokio::test]
+async fn successor_cursor_precedes_the_first_checkpoint_for_a_record_of_any_term() {
+    let mut chain = TestChain::new("successor", SKEWED_STAKES, 3);
+    chain.enable_version_2(get_unix_time_ms());
+    chain.extend_sample(8);
+    let node = MockNode::start_honest(&chain).await;
+    let clients = [pawl_client::Client::new(&node.url).unwrap()];
+    let halted_cursor = StreamCursor::from_committee(&TestChain::create_sample(0).committees[0])
+        .apply_min_confirmation_delay(Duration::from_millis(1));
+    for committee in &chain.committees[..3] {
+        let cursor = pawl_client::fetch_successor_cursor(&clients, halted_cursor, committee).await;
+        assert_eq!(cursor.checkpoint_height, 0);
+        assert!(cursor.min_confirmation_delay_ms >= Some(1));
+        let policy = TrustPolicy::from_committee(committee);
+        let mut stream = DepositStream::with_policy(&[&node.url], cursor, policy).unwrap();
+        receive_until(&mut stream, &chain, 8).await;
+    }
+}
