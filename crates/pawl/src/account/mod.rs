@@ -20,8 +20,8 @@ use pawl_certificate::{Address, Bls, StakeRegistration};
 use pawl_node::read_json_file;
 pub use signed_file::SignedFile;
 pub use submission::{
-    SendOptions, WaitOptions, send_action, send_signed_transaction, track_transaction,
-    wait_for_relayed_transaction,
+    SendOptions, WaitOptions, find_unlocked_key, send_action, send_signed_transaction,
+    track_transaction, wait_for_relayed_transaction,
 };
 pub use tracking::TimeoutOptions;
 

@@ -3,26 +3,28 @@
 //! salt, the retry signs another transaction with that nonce, and at most one takes effect.
 
 use std::{
+    fmt::Display,
     fs::{self, File, TryLockError},
-    io::{self, BufRead, BufReader, Write},
+    io::{self, BufRead, BufReader, Seek, Write},
     os::unix::fs::OpenOptionsExt,
     path::PathBuf,
-    time::Duration,
+    str::FromStr,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
-use pawl_certificate::{Address, Hash};
+use pawl_certificate::{Address, Hash, PublicKey};
 use tokio::time::{Instant, sleep};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// A command that is suspended, or whose node hangs, delays the others by at most this long.
+/// A holder that records no progress for this long is suspended, or its node hangs.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn get_salt_directory() -> Result<PathBuf> {
     Ok(dirs::data_local_dir().context("the home directory is unknown")?.join("pawl/salts"))
 }
 
-/// One file per chain and account. Each line has a signing hash and a salt.
+/// One file per chain and account. Each line has a signing hash and a salt, or a nonce and a key.
 pub struct SaltLog(File);
 
 impl SaltLog {
@@ -35,28 +37,58 @@ impl SaltLog {
                 File::options().read(true).append(true).create(true).mode(0o600).open(&path)
             })
             .with_context(|| format!("cannot open {}", path.display()))?;
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline
-        {
+        let (mut last_progress, mut deadline) = (None, Instant::now() + LOCK_TIMEOUT);
+        while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+            let progress = file.metadata()?.modified().ok();
+            if progress != last_progress {
+                (last_progress, deadline) = (progress, Instant::now() + LOCK_TIMEOUT);
+            } else if Instant::now() >= deadline {
+                return Ok(Self(file));
+            }
             sleep(LOCK_POLL_INTERVAL).await;
         }
-        Ok(Self(file))
+        let log = Self(file);
+        log.record_progress();
+        Ok(log)
+    }
+
+    /// Restarts the timeout of the commands that wait for the lock. After a failure they only wait less.
+    pub fn record_progress(&self) {
+        drop(self.0.set_modified(SystemTime::now()));
     }
 
     pub fn append_salt(&self, signing_hash: &Hash, salt: &Hash) -> io::Result<()> {
+        self.append_value(signing_hash, salt)
+    }
+
+    /// Stores the key that an unlock with `nonce` names, because the account may not list it later.
+    pub fn append_unlocked_key(&self, nonce: u64, public_key: &PublicKey) -> io::Result<()> {
+        self.append_value(nonce, public_key)
+    }
+
+    pub fn list_unlocked_keys(&self, nonce: u64) -> io::Result<Vec<PublicKey>> {
+        self.list_values(nonce)
+    }
+
+    fn append_value(&self, name: impl Display, value: impl Display) -> io::Result<()> {
         // The leading line feed ends a line that a crash has truncated.
-        (&self.0).write_all(format!("\n{signing_hash} {salt}").as_bytes())?;
+        (&self.0).write_all(format!("\n{name} {value}").as_bytes())?;
         self.0.sync_data()
     }
 
     /// Returns one salt for each command that signed `signing_hash`.
     pub fn list_salts(&self, signing_hash: &Hash) -> io::Result<Vec<Hash>> {
-        let (prefix, mut salts) = (format!("{signing_hash} "), Vec::new());
+        self.list_values(signing_hash)
+    }
+
+    fn list_values<T: FromStr>(&self, name: impl Display) -> io::Result<Vec<T>> {
+        let (prefix, mut values) = (format!("{name} "), Vec::new());
+        (&self.0).rewind()?;
         for line in BufReader::new(&self.0).split(b'\n') {
-            if let Some(salt) = line?.strip_prefix(prefix.as_bytes()) {
-                salts.extend(String::from_utf8_lossy(salt).parse::<Hash>());
+            if let Some(value) = line?.strip_prefix(prefix.as_bytes()) {
+                values.extend(String::from_utf8_lossy(value).parse::<T>());
             }
         }
-        Ok(salts)
+        Ok(values)
     }
 }

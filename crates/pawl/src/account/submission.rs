@@ -7,7 +7,7 @@ use pawl_api::{
     RecoveryInfo, StateSelector, TransactionInfo, TransactionStatus,
     methods::{GetRecovery, GetTransaction},
 };
-use pawl_certificate::{FORMAT_VERSION, Hash};
+use pawl_certificate::{Address, FORMAT_VERSION, Hash, PublicKey};
 use pawl_chain::{AccountKey, Action, Transaction, TransactionBody};
 use pawl_node::STANDARD_ERROR;
 use serde_json::json;
@@ -88,6 +88,9 @@ pub async fn send_action(
             Some(nonce) => nonce,
             None => pool.get_account(sender, StateSelector::Latest).await?.next_nonce,
         };
+        if let (Some(log), Action::UnlockStake { public_key }) = (&salt_log, &action) {
+            log.append_unlocked_key(nonce, public_key).unwrap_or_else(|it| report_salt_error(&it));
+        }
         let (body, is_retry) = (
             TransactionBody { version: FORMAT_VERSION, sender, nonce, action },
             options.nonce.is_some(),
@@ -118,6 +121,18 @@ pub async fn send_action(
         deadline.run_step(sign_transaction).await.context("nothing was sent")?;
     deadline.add_confirmation_delay(delay_ms);
     send_payment(node, &pool, payment, options.wait.wait, deadline).await
+}
+
+/// Returns the key that this machine's unlocks with `nonce` have named, if they agree.
+pub async fn find_unlocked_key(
+    node: &NodeOptions,
+    sender: Address,
+    nonce: u64,
+) -> Result<Option<PublicKey>> {
+    let chain_id = node.create_pool()?.get_status().await?.chain_id;
+    let Ok(log) = SaltLog::open(&chain_id, &sender).await else { return Ok(None) };
+    let keys = log.list_unlocked_keys(nonce)?;
+    Ok(keys.first().copied().filter(|first| keys.iter().all(|key| key == first)))
 }
 
 /// Sends a `transaction` that was signed for `chain_id`, and prints its hash.
@@ -232,7 +247,8 @@ async fn send_payment(
         "nothing was sent: cannot write the nonce to standard error"
     );
     let mut tracker = TransactionTracker::new(pool, hash, Some(&transaction));
-    tracker.wait_for_acceptance(deadline).await.map_err(describe_error)?;
+    let record_progress = || salt_log.iter().for_each(SaltLog::record_progress);
+    tracker.wait_for_acceptance(deadline, record_progress).await.map_err(describe_error)?;
     drop(salt_log);
     // The transaction is sent, so a failure to print must not change the exit status.
     let print_result = |result: &serde_json::Value| {

@@ -114,9 +114,18 @@ impl<'a> TransactionTracker<'a> {
         }
     }
 
-    /// Returns once a node has stored the transaction.
-    pub async fn wait_for_acceptance(&mut self, deadline: Deadline) -> Result<(), WaitError> {
-        while !self.run_step(deadline, Self::send_transaction).await? {}
+    /// Returns once a node has stored the transaction. Calls `on_answer` whenever a node defers it.
+    pub async fn wait_for_acceptance(
+        &mut self,
+        deadline: Deadline,
+        on_answer: impl Fn(),
+    ) -> Result<(), WaitError> {
+        let mut contact_time = self.contact_time;
+        while !self.run_step(deadline, Self::send_transaction).await? {
+            if std::mem::replace(&mut contact_time, self.contact_time) != self.contact_time {
+                on_answer();
+            }
+        }
         Ok(())
     }
 

@@ -6,15 +6,15 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pawl_api::{StakeInfo, StateSelector};
 use pawl_certificate::{Address, Amount, PublicKey};
 use pawl_chain::Action;
 
 use crate::{
     account::{
-        KeySource, NodeOptions, RegistrationFile, SendOptions, WaitOptions, send_action,
-        wait_for_relayed_transaction,
+        KeySource, NodeOptions, RegistrationFile, SendOptions, WaitOptions, find_unlocked_key,
+        send_action, wait_for_relayed_transaction,
     },
     work_chain::{
         WorkNodeOptions,
@@ -131,7 +131,9 @@ pub async fn run(
             let key = key_source.load_key()?;
             let public_key = match public_key {
                 Some(public_key) => public_key,
-                None => find_locked_key(&node, key.get_address()).await?,
+                None => find_locked_key(&node, key.get_address(), options.nonce)
+                    .await
+                    .context("nothing was sent")?,
             };
             send_action(&node, &key, Action::UnlockStake { public_key }, &options).await?;
         }
@@ -178,11 +180,23 @@ async fn run_with_wallet(command: Command, node: &NodeOptions, staker: Staker<'_
     }
 }
 
-async fn find_locked_key(node: &NodeOptions, address: Address) -> Result<PublicKey> {
+async fn find_locked_key(
+    node: &NodeOptions,
+    address: Address,
+    nonce: Option<u64>,
+) -> Result<PublicKey> {
+    if let Some(nonce) = nonce
+        && let Some(public_key) = find_unlocked_key(node, address, nonce).await?
+    {
+        return Ok(public_key);
+    }
     let mut stakes = node.create_pool()?.get_account(address, StateSelector::Latest).await?.stakes;
     stakes.retain(|stake| stake.release_term.is_none() && !stake.is_forfeited);
     match stakes.as_slice() {
         [stake] => Ok(stake.public_key),
+        [] if nonce.is_some() => bail!(
+            "account {address} has no locked stake; run `pawl wallet track` with an earlier attempt's hash"
+        ),
         [] => bail!("account {address} has no locked stake"),
         _ => {
             bail!("account {address} has {} locked stakes; choose with --public-key", stakes.len())

@@ -101,8 +101,11 @@ fn account_pays_locks_stake_and_gets_it_back() {
     assert!(fixture.run_pawl(&add_url("stake show")).contains("lock 3333332333333 more"));
     assert!(fixture.run_pawl(&add_url(&format!("stake show {OWNER}"))).contains("Seats       300"));
 
-    fixture.run_pawl(&add_url("stake unlock --wait"));
+    let hash = fixture.run_pawl(&add_url("stake unlock --wait=accepted"));
     wait_until("the release of the stake", || (get_balance() == "4999975").then_some(()));
+    let retry = add_url("stake unlock --nonce 2 --wait");
+    assert_eq!(fixture.run_pawl(&retry), hash);
+    fixture.expect_failure(&retry, "an earlier attempt with nonce 2 may take effect");
     fixture.expect_failure(&add_url("stake unlock"), "has no locked stake");
 }
 

@@ -318,3 +318,31 @@ fn payment_that_an_isolated_node_has_accepted_reaches_the_next_node() {
     fixture.run_pawl(&format!("{},{} --timeout 60s", format_send(&isolated_url), node.rpc_url));
     assert_eq!(count_payments(&fixture, &node), 1);
 }
+
+#[test]
+fn concurrent_payments_are_all_made_although_their_queue_outlasts_the_lock_timeout() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let create_command = |_| {
+        let url = start_proxy(&node, SEND, |forward| {
+            thread::sleep(std::time::Duration::from_secs(1));
+            Some(forward())
+        });
+        (format_send(&url), "home")
+    };
+    let outputs = run_concurrently(&fixture, &Vec::from_iter((0..14).map(create_command)));
+    assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    assert_eq!(count_payments(&fixture, &node), 14);
+}
+
+#[test]
+#[ignore = "the wallet has no trusted record, and takes the word of the first node that answers"]
+fn open_defect_payment_that_one_node_falsely_reports_as_final_does_not_succeed() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let status = json!({ "transaction_hash": OWNER, "status": "final", "checkpoint_height": 1 });
+    let url = start_proxy(&node, "pawl_getTransaction", move |_| Some(json!({ "result": status })));
+    fixture.expect_failure(&format!("wallet track {OWNER} --rpc-url {url}"), "error: ");
+}
