@@ -72,7 +72,7 @@ impl AsyncRead for MeteredReader {
         ready!(message.reservation.poll_capacity(context));
         let filled_count = buffer.filled().len();
         ready!(Pin::new(reader).poll_read(context, buffer))?;
-        fragment_limit.check_bytes(&buffer.filled()[filled_count..])?;
+        fragment_limit.check_bytes(&mut buffer.filled_mut()[filled_count..])?;
         message.received_bytes = allocated_bytes - buffer.remaining();
         Poll::Ready(Ok(()))
     }

@@ -253,13 +253,17 @@ async fn header_timeout_applies_to_every_request() {
     }
 }
 
+async fn connect_raw_websocket(node: &TestNode) -> TcpStream {
+    let mut client =
+        soketto::handshake::Client::new(connect_socket(node).await.compat(), "localhost", "/");
+    client.handshake().await.unwrap();
+    client.into_inner().into_inner()
+}
+
 #[tokio::test]
 async fn oversized_fragmented_message_gets_an_error_and_one_at_the_limit_an_answer() {
     let node = start_node(8).await;
-    let mut client =
-        soketto::handshake::Client::new(connect_socket(&node).await.compat(), "localhost", "/");
-    client.handshake().await.unwrap();
-    let mut socket = client.into_inner().into_inner();
+    let mut socket = connect_raw_websocket(&node).await;
     let limit = pawl_api::limits::MAX_REQUEST_BYTES as usize;
     for (byte_count, expected) in [(limit, "-32700"), (limit + 1, "-32007")] {
         // A text frame without FIN, and its last continuation, both with a zero mask.
@@ -275,4 +279,20 @@ async fn oversized_fragmented_message_gets_an_error_and_one_at_the_limit_an_answ
         assert!(String::from_utf8_lossy(&response).contains(expected));
     }
     assert_eq!(timeout(TIMEOUT, socket.read(&mut [0])).await.unwrap().unwrap(), 0);
+}
+
+#[tokio::test]
+async fn message_with_a_pong_between_its_fragments_is_answered() {
+    let node = start_node(8).await;
+    let mut socket = connect_raw_websocket(&node).await;
+    let (start, end) = br#"{"jsonrpc":"2.0","id":1,"method":"absent"}"#.split_at(20);
+    // A text frame without FIN, a pong and the last continuation, each with a zero mask.
+    for (first_byte, payload) in [(0x01, start), (0x8a, &[]), (0x80, end)] {
+        let header = [first_byte, 0x80 | payload.len() as u8, 0, 0, 0, 0];
+        socket.write_all(&[&header, payload].concat()).await.unwrap();
+    }
+    let mut response = Vec::new();
+    while !String::from_utf8_lossy(&response).contains("-32601") {
+        assert_ne!(timeout(TIMEOUT, socket.read_buf(&mut response)).await.unwrap().unwrap(), 0);
+    }
 }
