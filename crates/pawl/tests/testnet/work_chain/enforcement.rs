@@ -107,7 +107,7 @@ fn no_node_gets_a_session_during_its_import() {
     let count_lines =
         |text| fs::read_to_string(cluster.get_log_path(0)).unwrap().matches(text).count();
     wait_until("pawl has checked each node", || {
-        count_lines("is reindexing") + count_lines("work-chain node connected") >= nodes.len()
+        count_lines("is reindexing") >= nodes.len() || count_lines("work-chain node connected") > 0
     });
     assert_eq!(count_lines("work-chain node connected"), 0);
 
