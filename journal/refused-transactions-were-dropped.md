@@ -11,6 +11,8 @@ Reading `invalidateblock` showed a third case: it lowers the tip to the fork, wh
 
 With only that, the tester's load run still lost 3 of 634 payments. Its log shows an invalidation right after a start of the payer's pawl, to which the node had announced nothing. The driver now reads unseen transactions before each invalidation.
 One that enters the mempool between that read and the invalidation can still be evicted unseen.
+Of four later runs, two credited every payment, and two lacked one of about 670. Both times the payer's wallet had taken its lock time just before an invalidation, and logged "Transaction cannot be broadcast immediately, non-final".
+Such a payment is in no mempool or block. pawl does not read wallets, since they also hold transactions that their owners have chosen not to send.
 
 A block merges its MWEB transactions, so pawl cannot extract them. The node restores them from a cache, but only for the first 10 blocks of an invalidation, and announces none.
 Invalidating 10 blocks at a time was not enough: the payment then stayed in that one mempool. The driver now also lists the restored transactions.
