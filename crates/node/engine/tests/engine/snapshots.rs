@@ -467,7 +467,17 @@ fn snapshot_keeps_no_handoff_that_is_not_linked_to_the_trusted_checkpoint() {
 
 #[test]
 fn snapshot_of_a_conflicting_history_causes_a_conflict_and_replaces_nothing() {
-    let mut network = create_network(1, |_| {});
+    expect_conflict_with_peer(|_| {});
+}
+
+#[test]
+#[ignore = "a pruned peer has no hash of a checkpoint between two handoffs"]
+fn open_defect_snapshot_of_a_pruned_fork_from_the_current_term_causes_a_conflict() {
+    expect_conflict_with_peer(set_retention);
+}
+
+fn expect_conflict_with_peer(configure_peer: fn(&mut EngineConfig)) {
+    let mut network = create_network(1, configure_peer);
     let store = create_foreign_store(&network, 3);
     let index = open_isolated_node(&mut network, store, set_retention);
     serve_snapshot_requests(&mut network, index).unwrap();
