@@ -6,12 +6,13 @@
 
 **Cause.** Outputs are retired without a limit, and one seat's share of an empty table is zero.
 
-**Fix.** From protocol version 4, a handoff creates an empty table if the total is below a tenth of its recent peak, so the seats keep their holders until enough is locked again.
-The peak is remembered for `stake.lock_time`, because locks from one launch end over many terms. Comparing only with the previous table would follow them down step by step, and an all-time peak would stop the draws after a slow, real decline.
-A third in place of a tenth was rejected: when one large staker leaves as planned, its seats would stay without a signer, and halt a network that could continue.
+**Fix.** From protocol version 4, a handoff creates an empty table if the total is below one seat's share of its peak, so the seats keep their holders until enough is locked again.
+While draws continue, the peak is remembered for `stake.lock_time`, because locks from one launch end over many terms. Comparing only with the previous table would follow them down step by step, and an all-time peak would stop the draws after a slow, real decline.
+The first threshold was a tenth. An independent tester (a model) showed that a key which locked ten times the rest for a short time then kept 272 seats without stake, and halted finality when it stopped. With one seat's share, any key that had earned a seat can take over, as before.
+The same tester showed that the peak started at zero if the locks had ended before the upgrade. It then starts at the genesis stake.
 
 In every version, the status and the metrics give the time at which most of a signer's stake ends, and `PawlStakeEnding` fires 30 days before it.
 
-**Cost.** If over 90% of the stake leaves within `stake.lock_time` and those signers stop, finality pauses, where the rest would have taken over.
+**Cost.** If all but a trivial stake leaves and those signers stop, finality pauses, where that stake would have taken over. One seat's share can still win every seat once all other locks have ended.
 
-**Tests.** `locks_that_end_together_leave_no_seat_to_a_trivial_stake` and `status_gives_the_time_at_which_most_of_the_stake_ends`.
+**Tests.** `other_keys_take_the_seats_of_a_dominant_lock_that_has_ended`, `locks_that_end_together_leave_no_seat_to_a_trivial_stake` and `status_gives_the_time_at_which_most_of_the_stake_ends`.

@@ -16,6 +16,7 @@ The same mistake has a second form, which needs no public key: the node's wallet
 **Fix.** Receipts are certified, so the rule changes with protocol version 4, and earlier terms execute as before. P2PK outputs are recorded. The memo, which was empty on these chains, names the spent output and the hash of its key.
 `list_senders` turns that into the entries of an address list that identify the payer, and the service calls a transfer internal if any is watched. The key must be one of which `sender` is an address, so a miner cannot hide a customer's deposit by adding the exchange's key to an input.
 A bare multisig output belongs to no single key, and no stock wallet selects it. It is recognized by its `TXID:INDEX` line.
+So is a P2PK output that became final before version 4: nodes that executed it then have no record of it. An independent tester (a model) showed that case, and listing the wallet's outputs is now a step of the upgrade.
 
 **Cost.** Up to 107 more bytes per receipt beside a Bitcoin-family chain, with a one-digit index, and a `memo` that is no longer empty. An existing network must approve version 4, and its verifiers must be upgraded first.
 

@@ -226,6 +226,14 @@ impl Election {
         let mut election =
             Self { store, context, accumulator, upcoming_committee, pending_stake: None };
         election.pending_stake = election.get_stake_table(next_term)?;
+        // A release that did not know the announced version has stored a draft of its own version.
+        if let Some(rules) = &election.context.pending_announcement
+            && let Some(draft) = &mut election.upcoming_committee
+            && let Some(stake) = &election.pending_stake
+        {
+            let (committee, seed) = (&election.context.committee, draft.get_record().seed);
+            *draft = Arc::new(elect_next_committee(committee, rules, seed, stake));
+        }
         election.update_successor();
         Ok(election)
     }

@@ -107,6 +107,8 @@ pub struct LockedStake {
     pub is_suspended: bool,
     /// Whether the key has signed twice, and so is never drawn again.
     pub is_excluded: bool,
+    /// What `amount` must reach before a draw reads it. Null once a stake table lists the key.
+    pub minimum_first_amount: Option<Amount>,
     /// The unspent ones.
     pub outputs: Vec<LockedOutput>,
     /// The newest checkpoint, for which this answer holds.

@@ -305,7 +305,9 @@ fn get_locked_stake(
     if stake.is_none() && outputs.is_empty() {
         return Ok(None);
     }
-    let committee = &gadget.get_checkpoints().get_election().get_context().committee;
+    let election = gadget.get_checkpoints().get_election();
+    let committee = &election.get_context().committee;
+    let table_without_key = election.get_pending_stake().filter(|it| !it.contains_key(&public_key));
     let member = committee.find_member(&public_key).and_then(|it| committee.get_member(it).ok());
     let describe_output = |output: StakeOutput| LockedOutput {
         transaction_hash: output.transaction_hash,
@@ -321,6 +323,8 @@ fn get_locked_stake(
         seats: member.map_or(0, |member| member.seats),
         is_suspended: stake.is_some_and(|stake| stake.suspended_term.is_some()),
         is_excluded: stake.is_some_and(|stake| stake.is_forfeited),
+        minimum_first_amount: table_without_key
+            .map(|table| table.compute_seat_share(election.get_context().parameters.seat_count)),
         outputs: outputs.into_iter().map(describe_output).collect(),
         checkpoint_height,
     }))

@@ -134,9 +134,11 @@ impl<'a> Staker<'a> {
             "{amount} units are below the minimum stake of {}",
             chain.minimum_stake
         );
+        let is_listed =
+            stake.as_ref().is_some_and(|it| it.amount.0 > 0 && it.minimum_first_amount.is_none());
         let total = stake.map_or(0, |stake| stake.amount.0);
         ensure!(
-            total.saturating_add(amount.0) >= chain.minimum_first_stake.0 || total > 0,
+            total.saturating_add(amount.0) >= chain.minimum_first_stake.0 || is_listed,
             "a new key is drawn only with one seat's share of the stake, which is {} units",
             chain.minimum_first_stake
         );
@@ -338,9 +340,14 @@ impl<'a> Staker<'a> {
         let output = outputs
             .find(|it| (it.transaction_hash, it.output_index) == (transaction_hash, output_index));
         let end_time = lock.lock_time.saturating_sub((chain.lock_margin_ms / 1000) as u32);
+        let is_too_small =
+            key_stake.as_ref().is_some_and(|it| Some(it.amount) < it.minimum_first_amount);
         let description = match (output, transaction) {
             _ if key_stake.as_ref().is_some_and(|it| it.is_excluded) => {
                 Err("its key has signed twice")
+            }
+            (Some(output), _) if output.staked_amount.0 > 0 && is_too_small => {
+                Err("a new key needs one seat's share of all stake; lock more for it")
             }
             (Some(output), _) if output.staked_amount.0 > 0 => {
                 Ok(format!("{} units, until {}", output.staked_amount, format_time(end_time)))

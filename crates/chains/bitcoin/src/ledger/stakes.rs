@@ -20,8 +20,6 @@ use crate::{BitcoinGenesis, BlockTransaction, StakeLock, convert_hash, stake_scr
 const TERM_KEY: &[u8] = b"bitcoin/term";
 /// Key of the greatest recent total of a stake table, and its certified time.
 const PEAK_TOTAL_KEY: &[u8] = b"bitcoin/peak_total";
-/// No seats are drawn from stake that is this many times smaller than the recent peak.
-const MAX_DECLINE_FACTOR: u128 = 10;
 
 /// A transaction hash and an output index.
 type Outpoint = (Hash, u32);
@@ -75,6 +73,7 @@ pub(crate) struct Stakes {
     outputs: BTreeMap<Outpoint, StakeOutput>,
     /// The value at [`PEAK_TOTAL_KEY`], from the first handoff of version 4.
     peak_total: Option<(u128, u64)>,
+    genesis_total: u128,
 }
 
 fn load_rows<T: BorshDeserialize>(store: &dyn Store, table: Table) -> StoreResult<Vec<T>> {
@@ -97,6 +96,7 @@ impl Stakes {
             stakes: BTreeMap::new(),
             outputs: BTreeMap::new(),
             peak_total: store.load(Table::Metadata, PEAK_TOTAL_KEY)?,
+            genesis_total: genesis.stakes.iter().map(|stake| u128::from(stake.amount.0)).sum(),
         };
         if let Some(term) = store.load(Table::Metadata, TERM_KEY)? {
             let (stakes, outputs) =
@@ -281,9 +281,10 @@ impl Stakes {
             return stake_table;
         }
         let total = stake_table.sum_amounts();
+        let previous_total = if previous_total == 0 { self.genesis_total } else { previous_total };
         let (peak_total, peak_time_ms) =
             self.peak_total.get_or_insert((previous_total, handoff.time_ms));
-        let is_drawn = total * MAX_DECLINE_FACTOR >= *peak_total;
+        let is_drawn = total * u128::from(handoff.parameters.seat_count) >= *peak_total;
         let peak_age_ms = handoff.time_ms.saturating_sub(*peak_time_ms);
         if is_drawn
             && (total >= *peak_total || peak_age_ms >= handoff.parameters.stake.lock_time_ms)

@@ -1,11 +1,14 @@
 use std::{ops::Range, sync::Arc};
 
-use pawl_certificate::{Checkpoint, Hash, Parameters, Participation, Signature, StakeTable};
+use pawl_certificate::{
+    Announcement, Checkpoint, CommitteeRecord, Hash, Parameters, Participation, Signature,
+    StakeTable,
+};
 use pawl_finality::{
     election::{Election, Handoff, create_genesis_committee},
     sortition::{list_seat_keys, verify_draw},
 };
-use pawl_store::{Batch, MemoryStore, Store};
+use pawl_store::{Batch, MemoryStore, Store, Table};
 
 use crate::fixture::{CHAIN_ID, PARAMETERS, count_seats, create_child, create_table, get_key};
 
@@ -162,4 +165,25 @@ fn checkpoint_that_contradicts_the_election_changes_nothing() {
         assert!(batch.writes.is_empty());
         assert_eq!(*harness.election.get_context(), context);
     }
+}
+
+#[test]
+fn draft_of_a_release_without_the_announced_version_is_elected_again() {
+    let (store, stake) = (Arc::<MemoryStore>::default(), create_table(&[1, 2, 3]));
+    let parameters = Parameters { term_length: 2, ..PARAMETERS }.to_version(3);
+    let committee = Arc::new(create_genesis_committee(CHAIN_ID, 3, 1, &parameters, &stake));
+    let open_store =
+        || Election::open(store.clone(), parameters, committee.clone(), &stake).unwrap();
+    let (mut election, mut batch) = (open_store(), Batch::default());
+    let announcement = Some(Announcement { version: 4, parameters }.into());
+    let child = create_child(&election.get_context().parent, 0);
+    election
+        .apply_checkpoint(&Checkpoint { version: 3, announcement, ..child }, None, &mut batch)
+        .unwrap();
+    let draft = election.get_upcoming_committee().unwrap().get_record().clone();
+    assert_eq!(draft.version, 4);
+    let records = (committee.get_record(), Some(CommitteeRecord { version: 3, ..draft }));
+    batch.put(Table::Metadata, b"election/v1/committees", &records);
+    store.write(batch).unwrap();
+    assert_eq!(open_store().get_context(), election.get_context());
 }

@@ -161,3 +161,13 @@ fn end_of_a_suspension_leaves_later_locks_whole() {
         assert_eq!(amounts[1..], vec![STAKE / 100; amounts.len() - 1], "lock_end {lock_end}");
     }
 }
+
+#[test]
+fn other_keys_take_the_seats_of_a_dominant_lock_that_has_ended() {
+    let mut config = create_stake_config();
+    config.base.genesis_version = 4;
+    (config.base.nodes[4].stake, config.machines[4].lock_end) = (10_000, Some(seconds(140)));
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(100));
+    assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3]);
+}

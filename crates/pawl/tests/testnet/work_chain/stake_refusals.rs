@@ -88,22 +88,43 @@ fn repeated_command_completes_a_lock_whose_payment_is_sent() {
     assert_eq!(count_pending(&node), 1);
 }
 
+/// Launches a network whose one signer has 5 coins of stake, and returns it with its RPC URL.
+fn launch_signer(directory: &Path, node: &WorkNode, ports: &PortRange) -> (Process, String) {
+    run_with_wallet(directory, node, LOCK, 0);
+    mine_blocks(node, 2);
+    let new = "genesis new --name test --stake-file stake.json --confirmation-delay 500ms --term-length 4 \
+               --set is_test_network=true --set block_interval=100ms --set stake.lock_time=1h --anchor-height 102";
+    run_with_wallet(directory, node, new, 0);
+    let signer = start_pawl(directory, "first", node, ports.base_port, None);
+    let url = format!("http://127.0.0.1:{}", ports.base_port + 1);
+    wait_until("finality has started", || {
+        call_pawl(&url, GetStatus {}).is_ok_and(|it| it.checkpoint_height > 0)
+    });
+    (signer, url)
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn lock_below_the_share_of_one_seat_is_not_reported_as_counted() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (directory, (ports, node, _process)) =
+        (directory.path(), start_wallet(directory.path(), &[]));
+    let (_signer, url) = launch_signer(directory, &node, &ports);
+    register_key(directory, "small", run_with_wallet(directory, &node, "stake owner", 0).trim());
+    let lock = "stake lock --registration-file small.json --output a.json --amount 1000000 --duration 1day";
+    // Without the check, as if the share had risen before the lock was mined.
+    run_with_wallet(directory, &node, &format!("{lock} --before-genesis"), 0);
+    mine_blocks(&node, 1);
+    assert_refused(directory, &node, &format!("{lock} --rpc-url {url}"), "one seat's share");
+}
+
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn lock_that_becomes_final_too_late_to_count_is_an_error() {
     let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
     let (directory, (ports, node, _process)) =
         (directory.path(), start_wallet(directory.path(), &[]));
-    run_with_wallet(directory, &node, LOCK, 0);
-    mine_blocks(&node, 2);
-    let new = "genesis new --name test --stake-file stake.json --confirmation-delay 500ms --term-length 4 \
-               --set is_test_network=true --set block_interval=100ms --set stake.lock_time=1h --anchor-height 102";
-    run_with_wallet(directory, &node, new, 0);
-    let _signer = start_pawl(directory, "first", &node, ports.base_port, None);
-    let url = format!("http://127.0.0.1:{}", ports.base_port + 1);
-    wait_until("finality has started", || {
-        call_pawl(&url, GetStatus {}).is_ok_and(|it| it.checkpoint_height > 0)
-    });
+    let (_signer, url) = launch_signer(directory, &node, &ports);
     let lock = format!(
         "stake lock --rpc-url {url} --registration-file first.json --output late.json --amount 100000000 --duration 3602s"
     );
