@@ -1,6 +1,9 @@
 //! The final stake outputs, and each key's stake (rules B12 and B13).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
@@ -20,6 +23,8 @@ use crate::{BitcoinGenesis, BlockTransaction, StakeLock, convert_hash, stake_scr
 const TERM_KEY: &[u8] = b"bitcoin/term";
 /// Key of the greatest recent total of a stake table, and its certified time.
 const PEAK_TOTAL_KEY: &[u8] = b"bitcoin/peak_total";
+/// Key of the outputs that were locked during a suspension, each with its `suspended_term`.
+const TOP_UPS_KEY: &[u8] = b"bitcoin/top_ups";
 
 /// A transaction hash and an output index.
 type Outpoint = (Hash, u32);
@@ -74,6 +79,8 @@ pub(crate) struct Stakes {
     /// The value at [`PEAK_TOTAL_KEY`], from the first handoff of version 4.
     peak_total: Option<(u128, u64)>,
     genesis_total: u128,
+    /// The value at [`TOP_UPS_KEY`], from version 4.
+    top_ups: BTreeMap<Outpoint, u64>,
 }
 
 fn load_rows<T: BorshDeserialize>(store: &dyn Store, table: Table) -> StoreResult<Vec<T>> {
@@ -96,6 +103,7 @@ impl Stakes {
             stakes: BTreeMap::new(),
             outputs: BTreeMap::new(),
             peak_total: store.load(Table::Metadata, PEAK_TOTAL_KEY)?,
+            top_ups: store.load(Table::Metadata, TOP_UPS_KEY)?.unwrap_or_default(),
             genesis_total: genesis.stakes.iter().map(|stake| u128::from(stake.amount.0)).sum(),
         };
         if let Some(term) = store.load(Table::Metadata, TERM_KEY)? {
@@ -166,12 +174,25 @@ impl Stakes {
             stake.unlocked_term = None;
         });
         let outpoint = (output.transaction_hash, output.output_index);
+        if let Some(term) = self.stakes[&key].suspended_term.filter(|_| self.version >= 4) {
+            self.top_ups.retain(|outpoint, _| self.outputs.contains_key(outpoint));
+            self.top_ups.insert(outpoint, term);
+            batch.put(Table::Metadata, TOP_UPS_KEY, &self.top_ups);
+        }
         batch.put(Table::StakeOutputs, &encode(&outpoint), &output);
         self.outputs.insert(outpoint, output);
     }
 
+    /// Returns whether the output at `outpoint` was locked during its key's current suspension.
+    fn is_top_up(&self, outpoint: &Outpoint) -> bool {
+        let stake = self.outputs.get(outpoint).and_then(|it| self.stakes.get(&it.public_key));
+        let suspended_term = stake.and_then(|stake| stake.suspended_term);
+        suspended_term.is_some_and(|term| self.top_ups.get(outpoint) == Some(&term))
+    }
+
     /// Stops counting the output at `outpoint` as stake.
     fn retire_output(&mut self, outpoint: &Outpoint, batch: &mut Batch) {
+        let reduces_suspension = self.version >= 4 && !self.is_top_up(outpoint);
         let Some(output) = self.outputs.get_mut(outpoint).filter(|it| it.staked_amount.0 > 0)
         else {
             return;
@@ -179,11 +200,10 @@ impl Stakes {
         let (key, amount, term) =
             (output.public_key, std::mem::take(&mut output.staked_amount), self.term);
         batch.put(Table::StakeOutputs, &encode(outpoint), output);
-        let version = self.version;
         self.edit_stake(&key, batch, |stake| {
             stake.amount.0 -= amount.0;
             // A suspension must not pass from an ended lock to a later one.
-            if version >= 4 {
+            if reduces_suspension {
                 stake.reduce_suspension(stake.suspended_amount.0.saturating_sub(amount.0));
             }
             stake.suspended_amount = stake.suspended_amount.min(stake.amount);
@@ -251,6 +271,8 @@ impl Stakes {
         }
         self.term += 1;
         batch.put(Table::Metadata, TERM_KEY, &self.term);
+        let top_ups =
+            BTreeSet::from_iter(self.top_ups.keys().copied().filter(|it| self.is_top_up(it)));
         let previous_stakes = self.stakes.clone();
         let stake_table = start_term(&mut self.stakes, self.term, handoff).stake_table;
         let mut released_amounts = BTreeMap::new();
@@ -266,7 +288,9 @@ impl Stakes {
         // Stake that stayed suspended no longer counts (rule C17), although its coins stay locked.
         let mut outputs = Vec::from_iter(&mut self.outputs);
         if self.version >= 4 {
-            outputs.sort_by_key(|(_, output)| output.lock.lock_time);
+            outputs.sort_by_key(|(outpoint, output)| {
+                (top_ups.contains(outpoint), output.lock.lock_time)
+            });
         }
         for (outpoint, output) in outputs {
             let Some(remainder) = released_amounts.get_mut(&output.public_key) else { continue };

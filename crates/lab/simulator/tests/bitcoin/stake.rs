@@ -171,3 +171,36 @@ fn other_keys_take_the_seats_of_a_dominant_lock_that_has_ended() {
     simulation.run_for(seconds(100));
     assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3]);
 }
+
+#[test]
+fn end_of_a_later_lock_leaves_the_suspension_of_an_earlier_one() {
+    let mut config = create_stake_config();
+    (config.base.genesis_version, config.base.nodes[4].stake) = (4, 20);
+    let mut simulation = BitcoinSimulation::new(config);
+    let get_stake = |simulation: &BitcoinSimulation| {
+        let (backend, key) = (
+            simulation.get_gadget(0).unwrap().get_backend(),
+            simulation.get_public_key(4).unwrap(),
+        );
+        (backend.get_stake(&key).unwrap().suspended_term, backend.list_stake_outputs(&key).len())
+    };
+    simulation.apply_action(BitcoinAction::Kill { machine: 4, is_power_loss: false });
+    simulation.run_for(seconds(60));
+    let (suspended_term, _) = get_stake(&simulation);
+    assert!(suspended_term.is_some());
+    simulation.apply_action(BitcoinAction::LockStake {
+        machine: 4,
+        amount: STAKE / 5,
+        end: seconds(190),
+    });
+    simulation.run_for(seconds(70));
+    assert_eq!(get_stake(&simulation), (suspended_term, 2));
+}
+
+#[test]
+fn seeds_of_protocol_version_4_pass() {
+    for seed in 100_000_000..100_000_003 {
+        let outcome = pawl_sim::bitcoin::BitcoinScenario::from_seed(seed).run();
+        assert_eq!(outcome.list_failures(), Vec::<String>::new(), "seed {seed}");
+    }
+}
