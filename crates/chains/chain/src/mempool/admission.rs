@@ -117,7 +117,14 @@ impl<'a> Sender<'a> {
         let debit = earlier_debit + u128::from(body.action.get_debit().0);
         let uses_nonce = body.action.uses_nonce();
         let follows_gap = uses_nonce && body.nonce > next_nonce;
-        let is_next = !follows_gap && debit <= account.balance.0.into() && stake_count == 0;
+        // Below a pending nonce, any other stake transaction may be a predecessor.
+        let may_follow_stake = body.action.needs_pairing()
+            && body.nonce > account.nonce
+            && queue.is_some_and(|queue| queue.stake_count > 0);
+        let is_next = !follows_gap
+            && debit <= account.balance.0.into()
+            && stake_count == 0
+            && !may_follow_stake;
         Priority {
             rank: if uses_nonce { compute_rank(account, body.nonce) } else { 0 },
             is_ready: (is_next || !uses_nonce) && Executor::new(ledger).compute_stake(body).is_ok(),

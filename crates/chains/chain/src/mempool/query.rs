@@ -7,7 +7,7 @@ use super::{Mempool, TransactionState, sender_queue::Entry};
 use crate::{
     HashedShortId, Transaction,
     dag::Dag,
-    ledger::{FinalPosition, Ledger, StateView},
+    ledger::{FinalPosition, Ledger, StateView, execution::Executor},
     transaction::prefetch_transactions,
 };
 
@@ -37,13 +37,14 @@ fn find_unused_nonce(
 
 impl Mempool {
     /// Returns the first nonce after the account's mined and consecutively pending transactions. If
-    /// the next pending one is a stake transaction that cannot take effect, returns its nonce, so that
-    /// a new transaction replaces it.
+    /// the next pending one is a stake transaction that cannot take effect, even after the pending
+    /// transfers to the account, returns its nonce, so that a new transaction replaces it.
     pub fn get_next_nonce(&self, ledger: &Ledger, address: &Address) -> StoreResult<u64> {
         let nonce = ledger.get_account(address, StateView::Latest)?.nonce;
         let queue = self.pool.get_pending().get_queue(&(*address).into());
         if let Some(Entry { transaction, .. }) = queue.and_then(|queue| queue.get_entry(nonce))
             && !transaction.get_body().action.is_transfer()
+            && !self.is_funding_pending(ledger, transaction)?
             && self.pool.is_sender_blocked(ledger, address)?
         {
             return Ok(nonce);
@@ -52,6 +53,17 @@ impl Mempool {
             Ok(queue.is_some_and(|queue| queue.get_entry(nonce).is_some())
                 || self.pool.get_overflow_table().contains_nonce(address, nonce)?)
         })
+    }
+
+    /// Returns whether pending transfers to the sender of `transaction` will let it take effect.
+    fn is_funding_pending(&self, ledger: &Ledger, transaction: &Transaction) -> StoreResult<bool> {
+        let body = transaction.get_body();
+        let Some(credit) = self.pool.get_pending().get_total_credit(&body.sender) else {
+            return Ok(false);
+        };
+        let balance = ledger.get_account(&body.sender, StateView::Latest)?.balance;
+        Ok(u128::from(body.action.get_debit().0) <= u128::from(balance.0) + credit
+            && Executor::new(ledger).compute_stake(body).is_ok())
     }
 
     /// Returns the transaction with `hash` if it waits in the overflow table.

@@ -20,4 +20,5 @@ mod sharding;
 mod size_limits;
 mod small_order;
 mod stake;
+mod stake_admission;
 mod submission;

@@ -1,0 +1,40 @@
+//! Stake transactions and evidence in the mempool. Rules L14 and L17.
+
+use pawl_chain::mempool::Admission;
+
+use crate::node::*;
+
+#[test]
+fn top_ups_below_a_pending_nonce_leave_capacity_for_other_senders() {
+    let mut node = Node::new(Limits::default());
+    node.submit(&node.sign_transfer(0, 10_000, 1, 1)).unwrap();
+    let top_up = create_lock(0, 0, 0);
+    let accepted_count =
+        (0..520).filter(|nonce| node.submit(&node.sign(0, *nonce, top_up.clone())).is_ok()).count();
+    assert_eq!(accepted_count, 256);
+    assert_eq!(
+        node.submit(&node.sign(1, 0, create_lock(1, 1, MINIMUM_STAKE))),
+        Ok(Admission::Added)
+    );
+    assert_eq!(node.submit(&node.sign(2, 0, node.create_evidence(0, 1))), Ok(Admission::Added));
+}
+
+#[test]
+fn next_nonce_follows_a_lock_whose_funding_is_pending() {
+    let (mut node, sender) = (Node::new(Limits::default()), ACCOUNT_COUNT);
+    node.submit(&node.sign_transfer(0, 0, sender, MINIMUM_STAKE)).unwrap();
+    node.submit(&node.sign(sender, 0, create_lock(1, sender, MINIMUM_STAKE))).unwrap();
+    assert_eq!(node.get_next_nonce(sender), 1);
+}
+
+#[test]
+#[ignore = "nothing records a transaction without a nonce that has lost its effect"]
+fn open_defect_acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final() {
+    let mut node = Node::new(Limits::default());
+    let [acknowledged, mined] =
+        [1, 2].map(|sender| node.sign(sender, 0, node.create_evidence(0, 1)));
+    node.submit(&acknowledged).unwrap();
+    node.extend(node.chain_id, 1, &[mined]);
+    node.finalize_tip();
+    assert_ne!(node.get_state(&acknowledged), None);
+}
