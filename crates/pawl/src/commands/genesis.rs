@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::BitcoinGenesis;
-use pawl_certificate::{Amount, Bls};
+use pawl_certificate::{Amount, Bls, Hash};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{AnyGenesis, read_any_genesis_file, signer_files::write_private_file};
 use unicode_normalization::UnicodeNormalization;
@@ -77,6 +77,9 @@ struct NewArguments {
     /// With --guard: the newest certificate that a surviving node has, from `pawl_getCertificate`
     #[arg(long, value_name = "FILE", requires = "guard_files")]
     last_certificate: Option<PathBuf>,
+    /// With --guard: blocks of a discarded history that an export records after --last-certificate
+    #[arg(long = "abandon-block", value_name = "HASH", num_args = 1.., requires = "guard_files")]
+    abandoned_blocks: Vec<Hash>,
     /// The file to create
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
     output: PathBuf,
@@ -189,8 +192,14 @@ async fn create_bitcoin_genesis(
     .await?;
     if let Some(path) = &arguments.last_certificate {
         genesis.recovery = Some(
-            work_chain::recovery::build_recovery(&client, &genesis, path, &arguments.guard_files)
-                .await?,
+            work_chain::recovery::build_recovery(
+                &client,
+                &genesis,
+                path,
+                &arguments.guard_files,
+                &arguments.abandoned_blocks,
+            )
+            .await?,
         );
     }
     genesis.validate()?;

@@ -8,17 +8,19 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::{BitcoinGenesis, BitcoinRecovery, RawBlock, create_receipts};
 use pawl_bitcoin_driver::{NodeHash, RpcClient, has_active_block};
-use pawl_certificate::{Address, Certificate, Receipt};
+use pawl_certificate::{Address, Certificate, Hash, Receipt};
 use pawl_node::{STANDARD_ERROR, read_json_file, signer_files::read_guard_export};
 use pawl_signer::GuardStatus;
 
 /// Checks that the anchor of `genesis` is the last certified block, as far as `certificate_file` and `guard_files`
 /// show. The guards alone do not, since a quorum may have gone on without the survivors.
+/// An export's later checkpoint is ignored only if `abandoned_blocks` has its pivot block.
 pub async fn build_recovery(
     client: &RpcClient,
     genesis: &BitcoinGenesis,
     certificate_file: &Path,
     guard_files: &[PathBuf],
+    abandoned_blocks: &[Hash],
 ) -> Result<BitcoinRecovery> {
     let Certificate { checkpoint, .. } =
         read_json_file(certificate_file).context("--last-certificate")?;
@@ -30,6 +32,7 @@ pub async fn build_recovery(
     );
     let (mut guard_hashes, mut certified_height, mut signed_height) =
         (BTreeSet::new(), pivot.height, pivot.height);
+    let (last_height, last_pivot_height) = (checkpoint.height, pivot.height);
     for path in guard_files {
         let (record, name) = (read_guard_export(path)?, path.display());
         ensure!(
@@ -50,6 +53,15 @@ pub async fn build_recovery(
         {
             let (height, pivot) = (checkpoint.height, checkpoint.get_pivot());
             if !has_active_block(client, pivot).await? {
+                let may_extend_history = height > last_height && pivot.height > last_pivot_height;
+                ensure!(
+                    !may_extend_history || abandoned_blocks.contains(&pivot.hash),
+                    "{name} records checkpoint {height}, which is later than --last-certificate. Its block at \
+                     height {} is not on the chain of {client}, which may be behind. Use a node that has caught \
+                     up, or, if the block is on a history that the survivors discard, add --abandon-block {}",
+                    pivot.height,
+                    pivot.hash
+                );
                 STANDARD_ERROR.write_line(format_args!(
                     "ABANDONED: {name} records checkpoint {height}, whose block {} is not on the chain of {client}.",
                     pivot.hash

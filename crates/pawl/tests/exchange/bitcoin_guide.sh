@@ -104,6 +104,8 @@ mine_blocks 130
 register_key
 lock_first_stake
 litecoin-cli sendtoaddress "$HOT_ADDRESS" 7
+SWEPT_ADDRESS=$(litecoin-cli getnewaddress "" legacy)
+litecoin-cli sendtoaddress "$SWEPT_ADDRESS" 3
 mine_blocks 1
 read -ra old_output < <(find_output "$HOT_ADDRESS")
 ANCHOR_HEIGHT=131 AGREED_TIME=$(date -u -d '1 minute ago' +%FT%TZ)
@@ -120,7 +122,10 @@ call_rpc pawl_getCommittee '"height":1' | jq .result > committee.json
 echo bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4 > addresses.txt
 (pawl deposits --committee committee.json --addresses addresses.txt --rpc-url "$PAWL_RPC_URL") 2> service.log && exit 1
 grep 'it is not an address of litecoin-regtest' service.log
-printf '%s\n' "$HOT_ADDRESS" "$DEPOSIT_ADDRESS" > addresses.txt
+printf '%s\n' "$HOT_ADDRESS" "$DEPOSIT_ADDRESS" "$SWEPT_ADDRESS" > addresses.txt
+# This output precedes the anchor, and is spent before the database exists.
+read -ra swept_output < <(find_output "$SWEPT_ADDRESS")
+mine_rewritten_payment "${swept_output[@]}" "$SWEPT_ADDRESS" 2.9
 litecoin-cli lockunspent false "$(litecoin-cli listunspent 0 | jq -c --arg hot "$HOT_ADDRESS" 'map(select(.address != $hot) | {txid, vout})')"
 start_service
 litecoin-cli lockunspent true
@@ -129,7 +134,9 @@ read -ra new_output < <(find_output "$DEPOSIT_ADDRESS")
 mine_rewritten_payment "${new_output[@]}" "$HOT_ADDRESS" 6.8
 read -ra new_output < <(find_output "$HOT_ADDRESS")
 lock_output "${new_output[@]}"
-wait_until has_rows pawl_internal_transfers 2
+read -ra swept_output < <(find_output "$SWEPT_ADDRESS")
+lock_output "${swept_output[@]}"
+wait_until has_rows pawl_internal_transfers 3
 has_rows pawl_credits 0
 stop_process "$service_id"
 

@@ -44,6 +44,11 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     let to_set = |hashes: &[&Value]| {
         BTreeSet::from_iter(hashes.iter().map(|it| it.as_str().unwrap().to_owned()))
     };
+    wait_for_finality(wallet, url);
+    let height = Some(call_pawl(url, GetStatus {}).unwrap().checkpoint_height);
+    let early_certificate = call_pawl(url, GetCertificate { height }).unwrap();
+    fs::write(directory.join("early.json"), json!(early_certificate).to_string()).unwrap();
+    let early_anchor_height = early_certificate.checkpoint.pivot_height;
     let early_hash = pay_deposit();
     // The miner's block of the same height may win.
     let mut block = Value::Null;
@@ -86,6 +91,21 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
             "would repeat or skip deposits",
         );
     }
+    // A node that is behind, with the certificate that it knows, cannot tell that the export's block conflicts.
+    let first_missing = json!([call_node(node, "getblockhash", json!([early_anchor_height + 1]))]);
+    call_node(node, "invalidateblock", first_missing.clone());
+    let early = format!(
+        "{} {early_anchor_height} --output early-genesis.json",
+        new.replace("last.json", "early.json")
+    );
+    assert_refused(directory, node, &early, "may be behind");
+    let export =
+        pawl_node::signer_files::read_guard_export(&directory.join("export.json")).unwrap();
+    let [certified, signed] =
+        [export.parent_certificate.unwrap().checkpoint, export.signed.unwrap().checkpoint]
+            .map(|it| it.pivot_hash);
+    run_with_wallet(directory, node, &format!("{early} --abandon-block {certified} {signed}"), 0);
+    call_node(node, "reconsiderblock", first_missing);
     run_with_wallet(directory, node, &format!("{new} {anchor_height}"), 0);
     run_with_wallet(directory, node, "genesis check", 0);
     assert_refused(

@@ -1,0 +1,11 @@
+# Open: acknowledged evidence becomes unknown
+
+**Found by** an independent tester (a model).
+
+**How it shows.** Two senders report one key, and one report becomes final. `pawl_getTransaction` then answers 1004 for the other. The stake is forfeited correctly.
+
+**Cause.** The record of a displaced transaction is its sender and nonce, and evidence uses no nonce.
+
+**Not fixed.** One design was considered and not built: a record that always means `pending`. On a pruned node it would also report a final transaction as pending for good, where the node now answers 1007. A correct `failed` needs the key in the record, which changes the store's format.
+
+**Test.** `open_defect_acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final`.
