@@ -197,6 +197,8 @@ wait_until has_status ".finalized_height == $((FORK_HEIGHT + 1))"
 call_rpc pawl_getCommittee '"height":1' | jq .result > committee.json
 printf '%s\n' "$DEPOSIT_ADDRESS" > addresses.txt
 litecoin-cli loadwallet test || true
+# This copy of the wallet has the customer's coins, which the exchange must not list.
+litecoin-cli lockunspent false "$(litecoin-cli listunspent 0 | jq -c 'map({txid, vout})')"
 start_service
 select_site 0
 litecoin-cli loadwallet test || true
